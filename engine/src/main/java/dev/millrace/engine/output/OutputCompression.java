@@ -1,0 +1,39 @@
+package dev.millrace.engine.output;
+
+import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.zip.GZIPOutputStream;
+import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream;
+
+/** The compression of part files. No format stores a timestamp or a file name. */
+public enum OutputCompression {
+  NONE(""),
+  GZIP(".gz"),
+  ZSTD(".zst"),
+  BZIP2(".bz2");
+
+  private static final int ZSTD_LEVEL = 3;
+  private static final int GZIP_BUFFER_BYTES = 64 * 1024;
+
+  private final String fileSuffix;
+
+  OutputCompression(String fileSuffix) {
+    this.fileSuffix = fileSuffix;
+  }
+
+  /** Returns the suffix of part file names, such as ".gz". */
+  public String getFileSuffix() {
+    return fileSuffix;
+  }
+
+  OutputStream openCompressor(OutputStream destination) throws IOException {
+    return switch (this) {
+      case NONE -> destination;
+      case GZIP -> new GZIPOutputStream(destination, GZIP_BUFFER_BYTES);
+      case ZSTD -> new ZstdOutputStreamNoFinalizer(destination, ZSTD_LEVEL).setChecksum(true);
+      case BZIP2 -> new BZip2CompressorOutputStream(new BufferedOutputStream(destination));
+    };
+  }
+}

@@ -1,0 +1,5 @@
+/** Writes a task's part file: buffering, compression and checksum. Runs on the task's thread. */
+@NullMarked
+package dev.millrace.engine.output;
+
+import org.jspecify.annotations.NullMarked;
