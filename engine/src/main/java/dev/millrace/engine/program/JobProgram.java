@@ -1,0 +1,42 @@
+package dev.millrace.engine.program;
+
+/**
+ * One job's user code, loaded once for an executor. Each call uses a new job instance or child
+ * process, owns the loop over its input, and has flushed all output to its sink when it returns.
+ *
+ * <p>Keys are encoded so that unsigned byte order is key order. Errors are thrown as {@link
+ * TaskFailure}; one that a source or sink throws propagates whatever user code catches.
+ */
+public interface JobProgram extends AutoCloseable {
+  /** Maps one split. */
+  void map(TaskContext context, InputSource input, RecordSink output);
+
+  /** Maps one split of a map-only job, writing each emitted record as a row, in emission order. */
+  void mapToRows(TaskContext context, InputSource input, RowSink output);
+
+  /** Returns whether {@link #combine} must run on each split's output. */
+  boolean hasCombiner();
+
+  /**
+   * Combines one split's whole output, in one call.
+   *
+   * @param input ordered by partition, then key, then emission; must supply partitions
+   * @param output receives a subset of the input's keys, in the same order and partitions
+   */
+  void combine(TaskContext context, SortedRecords input, RecordSink output);
+
+  /** Reduces one partition. The program itself groups adjacent keys for a secondary sort. */
+  void reduce(TaskContext context, SortedRecords input, RowSink output);
+
+  /**
+   * Returns the number of longs in each value of a sum job, or 0 for any other job. A sum job's
+   * values may be added anywhere between map and reduce; see {@link PartialSums}.
+   */
+  int getSumWidth();
+
+  /** Returns an encoded key as display text. */
+  String describeKey(byte[] key);
+
+  @Override
+  void close();
+}

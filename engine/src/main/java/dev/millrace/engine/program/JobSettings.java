@@ -1,0 +1,56 @@
+package dev.millrace.engine.program;
+
+import java.util.Collections;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * The immutable settings that the client chooses and the engine reads; the coordinator only
+ * forwards them. Packages define their own keys under a prefix, such as {@code streaming.} and
+ * {@code output.}.
+ */
+public record JobSettings(Map<String, String> values) {
+  /** The artifact name of a Java job's jar. */
+  public static final String JAR_ARTIFACT_NAME = "millrace-job.jar";
+
+  private static final String JOB_CLASS = "java.class";
+  private static final String HEADER = "input.header";
+
+  public JobSettings {
+    values = Collections.unmodifiableSortedMap(new TreeMap<>(values));
+  }
+
+  /** Returns the settings of the Java job whose class has the binary name {@code className}. */
+  public static JobSettings forJavaJob(String className) {
+    return new JobSettings(Map.of(JOB_CLASS, className));
+  }
+
+  /** Returns the class of a Java job, or empty for a streaming job. */
+  public Optional<String> getJobClassName() {
+    return getValue(JOB_CLASS);
+  }
+
+  /** Returns whether the first line of each input file holds column names. */
+  public boolean hasHeader() {
+    return isEnabled(HEADER);
+  }
+
+  public JobSettings withHeader(boolean hasHeader) {
+    return withValue(HEADER, Boolean.toString(hasHeader));
+  }
+
+  public Optional<String> getValue(String key) {
+    return Optional.ofNullable(values.get(key));
+  }
+
+  public boolean isEnabled(String key) {
+    return Boolean.parseBoolean(values.get(key));
+  }
+
+  public JobSettings withValue(String key, String value) {
+    var updated = new TreeMap<>(values);
+    updated.put(key, value);
+    return new JobSettings(updated);
+  }
+}

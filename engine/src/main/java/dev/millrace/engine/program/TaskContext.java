@@ -1,0 +1,148 @@
+package dev.millrace.engine.program;
+
+import java.nio.file.Path;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** One task attempt's identity, counters, progress and cancellation flag. Thread-safe. */
+public final class TaskContext {
+  public static final int MAX_COUNTER_COUNT = 1000;
+  public static final int MAX_COUNTER_NAME_LENGTH = 200;
+
+  private final int taskIndex;
+  private final int partitionCount;
+  private final Path scratchDirectory;
+  private final long maxBadRecords;
+  private final BadRecordSink badRecords;
+  private final SortedMap<String, Long> counters = new TreeMap<>();
+  private final AtomicLong inputRecordCount = new AtomicLong();
+  private final AtomicLong progressCount = new AtomicLong();
+  private long badRecordCount;
+  private volatile boolean cancelled;
+
+  /** Creates the context of a task that skips no bad records. */
+  public TaskContext(int taskIndex, int partitionCount, Path scratchDirectory) {
+    this(taskIndex, partitionCount, scratchDirectory, 0, (_, _, _, _) -> {});
+  }
+
+  /**
+   * Creates a context.
+   *
+   * @param taskIndex the index of the split or partition
+   * @param partitionCount the number of reducers; 0 for a map-only job
+   * @param scratchDirectory private to the attempt; the caller deletes it
+   * @param maxBadRecords how many records the task may pass to {@code badRecords}
+   */
+  public TaskContext(
+      int taskIndex,
+      int partitionCount,
+      Path scratchDirectory,
+      long maxBadRecords,
+      BadRecordSink badRecords) {
+    this.taskIndex = taskIndex;
+    this.partitionCount = partitionCount;
+    this.scratchDirectory = scratchDirectory;
+    this.maxBadRecords = maxBadRecords;
+    this.badRecords = badRecords;
+  }
+
+  public int getTaskIndex() {
+    return taskIndex;
+  }
+
+  public int getPartitionCount() {
+    return partitionCount;
+  }
+
+  public Path getScratchDirectory() {
+    return scratchDirectory;
+  }
+
+  public long getMaxBadRecords() {
+    return maxBadRecords;
+  }
+
+  /** Counts and saves a bad record, or returns false if the limit has been reached. */
+  public synchronized boolean trySkipRecord(
+      String path, long fileOffset, byte[] line, String reason) {
+    if (badRecordCount >= maxBadRecords) {
+      return false;
+    }
+    badRecords.writeBadRecord(path, fileOffset, line, reason);
+    badRecordCount++;
+    return true;
+  }
+
+  public synchronized long getBadRecordCount() {
+    return badRecordCount;
+  }
+
+  /** Adds to a user counter. */
+  public synchronized void addToCounter(String name, long amount) {
+    if (!counters.containsKey(name)) {
+      checkNewCounter(name, counters.size());
+    }
+    counters.merge(name, amount, Long::sum);
+  }
+
+  /**
+   * Fails the task if a counter called {@code name} cannot be added to {@code counterCount} others.
+   */
+  public static void checkNewCounter(String name, int counterCount) {
+    if (name.length() > MAX_COUNTER_NAME_LENGTH) {
+      throw new TaskFailure(
+          TaskFailure.Kind.USER_CODE,
+          "a counter name has "
+              + name.length()
+              + " characters; the limit is "
+              + MAX_COUNTER_NAME_LENGTH);
+    }
+    if (counterCount >= MAX_COUNTER_COUNT) {
+      throw new TaskFailure(
+          TaskFailure.Kind.USER_CODE,
+          "counter \"" + name + "\" exceeds the limit of " + MAX_COUNTER_COUNT + " counters");
+    }
+  }
+
+  /** Returns a snapshot of the user counters. */
+  public synchronized SortedMap<String, Long> getCounters() {
+    return new TreeMap<>(counters);
+  }
+
+  /**
+   * Called by the program with the number of non-empty lines that it read, bad records included.
+   */
+  public void addInputRecords(long recordCount) {
+    inputRecordCount.addAndGet(recordCount);
+  }
+
+  public long getInputRecordCount() {
+    return inputRecordCount.get();
+  }
+
+  /** Resets the no-progress timeout for work that moves no bytes, such as a status message. */
+  public void reportProgress() {
+    progressCount.incrementAndGet();
+  }
+
+  /** Returns the number of {@link #reportProgress} calls. */
+  public long getProgressCount() {
+    return progressCount.get();
+  }
+
+  /** Makes the attempt fail at its next {@link #checkCancelled}. */
+  public void cancel() {
+    cancelled = true;
+  }
+
+  public boolean isCancelled() {
+    return cancelled;
+  }
+
+  public void checkCancelled() {
+    if (cancelled) {
+      throw new TaskFailure(TaskFailure.Kind.CANCELLED, "the attempt was cancelled");
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package dev.millrace.engine.program;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Ends a task attempt. The message is complete and is shown to the user without a stack trace. */
+public final class TaskFailure extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  /** Why the attempt failed. Each name is also a name of the protocol's {@code FailureCause}. */
+  public enum Kind {
+    /** User code threw, exited or broke a rule of the API. */
+    USER_CODE,
+    MEMORY_LIMIT,
+    SCRATCH_LIMIT,
+    INPUT_CHANGED,
+    /** No retry can succeed: an unloadable program, or corrupt or binary input. */
+    INVALID_JOB,
+    STORAGE_UNAVAILABLE,
+    /** A full or corrupt local disk. */
+    WORKER_FAULT,
+    PATH_NOT_SHARED,
+    CANCELLED
+  }
+
+  private final Kind kind;
+
+  public TaskFailure(Kind kind, String message) {
+    this(kind, message, null);
+  }
+
+  public TaskFailure(Kind kind, String message, @Nullable Throwable cause) {
+    super(message, cause);
+    this.kind = kind;
+  }
+
+  public Kind getKind() {
+    return kind;
+  }
+
+  @Override
+  public String getMessage() {
+    return Objects.requireNonNull(super.getMessage());
+  }
+}
