@@ -1,0 +1,22 @@
+package dev.millrace.coordinator.core;
+
+/**
+ * Timeouts and limits of the state machine.
+ *
+ * @param heartbeatIntervalMillis the interval in a small cluster; it grows with the worker count
+ * @param workerTimeoutMillis the silence after which a connected worker counts as lost
+ * @param maxActiveJobs the limit on jobs that are queued or running
+ * @param maxMapCount the limit on one job's map tasks
+ * @param maxReducerCount the limit on one job's reduce tasks
+ * @param maxHistoryJobs the number of ended jobs that status queries can still find
+ */
+public record CoreConfig(
+    int heartbeatIntervalMillis,
+    int workerTimeoutMillis,
+    int maxActiveJobs,
+    int maxMapCount,
+    int maxReducerCount,
+    int maxHistoryJobs) {
+  public static final CoreConfig DEFAULT =
+      new CoreConfig(200, 10_000, 1_000, 1_000_000, 100_000, 1_000);
+}

@@ -1,0 +1,48 @@
+package dev.millrace.coordinator.core.event;
+
+import dev.millrace.protocol.log.JobPlan;
+import dev.millrace.protocol.message.JobKey;
+import dev.millrace.protocol.message.JobRequest;
+import dev.millrace.protocol.message.StagedFile;
+import java.util.List;
+
+/**
+ * Storage I/O that the core asks for. Each operation is idempotent, may be repeated by a successor
+ * while a paused predecessor still runs it, and may also end as {@link StorageResult.Unavailable}
+ * or {@link StorageResult.Failed}.
+ */
+public sealed interface StorageOperation {
+  JobKey job();
+
+  /** Pins and splits the input, and writes nothing. Ends as Planned or OutputExists. */
+  record PlanJob(JobKey job, JobRequest request, int maxMapCount) implements StorageOperation {}
+
+  /** Creates the staging and attempt directories if they are absent. Ends as Done. */
+  record CreateStaging(JobKey job, JobPlan plan) implements StorageOperation {}
+
+  /**
+   * Verifies the winners' files and moves them into the directory of {@code round}. Ends as Done or
+   * FilesLost.
+   *
+   * <p>All leaders pass the same {@code parts} for one round, so a file in a round's directory is
+   * never replaced or deleted, and a paused predecessor cannot disturb a later round.
+   */
+  record AssembleOutput(
+      JobKey job, JobPlan plan, int round, List<WinnerFile> parts, List<WinnerFile> badRecordFiles)
+      implements StorageOperation {}
+
+  /** Renames the round's directory to the output. Ends as Published, Tombstoned or OutputExists. */
+  record PublishOutput(JobKey job, JobPlan plan, int round) implements StorageOperation {}
+
+  /** Renames the round's directory to the tombstone. Ends as Tombstoned or Published. */
+  record TombstoneOutput(JobKey job, JobPlan plan, int round) implements StorageOperation {}
+
+  /** Deletes the staging directory of an ended job, whose plan has no splits. Ends as Done. */
+  record DeleteStaging(JobKey job, JobPlan plan) implements StorageOperation {}
+
+  /**
+   * A winner's file. It is in the attempt directory, or was moved into the directory of a round
+   * from {@code firstRound} on. The same part name in an earlier round is a revoked attempt's file.
+   */
+  record WinnerFile(int taskIndex, StagedFile file, int firstRound) {}
+}

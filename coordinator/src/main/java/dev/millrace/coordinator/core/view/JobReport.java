@@ -1,0 +1,26 @@
+package dev.millrace.coordinator.core.view;
+
+import java.util.List;
+
+/** A job's status with its input files, finished output files and reconciliation. */
+public record JobReport(
+    JobStatus status,
+    List<InputFileView> inputFiles,
+    List<String> skippedInputUris,
+    List<PartitionView> partitions,
+    Reconciliation reconciliation) {
+  /** A pinned input file. */
+  public record InputFileView(String uri, long length) {}
+
+  /** The totals that must be equal before a job commits. Checksums are sixteen hex digits. */
+  public record Reconciliation(
+      boolean balanced,
+      long plannedInputBytes,
+      long readInputBytes,
+      long producedRecords,
+      long consumedRecords,
+      long producedBytes,
+      long consumedBytes,
+      String producedChecksum,
+      String consumedChecksum) {}
+}

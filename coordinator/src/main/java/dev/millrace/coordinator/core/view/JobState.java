@@ -1,0 +1,16 @@
+package dev.millrace.coordinator.core.view;
+
+/** A job's state as clients see it. A cancelled job is a failed job. */
+public enum JobState {
+  /** No attempt has started yet. */
+  QUEUED,
+  RUNNING,
+  /** All tasks have finished, and the output is being published. */
+  COMMITTING,
+  COMMITTED,
+  FAILED;
+
+  public boolean isTerminal() {
+    return this == COMMITTED || this == FAILED;
+  }
+}

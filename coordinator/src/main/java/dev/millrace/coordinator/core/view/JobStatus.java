@@ -1,0 +1,26 @@
+package dev.millrace.coordinator.core.view;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A job's status. Its size does not depend on the number of tasks.
+ *
+ * @param counters summed over one winning attempt of each task
+ * @param phaseMillis the winning attempts' time in each phase, summed over tasks
+ * @param milestoneMillis the time from submission to each step of the job, in order
+ * @param skewedPartition the largest finished partition, if it is far above the mean
+ * @param recentFailures the latest failed attempts
+ */
+public record JobStatus(
+    JobSummary summary,
+    DataTotals totals,
+    AttemptCounts attempts,
+    Map<String, Long> counters,
+    Map<String, Long> phaseMillis,
+    Map<String, Long> milestoneMillis,
+    @Nullable PartitionView skewedPartition,
+    @Nullable String badRecordsUri,
+    List<String> warnings,
+    List<AttemptView> recentFailures) {}

@@ -1,0 +1,30 @@
+package dev.millrace.coordinator.core.view;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One row of the job list.
+ *
+ * @param progress from 0 to 1
+ * @param atRisk whether the job has missed its deadline or is estimated to miss it
+ * @param waitingFor what an active job is waiting for
+ * @param failure why the job failed
+ */
+public record JobSummary(
+    String id,
+    String name,
+    String user,
+    int priority,
+    JobState state,
+    double progress,
+    TaskCounts maps,
+    TaskCounts reduces,
+    String outputUri,
+    long submitEpochMillis,
+    @Nullable Long endEpochMillis,
+    long elapsedMillis,
+    @Nullable Long deadlineEpochMillis,
+    @Nullable Long estimatedEndEpochMillis,
+    boolean atRisk,
+    @Nullable String waitingFor,
+    @Nullable String failure) {}

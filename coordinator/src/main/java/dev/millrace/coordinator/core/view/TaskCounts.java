@@ -1,0 +1,10 @@
+package dev.millrace.coordinator.core.view;
+
+/**
+ * The progress of a job's maps or reduces.
+ *
+ * @param total the number of tasks
+ * @param running the number of attempts that hold a slot
+ * @param finished the number of tasks whose winner is durable
+ */
+public record TaskCounts(int total, int running, int finished) {}

@@ -1,0 +1,5 @@
+package dev.millrace.coordinator.core.view;
+
+/** A user token, without its secret. */
+public record TokenView(
+    String id, String user, boolean administrator, int maxPriority, long issueEpochMillis) {}
