@@ -1,0 +1,66 @@
+package dev.millrace.protocol.config;
+
+import java.nio.file.Path;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One key of the configuration file.
+ *
+ * @param defaultText the value of an absent key, as it would be written; null if there is none
+ * @param parser throws {@link IllegalArgumentException} for an invalid value
+ */
+public record ConfigKey<T>(String name, @Nullable String defaultText, Function<String, T> parser) {
+  static ConfigKey<String> ofText(String name, @Nullable String defaultText) {
+    return new ConfigKey<>(name, defaultText, text -> text);
+  }
+
+  static ConfigKey<Path> ofPath(String name) {
+    return new ConfigKey<>(name, null, Path::of);
+  }
+
+  static ConfigKey<Integer> ofInteger(
+      String name, @Nullable String defaultText, int minimum, int maximum) {
+    return new ConfigKey<>(
+        name,
+        defaultText,
+        text -> {
+          if (text.matches("[0-9]{1,9}")) {
+            int value = Integer.parseInt(text);
+            if (value >= minimum && value <= maximum) {
+              return value;
+            }
+          }
+          throw new IllegalArgumentException(
+              "expected an integer from "
+                  + minimum
+                  + " to "
+                  + maximum
+                  + ", but got '"
+                  + text
+                  + "'");
+        });
+  }
+
+  static ConfigKey<Integer> ofPort(String name, @Nullable String defaultText) {
+    return ofInteger(name, defaultText, 0, 65535);
+  }
+
+  static ConfigKey<Long> ofBytes(String name, @Nullable String defaultText, long minimumBytes) {
+    return new ConfigKey<>(
+        name,
+        defaultText,
+        text -> {
+          long bytes = ByteSizes.parseBytes(text);
+          if (bytes < minimumBytes) {
+            throw new IllegalArgumentException(
+                "expected at least "
+                    + ByteSizes.formatBytes(minimumBytes)
+                    + ", but got '"
+                    + text
+                    + "'");
+          }
+          return bytes;
+        });
+  }
+}

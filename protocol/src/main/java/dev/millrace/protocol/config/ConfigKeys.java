@@ -1,0 +1,85 @@
+package dev.millrace.protocol.config;
+
+import static dev.millrace.protocol.config.ConfigKey.ofBytes;
+import static dev.millrace.protocol.config.ConfigKey.ofInteger;
+import static dev.millrace.protocol.config.ConfigKey.ofPath;
+import static dev.millrace.protocol.config.ConfigKey.ofPort;
+import static dev.millrace.protocol.config.ConfigKey.ofText;
+
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Every key of the configuration file. */
+public final class ConfigKeys {
+  private static final Map<String, ConfigKey<?>> KEYS_BY_NAME = new TreeMap<>();
+
+  /** The control addresses of all coordinators, standbys included. */
+  public static final ConfigKey<List<HostPort>> COORDINATORS =
+      registerKey(new ConfigKey<>("coordinators", null, HostPort::parseList));
+
+  /** The directory that holds the cluster secret and certificate. */
+  public static final ConfigKey<Path> KEY_DIRECTORY = registerKey(ofPath("key-directory"));
+
+  /** The address on which a node listens. */
+  public static final ConfigKey<String> BIND_HOST = registerKey(ofText("bind-host", "127.0.0.1"));
+
+  /** The host at which others reach this node; see {@link NodeConfig#getAdvertisedHost}. */
+  public static final ConfigKey<String> ADVERTISED_HOST =
+      registerKey(ofText("advertised-host", null));
+
+  public static final ConfigKey<String> COORDINATOR_ID =
+      registerKey(ofText("coordinator.id", null));
+
+  /** The {@code file:} or {@code hdfs:} directory that holds the coordinator's log. */
+  public static final ConfigKey<String> STATE_URI =
+      registerKey(ofText("coordinator.state-uri", null));
+
+  public static final ConfigKey<Integer> CONTROL_PORT =
+      registerKey(ofPort("coordinator.control-port", "7401"));
+
+  public static final ConfigKey<Integer> HTTP_PORT =
+      registerKey(ofPort("coordinator.http-port", "7400"));
+
+  /** Unique in the cluster. If absent, it is derived from the host and the data directory. */
+  public static final ConfigKey<String> WORKER_ID = registerKey(ofText("worker.id", null));
+
+  public static final ConfigKey<Path> WORKER_DATA_DIRECTORY =
+      registerKey(ofPath("worker.data-directory"));
+
+  /** Concurrent tasks. If absent, as many as both the processors and the memory allow. */
+  public static final ConfigKey<Integer> WORKER_SLOTS =
+      registerKey(ofInteger("worker.slots", null, 1, 1024));
+
+  /** The heap of one executor, and also the limit for a task's child processes. */
+  public static final ConfigKey<Long> WORKER_TASK_MEMORY =
+      registerKey(ofBytes("worker.task-memory", "1g", 32L << 20));
+
+  /** The local disk space that one attempt may use. */
+  public static final ConfigKey<Long> WORKER_SCRATCH_LIMIT =
+      registerKey(ofBytes("worker.scratch-limit", null, 1L << 20));
+
+  /** The port on which the shuffle server listens; 0 selects a free port. */
+  public static final ConfigKey<Integer> WORKER_PORT = registerKey(ofPort("worker.port", "0"));
+
+  /** The port at which others reach the shuffle server, if it differs from the bound port. */
+  public static final ConfigKey<Integer> WORKER_ADVERTISED_PORT =
+      registerKey(ofInteger("worker.advertised-port", null, 1, 65535));
+
+  /** Additional JVM options for executors, separated by spaces. */
+  public static final ConfigKey<String> WORKER_EXECUTOR_OPTIONS =
+      registerKey(ofText("worker.executor-options", null));
+
+  private ConfigKeys() {}
+
+  static Map<String, ConfigKey<?>> getKeysByName() {
+    return Collections.unmodifiableMap(KEYS_BY_NAME);
+  }
+
+  private static <T> ConfigKey<T> registerKey(ConfigKey<T> key) {
+    KEYS_BY_NAME.put(key.name(), key);
+    return key;
+  }
+}

@@ -1,0 +1,145 @@
+package dev.millrace.protocol.transport;
+
+import com.google.protobuf.MessageLite;
+import com.google.protobuf.Parser;
+import dev.millrace.protocol.config.HostPort;
+import dev.millrace.protocol.security.ClusterKeys;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ProtocolException;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An authenticated connection that receives messages of type {@code I} and sends type {@code O}.
+ *
+ * <p>One thread receives. Any thread may send or close, and neither blocks. A failure to send
+ * closes the connection, so the receiver observes every failure.
+ */
+public final class MessageConnection<I, O extends MessageLite> implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(MessageConnection.class);
+  private static final long MAX_QUEUED_BYTES = 2L * Frames.MAX_FRAME_BYTES;
+  private static final int BUFFER_BYTES = 4096;
+
+  // The TCP socket, even under TLS: closing a TLS socket writes to the peer, which can block.
+  private final Socket socket;
+  private final DataInputStream input;
+  private final DataOutputStream output;
+  private final Parser<I> parser;
+  private final Queue<O> sendQueue = new ConcurrentLinkedQueue<>();
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private final Thread sender;
+  private volatile boolean closing;
+
+  MessageConnection(Socket socket, Socket transport, Parser<I> parser) throws IOException {
+    this.socket = socket;
+    this.parser = parser;
+    input = new DataInputStream(new BufferedInputStream(transport.getInputStream(), BUFFER_BYTES));
+    output =
+        new DataOutputStream(new BufferedOutputStream(transport.getOutputStream(), BUFFER_BYTES));
+    socket.setSoTimeout(0);
+    sender = Thread.ofVirtual().name("message-sender").unstarted(this::sendQueuedMessages);
+    sender.start();
+  }
+
+  /**
+   * Connects to a {@link MessageServer}.
+   *
+   * @param timeout applies to connecting and to each read of the handshake
+   * @throws HandshakeException if the server has another protocol version or cluster secret
+   */
+  public static <I, O extends MessageLite> MessageConnection<I, O> connect(
+      HostPort address, ClusterKeys keys, Parser<I> parser, Duration timeout) throws IOException {
+    Socket socket = new Socket();
+    try {
+      socket.setTcpNoDelay(true);
+      socket.setSoTimeout((int) timeout.toMillis());
+      socket.connect(address.resolveAddress(), (int) timeout.toMillis());
+      Socket transport =
+          new Handshake(keys, Handshake.PROTOCOL_VERSION)
+              .authenticateAsClient(socket, !socket.getInetAddress().isLoopbackAddress());
+      return new MessageConnection<>(socket, transport, parser);
+    } catch (IOException | RuntimeException e) {
+      Closeables.closeQuietly(socket);
+      throw e;
+    }
+  }
+
+  /** Blocks until the next message. After any exception the connection must be closed. */
+  public I receive() throws IOException {
+    return Frames.readFrame(input, parser, Frames.MAX_FRAME_BYTES);
+  }
+
+  /** Makes {@link #receive} fail when no byte arrives within {@code timeout}. */
+  public void setReceiveTimeout(Duration timeout) throws IOException {
+    socket.setSoTimeout((int) timeout.toMillis());
+  }
+
+  /** Queues {@code message}. A closed connection discards it. */
+  public void send(O message) {
+    if (closing) {
+      return;
+    }
+    if (queuedBytes.addAndGet(message.getSerializedSize()) > MAX_QUEUED_BYTES) {
+      LOG.warn(
+          "Disconnecting {}: more than {} bytes are unsent", getRemoteAddress(), MAX_QUEUED_BYTES);
+      close();
+      return;
+    }
+    sendQueue.add(message);
+    LockSupport.unpark(sender);
+  }
+
+  public InetSocketAddress getRemoteAddress() {
+    return (InetSocketAddress) socket.getRemoteSocketAddress();
+  }
+
+  /** Closes the connection once the queued messages have been sent. */
+  public void closeAfterSending() {
+    closing = true;
+    LockSupport.unpark(sender);
+  }
+
+  /** Closes the connection and discards the queued messages. */
+  @Override
+  public void close() {
+    Closeables.closeQuietly(socket);
+    closeAfterSending();
+  }
+
+  private void sendQueuedMessages() {
+    try (socket) {
+      while (true) {
+        boolean isLastBatch = closing;
+        for (O message = sendQueue.poll(); message != null; message = sendQueue.poll()) {
+          Frames.writeFrame(output, message);
+          queuedBytes.addAndGet(-message.getSerializedSize());
+        }
+        output.flush();
+        if (isLastBatch) {
+          return;
+        }
+        while (sendQueue.isEmpty() && !closing) {
+          LockSupport.park(this);
+        }
+      }
+    } catch (ProtocolException e) {
+      LOG.error("Cannot send to {}: {}", getRemoteAddress(), e.getMessage());
+    } catch (IOException e) {
+      LOG.debug("Cannot send to {}", getRemoteAddress(), e);
+    } finally {
+      closing = true;
+      sendQueue.clear();
+    }
+  }
+}
