@@ -1,0 +1,21 @@
+package dev.millrace.storage;
+
+/**
+ * The metadata of a path. For a symbolic link, all but {@code path} describes the link's target.
+ *
+ * @param fileId the inode number, which is the same on every machine that shares the file
+ */
+public record FileStatus(
+    StoragePath path, Kind kind, String fileId, long length, long modificationTimeNanos) {
+  /** The type of a directory entry. */
+  public enum Kind {
+    FILE,
+    DIRECTORY,
+    /** A pipe, socket, device or dangling symbolic link. */
+    OTHER
+  }
+
+  public boolean isDirectory() {
+    return kind == Kind.DIRECTORY;
+  }
+}

@@ -1,0 +1,36 @@
+package dev.millrace.storage;
+
+import java.time.Instant;
+
+/** An input file's canonical path and its identity at submission. */
+public record InputFile(StoragePath path, String fileId, long length, long modificationTimeNanos) {
+  public Compression getCompression() {
+    return Compression.fromFileName(path.getName());
+  }
+
+  /**
+   * Compares the file in {@code storage} with this identity. Readers call it before and after
+   * reading, and after a read error.
+   *
+   * @throws InputChangedException if the file was deleted, replaced or modified
+   */
+  public void verifyUnchanged(Storage storage) throws StorageException {
+    FileStatus status =
+        storage
+            .findStatus(path)
+            .orElseThrow(() -> new InputChangedException(path, "it no longer exists"));
+    if (!status.fileId().equals(fileId)) {
+      throw new InputChangedException(path, "another file replaced it");
+    }
+    if (status.length() != length) {
+      throw new InputChangedException(
+          path, "its length was " + length + " bytes and is now " + status.length());
+    }
+    if (status.modificationTimeNanos() != modificationTimeNanos) {
+      throw new InputChangedException(
+          path,
+          "its modification time is now "
+              + Instant.EPOCH.plusNanos(status.modificationTimeNanos()));
+    }
+  }
+}

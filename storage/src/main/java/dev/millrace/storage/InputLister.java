@@ -1,0 +1,168 @@
+package dev.millrace.storage;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/** Expands the inputs of one job into a manifest. */
+final class InputLister {
+  private final Storage storage;
+  private final Map<String, InputFile> filesByIdentity = new HashMap<>();
+  private final Map<StoragePath, List<LocatedStatus.Block>> blocks = new HashMap<>();
+  private final Set<StoragePath> skippedPaths = new TreeSet<>();
+
+  /** Whether each visited directory has an input file. Also ends symbolic link cycles. */
+  private final Map<StoragePath, Boolean> visitedDirectories = new HashMap<>();
+
+  InputLister(Storage storage) {
+    this.storage = storage;
+  }
+
+  InputManifest listInputs(List<StoragePath> inputs) throws StorageException {
+    if (inputs.isEmpty()) {
+      throw new StorageException("The job has no input");
+    }
+    for (StoragePath input : inputs) {
+      addInput(input);
+    }
+    List<InputFile> files =
+        filesByIdentity.values().stream().sorted(Comparator.comparing(InputFile::path)).toList();
+    files.forEach(file -> skippedPaths.remove(file.path()));
+    skippedPaths.removeAll(visitedDirectories.keySet());
+    return new InputManifest(files, List.copyOf(skippedPaths), blocks);
+  }
+
+  private void addInput(StoragePath input) throws StorageException {
+    boolean found = false;
+    // An existing path is literal, whatever characters it contains.
+    Optional<FileStatus> literal = findLiteral(input);
+    if (literal.isPresent()) {
+      found = addPath(literal.get());
+    } else if (Glob.isPattern(input.path())) {
+      for (String pattern : Glob.expandBraces(input.path())) {
+        found |= addMatches(input.withPath("/"), List.of(pattern.substring(1).split("/", -1)));
+      }
+    } else {
+      throw new StorageException("Input does not exist: " + input);
+    }
+    if (!found) {
+      throw new StorageException(
+          "Input matches no files: "
+              + input
+              + (skippedPaths.isEmpty() ? "" : " (names that start with _ or . are skipped)"));
+    }
+  }
+
+  private Optional<FileStatus> findLiteral(StoragePath path) throws StorageException {
+    try {
+      return storage.findStatus(path);
+    } catch (StorageException e) {
+      if (e instanceof StorageUnavailableException || !path.path().contains("{")) {
+        throw e;
+      }
+      return Optional.empty(); // A list of alternatives can be longer than any valid name.
+    }
+  }
+
+  /** Adds the matches of {@code patterns}, one for each path component, below {@code base}. */
+  private boolean addMatches(StoragePath base, List<String> patterns) throws StorageException {
+    if (patterns.isEmpty()) {
+      Optional<FileStatus> status = storage.findStatus(base);
+      return status.isPresent() && addPath(status.get());
+    }
+    String pattern = patterns.getFirst();
+    List<String> remaining = patterns.subList(1, patterns.size());
+    if (!Glob.isPattern(pattern)
+        || (!pattern.contains("*") && storage.exists(base.resolve(pattern)))) {
+      return addMatches(base.resolve(pattern), remaining);
+    }
+    Predicate<String> matcher = Glob.compileName(pattern);
+    if (storage.findStatus(base).filter(FileStatus::isDirectory).isEmpty()) {
+      return false;
+    }
+    boolean found = false;
+    for (LocatedStatus entry : storage.listLocated(base)) {
+      StoragePath path = entry.status().path();
+      if (!matcher.test(path.getName())) {
+        continue;
+      }
+      if (isHidden(path.getName()) && !isHidden(pattern)) {
+        skippedPaths.add(path);
+      } else if (remaining.isEmpty()) {
+        found |= addEntry(entry);
+      } else if (entry.status().isDirectory()) {
+        found |= addMatches(path, remaining);
+      }
+    }
+    return found;
+  }
+
+  private boolean addPath(FileStatus status) throws StorageException {
+    return status.isDirectory()
+        ? addDirectory(status.path())
+        : addEntry(storage.listLocated(status.path()).getFirst());
+  }
+
+  /** Adds {@code entry} and returns whether it is, or contains, an input file. */
+  private boolean addEntry(LocatedStatus entry) throws StorageException {
+    StoragePath path = entry.status().path();
+    return switch (entry.status().kind()) {
+      case FILE -> {
+        addFile(entry);
+        yield true;
+      }
+      case DIRECTORY -> addDirectory(path);
+      case OTHER ->
+          throw new StorageException(
+              "Input is a dangling symbolic link, pipe, socket or device: " + path);
+    };
+  }
+
+  private boolean addDirectory(StoragePath path) throws StorageException {
+    StoragePath directory = storage.resolveCanonicalPath(path);
+    Boolean previous = visitedDirectories.putIfAbsent(directory, false);
+    if (previous != null) {
+      return previous;
+    }
+    boolean found = false;
+    for (LocatedStatus entry : storage.listLocated(directory)) {
+      if (isHidden(entry.status().path().getName())) {
+        skippedPaths.add(entry.status().path());
+      } else {
+        found |= addEntry(entry);
+      }
+    }
+    visitedDirectories.put(directory, found);
+    return found;
+  }
+
+  private void addFile(LocatedStatus entry) throws StorageException {
+    FileStatus status = entry.status();
+    if (entry.openForWriting()) {
+      throw new StorageException("Input file is still open for writing: " + status.path());
+    }
+    StoragePath path = storage.resolveCanonicalPath(status.path());
+    InputFile file =
+        new InputFile(path, status.fileId(), status.length(), status.modificationTimeNanos());
+    filesByIdentity.merge(
+        storage.identifyNamespace(path) + path.path(),
+        file,
+        (first, second) -> first.path().compareTo(second.path()) <= 0 ? first : second);
+    if (filesByIdentity.size() > InputManifest.MAX_FILE_COUNT) {
+      throw new StorageException(
+          "The input has more than " + InputManifest.MAX_FILE_COUNT + " files");
+    }
+    if (!entry.blocks().isEmpty()) {
+      blocks.put(path, entry.blocks());
+    }
+  }
+
+  private static boolean isHidden(String name) {
+    return name.startsWith("_") || name.startsWith(".");
+  }
+}

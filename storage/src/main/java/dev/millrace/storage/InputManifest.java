@@ -1,0 +1,76 @@
+package dev.millrace.storage;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The pinned input of a job.
+ *
+ * @param files at least one, each once, in the unsigned byte order of their canonical paths
+ * @param skippedPaths entries left out because their names start with {@code _} or {@code .}
+ * @param blocks block locations at submission, for the files that have any
+ */
+public record InputManifest(
+    List<InputFile> files,
+    List<StoragePath> skippedPaths,
+    Map<StoragePath, List<LocatedStatus.Block>> blocks) {
+  public static final int MAX_FILE_COUNT = 1_000_000;
+
+  /** Three replicas, each by name and by address. */
+  private static final int MAX_HOSTS_PER_SPLIT = 6;
+
+  /**
+   * Lists {@code inputs}: files, directories (recursively) and globs.
+   *
+   * @throws StorageException with a message for the user, if an input matches no file or a file is
+   *     still being written
+   */
+  public static InputManifest pinInputs(Storage storage, List<StoragePath> inputs)
+      throws StorageException {
+    return new InputLister(storage).listInputs(inputs);
+  }
+
+  public long getTotalBytes() {
+    return files.stream().mapToLong(InputFile::length).sum();
+  }
+
+  /**
+   * Returns names and addresses of the hosts that store the most bytes of {@code split}, best
+   * first.
+   */
+  public List<String> findHosts(InputSplit split) {
+    Map<String, Long> bytesByHost = new LinkedHashMap<>();
+    for (InputSplit.Range range : split.ranges()) {
+      List<LocatedStatus.Block> fileBlocks = blocks.getOrDefault(range.file().path(), List.of());
+      long rangeEnd = range.offset() + range.length();
+      for (int index = findBlockIndex(fileBlocks, range.offset());
+          index < fileBlocks.size() && fileBlocks.get(index).offset() < rangeEnd;
+          index++) {
+        LocatedStatus.Block block = fileBlocks.get(index);
+        long overlap =
+            Math.min(rangeEnd, block.offset() + block.length())
+                - Math.max(range.offset(), block.offset());
+        block.hosts().forEach(host -> bytesByHost.merge(host, overlap, Long::sum));
+      }
+    }
+    long mostBytes = bytesByHost.values().stream().reduce(0L, Math::max);
+    return bytesByHost.entrySet().stream()
+        .filter(entry -> entry.getValue() * 2 >= mostBytes)
+        .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+        .limit(MAX_HOSTS_PER_SPLIT)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private static int findBlockIndex(List<LocatedStatus.Block> blocks, long offset) {
+    int index =
+        Collections.binarySearch(
+            blocks,
+            new LocatedStatus.Block(offset, 0, List.of()),
+            Comparator.comparingLong(LocatedStatus.Block::offset));
+    return index >= 0 ? index : Math.max(0, -index - 2);
+  }
+}

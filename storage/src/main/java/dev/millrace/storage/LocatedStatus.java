@@ -1,0 +1,14 @@
+package dev.millrace.storage;
+
+import java.util.List;
+
+/**
+ * A status with the locations of the file's data.
+ *
+ * @param blocks in file order; empty where storage has no notion of locality
+ * @param openForWriting whether storage knows of a writer that has not closed the file
+ */
+public record LocatedStatus(FileStatus status, List<Block> blocks, boolean openForWriting) {
+  /** A byte range of a file, and the names and addresses of the hosts with an intact replica. */
+  public record Block(long offset, long length, List<String> hosts) {}
+}

@@ -1,0 +1,78 @@
+package dev.millrace.storage;
+
+import dev.millrace.storage.file.FileStorage;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Optional;
+
+/** Passes each call to the storage system that its path names. A process needs one instance. */
+public final class RoutingStorage implements Storage {
+  private final Storage local = new FileStorage();
+
+  @Override
+  public Optional<FileStatus> findStatus(StoragePath path) throws StorageException {
+    return selectStorage(path).findStatus(path);
+  }
+
+  @Override
+  public List<FileStatus> listDirectory(StoragePath directory) throws StorageException {
+    return selectStorage(directory).listDirectory(directory);
+  }
+
+  @Override
+  public List<LocatedStatus> listLocated(StoragePath path) throws StorageException {
+    return selectStorage(path).listLocated(path);
+  }
+
+  @Override
+  public StoragePath resolveCanonicalPath(StoragePath path) throws StorageException {
+    return selectStorage(path).resolveCanonicalPath(path);
+  }
+
+  @Override
+  public String identifyNamespace(StoragePath path) throws StorageException {
+    return selectStorage(path).identifyNamespace(path);
+  }
+
+  @Override
+  public InputStream openFile(StoragePath file, long offset) throws StorageException {
+    return selectStorage(file).openFile(file, offset);
+  }
+
+  @Override
+  public StorageOutput createFile(StoragePath file) throws StorageException {
+    return selectStorage(file).createFile(file);
+  }
+
+  @Override
+  public void createDirectory(StoragePath directory) throws StorageException {
+    selectStorage(directory).createDirectory(directory);
+  }
+
+  @Override
+  public void publishIfAbsent(StoragePath source, StoragePath target) throws StorageException {
+    selectStorage(source).publishIfAbsent(source, target);
+  }
+
+  @Override
+  public void moveFile(StoragePath source, StoragePath target) throws StorageException {
+    selectStorage(source).moveFile(source, target);
+  }
+
+  @Override
+  public void syncDirectory(StoragePath directory) throws StorageException {
+    selectStorage(directory).syncDirectory(directory);
+  }
+
+  @Override
+  public void deleteRecursively(StoragePath path) throws StorageException {
+    selectStorage(path).deleteRecursively(path);
+  }
+
+  private Storage selectStorage(StoragePath path) throws StorageException {
+    if (!path.isLocal()) {
+      throw new StorageException("Unsupported storage system: " + path);
+    }
+    return local;
+  }
+}

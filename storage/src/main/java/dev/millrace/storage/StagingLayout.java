@@ -1,0 +1,59 @@
+package dev.millrace.storage;
+
+import java.util.UUID;
+
+/**
+ * The hidden directory, beside a job's output directory, in which its output is assembled.
+ *
+ * <pre>
+ * .millrace-SUBMISSION/attempts/    one file for each attempt
+ *                      output/      the winners; renamed to the output directory to commit
+ *                      tombstone/   output/ is renamed to this to rule out a commit
+ * </pre>
+ *
+ * @param submissionId never reused
+ */
+public record StagingLayout(StoragePath outputDirectory, UUID submissionId) {
+  /** Returns the name of a partition's file in the output directory. */
+  public static String formatPartName(int partitionIndex) {
+    String digits = Integer.toString(partitionIndex);
+    return "part-" + "0".repeat(Math.max(0, 5 - digits.length())) + digits;
+  }
+
+  /**
+   * Returns whether this machine shares the job's output storage with the coordinator, which
+   * created {@code attemptDirectory} under a unique name before it defined the job.
+   */
+  public static boolean isShared(Storage storage, StoragePath attemptDirectory)
+      throws StorageException {
+    return !attemptDirectory.isLocal() || storage.exists(attemptDirectory);
+  }
+
+  public StoragePath getRoot() {
+    return outputDirectory.getParent().resolve(".millrace-" + submissionId);
+  }
+
+  public StoragePath getAttemptDirectory() {
+    return getRoot().resolve("attempts");
+  }
+
+  public StoragePath getAssemblyDirectory() {
+    return getRoot().resolve("output");
+  }
+
+  public StoragePath getTombstone() {
+    return getRoot().resolve("tombstone");
+  }
+
+  /** Returns where a committed job's skipped records are kept. Input listings skip this name. */
+  public StoragePath getBadRecordDirectory() {
+    return outputDirectory.getParent().resolve("_bad-records-" + submissionId);
+  }
+
+  /** Creates the attempt and assembly directories, and the output directory's missing ancestors. */
+  public void createDirectories(Storage storage) throws StorageException {
+    storage.createDirectories(getRoot());
+    storage.createDirectory(getAttemptDirectory());
+    storage.createDirectory(getAssemblyDirectory());
+  }
+}

@@ -1,0 +1,110 @@
+package dev.millrace.storage;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A thread-safe hierarchical file store. {@link RoutingStorage} serves every supported URI.
+ *
+ * <p>Only {@link #createDirectories} creates parent directories, so renaming a directory away
+ * fences everyone who would write into it. Streams report failures as {@link StorageException}s
+ * too.
+ */
+public interface Storage extends AutoCloseable {
+  /** Returns the status of {@code path}, or empty if it does not exist. */
+  Optional<FileStatus> findStatus(StoragePath path) throws StorageException;
+
+  default boolean exists(StoragePath path) throws StorageException {
+    return findStatus(path).isPresent();
+  }
+
+  /** Returns the entries of {@code directory} in no particular order. */
+  List<FileStatus> listDirectory(StoragePath directory) throws StorageException;
+
+  /** Returns the entries of a directory, or a file itself, with block locations. */
+  default List<LocatedStatus> listLocated(StoragePath path) throws StorageException {
+    FileStatus status = findStatus(path).orElseThrow(() -> new PathNotFoundException(path));
+    List<FileStatus> entries = status.isDirectory() ? listDirectory(path) : List.of(status);
+    return entries.stream().map(entry -> new LocatedStatus(entry, List.of(), false)).toList();
+  }
+
+  /** Resolves symbolic links and the default authority in {@code path}, which need not exist. */
+  StoragePath resolveCanonicalPath(StoragePath path) throws StorageException;
+
+  /**
+   * Returns a value that is equal for all authorities that name the storage system of {@code path}.
+   */
+  default String identifyNamespace(StoragePath path) throws StorageException {
+    return path.scheme();
+  }
+
+  /** Opens an unbuffered stream from byte {@code offset} to the end of {@code file}. */
+  InputStream openFile(StoragePath file, long offset) throws StorageException;
+
+  /** Returns the content of a small file. */
+  default byte[] readFile(StoragePath file) throws StorageException {
+    try (InputStream input = openFile(file, 0)) {
+      return input.readAllBytes();
+    } catch (StorageException e) {
+      throw e;
+    } catch (IOException e) {
+      throw new StorageUnavailableException("Cannot read " + file + ": " + e, e);
+    }
+  }
+
+  /**
+   * Creates {@code file}.
+   *
+   * @throws PathExistsException if it exists
+   * @throws PathNotFoundException if its parent does not exist
+   */
+  StorageOutput createFile(StoragePath file) throws StorageException;
+
+  /**
+   * Durably creates {@code directory} unless it exists.
+   *
+   * @throws PathNotFoundException if its parent does not exist
+   */
+  void createDirectory(StoragePath directory) throws StorageException;
+
+  /** Durably creates {@code directory} and its missing ancestors. */
+  default void createDirectories(StoragePath directory) throws StorageException {
+    try {
+      createDirectory(directory);
+    } catch (PathNotFoundException e) {
+      createDirectories(directory.getParent());
+      createDirectory(directory);
+    }
+  }
+
+  /**
+   * Atomically and durably moves a file or a non-empty directory to {@code target} if that is
+   * absent. Of several callers with one target, or with one source directory, at most one succeeds.
+   *
+   * <p>A lost reply can hide a success behind any exception, because the storage client may have
+   * repeated the request. A caller that must know the outcome inspects storage afterwards.
+   *
+   * @throws PathExistsException if {@code target} exists
+   * @throws PathNotFoundException if {@code source} or the parent of {@code target} does not exist
+   */
+  void publishIfAbsent(StoragePath source, StoragePath target) throws StorageException;
+
+  /**
+   * Atomically moves a file to a target that no other source competes for. The move is durable
+   * after {@link #syncDirectory} on the target's parent.
+   *
+   * @throws PathNotFoundException if {@code source} or the parent of {@code target} does not exist
+   */
+  void moveFile(StoragePath source, StoragePath target) throws StorageException;
+
+  /** Makes the current entries of {@code directory} durable, whoever created them. */
+  void syncDirectory(StoragePath directory) throws StorageException;
+
+  /** Deletes a file or a directory tree if it exists. Not atomic, and follows no symbolic link. */
+  void deleteRecursively(StoragePath path) throws StorageException;
+
+  @Override
+  default void close() {}
+}

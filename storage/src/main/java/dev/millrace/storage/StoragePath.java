@@ -1,0 +1,124 @@
+package dev.millrace.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * An absolute, normalized path in a storage system, written {@code file:///a/b} or {@code
+ * hdfs://authority/a/b}.
+ *
+ * <p>As in Hadoop, the text is literal: {@code %}, {@code #} and spaces are ordinary characters.
+ * Convert a local path with {@link #of(Path)}, never through {@link Path#toUri()}. Paths are
+ * ordered by the unsigned bytes of their UTF-8 text.
+ */
+public record StoragePath(String scheme, String authority, String path)
+    implements Comparable<StoragePath> {
+  public static final String FILE_SCHEME = "file";
+  public static final String HDFS_SCHEME = "hdfs";
+
+  private static final Pattern URI_PATTERN =
+      Pattern.compile("([A-Za-z][A-Za-z0-9+.-]*):(?=/)(?://([^/]*))?(.*)", Pattern.DOTALL);
+
+  public StoragePath {
+    if (!scheme.equals(FILE_SCHEME) && !scheme.equals(HDFS_SCHEME)) {
+      throw new IllegalArgumentException(
+          "Unsupported URI scheme '" + scheme + ":'; use file: or hdfs:");
+    }
+    if (scheme.equals(FILE_SCHEME) && !authority.isEmpty()) {
+      throw new IllegalArgumentException(
+          "file://" + authority + path + " names a host; write file:///absolute/path");
+    }
+    if (!path.startsWith("/") || path.indexOf('\0') >= 0) {
+      throw new IllegalArgumentException("Path must be absolute and contain no NUL: " + path);
+    }
+    if (path.endsWith("/") || path.contains("//") || path.contains("/.")) {
+      path = normalizePath(path);
+    }
+  }
+
+  /**
+   * Parses a URI, or a local path, which may be relative to the working directory.
+   *
+   * @throws IllegalArgumentException with a message for the user
+   */
+  public static StoragePath parse(String text) {
+    if (text.isEmpty()) {
+      throw new IllegalArgumentException("Path is empty");
+    }
+    Matcher matcher = URI_PATTERN.matcher(text);
+    if (!matcher.matches()) {
+      return of(Path.of(text));
+    }
+    return new StoragePath(
+        matcher.group(1).toLowerCase(Locale.ROOT),
+        Objects.requireNonNullElse(matcher.group(2), ""),
+        matcher.group(3).isEmpty() ? "/" : matcher.group(3));
+  }
+
+  public static StoragePath of(Path localPath) {
+    return new StoragePath(FILE_SCHEME, "", localPath.toAbsolutePath().toString());
+  }
+
+  public boolean isLocal() {
+    return scheme.equals(FILE_SCHEME);
+  }
+
+  public boolean isRoot() {
+    return path.length() == 1;
+  }
+
+  /** Returns the last component, which is empty for the root. */
+  public String getName() {
+    return path.substring(path.lastIndexOf('/') + 1);
+  }
+
+  /** Returns the parent directory. The root is its own parent. */
+  public StoragePath getParent() {
+    return withPath(path.substring(0, Math.max(1, path.lastIndexOf('/'))));
+  }
+
+  public StoragePath resolve(String relativePath) {
+    return withPath(path + "/" + relativePath);
+  }
+
+  /** Returns {@code absolutePath} in the same storage system. */
+  public StoragePath withPath(String absolutePath) {
+    return new StoragePath(scheme, authority, absolutePath);
+  }
+
+  /** Returns whether this path is {@code ancestor} or lies below it. */
+  public boolean startsWith(StoragePath ancestor) {
+    return equals(ancestor) || toString().startsWith(ancestor + (ancestor.isRoot() ? "" : "/"));
+  }
+
+  @Override
+  public int compareTo(StoragePath other) {
+    return Arrays.compareUnsigned(toString().getBytes(UTF_8), other.toString().getBytes(UTF_8));
+  }
+
+  /** Returns the URI, which {@link #parse} accepts. */
+  @Override
+  public String toString() {
+    return scheme + "://" + authority + path;
+  }
+
+  private static String normalizePath(String path) {
+    Deque<String> names = new ArrayDeque<>();
+    for (String name : path.split("/", -1)) {
+      if (name.equals("..")) {
+        names.pollLast();
+      } else if (!name.isEmpty() && !name.equals(".")) {
+        names.add(name);
+      }
+    }
+    return "/" + String.join("/", names);
+  }
+}

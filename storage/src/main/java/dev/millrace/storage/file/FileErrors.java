@@ -1,0 +1,63 @@
+package dev.millrace.storage.file;
+
+import dev.millrace.storage.PathExistsException;
+import dev.millrace.storage.PathNotFoundException;
+import dev.millrace.storage.StorageException;
+import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.StorageUnavailableException;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.NotDirectoryException;
+import java.util.List;
+import java.util.Objects;
+
+/** Classifies the JDK's file system exceptions. */
+final class FileErrors {
+  /** The JDK exposes these errno values only as their strerror text. */
+  private static final List<String> PERMANENT_REASONS =
+      List.of(
+          "Is a directory",
+          "Read-only file system",
+          "File name too long",
+          "File too large",
+          "Too many levels of symbolic links",
+          "Operation not permitted",
+          "Operation not supported",
+          "Invalid argument",
+          "Invalid cross-device link");
+
+  private FileErrors() {}
+
+  static StorageException translateException(StoragePath path, IOException cause) {
+    return switch (cause) {
+      case StorageException translated -> translated;
+      case NoSuchFileException _ -> new PathNotFoundException(path);
+      case FileAlreadyExistsException _ -> new PathExistsException(path);
+      case AccessDeniedException _ -> new StorageException("Permission denied: " + path, cause);
+      default -> {
+        String reason = getReason(cause);
+        yield isNotDirectory(cause) || PERMANENT_REASONS.stream().anyMatch(reason::startsWith)
+            ? new StorageException(reason + ": " + path, cause)
+            : new StorageUnavailableException(reason + ": " + path, cause);
+      }
+    };
+  }
+
+  /** Returns whether {@code cause} is ENOTDIR. */
+  static boolean isNotDirectory(IOException cause) {
+    return getReason(cause).equals("Not a directory");
+  }
+
+  private static String getReason(IOException cause) {
+    String reason =
+        switch (cause) {
+          case NotDirectoryException _ -> "Not a directory";
+          case FileSystemException exception -> exception.getReason();
+          default -> cause.getMessage();
+        };
+    return Objects.requireNonNullElse(reason, cause.getClass().getSimpleName());
+  }
+}

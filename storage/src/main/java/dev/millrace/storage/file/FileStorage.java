@@ -1,0 +1,227 @@
+package dev.millrace.storage.file;
+
+import static dev.millrace.storage.file.FileErrors.translateException;
+import static java.util.Objects.requireNonNull;
+
+import dev.millrace.storage.FileStatus;
+import dev.millrace.storage.PathExistsException;
+import dev.millrace.storage.PathNotFoundException;
+import dev.millrace.storage.Storage;
+import dev.millrace.storage.StorageException;
+import dev.millrace.storage.StorageOutput;
+import dev.millrace.storage.StoragePath;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** Storage on a POSIX file system. */
+public final class FileStorage implements Storage {
+  /** Bounds the direct buffer through which the JDK copies each read and write. */
+  static final int MAX_TRANSFER_BYTES = 256 << 10;
+
+  private static final String ATTRIBUTES =
+      "unix:ino,size,lastModifiedTime,isDirectory,isRegularFile";
+
+  @Override
+  public Optional<FileStatus> findStatus(StoragePath path) throws StorageException {
+    Optional<FileStatus> status = readStatus(path, LinkOption.NOFOLLOW_LINKS);
+    boolean possiblyLink = status.isPresent() && status.get().kind() == FileStatus.Kind.OTHER;
+    return possiblyLink ? readStatus(path).or(() -> status) : status;
+  }
+
+  @Override
+  public List<FileStatus> listDirectory(StoragePath directory) throws StorageException {
+    List<FileStatus> entries = new ArrayList<>();
+    try {
+      for (Path entry : listEntries(toLocalPath(directory))) {
+        StoragePath path = StoragePath.of(entry);
+        // An undecodable name would otherwise look like a file that was deleted meanwhile.
+        if (!toLocalPath(path).equals(entry)) {
+          throw new StorageException("File name is not valid UTF-8: " + path);
+        }
+        findStatus(path).ifPresent(entries::add);
+      }
+    } catch (IOException e) {
+      throw translateException(directory, e);
+    }
+    return entries;
+  }
+
+  @Override
+  public StoragePath resolveCanonicalPath(StoragePath path) throws StorageException {
+    try {
+      return StoragePath.of(toLocalPath(path).toRealPath());
+    } catch (NoSuchFileException e) {
+      return resolveCanonicalPath(path.getParent()).resolve(path.getName());
+    } catch (IOException e) {
+      throw translateException(path, e);
+    }
+  }
+
+  @Override
+  public InputStream openFile(StoragePath file, long offset) throws StorageException {
+    try {
+      return new FileInput(file, FileChannel.open(toLocalPath(file)), offset);
+    } catch (IOException e) {
+      throw translateException(file, e);
+    }
+  }
+
+  @Override
+  public StorageOutput createFile(StoragePath file) throws StorageException {
+    try {
+      return new FileOutput(
+          this,
+          file,
+          FileChannel.open(
+              toLocalPath(file), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE));
+    } catch (IOException e) {
+      throw translateException(file, e);
+    }
+  }
+
+  @Override
+  public void createDirectory(StoragePath directory) throws StorageException {
+    Path localPath = toLocalPath(directory);
+    try {
+      Files.createDirectory(localPath);
+    } catch (IOException e) {
+      if (!Files.isDirectory(localPath)) {
+        throw translateException(directory, e);
+      }
+    }
+    syncDirectory(directory.getParent());
+  }
+
+  @Override
+  public void publishIfAbsent(StoragePath source, StoragePath target) throws StorageException {
+    if (findStatus(source).orElseThrow(() -> new PathNotFoundException(source)).isDirectory()) {
+      renameDirectory(source, target);
+    } else {
+      try {
+        Files.createLink(toLocalPath(target), toLocalPath(source));
+        Files.deleteIfExists(toLocalPath(source));
+      } catch (IOException e) {
+        throw translateException(target, e);
+      }
+    }
+    syncDirectory(target.getParent());
+  }
+
+  @Override
+  public void moveFile(StoragePath source, StoragePath target) throws StorageException {
+    try {
+      Files.move(toLocalPath(source), toLocalPath(target), StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      throw translateException(source, e);
+    }
+  }
+
+  @Override
+  public void syncDirectory(StoragePath directory) throws StorageException {
+    try (FileChannel channel = FileChannel.open(toLocalPath(directory))) {
+      channel.force(true);
+    } catch (IOException e) {
+      throw translateException(directory, e);
+    }
+  }
+
+  @Override
+  public void deleteRecursively(StoragePath path) throws StorageException {
+    try {
+      deleteTree(toLocalPath(path));
+    } catch (IOException e) {
+      throw translateException(path, e);
+    }
+  }
+
+  /**
+   * rename(2) refuses every existing target but an empty directory, which the first check covers.
+   * An empty directory created between the two calls is replaced: that loses no data, and it cannot
+   * be a competing publication, which is never empty.
+   */
+  private void renameDirectory(StoragePath source, StoragePath target) throws StorageException {
+    if (exists(target)) {
+      throw new PathExistsException(target);
+    }
+    try {
+      Files.move(toLocalPath(source), toLocalPath(target), StandardCopyOption.ATOMIC_MOVE);
+    } catch (NoSuchFileException e) {
+      throw new PathNotFoundException(source);
+    } catch (IOException e) {
+      throw exists(target) ? new PathExistsException(target) : translateException(target, e);
+    }
+  }
+
+  private static Optional<FileStatus> readStatus(StoragePath path, LinkOption... options)
+      throws StorageException {
+    Map<String, Object> attributes;
+    try {
+      attributes = Files.readAttributes(toLocalPath(path), ATTRIBUTES, options);
+    } catch (IOException e) {
+      if (e instanceof NoSuchFileException || FileErrors.isNotDirectory(e)) {
+        return Optional.empty();
+      }
+      throw translateException(path, e);
+    }
+    FileStatus.Kind kind = FileStatus.Kind.OTHER;
+    if ((boolean) requireNonNull(attributes.get("isRegularFile"))) {
+      kind = FileStatus.Kind.FILE;
+    } else if ((boolean) requireNonNull(attributes.get("isDirectory"))) {
+      kind = FileStatus.Kind.DIRECTORY;
+    }
+    return Optional.of(
+        new FileStatus(
+            path,
+            kind,
+            String.valueOf(attributes.get("ino")),
+            (long) requireNonNull(attributes.get("size")),
+            ((FileTime) requireNonNull(attributes.get("lastModifiedTime")))
+                .to(TimeUnit.NANOSECONDS)));
+  }
+
+  private static void deleteTree(Path path) throws IOException {
+    try {
+      if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+        for (Path entry : listEntries(path)) {
+          deleteTree(entry);
+        }
+      }
+      Files.delete(path);
+    } catch (NoSuchFileException _) {
+      // The path is already deleted.
+    }
+  }
+
+  private static List<Path> listEntries(Path directory) throws IOException {
+    try (Stream<Path> entries = Files.list(directory)) {
+      return entries.toList();
+    } catch (UncheckedIOException e) {
+      throw requireNonNull(e.getCause());
+    }
+  }
+
+  private static Path toLocalPath(StoragePath path) throws StorageException {
+    try {
+      return Path.of(path.path());
+    } catch (InvalidPathException e) {
+      throw new StorageException(
+          "The process locale cannot encode " + path + "; set LC_ALL=C.UTF-8", e);
+    }
+  }
+}
