@@ -1,9 +1,15 @@
 package dev.millrace.coordinator.core.view;
 
+import dev.millrace.protocol.message.AttemptPhase;
 import dev.millrace.protocol.message.TaskKind;
 import org.jspecify.annotations.Nullable;
 
-/** One attempt in a job's timeline. */
+/**
+ * One attempt in a job's timeline.
+ *
+ * @param phase of a running attempt, as of its last heartbeat
+ * @param fetchedMapCount of a running reduce attempt, as of its last heartbeat
+ */
 public record AttemptView(
     TaskKind kind,
     int taskIndex,
@@ -14,4 +20,6 @@ public record AttemptView(
     AttemptState state,
     long startEpochMillis,
     @Nullable Long endEpochMillis,
+    @Nullable AttemptPhase phase,
+    int fetchedMapCount,
     @Nullable String message) {}
