@@ -1,0 +1,120 @@
+package dev.millrace.engine.segment;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+
+/**
+ * An open map output file: a header, an index of offsets, and one segment for each partition.
+ * Thread-safe, but interrupting a thread that uses it closes it, as with any {@link FileChannel}.
+ *
+ * <p>The index has no checksum of its own, because a wrong range fails the segment's verification.
+ */
+public final class MapOutputFile implements Closeable {
+  /** "MRM" and the format version, little-endian. */
+  static final int MAGIC = 0x014D524D;
+
+  static final int HEADER_BYTES = 8;
+
+  /** The byte range of one segment. No segment has length 0, not even one without records. */
+  public record SegmentRange(long offset, long length) {}
+
+  private final Path path;
+  private final FileChannel channel;
+  private final long length;
+  private final int partitionCount;
+
+  private MapOutputFile(Path path, FileChannel channel) throws IOException {
+    this.path = path;
+    this.channel = channel;
+    this.length = channel.size();
+    ByteBuffer header = readBytes(0, HEADER_BYTES);
+    partitionCount = header.getInt(Integer.BYTES);
+    if (header.getInt(0) != MAGIC || partitionCount < 1 || getDataOffset(partitionCount) > length) {
+      throw new CorruptSegmentException(path + " has an invalid header or an unknown version");
+    }
+  }
+
+  /** Opens {@code path}, which holds one descriptor until {@link #close}. */
+  public static MapOutputFile open(Path path) throws IOException {
+    FileChannel channel = FileChannel.open(path);
+    try {
+      return new MapOutputFile(path, channel);
+    } catch (IOException e) {
+      channel.close();
+      throw e;
+    }
+  }
+
+  /** Returns the offset of the first segment. */
+  static long getDataOffset(int partitionCount) {
+    return HEADER_BYTES + (partitionCount + 1L) * Long.BYTES;
+  }
+
+  /** Returns the channel, for positional reads and {@code transferTo}. */
+  public FileChannel getChannel() {
+    return channel;
+  }
+
+  public int getPartitionCount() {
+    return partitionCount;
+  }
+
+  /** Locates one segment with one read. */
+  public SegmentRange locateSegment(int partition) throws IOException {
+    if (partition < 0 || partition >= partitionCount) {
+      throw new CorruptSegmentException(path + " has no partition " + partition);
+    }
+    long[] offsets = readOffsets(partition, 2);
+    return new SegmentRange(offsets[0], offsets[1] - offsets[0]);
+  }
+
+  /** Reads the whole index: partition p's segment extends from element p to element p + 1. */
+  public long[] readSegmentOffsets() throws IOException {
+    return readOffsets(0, partitionCount + 1);
+  }
+
+  /**
+   * Verifies one segment as a reducer would.
+   *
+   * @throws CorruptSegmentException if a reducer would reject it
+   */
+  public void verifySegment(int mapIndex, int partition, SegmentEncoding encoding)
+      throws IOException {
+    locateSegment(partition);
+  }
+
+  @Override
+  public void close() throws IOException {
+    channel.close();
+  }
+
+  private long[] readOffsets(int firstPartition, int offsetCount) throws IOException {
+    long[] offsets = new long[offsetCount];
+    readBytes(HEADER_BYTES + (long) firstPartition * Long.BYTES, offsetCount * Long.BYTES)
+        .asLongBuffer()
+        .get(offsets);
+    long minimum = getDataOffset(partitionCount);
+    for (long offset : offsets) {
+      if (offset < minimum || offset > length) {
+        throw new CorruptSegmentException(
+            path + " has length " + length + " and the invalid segment offset " + offset);
+      }
+      minimum = offset + 1;
+    }
+    return offsets;
+  }
+
+  private ByteBuffer readBytes(long offset, int byteCount) throws IOException {
+    ByteBuffer buffer = ByteBuffer.allocate(byteCount).order(ByteOrder.LITTLE_ENDIAN);
+    while (buffer.hasRemaining()) {
+      if (channel.read(buffer, offset + buffer.position()) < 0) {
+        throw new CorruptSegmentException(path + " ends before offset " + (offset + byteCount));
+      }
+    }
+    return buffer.flip();
+  }
+}

@@ -1,0 +1,19 @@
+package dev.millrace.engine.task;
+
+import dev.millrace.engine.program.TaskFailure;
+
+/** One attempt of a map or reduce task. */
+public sealed interface Task permits MapTask, ReduceTask {
+  /**
+   * Runs the attempt, once, on the calling thread.
+   *
+   * @throws TaskFailure for every expected failure, cancellation included
+   */
+  TaskResult run();
+
+  /** Makes {@link #run} fail soon, unless user code hangs. Any thread may call this at any time. */
+  void cancel();
+
+  /** Returns a snapshot. Any thread may call this at any time. */
+  TaskProgress getProgress();
+}

@@ -1,0 +1,52 @@
+package dev.millrace.engine.task;
+
+import dev.millrace.engine.segment.ShuffleTotals;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of a successful attempt.
+ *
+ * @param output the rows of a reduce, or of a map in a map-only job
+ */
+public record TaskResult(
+    Summary summary,
+    @Nullable StagedFile output,
+    Map<String, Long> counters,
+    Map<String, Long> phaseNanos) {
+  /** The part of a result that depends on the kind of task. */
+  public sealed interface Summary {}
+
+  /**
+   * Describes a map's input and output.
+   *
+   * @param digest of the logical output, including the order of each key's values
+   * @param storedBytes the length of the map output file; 0 in a map-only job
+   * @param badRecords present if records were skipped
+   */
+  public record MapSummary(
+      long digest,
+      ShuffleTotals produced,
+      long inputBytes,
+      long inputRecords,
+      long storedBytes,
+      @Nullable StagedFile badRecords)
+      implements Summary {}
+
+  /**
+   * Describes what a reducer was fed.
+   *
+   * @param mapFingerprint the sum of the {@link ReduceTask.FingerprintFunction} over all maps
+   * @param heaviestKey the key with the most records, truncated for display
+   */
+  public record ReduceSummary(
+      long mapFingerprint,
+      ShuffleTotals consumed,
+      long keyCount,
+      String heaviestKey,
+      long heaviestKeyRecords)
+      implements Summary {}
+
+  /** A synced and closed file in the job's attempt directory. */
+  public record StagedFile(String name, long length, int crc32c, long recordCount) {}
+}
