@@ -1,0 +1,61 @@
+package dev.millrace.api;
+
+import java.util.Optional;
+
+/**
+ * An immutable view of one input line, without its terminator. Field indexes start at 0, and field
+ * names need the {@code --header} option.
+ *
+ * <p>A method throws {@link IllegalArgumentException} if the requested field is absent, malformed
+ * or not valid UTF-8. Invalid UTF-8 elsewhere in the line is not an error.
+ */
+public interface Line {
+  /** Returns the whole line. */
+  Text getText();
+
+  /** Returns a tab-separated field. */
+  Text getField(int index);
+
+  Text getField(String name);
+
+  /** Returns a field separated by an ASCII {@code delimiter}. Quotes have no special meaning. */
+  Text getField(char delimiter, int index);
+
+  Text getField(char delimiter, String name);
+
+  /** Returns the number of tab-separated fields. */
+  int getFieldCount();
+
+  /**
+   * Returns a field of comma-separated values (RFC 4180), unquoted. A line with an unbalanced quote
+   * fails the job, even with {@code --max-bad-records}: it may be part of a field that holds a line
+   * break, whose other lines would be misread as records.
+   */
+  Text getCsvField(int index);
+
+  Text getCsvField(String name);
+
+  /** Like {@link #getCsvField(int)}, with another ASCII delimiter such as {@code ';'}. */
+  Text getCsvField(char delimiter, int index);
+
+  Text getCsvField(char delimiter, String name);
+
+  /** Like {@link Text#getJsonField}, but parses the line only once for all calls. */
+  Text getJsonField(String name);
+
+  /** Like {@link #getJsonField}, but returns empty for an absent or null member. */
+  Optional<Text> findJsonField(String name);
+
+  /** Returns the absolute path of the input file, without a URI scheme or authority. */
+  String getInputPath();
+
+  /** Returns the offset of the line in its file, in bytes after decompression. */
+  long getOffset();
+
+  /** Returns a copy of the line's bytes, which need not be UTF-8. */
+  byte[] toByteArray();
+
+  /** Returns the whole line, decoded. */
+  @Override
+  String toString();
+}

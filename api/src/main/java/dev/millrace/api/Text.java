@@ -1,0 +1,234 @@
+package dev.millrace.api;
+
+import dev.millrace.api.internal.ByteRange;
+import dev.millrace.api.internal.Bytes;
+import dev.millrace.api.internal.CsvFields;
+import dev.millrace.api.internal.DelimitedFields;
+import dev.millrace.api.internal.JsonObject;
+import dev.millrace.api.internal.JsonStrings;
+import dev.millrace.api.internal.Numbers;
+import dev.millrace.api.internal.Utf8;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Immutable, valid UTF-8 text, compared by unsigned bytes. Fields and substrings are views that
+ * copy nothing, which makes {@code Text} several times faster than {@code String}. A view keeps its
+ * whole input buffer in memory, so use {@link #copy} for text that a job stores across lines.
+ *
+ * <p>Field indexes start at 0. An absent or malformed field throws {@link
+ * IllegalArgumentException}.
+ */
+public final class Text implements Comparable<Text> {
+  // Methods pass these fields, never this, to their helpers, and allocate their result at a single
+  // site. Both are conditions for the JIT's escape analysis to remove a view.
+  final byte[] bytes;
+  final int start;
+  final int end;
+
+  Text(byte[] bytes, int start, int end) {
+    this.bytes = bytes;
+    this.start = start;
+    this.end = end;
+  }
+
+  /** Encodes {@code string}, which must not contain an unpaired surrogate. */
+  public static Text of(String string) {
+    byte[] encoded = Utf8.encode(string);
+    return new Text(encoded, 0, encoded.length);
+  }
+
+  public int getByteCount() {
+    return end - start;
+  }
+
+  public boolean isEmpty() {
+    return start == end;
+  }
+
+  /** Returns the code points from {@code beginIndex}, inclusive, to {@code endIndex}, exclusive. */
+  public Text substring(int beginIndex, int endIndex) {
+    int from = Utf8.skipCodePoints(bytes, start, end, beginIndex);
+    int to = Utf8.skipCodePoints(bytes, from, end, endIndex - beginIndex);
+    return new Text(bytes, from, to);
+  }
+
+  /** Returns the text after the first {@code beginIndex} code points. */
+  public Text substring(int beginIndex) {
+    int from = Utf8.skipCodePoints(bytes, start, end, beginIndex);
+    return new Text(bytes, from, end);
+  }
+
+  /** Returns the text without leading and trailing ASCII spaces and control characters. */
+  public Text trim() {
+    int from = start;
+    int to = end;
+    while (from < to && (bytes[from] & 0xFF) <= ' ') {
+      from++;
+    }
+    while (from < to && (bytes[to - 1] & 0xFF) <= ' ') {
+      to--;
+    }
+    return new Text(bytes, from, to);
+  }
+
+  /** Compares with a string. {@link #equals} is false for anything but a {@code Text}. */
+  public boolean contentEquals(String string) {
+    return Utf8.matchPrefix(bytes, start, end, string) == end;
+  }
+
+  public boolean startsWith(String prefix) {
+    return Utf8.matchPrefix(bytes, start, end, prefix) >= 0;
+  }
+
+  public boolean endsWith(String suffix) {
+    byte[] encoded = Utf8.encode(suffix);
+    int from = end - encoded.length;
+    return from >= start && Arrays.equals(bytes, from, end, encoded, 0, encoded.length);
+  }
+
+  public boolean contains(String string) {
+    return Bytes.contains(bytes, start, end, Utf8.encode(string));
+  }
+
+  /** Returns a tab-separated field. */
+  public Text getField(int index) {
+    return getField('\t', index);
+  }
+
+  /** Returns a field separated by an ASCII {@code delimiter}. Quotes have no special meaning. */
+  public Text getField(char delimiter, int index) {
+    long range = DelimitedFields.findField(bytes, start, end, delimiter, index);
+    return new Text(bytes, ByteRange.getStart(range), ByteRange.getEnd(range));
+  }
+
+  /** Returns all fields separated by an ASCII {@code delimiter}, empty ones included. */
+  public List<Text> split(char delimiter) {
+    byte separator = DelimitedFields.checkDelimiter(delimiter);
+    List<Text> fields = new ArrayList<>();
+    int from = start;
+    while (from <= end) {
+      int to = Bytes.findByte(bytes, from, end, separator);
+      fields.add(new Text(bytes, from, to));
+      from = to + 1;
+    }
+    return fields;
+  }
+
+  /** Returns a field of comma-separated values (RFC 4180), unquoted. */
+  public Text getCsvField(int index) {
+    return getCsvField(',', index);
+  }
+
+  public Text getCsvField(char delimiter, int index) {
+    return wrapCsvField(bytes, CsvFields.findField(bytes, start, end, delimiter, index));
+  }
+
+  /** Returns all CSV fields, unquoted. */
+  public List<Text> splitCsv(char delimiter) {
+    List<Text> fields = new ArrayList<>();
+    for (long range : CsvFields.findFields(bytes, start, end, delimiter)) {
+      fields.add(wrapCsvField(bytes, range));
+    }
+    return fields;
+  }
+
+  /**
+   * Returns a member of the JSON object that this text holds. A string is unescaped; any other
+   * value is returned as written, so calls can be chained for nested objects.
+   *
+   * @throws IllegalArgumentException if the text is not one valid JSON object, or the member is
+   *     absent, null or repeated
+   */
+  public Text getJsonField(String name) {
+    return wrapJsonValue(bytes, JsonObject.parse(bytes, start, end).getMember(name));
+  }
+
+  /** Like {@link #getJsonField}, but returns empty for an absent or null member. */
+  public Optional<Text> findJsonField(String name) {
+    long range = JsonObject.parse(bytes, start, end).findMember(name);
+    return range == ByteRange.ABSENT ? Optional.empty() : Optional.of(wrapJsonValue(bytes, range));
+  }
+
+  /**
+   * Parses an optional sign and ASCII digits.
+   *
+   * @throws NumberFormatException for any other text, spaces included, and on overflow
+   */
+  public long parseLong() {
+    return Numbers.parseLong(bytes, start, end);
+  }
+
+  /** Like {@link #parseLong}, for the range of {@code int}. */
+  public int parseInt() {
+    return Numbers.parseInt(bytes, start, end);
+  }
+
+  /** Parses a decimal number with an optional exponent, {@code NaN} or {@code [-]Infinity}. */
+  public double parseDouble() {
+    return Numbers.parseDouble(bytes, start, end);
+  }
+
+  /** Parses a decimal number with an optional exponent, exactly. */
+  public BigDecimal parseBigDecimal() {
+    return Numbers.parseBigDecimal(bytes, start, end);
+  }
+
+  /** Returns equal text that shares no buffer with this view. */
+  public Text copy() {
+    return new Text(toByteArray(), 0, end - start);
+  }
+
+  public byte[] toByteArray() {
+    return Arrays.copyOfRange(bytes, start, end);
+  }
+
+  @Override
+  public String toString() {
+    return new String(bytes, start, end - start, StandardCharsets.UTF_8);
+  }
+
+  @Override
+  public int compareTo(Text other) {
+    return Arrays.compareUnsigned(bytes, start, end, other.bytes, other.start, other.end);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Text text
+        && Arrays.equals(bytes, start, end, text.bytes, text.start, text.end);
+  }
+
+  /** Returns a hash of the content that is the same in every process. */
+  @Override
+  public int hashCode() {
+    return Bytes.computeHash(bytes, start, end);
+  }
+
+  static Text wrapCsvField(byte[] bytes, long range) {
+    int from = ByteRange.getStart(range);
+    int to = ByteRange.getEnd(range);
+    if (ByteRange.isEscaped(range)) {
+      bytes = CsvFields.unescape(bytes, from, to);
+      from = 0;
+      to = bytes.length;
+    }
+    return new Text(bytes, from, to);
+  }
+
+  static Text wrapJsonValue(byte[] bytes, long range) {
+    int from = ByteRange.getStart(range);
+    int to = ByteRange.getEnd(range);
+    if (ByteRange.isEscaped(range)) {
+      bytes = JsonStrings.unescape(bytes, from, to);
+      from = 0;
+      to = bytes.length;
+    }
+    return new Text(bytes, from, to);
+  }
+}

@@ -1,0 +1,93 @@
+package dev.millrace.api.internal;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/** Searches of byte ranges, one little-endian 8-byte word at a time. */
+public final class Bytes {
+  public static final long LOW_BITS = 0x0101010101010101L;
+  public static final long HIGH_BITS = 0x8080808080808080L;
+
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private Bytes() {}
+
+  public static long readWord(byte[] bytes, int index) {
+    return (long) WORDS.get(bytes, index);
+  }
+
+  public static void writeWord(byte[] bytes, int index, long word) {
+    WORDS.set(bytes, index, word);
+  }
+
+  /** Like {@link #readWord}, but reads zeros past the end of the array. */
+  public static long readPaddedWord(byte[] bytes, int index) {
+    return index <= bytes.length - Long.BYTES ? readWord(bytes, index) : readLastWord(bytes, index);
+  }
+
+  private static long readLastWord(byte[] bytes, int index) {
+    long word = 0;
+    for (int position = bytes.length - 1; position >= index; position--) {
+      word = (word << 8) | (bytes[position] & 0xFF);
+    }
+    return word;
+  }
+
+  /**
+   * Returns a word whose lowest set bit lies in the first byte of {@code word} that is below {@code
+   * limit}, or 0 if there is none. Higher bits are unspecified.
+   */
+  public static long matchBelow(long word, int limit) {
+    return (word - LOW_BITS * limit) & ~word & HIGH_BITS;
+  }
+
+  /** Like {@link #matchBelow}, for the first byte that equals {@code target}. */
+  public static long matchByte(long word, byte target) {
+    return matchBelow(word ^ (LOW_BITS * (target & 0xFF)), 1);
+  }
+
+  /** Returns the index, within its word, of the byte that a match found. */
+  public static int getMatchIndex(long match) {
+    return Long.numberOfTrailingZeros(match) >>> 3;
+  }
+
+  /** Returns the index of the first {@code target} in the range, or {@code end}. */
+  public static int findByte(byte[] bytes, int start, int end, byte target) {
+    for (int index = start; index < end; index += Long.BYTES) {
+      long match = matchByte(readPaddedWord(bytes, index), target);
+      if (match != 0) {
+        return Math.min(end, index + getMatchIndex(match));
+      }
+    }
+    return end;
+  }
+
+  public static boolean contains(byte[] bytes, int start, int end, byte[] target) {
+    if (target.length == 0) {
+      return true;
+    }
+    int limit = end - target.length + 1;
+    int index = findByte(bytes, start, limit, target[0]);
+    while (index < limit) {
+      if (Arrays.equals(bytes, index, index + target.length, target, 0, target.length)) {
+        return true;
+      }
+      index = findByte(bytes, index + 1, limit, target[0]);
+    }
+    return false;
+  }
+
+  public static int computeHash(byte[] bytes, int start, int end) {
+    long hash = (long) end - start;
+    for (int index = start; index < end; index += Long.BYTES) {
+      int excessBytes = Math.max(0, index + Long.BYTES - end);
+      long word = readPaddedWord(bytes, index) & (-1L >>> (8 * excessBytes));
+      hash = (hash ^ word) * 0x9E3779B97F4A7C15L;
+      hash ^= hash >>> 32;
+    }
+    return (int) hash;
+  }
+}

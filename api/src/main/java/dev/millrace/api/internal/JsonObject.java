@@ -1,0 +1,59 @@
+package dev.millrace.api.internal;
+
+/** An immutable index of the top-level members of one JSON object. */
+public final class JsonObject {
+  private final byte[] bytes;
+
+  /** The {@link ByteRange} of member i's name is at index 2i, and that of its value at 2i + 1. */
+  private final long[] ranges;
+
+  private final int rangeCount;
+
+  JsonObject(byte[] bytes, long[] ranges, int rangeCount) {
+    this.bytes = bytes;
+    this.ranges = ranges;
+    this.rangeCount = rangeCount;
+  }
+
+  /** Indexes a range, or throws unless it holds exactly one JSON object (RFC 8259). */
+  public static JsonObject parse(byte[] bytes, int start, int end) {
+    return new JsonParser(bytes, start, end).parseDocument();
+  }
+
+  /** Like {@link #findMember}, but throws for an absent or null member. */
+  public long getMember(String name) {
+    long range = findMember(name);
+    if (range == ByteRange.ABSENT) {
+      throw new IllegalArgumentException(
+          "JSON member \"" + name + "\" is absent or null; use findJsonField if it is optional");
+    }
+    return range;
+  }
+
+  /**
+   * Returns the {@link ByteRange} of a member's value, without the quotes of a string, or {@link
+   * ByteRange#ABSENT} for an absent or null member.
+   */
+  public long findMember(String name) {
+    int matchIndex = -1;
+    for (int index = 0; index < rangeCount; index += 2) {
+      if (matchesName(ranges[index], name)) {
+        if (matchIndex >= 0) {
+          throw new IllegalArgumentException("JSON member \"" + name + "\" occurs more than once");
+        }
+        matchIndex = index;
+      }
+    }
+    return matchIndex < 0 ? ByteRange.ABSENT : ranges[matchIndex + 1];
+  }
+
+  private boolean matchesName(long range, String name) {
+    int start = ByteRange.getStart(range);
+    int end = ByteRange.getEnd(range);
+    if (ByteRange.isEscaped(range)) {
+      byte[] unescaped = JsonStrings.unescape(bytes, start, end);
+      return Utf8.matchPrefix(unescaped, 0, unescaped.length, name) == unescaped.length;
+    }
+    return Utf8.matchPrefix(bytes, start, end, name) == end;
+  }
+}

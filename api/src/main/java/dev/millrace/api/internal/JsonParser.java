@@ -1,0 +1,193 @@
+package dev.millrace.api.internal;
+
+import java.util.Arrays;
+
+/** Checks the syntax of one JSON object and collects the ranges of its top-level members. */
+final class JsonParser {
+  private static final int MAX_DEPTH = 200;
+
+  private final byte[] bytes;
+  private final int start;
+  private final int end;
+  private int position;
+  private long[] ranges = new long[32];
+  private int rangeCount;
+
+  JsonParser(byte[] bytes, int start, int end) {
+    this.bytes = bytes;
+    this.start = start;
+    this.end = end;
+    this.position = start;
+  }
+
+  JsonObject parseDocument() {
+    parseObject(0);
+    skipWhitespace();
+    if (position < end) {
+      throw createError("the end of the text");
+    }
+    return new JsonObject(bytes, ranges, rangeCount);
+  }
+
+  private void parseObject(int depth) {
+    expectToken('{');
+    if (acceptToken('}')) {
+      return;
+    }
+    do {
+      expectToken('"');
+      long name = parseStringContent();
+      expectToken(':');
+      long value = acceptToken('"') ? parseStringContent() : parseUnquotedValue(depth);
+      if (depth == 0) {
+        addMember(name, value);
+      }
+    } while (acceptToken(','));
+    expectToken('}');
+  }
+
+  private void parseArray(int depth) {
+    expectToken('[');
+    if (acceptToken(']')) {
+      return;
+    }
+    do {
+      if (acceptToken('"')) {
+        parseStringContent();
+      } else {
+        parseUnquotedValue(depth);
+      }
+    } while (acceptToken(','));
+    expectToken(']');
+  }
+
+  private long parseUnquotedValue(int depth) {
+    if (depth >= MAX_DEPTH) {
+      throw createError("at most " + MAX_DEPTH + " levels of nesting");
+    }
+    int valueStart = position;
+    switch (peekByte()) {
+      case '{' -> parseObject(depth + 1);
+      case '[' -> parseArray(depth + 1);
+      case 't' -> parseLiteral("true");
+      case 'f' -> parseLiteral("false");
+      case 'n' -> {
+        parseLiteral("null");
+        return ByteRange.ABSENT;
+      }
+      default -> parseNumber();
+    }
+    return ByteRange.of(valueStart, position);
+  }
+
+  /** Consumes a string after its opening quote. */
+  private long parseStringContent() {
+    int contentStart = position;
+    boolean isEscaped = false;
+    while (true) {
+      position = findSpecialByte(position);
+      int current = peekByte();
+      if (current == '"') {
+        return ByteRange.of(contentStart, position++, isEscaped);
+      }
+      int escapeLength = current == '\\' ? JsonStrings.getEscapeLength(bytes, position, end) : 0;
+      if (escapeLength == 0) {
+        throw createError(current == '\\' ? "a valid escape sequence" : "a closing quote");
+      }
+      position += escapeLength;
+      isEscaped = true;
+    }
+  }
+
+  /** Returns the index of the next quote, backslash or control character, or {@code end}. */
+  private int findSpecialByte(int from) {
+    for (int index = from; index < end; index += Long.BYTES) {
+      long word = Bytes.readPaddedWord(bytes, index);
+      long match =
+          Bytes.matchByte(word, (byte) '"')
+              | Bytes.matchByte(word, (byte) '\\')
+              | Bytes.matchBelow(word, ' ');
+      if (match != 0) {
+        return Math.min(end, index + Bytes.getMatchIndex(match));
+      }
+    }
+    return end;
+  }
+
+  private void parseLiteral(String literal) {
+    if (Utf8.matchPrefix(bytes, position, end, literal) < 0) {
+      throw createError("a value");
+    }
+    position += literal.length();
+  }
+
+  private void parseNumber() {
+    acceptByte('-');
+    if (!acceptByte('0')) {
+      parseDigits("a value");
+    }
+    if (acceptByte('.')) {
+      parseDigits("a digit");
+    }
+    if (acceptByte('e') || acceptByte('E')) {
+      position = Numbers.skipSign(bytes, position, end);
+      parseDigits("a digit");
+    }
+  }
+
+  private void parseDigits(String expected) {
+    int digitsEnd = Numbers.skipDigits(bytes, position, end);
+    if (digitsEnd == position) {
+      throw createError(expected);
+    }
+    position = digitsEnd;
+  }
+
+  private void addMember(long name, long value) {
+    if (rangeCount == ranges.length) {
+      ranges = Arrays.copyOf(ranges, 2 * rangeCount);
+    }
+    ranges[rangeCount++] = name;
+    ranges[rangeCount++] = value;
+  }
+
+  private void expectToken(char token) {
+    if (!acceptToken(token)) {
+      throw createError("'" + token + "'");
+    }
+  }
+
+  /** Skips whitespace, then consumes {@code token} if it is next. */
+  private boolean acceptToken(char token) {
+    if (acceptByte(token)) {
+      return true;
+    }
+    skipWhitespace();
+    return acceptByte(token);
+  }
+
+  private boolean acceptByte(char expected) {
+    if (peekByte() != expected) {
+      return false;
+    }
+    position++;
+    return true;
+  }
+
+  private void skipWhitespace() {
+    int current = peekByte();
+    while (current == ' ' || current == '\t' || current == '\r' || current == '\n') {
+      position++;
+      current = peekByte();
+    }
+  }
+
+  private int peekByte() {
+    return position < end ? bytes[position] : -1;
+  }
+
+  private IllegalArgumentException createError(String expected) {
+    return new IllegalArgumentException(
+        "invalid JSON object: expected " + expected + " at byte " + (position - start));
+  }
+}

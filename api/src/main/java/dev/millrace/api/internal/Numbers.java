@@ -1,0 +1,147 @@
+package dev.millrace.api.internal;
+
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+
+/** Strict parsers of ASCII decimal numbers: no spaces, digit grouping, suffixes or hexadecimal. */
+public final class Numbers {
+  /** Bounds the length and the scale of a decimal, on which the cost of arithmetic depends. */
+  private static final int MAX_DECIMAL_DIGITS = 10_000;
+
+  /** Every integer with this many digits, and every power of ten up to it, is an exact double. */
+  private static final int MAX_EXACT_DIGITS = 15;
+
+  private static final double[] POWERS_OF_TEN = {
+    1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15
+  };
+
+  private Numbers() {}
+
+  public static long parseLong(byte[] bytes, int start, int end) {
+    int length = end - start;
+    if (length > 0 && length <= Long.BYTES) {
+      // The shift drops the bytes after the number and supplies leading zeros.
+      long digits =
+          (Bytes.readPaddedWord(bytes, start) ^ (Bytes.LOW_BITS * '0')) << (64 - 8 * length);
+      if (((digits | (digits + Bytes.LOW_BITS * (0x80 - 10))) & Bytes.HIGH_BITS) == 0) {
+        long pairs = (digits * 10 + (digits >>> 8)) & 0x00FF00FF00FF00FFL;
+        long quads = (pairs * 100 + (pairs >>> 16)) & 0x0000FFFF0000FFFFL;
+        return (quads * 10_000 + (quads >>> 32)) & 0xFFFFFFFFL;
+      }
+    }
+    return parseSignedLong(bytes, start, end);
+  }
+
+  private static long parseSignedLong(byte[] bytes, int start, int end) {
+    int index = skipSign(bytes, start, end);
+    if (index == end) {
+      throw createError("a long", bytes, start, end);
+    }
+    boolean isNegative = bytes[start] == '-';
+    long limit = isNegative ? Long.MIN_VALUE : -Long.MAX_VALUE;
+    long negated = 0;
+    for (; index < end; index++) {
+      int digit = bytes[index] - '0';
+      if (digit < 0 || digit > 9 || negated < Long.MIN_VALUE / 10 || negated * 10 < limit + digit) {
+        throw createError("a long", bytes, start, end);
+      }
+      negated = negated * 10 - digit;
+    }
+    return isNegative ? negated : -negated;
+  }
+
+  public static int parseInt(byte[] bytes, int start, int end) {
+    long value = parseLong(bytes, start, end);
+    if (value != (int) value) {
+      throw createError("an int", bytes, start, end);
+    }
+    return (int) value;
+  }
+
+  public static double parseDouble(byte[] bytes, int start, int end) {
+    long significand = 0;
+    int digitCount = 0;
+    int pointIndex = -1;
+    for (int index = skipSign(bytes, start, end); index < end; index++) {
+      if (isDigit(bytes[index]) && digitCount < MAX_EXACT_DIGITS) {
+        significand = significand * 10 + (bytes[index] - '0');
+        digitCount++;
+      } else if (bytes[index] == '.' && pointIndex < 0) {
+        pointIndex = index;
+      } else {
+        return parseGeneralDouble(bytes, start, end);
+      }
+    }
+    if (digitCount == 0) {
+      throw createError("a double", bytes, start, end);
+    }
+    // Both operands are exact, so the quotient is correctly rounded.
+    double value = (double) significand / POWERS_OF_TEN[pointIndex < 0 ? 0 : end - pointIndex - 1];
+    return bytes[start] == '-' ? -value : value;
+  }
+
+  private static double parseGeneralDouble(byte[] bytes, int start, int end) {
+    String text = new String(bytes, start, end - start, StandardCharsets.ISO_8859_1);
+    if (isDecimal(bytes, start, end)) {
+      double value = Double.parseDouble(text);
+      if (Double.isFinite(value)) {
+        return value;
+      }
+    } else if (text.equals("NaN") || text.equals("Infinity") || text.equals("-Infinity")) {
+      return Double.parseDouble(text);
+    }
+    throw createError("a double", bytes, start, end);
+  }
+
+  public static BigDecimal parseBigDecimal(byte[] bytes, int start, int end) {
+    if (!isDecimal(bytes, start, end)) {
+      throw createError("a decimal", bytes, start, end);
+    }
+    if (end - start <= MAX_DECIMAL_DIGITS) {
+      var value =
+          new BigDecimal(new String(bytes, start, end - start, StandardCharsets.ISO_8859_1));
+      if (value.scale() >= -MAX_DECIMAL_DIGITS && value.scale() <= MAX_DECIMAL_DIGITS) {
+        return value;
+      }
+    }
+    throw createError("a decimal of at most " + MAX_DECIMAL_DIGITS + " digits", bytes, start, end);
+  }
+
+  private static boolean isDecimal(byte[] bytes, int start, int end) {
+    int integerStart = skipSign(bytes, start, end);
+    int index = skipDigits(bytes, integerStart, end);
+    int digitCount = index - integerStart;
+    if (index < end && bytes[index] == '.') {
+      index = skipDigits(bytes, index + 1, end);
+      digitCount = index - integerStart - 1;
+    }
+    if (index < end && (bytes[index] == 'e' || bytes[index] == 'E')) {
+      int exponentStart = skipSign(bytes, index + 1, end);
+      index = skipDigits(bytes, exponentStart, end);
+      if (index == exponentStart) {
+        return false;
+      }
+    }
+    return digitCount > 0 && index == end;
+  }
+
+  static int skipSign(byte[] bytes, int index, int end) {
+    return index < end && (bytes[index] == '-' || bytes[index] == '+') ? index + 1 : index;
+  }
+
+  static int skipDigits(byte[] bytes, int index, int end) {
+    while (index < end && isDigit(bytes[index])) {
+      index++;
+    }
+    return index;
+  }
+
+  private static boolean isDigit(byte value) {
+    return value >= '0' && value <= '9';
+  }
+
+  private static NumberFormatException createError(String type, byte[] bytes, int start, int end) {
+    return new NumberFormatException(
+        "cannot parse " + Utf8.quoteExcerpt(bytes, start, end) + " as " + type);
+  }
+}
