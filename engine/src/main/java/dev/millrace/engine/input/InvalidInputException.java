@@ -1,10 +1,10 @@
 package dev.millrace.engine.input;
 
-import java.io.IOException;
+import dev.millrace.storage.StorageException;
 
 /** An input file cannot be read as lines of text. The message names the file and the cause. */
-public final class InvalidInputException extends IOException {
-  public InvalidInputException(String path, String problem) {
+final class InvalidInputException extends StorageException {
+  InvalidInputException(String path, String problem) {
     super("Cannot read " + path + ": " + problem);
   }
 }

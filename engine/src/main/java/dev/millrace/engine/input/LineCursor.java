@@ -1,5 +1,7 @@
 package dev.millrace.engine.input;
 
+import dev.millrace.engine.program.InputChunk;
+
 /** Iterates over the records of a chunk: its non-blank lines, without their LF or CRLF. */
 public final class LineCursor {
   private final byte[] bytes;

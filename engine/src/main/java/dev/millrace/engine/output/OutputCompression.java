@@ -1,6 +1,7 @@
 package dev.millrace.engine.output;
 
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
+import dev.millrace.engine.program.JobSettings;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -14,6 +15,7 @@ public enum OutputCompression {
   ZSTD(".zst"),
   BZIP2(".bz2");
 
+  private static final String SETTING = "output.compression";
   private static final int ZSTD_LEVEL = 3;
   private static final int GZIP_BUFFER_BYTES = 64 * 1024;
 
@@ -21,6 +23,14 @@ public enum OutputCompression {
 
   OutputCompression(String fileSuffix) {
     this.fileSuffix = fileSuffix;
+  }
+
+  public static OutputCompression fromSettings(JobSettings settings) {
+    return settings.getValue(SETTING).map(OutputCompression::valueOf).orElse(NONE);
+  }
+
+  public JobSettings addToSettings(JobSettings settings) {
+    return this == NONE ? settings : settings.withValue(SETTING, name());
   }
 
   /** Returns the suffix of part file names, such as ".gz". */
@@ -31,7 +41,7 @@ public enum OutputCompression {
   OutputStream openCompressor(OutputStream destination) throws IOException {
     return switch (this) {
       case NONE -> destination;
-      case GZIP -> new GZIPOutputStream(destination, GZIP_BUFFER_BYTES);
+      case GZIP -> new GZIPOutputStream(new BufferedOutputStream(destination), GZIP_BUFFER_BYTES);
       case ZSTD -> new ZstdOutputStreamNoFinalizer(destination, ZSTD_LEVEL).setChecksum(true);
       case BZIP2 -> new BZip2CompressorOutputStream(new BufferedOutputStream(destination));
     };

@@ -1,97 +1,119 @@
 package dev.millrace.engine.output;
 
-import java.io.Closeable;
+import dev.millrace.engine.input.StorageFailures;
+import dev.millrace.engine.program.RowSink;
+import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.storage.Storage;
+import dev.millrace.storage.StorageOutput;
+import dev.millrace.storage.StoragePath;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes the rows of one part file to a stream that the caller owns, syncs and closes.
+ * Writes one new file of rows to storage.
  *
- * <p>The compressor always receives full buffers, so the stored bytes depend only on the content
- * and not on how it was divided into calls. After a write error {@link #finish} fails, whatever
+ * <p>A compressor always receives full buffers, so the stored bytes depend only on the content and
+ * not on how it was divided into calls. After a write error {@link #finish} fails too, whatever
  * user code did with the exception.
  */
-public final class OutputWriter implements Closeable {
-  private static final int BUFFER_BYTES = 128 * 1024;
+public final class OutputWriter implements RowSink, AutoCloseable {
+  private static final int BUFFER_BYTES = 64 << 10;
 
+  private final Storage storage;
+  private final StoragePath path;
+  private final StorageOutput file;
   private final ChecksummedStream stored;
   private final OutputStream compressor;
+  private final boolean compressed;
   private final byte[] buffer = new byte[BUFFER_BYTES];
   private int position;
   private long recordCount;
   private boolean closed;
-  private @Nullable IOException failure;
+  private @Nullable TaskFailure failure;
 
-  public OutputWriter(OutputStream destination, OutputCompression compression) throws IOException {
-    stored = new ChecksummedStream(destination);
-    compressor = compression.openCompressor(stored);
+  public OutputWriter(Storage storage, StoragePath path, OutputCompression compression) {
+    this.storage = storage;
+    this.path = path;
+    compressed = compression != OutputCompression.NONE;
+    try {
+      file = storage.createFile(path);
+      stored = new ChecksummedStream(file);
+      compressor = compression.openCompressor(stored);
+    } catch (IOException e) {
+      throw StorageFailures.toTaskFailure(e);
+    }
   }
 
-  /** Appends {@code bytes[offset, offset + length)} to the current row. */
-  public void writeBytes(byte[] bytes, int offset, int length) throws IOException {
-    while (length > BUFFER_BYTES - position) {
-      int count = BUFFER_BYTES - position;
+  @Override
+  public void writeRows(byte[] bytes, int offset, int length, int rowCount) {
+    recordCount += rowCount;
+    if (!compressed && length >= BUFFER_BYTES / 2) {
+      flushBuffer();
+      writeBlock(bytes, offset, length);
+      return;
+    }
+    for (int end = offset + length; offset < end; ) {
+      int count = Math.min(end - offset, BUFFER_BYTES - position);
       System.arraycopy(bytes, offset, buffer, position, count);
-      position = BUFFER_BYTES;
-      flushBuffer();
       offset += count;
-      length -= count;
+      position += count;
+      if (position == BUFFER_BYTES) {
+        flushBuffer();
+      }
     }
-    System.arraycopy(bytes, offset, buffer, position, length);
-    position += length;
   }
 
-  /** Appends one byte to the current row. */
-  public void writeByte(int value) throws IOException {
-    if (position == BUFFER_BYTES) {
-      flushBuffer();
-    }
-    buffer[position++] = (byte) value;
-  }
-
-  /** Terminates the current row with LF and counts it. */
-  public void endRecord() throws IOException {
-    writeByte('\n');
-    recordCount++;
-  }
-
-  public long getRecordCount() {
-    return recordCount;
-  }
-
-  /** Writes all remaining bytes to the destination, which stays open. */
-  public OutputSummary finish() throws IOException {
+  /** Syncs and closes the file. */
+  public OutputSummary finish() {
     flushBuffer();
+    try {
+      compressor.close();
+      file.finish();
+    } catch (IOException e) {
+      throw StorageFailures.toTaskFailure(e);
+    }
     closed = true;
-    compressor.close();
     return new OutputSummary(stored.lengthBytes, (int) stored.checksum.getValue(), recordCount);
   }
 
-  /** Releases the compressor's native memory without writing to the destination. */
+  /** Deletes the file unless it was finished. */
   @Override
-  public void close() throws IOException {
-    if (!closed) {
-      closed = true;
-      stored.destination = OutputStream.nullOutputStream();
-      compressor.close();
+  public void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    stored.destination = OutputStream.nullOutputStream();
+    file.close();
+    try (compressor) {
+      storage.deleteRecursively(path);
+    } catch (IOException _) {
+      // The file goes with the job's staging directory, and the attempt's own error matters more.
     }
   }
 
-  private void flushBuffer() throws IOException {
+  private void flushBuffer() {
+    writeBlock(buffer, 0, position);
+    position = 0;
+  }
+
+  private void writeBlock(byte[] bytes, int offset, int length) {
     if (failure != null) {
       throw failure;
     }
     try {
-      compressor.write(buffer, 0, position);
-      position = 0;
+      if (length > 0) {
+        compressor.write(bytes, offset, length);
+      }
     } catch (IOException e) {
-      failure = e;
-      throw e;
+      failure = StorageFailures.toTaskFailure(e);
+      throw failure;
     }
   }
 
+  /** Counts and checksums stored bytes. Closing it leaves the destination open. */
   private static final class ChecksummedStream extends OutputStream {
     private final CRC32C checksum = new CRC32C();
     private OutputStream destination;

@@ -1,0 +1,77 @@
+package dev.millrace.engine.input;
+
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import dev.millrace.storage.InputFile;
+import dev.millrace.storage.StorageException;
+import java.io.BufferedInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Locale;
+import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+
+/**
+ * The content of all members or frames of a compressed file. Truncation, a wrong checksum and
+ * trailing bytes are errors.
+ */
+final class DecompressedBytes extends InputStream {
+  private static final int BUFFER_BYTES = 128 * 1024;
+
+  private final InputFile file;
+  private final InputStream decoder;
+
+  DecompressedBytes(InputFile file, InputStream stored) throws IOException {
+    this.file = file;
+    var buffered = new BufferedInputStream(stored, Math.clamp(file.length(), 1, BUFFER_BYTES));
+    try {
+      decoder =
+          switch (file.getCompression()) {
+            case NONE -> buffered;
+            // The JDK's GZIPInputStream silently stops at a damaged or truncated member header.
+            case GZIP ->
+                GzipCompressorInputStream.builder()
+                    .setInputStream(buffered)
+                    .setDecompressConcatenated(true)
+                    .get();
+            case ZSTANDARD -> new ZstdInputStreamNoFinalizer(buffered);
+            case BZIP2 -> new BZip2CompressorInputStream(buffered, true);
+          };
+    } catch (IOException | RuntimeException e) {
+      throw translateException(file, e);
+    }
+  }
+
+  @Override
+  public int read() throws IOException {
+    byte[] value = readNBytes(1);
+    return value.length == 0 ? -1 : Byte.toUnsignedInt(value[0]);
+  }
+
+  @Override
+  public int read(byte[] bytes, int start, int length) throws IOException {
+    try {
+      return decoder.read(bytes, start, length);
+    } catch (IOException | RuntimeException e) {
+      throw translateException(file, e);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    decoder.close();
+  }
+
+  /** Storage errors pass through the decoder; any other error is the data's. */
+  private static StorageException translateException(InputFile file, Exception exception) {
+    if (exception instanceof StorageException storageException) {
+      return storageException;
+    }
+    String format = file.getCompression().name().toLowerCase(Locale.ROOT);
+    return new InvalidInputException(
+        file.path().toString(),
+        exception instanceof EOFException
+            ? "its " + format + " data is truncated"
+            : "it is not complete, valid " + format + " data (" + exception.getMessage() + ")");
+  }
+}

@@ -1,0 +1,27 @@
+package dev.millrace.engine.input;
+
+import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.engine.program.TaskFailure.Kind;
+import dev.millrace.storage.InputChangedException;
+import dev.millrace.storage.PathNotFoundException;
+import dev.millrace.storage.StorageException;
+import dev.millrace.storage.StorageUnavailableException;
+import java.io.IOException;
+import java.util.Objects;
+
+/** Classifies the storage errors of a task. */
+public final class StorageFailures {
+  private StorageFailures() {}
+
+  public static TaskFailure toTaskFailure(IOException exception) {
+    Kind kind =
+        switch (exception) {
+          case InputChangedException _ -> Kind.INPUT_CHANGED;
+          case StorageUnavailableException _, PathNotFoundException _ -> Kind.STORAGE_UNAVAILABLE;
+          case StorageException _ -> Kind.INVALID_JOB;
+          default -> Kind.STORAGE_UNAVAILABLE;
+        };
+    return new TaskFailure(
+        kind, Objects.requireNonNullElse(exception.getMessage(), exception.toString()), exception);
+  }
+}

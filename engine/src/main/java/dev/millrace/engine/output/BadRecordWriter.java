@@ -1,0 +1,53 @@
+package dev.millrace.engine.output;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.millrace.engine.program.BadRecordSink;
+import dev.millrace.storage.Storage;
+import dev.millrace.storage.StoragePath;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Saves a map task's skipped records as rows of file, offset, reason and the unmodified record,
+ * separated by tabs. The file is created with the first record.
+ */
+public final class BadRecordWriter implements BadRecordSink, AutoCloseable {
+  private final Storage storage;
+  private final StoragePath file;
+  private @Nullable OutputWriter writer;
+
+  public BadRecordWriter(Storage storage, StoragePath file) {
+    this.storage = storage;
+    this.file = file;
+  }
+
+  @Override
+  public void writeBadRecord(String path, long fileOffset, byte[] line, String reason) {
+    if (writer == null) {
+      writer = new OutputWriter(storage, file, OutputCompression.NONE);
+    }
+    byte[] prefix =
+        (toField(path) + '\t' + fileOffset + '\t' + toField(reason) + '\t').getBytes(UTF_8);
+    writer.writeRows(prefix, 0, prefix.length, 0);
+    writer.writeRows(line, 0, line.length, 0);
+    writer.writeRows(new byte[] {'\n'}, 0, 1, 1);
+  }
+
+  /** Syncs and closes the file, or returns empty if no record was skipped. */
+  public Optional<OutputSummary> finish() {
+    return Optional.ofNullable(writer).map(OutputWriter::finish);
+  }
+
+  /** Deletes the file unless it was finished. */
+  @Override
+  public void close() {
+    if (writer != null) {
+      writer.close();
+    }
+  }
+
+  private static String toField(String text) {
+    return text.replace('\t', ' ').replace('\n', ' ').replace('\r', ' ');
+  }
+}
