@@ -50,6 +50,16 @@ public final class RoutingStorage implements Storage {
   }
 
   @Override
+  public void restrictToOwner(StoragePath directory) throws StorageException {
+    selectStorage(directory).restrictToOwner(directory);
+  }
+
+  @Override
+  public void publishFile(StoragePath file, byte[] content) throws StorageException {
+    selectStorage(file).publishFile(file, content);
+  }
+
+  @Override
   public void publishIfAbsent(StoragePath source, StoragePath target) throws StorageException {
     selectStorage(source).publishIfAbsent(source, target);
   }

@@ -52,8 +52,7 @@ public record StagingLayout(StoragePath outputDirectory, UUID submissionId) {
 
   /** Creates the attempt and assembly directories, and the output directory's missing ancestors. */
   public void createDirectories(Storage storage) throws StorageException {
-    storage.createDirectories(getRoot());
-    storage.createDirectory(getAttemptDirectory());
-    storage.createDirectory(getAssemblyDirectory());
+    storage.createDirectories(getAttemptDirectory());
+    storage.createDirectories(getAssemblyDirectory());
   }
 }

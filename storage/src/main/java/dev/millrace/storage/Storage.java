@@ -47,10 +47,8 @@ public interface Storage extends AutoCloseable {
   default byte[] readFile(StoragePath file) throws StorageException {
     try (InputStream input = openFile(file, 0)) {
       return input.readAllBytes();
-    } catch (StorageException e) {
-      throw e;
     } catch (IOException e) {
-      throw new StorageUnavailableException("Cannot read " + file + ": " + e, e);
+      throw StorageException.wrap(file, e);
     }
   }
 
@@ -63,7 +61,8 @@ public interface Storage extends AutoCloseable {
   StorageOutput createFile(StoragePath file) throws StorageException;
 
   /**
-   * Durably creates {@code directory} unless it exists.
+   * Creates {@code directory} unless it exists. It is durable after {@link #syncDirectory} on its
+   * parent.
    *
    * @throws PathNotFoundException if its parent does not exist
    */
@@ -77,7 +76,17 @@ public interface Storage extends AutoCloseable {
       createDirectories(directory.getParent());
       createDirectory(directory);
     }
+    syncDirectory(directory.getParent());
   }
+
+  /** Sets the mode of {@code directory} to 0700. */
+  void restrictToOwner(StoragePath directory) throws StorageException;
+
+  /**
+   * Atomically and durably creates {@code file} with {@code content}. Failures are those of {@link
+   * #publishIfAbsent}. A crash can leave a temporary sibling whose name starts with a dot.
+   */
+  void publishFile(StoragePath file, byte[] content) throws StorageException;
 
   /**
    * Atomically and durably moves a file or a non-empty directory to {@code target} if that is

@@ -15,4 +15,11 @@ public class StorageException extends IOException {
   public StorageException(String message, @Nullable Throwable cause) {
     super(message, cause);
   }
+
+  /** Narrows an exception that a stream over {@code path} declared as an {@link IOException}. */
+  public static StorageException wrap(StoragePath path, IOException cause) {
+    return cause instanceof StorageException narrowed
+        ? narrowed
+        : new StorageUnavailableException("Cannot access " + path + ": " + cause, cause);
+  }
 }

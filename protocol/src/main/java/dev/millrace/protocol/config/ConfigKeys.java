@@ -43,6 +43,22 @@ public final class ConfigKeys {
   public static final ConfigKey<Integer> HTTP_PORT =
       registerKey(ofPort("coordinator.http-port", "7400"));
 
+  /** The time for which a leader may be unresponsive before a standby takes over. */
+  public static final ConfigKey<Integer> TAKEOVER_TIMEOUT_MILLIS =
+      registerKey(ofInteger("coordinator.takeover-timeout-millis", "3000", 300, 3_600_000));
+
+  /** The silence after which a connected worker counts as lost. If absent, 10 seconds. */
+  public static final ConfigKey<Integer> WORKER_TIMEOUT_MILLIS =
+      registerKey(ofInteger("coordinator.worker-timeout-millis", null, 1000, 3_600_000));
+
+  /** The limit on jobs that are queued or running. If absent, 1,000. */
+  public static final ConfigKey<Integer> MAX_ACTIVE_JOBS =
+      registerKey(ofInteger("coordinator.max-active-jobs", null, 1, 100_000));
+
+  /** The number of ended jobs that status queries can still find. If absent, 1,000. */
+  public static final ConfigKey<Integer> MAX_HISTORY_JOBS =
+      registerKey(ofInteger("coordinator.max-history-jobs", null, 1, 100_000));
+
   /** Unique in the cluster. If absent, it is derived from the host and the data directory. */
   public static final ConfigKey<String> WORKER_ID = registerKey(ofText("worker.id", null));
 

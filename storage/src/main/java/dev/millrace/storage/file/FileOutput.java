@@ -34,12 +34,17 @@ final class FileOutput extends StorageOutput {
 
   @Override
   public void finish() throws StorageException {
+    syncAndClose();
+    storage.syncDirectory(path.getParent());
+  }
+
+  /** Makes the content durable, but not the name. */
+  void syncAndClose() throws StorageException {
     try (channel) {
       channel.force(true);
     } catch (IOException e) {
       throw FileErrors.translateException(path, e);
     }
-    storage.syncDirectory(path.getParent());
   }
 
   @Override

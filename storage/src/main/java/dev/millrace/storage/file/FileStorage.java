@@ -22,10 +22,12 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
@@ -84,6 +86,10 @@ public final class FileStorage implements Storage {
 
   @Override
   public StorageOutput createFile(StoragePath file) throws StorageException {
+    return createOutput(file);
+  }
+
+  private FileOutput createOutput(StoragePath file) throws StorageException {
     try {
       return new FileOutput(
           this,
@@ -105,7 +111,29 @@ public final class FileStorage implements Storage {
         throw translateException(directory, e);
       }
     }
-    syncDirectory(directory.getParent());
+  }
+
+  @Override
+  public void restrictToOwner(StoragePath directory) throws StorageException {
+    try {
+      Files.setPosixFilePermissions(
+          toLocalPath(directory), PosixFilePermissions.fromString("rwx------"));
+    } catch (IOException e) {
+      throw translateException(directory, e);
+    }
+  }
+
+  @Override
+  public void publishFile(StoragePath file, byte[] content) throws StorageException {
+    StoragePath temporary = file.getParent().resolve(".temporary-" + UUID.randomUUID());
+    try (FileOutput output = createOutput(temporary)) {
+      output.write(content);
+      output.syncAndClose();
+      publishIfAbsent(temporary, file);
+    } catch (StorageException e) {
+      deleteRecursively(temporary);
+      throw e;
+    }
   }
 
   @Override

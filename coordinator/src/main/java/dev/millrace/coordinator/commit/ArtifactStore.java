@@ -1,0 +1,200 @@
+package dev.millrace.coordinator.commit;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.millrace.protocol.log.LogPosition;
+import dev.millrace.storage.FileStatus;
+import dev.millrace.storage.PathExistsException;
+import dev.millrace.storage.PathNotFoundException;
+import dev.millrace.storage.Storage;
+import dev.millrace.storage.StorageException;
+import dev.millrace.storage.StorageOutput;
+import dev.millrace.storage.StoragePath;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HashSet;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+
+/**
+ * One leader's view of the jars, scripts and side files in storage, addressed by SHA-256.
+ * Thread-safe.
+ *
+ * <p>Each leader has its own directory and moves an artifact there from its predecessors'
+ * directories before relying on it. A deposed leader's clean-up therefore cannot delete what a
+ * successor needs.
+ */
+public final class ArtifactStore {
+  public static final long MAX_ARTIFACT_BYTES = 1L << 30;
+
+  private static final Pattern SHA256 = Pattern.compile("[0-9a-f]{64}");
+
+  private final Storage storage;
+  private final StoragePath directory;
+
+  /** Names that were used since the previous clean-up. Its locks order a use and a deletion. */
+  private final ConcurrentHashMap<String, Boolean> recentNames = new ConcurrentHashMap<>();
+
+  private final Set<String> activeUploads = ConcurrentHashMap.newKeySet();
+  private volatile boolean directoryCreated;
+
+  /** Creates the store of the leader that fenced the log at {@code leaderPosition}. */
+  public ArtifactStore(Storage storage, StoragePath root, LogPosition leaderPosition) {
+    this.storage = storage;
+    HexFormat hex = HexFormat.of();
+    directory =
+        root.resolve(
+            hex.toHexDigits(leaderPosition.getGeneration())
+                + "-"
+                + hex.toHexDigits(leaderPosition.getIndex()));
+  }
+
+  /**
+   * Returns the artifact's file, which the next clean-up will keep.
+   *
+   * @throws IllegalArgumentException if {@code sha256} is malformed
+   */
+  public Optional<FileStatus> findArtifact(String sha256) throws StorageException {
+    StoragePath file = retainArtifact(sha256);
+    Optional<FileStatus> status = storage.findStatus(file);
+    if (status.isPresent()) {
+      return status;
+    }
+    for (StoragePath predecessor : listPredecessors()) {
+      adoptFile(predecessor.resolve(sha256));
+    }
+    return storage.findStatus(file);
+  }
+
+  /**
+   * Durably stores {@code content}.
+   *
+   * @throws IllegalArgumentException if it does not match {@code sha256} or is too long
+   */
+  public void storeArtifact(String sha256, InputStream content) throws IOException {
+    retainArtifact(sha256);
+    createDirectory();
+    StoragePath temporary = directory.resolve(".upload-" + UUID.randomUUID());
+    activeUploads.add(temporary.getName());
+    try (StorageOutput output = storage.createFile(temporary)) {
+      String actual = copyAndHash(content, output);
+      if (!actual.equals(sha256)) {
+        throw new IllegalArgumentException(
+            "Expected an artifact with SHA-256 " + sha256 + ", but received " + actual);
+      }
+      output.finish();
+      storage.publishIfAbsent(temporary, retainArtifact(sha256));
+    } catch (PathExistsException e) {
+      storage.syncDirectory(directory);
+    } finally {
+      activeUploads.remove(temporary.getName());
+      storage.deleteRecursively(temporary);
+    }
+  }
+
+  /** Deletes what no job needs and nobody has used since the previous call. */
+  public void deleteUnusedArtifacts(Set<String> liveHashes) throws StorageException {
+    for (StoragePath predecessor : listPredecessors()) {
+      for (FileStatus entry : storage.listDirectory(predecessor)) {
+        adoptFile(entry.path());
+      }
+      storage.deleteRecursively(predecessor);
+    }
+    Set<String> unmatchedNames = new HashSet<>(recentNames.keySet());
+    for (FileStatus entry : storage.listDirectory(directory)) {
+      String name = entry.path().getName();
+      unmatchedNames.remove(name);
+      if (liveHashes.contains(name) || activeUploads.contains(name)) {
+        recentNames.put(name, true);
+      } else {
+        deleteUnlessRecent(entry.path());
+      }
+    }
+    recentNames.keySet().removeAll(unmatchedNames);
+  }
+
+  private void deleteUnlessRecent(StoragePath file) throws StorageException {
+    try {
+      recentNames.compute(
+          file.getName(),
+          (_, recent) -> {
+            try {
+              if (recent == null) {
+                storage.deleteRecursively(file);
+              }
+              return null;
+            } catch (StorageException e) {
+              throw new UncheckedIOException(e);
+            }
+          });
+    } catch (UncheckedIOException e) {
+      throw StorageException.wrap(file, requireNonNull(e.getCause()));
+    }
+  }
+
+  private StoragePath retainArtifact(String sha256) {
+    if (!SHA256.matcher(sha256).matches()) {
+      throw new IllegalArgumentException(
+          "An artifact's SHA-256 must be 64 lowercase hexadecimal digits");
+    }
+    recentNames.put(sha256, true);
+    return directory.resolve(sha256);
+  }
+
+  /** Lists oldest first. Files move only to newer directories, so that order cannot miss one. */
+  private List<StoragePath> listPredecessors() throws StorageException {
+    createDirectory();
+    return storage.listDirectory(directory.getParent()).stream()
+        .filter(FileStatus::isDirectory)
+        .map(FileStatus::path)
+        .filter(path -> path.compareTo(directory) < 0)
+        .sorted()
+        .toList();
+  }
+
+  private void adoptFile(StoragePath file) throws StorageException {
+    try {
+      storage.moveFile(file, directory.resolve(file.getName()));
+      storage.syncDirectory(directory);
+    } catch (PathNotFoundException | PathExistsException _) {
+      // That predecessor does not have it, or this leader already does.
+    }
+  }
+
+  private void createDirectory() throws StorageException {
+    if (!directoryCreated) {
+      storage.createDirectories(directory);
+      storage.restrictToOwner(directory);
+      directoryCreated = true;
+    }
+  }
+
+  private static String copyAndHash(InputStream content, StorageOutput output) throws IOException {
+    MessageDigest digest;
+    try {
+      digest = MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
+    byte[] buffer = new byte[64 << 10];
+    long length = 0;
+    for (int count = content.read(buffer); count >= 0; count = content.read(buffer)) {
+      length += count;
+      if (length > MAX_ARTIFACT_BYTES) {
+        throw new IllegalArgumentException(
+            "The artifact exceeds the limit of " + MAX_ARTIFACT_BYTES + " bytes");
+      }
+      digest.update(buffer, 0, count);
+      output.write(buffer, 0, count);
+    }
+    return HexFormat.of().formatHex(digest.digest());
+  }
+}

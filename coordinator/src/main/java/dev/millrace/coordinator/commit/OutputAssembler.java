@@ -1,0 +1,127 @@
+package dev.millrace.coordinator.commit;
+
+import dev.millrace.coordinator.commit.StagingDirectory.Round;
+import dev.millrace.coordinator.core.event.StorageOperation.AssembleOutput;
+import dev.millrace.coordinator.core.event.StorageOperation.WinnerFile;
+import dev.millrace.coordinator.core.event.StorageResult;
+import dev.millrace.storage.ConcurrentCalls;
+import dev.millrace.storage.LocatedStatus;
+import dev.millrace.storage.PathExistsException;
+import dev.millrace.storage.PathNotFoundException;
+import dev.millrace.storage.StagingLayout;
+import dev.millrace.storage.Storage;
+import dev.millrace.storage.StorageException;
+import dev.millrace.storage.StoragePath;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Moves the winners' files into the directory of one commit round, and verifies them there. */
+final class OutputAssembler {
+  private static final Logger LOG = LoggerFactory.getLogger(OutputAssembler.class);
+
+  private final Storage storage;
+  private final AssembleOutput operation;
+  private final StagingDirectory staging;
+  private final NavigableMap<Integer, Round> earlierRounds = new TreeMap<>();
+
+  OutputAssembler(Storage storage, AssembleOutput operation) {
+    this.storage = storage;
+    this.operation = operation;
+    staging = new StagingDirectory(storage, operation.plan());
+  }
+
+  StorageResult assembleOutput(long nonce) throws StorageException {
+    Round round = staging.createRoundIfAbsent(operation.round(), nonce);
+    if (!operation.badRecordFiles().isEmpty()) {
+      storage.createDirectory(round.getBadRecords());
+      storage.syncDirectory(round.directory());
+      List<Integer> lostMaps =
+          collectFiles(operation.badRecordFiles(), round, Round::getBadRecords);
+      if (!lostMaps.isEmpty()) {
+        LOG.warn(
+            "Storage has lost the copies of the records that maps {} skipped for {}",
+            lostMaps,
+            operation.plan().getOutputUri());
+      }
+    }
+    List<Integer> lostParts = collectFiles(operation.parts(), round, Round::getOutput);
+    return lostParts.isEmpty() ? new StorageResult.Done() : new StorageResult.FilesLost(lostParts);
+  }
+
+  /** Returns the task indexes of the files that are missing or damaged after the moves. */
+  private List<Integer> collectFiles(
+      List<WinnerFile> winners, Round round, Function<Round, StoragePath> selectDirectory)
+      throws StorageException {
+    StoragePath directory = selectDirectory.apply(round);
+    List<WinnerFile> missing = winners;
+    // A deposed leader can create an earlier round, and move files into it, at any time.
+    do {
+      List<WinnerFile> files = missing;
+      ConcurrentCalls.runForEachIndex(
+          directory,
+          files.size(),
+          index -> moveWinner(files.get(index), directory, selectDirectory));
+      missing = findMissingFiles(winners, directory);
+    } while (!missing.isEmpty() && discoverEarlierRounds());
+    storage.syncDirectory(directory);
+    return missing.stream().map(WinnerFile::taskIndex).toList();
+  }
+
+  /** Returns whether there is an earlier round that was not known before. */
+  private boolean discoverEarlierRounds() throws StorageException {
+    int knownCount = earlierRounds.size();
+    for (int number = 0; number < operation.round(); number++) {
+      Optional<Round> round = staging.findRound(number);
+      if (round.isPresent()) {
+        earlierRounds.put(number, round.get());
+      }
+    }
+    return earlierRounds.size() > knownCount;
+  }
+
+  /** A file moves only to later rounds, so a search in ascending order cannot miss it. */
+  private void moveWinner(
+      WinnerFile winner, StoragePath directory, Function<Round, StoragePath> selectDirectory)
+      throws StorageException {
+    String name = StagingLayout.formatPartName(winner.taskIndex());
+    List<StoragePath> sources = new ArrayList<>(List.of(staging.getAttemptFile(winner.file())));
+    for (Round round : earlierRounds.tailMap(winner.firstRound()).values()) {
+      sources.add(selectDirectory.apply(round).resolve(name));
+    }
+    for (StoragePath source : sources) {
+      try {
+        storage.moveFile(source, directory.resolve(name));
+        return;
+      } catch (PathNotFoundException | PathExistsException _) {
+        // It is in a later source, already in the directory, or lost.
+      }
+    }
+  }
+
+  private List<WinnerFile> findMissingFiles(List<WinnerFile> winners, StoragePath directory)
+      throws StorageException {
+    Map<String, LocatedStatus> entries = new HashMap<>();
+    for (LocatedStatus entry : storage.listLocated(directory)) {
+      entries.put(entry.status().path().getName(), entry);
+    }
+    List<WinnerFile> missing = new ArrayList<>();
+    for (WinnerFile winner : winners) {
+      LocatedStatus entry = entries.get(StagingLayout.formatPartName(winner.taskIndex()));
+      if (entry == null
+          || entry.status().length() != winner.file().getLength()
+          || entry.openForWriting()
+          || entry.blocks().stream().anyMatch(block -> block.hosts().isEmpty())) {
+        missing.add(winner);
+      }
+    }
+    return missing;
+  }
+}

@@ -1,0 +1,115 @@
+package dev.millrace.coordinator.commit;
+
+import dev.millrace.protocol.log.JobPlan;
+import dev.millrace.protocol.message.StagedFile;
+import dev.millrace.storage.FileStatus;
+import dev.millrace.storage.PathExistsException;
+import dev.millrace.storage.PathNotFoundException;
+import dev.millrace.storage.Storage;
+import dev.millrace.storage.StorageException;
+import dev.millrace.storage.StoragePath;
+import java.util.HexFormat;
+import java.util.Optional;
+
+/**
+ * A job's staging directory and the directories of its commit rounds.
+ *
+ * <pre>
+ * round-N/NONCE/output/        renamed to the output directory, or else to
+ *               tombstone/
+ *               bad-records/
+ * </pre>
+ *
+ * Recovery infers a publication from the absence of {@code output/}, so a deposed leader must be
+ * unable to create that directory again. {@code round-N} is therefore published whole, if absent,
+ * and {@code NONCE} keeps it non-empty and gives {@code output/} a path that is never reused.
+ */
+final class StagingDirectory {
+  /** The {@code NONCE} directory of a round. */
+  record Round(StoragePath directory) {
+    StoragePath getOutput() {
+      return directory.resolve("output");
+    }
+
+    StoragePath getTombstone() {
+      return directory.resolve("tombstone");
+    }
+
+    StoragePath getBadRecords() {
+      return directory.resolve("bad-records");
+    }
+  }
+
+  private final Storage storage;
+  private final StoragePath root;
+  private final StoragePath attemptDirectory;
+
+  StagingDirectory(Storage storage, JobPlan plan) {
+    this.storage = storage;
+    root = StoragePath.parse(plan.getStagingUri());
+    attemptDirectory = StoragePath.parse(plan.getAttemptDirectoryUri());
+  }
+
+  void create() throws StorageException {
+    storage.createDirectories(attemptDirectory);
+  }
+
+  /**
+   * Renames the directory away, so that no attempt or deposed leader adds to it, and deletes it.
+   */
+  void delete() throws StorageException {
+    StoragePath renamed = root.getParent().resolve(root.getName() + "-deleted");
+    storage.deleteRecursively(renamed);
+    try {
+      storage.publishIfAbsent(root, renamed);
+    } catch (PathNotFoundException | PathExistsException _) {
+      // An earlier try, or another leader, has renamed it.
+    }
+    storage.deleteRecursively(renamed);
+  }
+
+  StoragePath getAttemptFile(StagedFile file) throws StorageException {
+    StoragePath path = attemptDirectory.resolve(file.getName());
+    if (!path.getParent().equals(attemptDirectory)) {
+      throw new StorageException(
+          "Staged file '" + file.getName() + "' is outside " + attemptDirectory);
+    }
+    return path;
+  }
+
+  Optional<Round> findRound(int number) throws StorageException {
+    try {
+      return storage.listDirectory(root.resolve("round-" + number)).stream()
+          .filter(FileStatus::isDirectory)
+          .findFirst()
+          .map(entry -> new Round(entry.path()));
+    } catch (PathNotFoundException e) {
+      return Optional.empty();
+    }
+  }
+
+  Round getRound(int number) throws StorageException {
+    return findRound(number)
+        .orElseThrow(
+            () -> new StorageException("The job's staging directory was deleted: " + root));
+  }
+
+  Round createRoundIfAbsent(int number, long nonce) throws StorageException {
+    String name = HexFormat.of().toHexDigits(nonce);
+    StoragePath pending = root.resolve("pending-" + name);
+    Round round = new Round(pending.resolve(name));
+    try {
+      storage.createDirectory(pending);
+      storage.createDirectory(round.directory());
+      storage.createDirectory(round.getOutput());
+      storage.syncDirectory(round.directory());
+      storage.syncDirectory(pending);
+      storage.publishIfAbsent(pending, root.resolve("round-" + number));
+    } catch (PathExistsException | PathNotFoundException e) {
+      Round existing = getRound(number);
+      storage.syncDirectory(root);
+      return existing;
+    }
+    return getRound(number);
+  }
+}

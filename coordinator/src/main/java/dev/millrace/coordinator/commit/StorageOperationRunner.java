@@ -1,0 +1,56 @@
+package dev.millrace.coordinator.commit;
+
+import dev.millrace.coordinator.core.event.StorageOperation;
+import dev.millrace.coordinator.core.event.StorageResult;
+import dev.millrace.storage.Storage;
+import dev.millrace.storage.StorageException;
+import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.StorageUnavailableException;
+import java.util.random.RandomGenerator;
+
+/**
+ * Performs the storage operations that the state machine requests. Thread-safe if {@code random}
+ * is.
+ */
+public final class StorageOperationRunner {
+  private final Storage storage;
+  private final JobPlanner planner;
+  private final RandomGenerator random;
+
+  public StorageOperationRunner(
+      Storage storage,
+      StoragePath stateDirectory,
+      ArtifactStore artifacts,
+      RandomGenerator random) {
+    this.storage = storage;
+    this.planner = new JobPlanner(storage, stateDirectory, artifacts);
+    this.random = random;
+  }
+
+  public StorageResult runOperation(StorageOperation operation) {
+    try {
+      return switch (operation) {
+        case StorageOperation.PlanJob plan -> planner.planJob(plan);
+        case StorageOperation.CreateStaging create -> {
+          new StagingDirectory(storage, create.plan()).create();
+          yield new StorageResult.Done();
+        }
+        case StorageOperation.AssembleOutput assemble ->
+            new OutputAssembler(storage, assemble).assembleOutput(random.nextLong());
+        case StorageOperation.PublishOutput publish ->
+            new OutputPublisher(storage, publish.plan(), publish.round()).publishOutput();
+        case StorageOperation.TombstoneOutput tombstone ->
+            new OutputPublisher(storage, tombstone.plan(), tombstone.round()).tombstoneOutput();
+        case StorageOperation.DeleteStaging delete -> {
+          new StagingDirectory(storage, delete.plan()).delete();
+          yield new StorageResult.Done();
+        }
+      };
+    } catch (StorageException e) {
+      String message = String.valueOf(e.getMessage());
+      return e instanceof StorageUnavailableException
+          ? new StorageResult.Unavailable(message)
+          : new StorageResult.Failed(message);
+    }
+  }
+}

@@ -1,0 +1,52 @@
+package dev.millrace.coordinator.log;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.millrace.protocol.log.LogBatch;
+import dev.millrace.storage.StoragePath;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/** The framing of a log file: magic number, format version, the payload's CRC32C, payload. */
+final class BatchFormat {
+  private static final int MAGIC = 0x4d4c4f47; // "MLOG"
+  private static final int VERSION = 1;
+  private static final int HEADER_BYTES = 3 * Integer.BYTES;
+
+  private BatchFormat() {}
+
+  static byte[] encodeBatch(LogBatch batch) {
+    byte[] payload = batch.toByteArray();
+    return ByteBuffer.allocate(HEADER_BYTES + payload.length)
+        .putInt(MAGIC)
+        .putInt(VERSION)
+        .putInt(computeChecksum(ByteBuffer.wrap(payload)))
+        .put(payload)
+        .array();
+  }
+
+  static LogBatch decodeBatch(StoragePath file, byte[] content) throws LogCorruptException {
+    ByteBuffer buffer = ByteBuffer.wrap(content);
+    if (content.length < HEADER_BYTES || buffer.getInt() != MAGIC) {
+      throw new LogCorruptException(file, "has no valid header");
+    }
+    int version = buffer.getInt();
+    if (version != VERSION) {
+      throw new LogCorruptException(
+          file, "has format version " + version + ", but this release reads version " + VERSION);
+    }
+    if (buffer.getInt() != computeChecksum(buffer.slice())) {
+      throw new LogCorruptException(file, "does not match its checksum");
+    }
+    try {
+      return LogBatch.parseFrom(buffer);
+    } catch (InvalidProtocolBufferException e) {
+      throw new LogCorruptException(file, "is malformed: " + e.getMessage());
+    }
+  }
+
+  private static int computeChecksum(ByteBuffer payload) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(payload);
+    return (int) checksum.getValue();
+  }
+}

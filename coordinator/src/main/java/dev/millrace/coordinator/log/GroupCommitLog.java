@@ -1,0 +1,135 @@
+package dev.millrace.coordinator.log;
+
+import dev.millrace.protocol.log.LogPosition;
+import dev.millrace.protocol.log.LogRecord;
+import dev.millrace.storage.StorageException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Groups a leader's records into batches, and compacts the log without holding up appends.
+ *
+ * <p>The event loop submits records and snapshots and never blocks. One writer thread calls {@link
+ * #writeBatch}. Snapshots are written, and old generations deleted, on a background executor.
+ */
+public final class GroupCommitLog {
+  public static final int DEFAULT_MIN_GENERATION_BATCHES = 256;
+
+  private static final Logger LOG = LoggerFactory.getLogger(GroupCommitLog.class);
+
+  /** Replaying one more file takes about as long as replaying this many bytes of records. */
+  private static final long BATCH_COST_BYTES = 32 << 10;
+
+  private final LogWriter writer;
+  private final int minGenerationBatches;
+  private final Executor background;
+  private final LongConsumer durabilityListener;
+
+  // Guarded by this.
+  private List<LogRecord> queuedRecords = new ArrayList<>();
+  private long submittedCount;
+
+  // Written by the writer thread.
+  private long durableCount;
+  private long generationCostBytes;
+  private final List<LogRecord> tail = new ArrayList<>();
+  private volatile boolean generationFull;
+
+  /** The number of records that the snapshot in progress covers, or -1 if there is none. */
+  private volatile long snapshotRecordCount = -1;
+
+  private volatile long snapshotBytes;
+  private volatile @Nullable LogPosition preparedGeneration;
+
+  /**
+   * Creates a log that reports the total number of durable records to {@code durabilityListener},
+   * on the writer thread.
+   */
+  public GroupCommitLog(
+      LogWriter writer,
+      int minGenerationBatches,
+      Executor background,
+      LongConsumer durabilityListener) {
+    this.writer = writer;
+    this.minGenerationBatches = minGenerationBatches;
+    this.background = background;
+    this.durabilityListener = durabilityListener;
+    generationCostBytes = writer.getBatchCount() * BATCH_COST_BYTES;
+  }
+
+  /**
+   * Queues {@code records} for the next batch.
+   *
+   * @param snapshotSource called at once if compaction is due; it covers all submitted records
+   */
+  public void submitRecords(List<LogRecord> records, Supplier<List<LogRecord>> snapshotSource) {
+    long recordCount;
+    synchronized (this) {
+      queuedRecords.addAll(records);
+      submittedCount += records.size();
+      recordCount = submittedCount;
+    }
+    if (snapshotRecordCount < 0 && generationFull) {
+      List<LogRecord> snapshot = snapshotSource.get();
+      snapshotRecordCount = recordCount;
+      background.execute(() -> prepareGeneration(snapshot));
+    }
+  }
+
+  /** Writes all queued records as one batch. An empty batch is the leader's heartbeat. */
+  public void writeBatch() throws LeadershipLostException {
+    // Read first, so that this batch completes the records that the snapshot covers.
+    LogPosition prepared = preparedGeneration;
+    List<LogRecord> records;
+    synchronized (this) {
+      records = queuedRecords;
+      queuedRecords = new ArrayList<>();
+    }
+    generationCostBytes += writer.appendBatch(records) + BATCH_COST_BYTES;
+    long coveredCount = snapshotRecordCount;
+    if (coveredCount >= 0) {
+      tail.addAll(
+          records.subList(
+              Math.clamp(coveredCount - durableCount, 0, records.size()), records.size()));
+    }
+    durableCount += records.size();
+    durabilityListener.accept(durableCount);
+
+    if (prepared == null) {
+      // Compaction writes no more than the batches that it replaces have cost.
+      generationFull =
+          generationCostBytes >= Math.max(minGenerationBatches * BATCH_COST_BYTES, snapshotBytes);
+      return;
+    }
+    writer.switchGeneration(prepared, tail);
+    tail.clear();
+    generationCostBytes = 0;
+    generationFull = false;
+    preparedGeneration = null;
+    snapshotRecordCount = -1;
+    background.execute(this::deleteObsoleteGenerations);
+  }
+
+  private void prepareGeneration(List<LogRecord> snapshot) {
+    try {
+      snapshotBytes = snapshot.stream().mapToLong(LogRecord::getSerializedSize).sum();
+      preparedGeneration = writer.prepareGeneration(snapshot);
+    } catch (LeadershipLostException e) {
+      LOG.debug("Abandoning a snapshot: {}", e.getMessage());
+    }
+  }
+
+  private void deleteObsoleteGenerations() {
+    try {
+      writer.deleteObsoleteGenerations();
+    } catch (StorageException e) {
+      LOG.debug("Old log generations remain until the next compaction: {}", e.getMessage());
+    }
+  }
+}

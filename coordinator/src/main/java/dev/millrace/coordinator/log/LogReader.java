@@ -1,0 +1,142 @@
+package dev.millrace.coordinator.log;
+
+import dev.millrace.protocol.log.LeaderInfo;
+import dev.millrace.protocol.log.LogBatch;
+import dev.millrace.protocol.log.LogPosition;
+import dev.millrace.protocol.log.LogRecord;
+import dev.millrace.storage.ConcurrentCalls;
+import dev.millrace.storage.PathNotFoundException;
+import dev.millrace.storage.Storage;
+import dev.millrace.storage.StorageException;
+import dev.millrace.storage.StoragePath;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Replays the log from its newest snapshot, and then follows it. For one thread. */
+public final class LogReader {
+  private static final int PREFETCH_BATCH_COUNT = 32;
+
+  private final LogDirectory directory;
+  private final Storage storage;
+  private final Consumer<LogRecord> consumer;
+  private LogPosition position;
+  private long lastListedIndex;
+  private @Nullable LeaderInfo leader;
+
+  /** Positions a reader that passes each record once, in order, to {@code consumer}. */
+  public LogReader(LogDirectory directory, Consumer<LogRecord> consumer) throws StorageException {
+    this.directory = directory;
+    this.storage = directory.getStorage();
+    this.consumer = consumer;
+    position = findStart(directory);
+    lastListedIndex = directory.findLastIndex(position);
+  }
+
+  /**
+   * Replays all published batches that have not been read, and returns whether there were any. It
+   * can be called again after a {@link StorageUnavailableException}.
+   *
+   * @throws PathNotFoundException if compaction overtook this reader, which must be replaced
+   */
+  public boolean readAvailable() throws StorageException {
+    boolean found = false;
+    while (position.getIndex() <= lastListedIndex
+        || storage.exists(directory.getBatchFile(position))) {
+      LogPosition first = position;
+      LogBatch[] batches =
+          new LogBatch[Math.clamp(lastListedIndex - first.getIndex() + 1, 1, PREFETCH_BATCH_COUNT)];
+      ConcurrentCalls.runForEachIndex(
+          directory.getBatchFile(first),
+          batches.length,
+          index -> batches[index] = readBatch(LogDirectory.advancePosition(first, index)));
+      for (LogBatch batch : batches) {
+        applyBatch(batch);
+      }
+      found = true;
+    }
+    requireGeneration(position);
+    return found;
+  }
+
+  /** Returns the writer of the last batch that was read. */
+  public Optional<LeaderInfo> getLeader() {
+    return Optional.ofNullable(leader);
+  }
+
+  /**
+   * Fences the current leader by taking the next index. This reader must not be used after a
+   * success.
+   *
+   * @return empty if another coordinator has written a batch that this reader has not read
+   */
+  public Optional<LogWriter> tryTakeOver(LeaderInfo candidate, LogWriter.Backoff backoff)
+      throws StorageException {
+    lastListedIndex = directory.findLastIndex(position);
+    if (lastListedIndex >= position.getIndex()) {
+      return Optional.empty();
+    }
+    directory.syncGenerationNames();
+    LogWriter writer = new LogWriter(directory, position, candidate, backoff);
+    try {
+      writer.appendBatch(List.of());
+    } catch (LeadershipLostException e) {
+      return Optional.empty();
+    }
+    boolean superseded =
+        directory
+            .findNewestGeneration()
+            .filter(newest -> newest.getGeneration() == position.getGeneration())
+            .isEmpty();
+    return superseded ? Optional.empty() : Optional.of(writer);
+  }
+
+  private static LogPosition findStart(LogDirectory directory) throws StorageException {
+    Optional<LogPosition> newest = directory.findNewestGeneration();
+    if (newest.isPresent()) {
+      return newest.get();
+    }
+    StoragePath origin = directory.getOriginFile();
+    LogPosition continuation =
+        BatchFormat.decodeBatch(origin, directory.getStorage().readFile(origin)).getContinuation();
+    directory.activateGeneration(origin, continuation);
+    return continuation.toBuilder().setIndex(0).build();
+  }
+
+  private LogBatch readBatch(LogPosition expected) throws StorageException {
+    StoragePath file = directory.getBatchFile(expected);
+    LogBatch batch;
+    try {
+      batch = BatchFormat.decodeBatch(file, storage.readFile(file));
+    } catch (PathNotFoundException e) {
+      requireGeneration(expected);
+      throw new LogCorruptException(file, "is missing");
+    }
+    if (!batch.getPosition().equals(expected)) {
+      throw new LogCorruptException(file, "was written for another position");
+    }
+    return batch;
+  }
+
+  private void applyBatch(LogBatch batch) throws StorageException {
+    if (batch.hasContinuation()) {
+      directory.activateGeneration(directory.getBatchFile(position), batch.getContinuation());
+      position = batch.getContinuation();
+      lastListedIndex = -1;
+    } else {
+      batch.getRecordsList().forEach(consumer);
+      position = LogDirectory.advancePosition(position, 1);
+    }
+    if (batch.hasLeader()) {
+      leader = batch.getLeader();
+    }
+  }
+
+  private void requireGeneration(LogPosition expected) throws StorageException {
+    StoragePath generation = directory.getBatchFile(expected).getParent();
+    if (!storage.exists(generation)) {
+      throw new PathNotFoundException(generation);
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package dev.millrace.coordinator.log;
+
+import dev.millrace.protocol.log.LeaderInfo;
+import dev.millrace.protocol.log.LogBatch;
+import dev.millrace.protocol.log.LogPosition;
+import dev.millrace.protocol.log.LogRecord;
+import dev.millrace.storage.PathExistsException;
+import dev.millrace.storage.PathNotFoundException;
+import dev.millrace.storage.Storage;
+import dev.millrace.storage.StorageException;
+import dev.millrace.storage.StoragePath;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+
+/**
+ * A leader's end of the log. One thread appends and switches generations; another may prepare the
+ * next generation meanwhile. A write is repeated until it is durable or its index is lost.
+ */
+public final class LogWriter {
+  private static final int SNAPSHOT_BATCH_BYTES = 4 << 20;
+
+  /** Delays the next try of a failed write. */
+  @FunctionalInterface
+  public interface Backoff {
+    /** Waits, or throws to abandon the write together with the leadership. */
+    void awaitRetry(StorageException failure) throws LeadershipLostException;
+  }
+
+  private final LogDirectory directory;
+  private final Storage storage;
+  private final LogPosition firstPosition;
+  private final Backoff backoff;
+  private volatile LeaderInfo leader;
+  private volatile LogPosition position;
+
+  LogWriter(LogDirectory directory, LogPosition position, LeaderInfo leader, Backoff backoff) {
+    this.directory = directory;
+    this.storage = directory.getStorage();
+    this.firstPosition = position;
+    this.position = position;
+    this.leader = leader;
+    this.backoff = backoff;
+  }
+
+  /** Returns the position at which this leader fenced its predecessor. */
+  public LogPosition getFirstPosition() {
+    return firstPosition;
+  }
+
+  /** Sets {@link LeaderInfo#getIsolated} in later batches. */
+  public void setIsolated(boolean isolated) {
+    leader = leader.toBuilder().setIsolated(isolated).build();
+  }
+
+  /** Returns the number of batches in the current generation. */
+  long getBatchCount() {
+    return position.getIndex();
+  }
+
+  /** Durably appends {@code records}, all or none, and returns the length of the batch file. */
+  int appendBatch(List<LogRecord> records) throws LeadershipLostException {
+    LogPosition current = position;
+    int length =
+        publishBatch(
+            directory.getBatchFile(current), createBatch(current).addAllRecords(records).build());
+    position = LogDirectory.advancePosition(current, 1);
+    return length;
+  }
+
+  /** Writes {@code snapshot} into a pending generation, and returns the position after it. */
+  LogPosition prepareGeneration(List<LogRecord> snapshot) throws LeadershipLostException {
+    LogPosition start =
+        LogPosition.newBuilder()
+            .setGeneration(position.getGeneration() + 1)
+            .setGenerationNonce(leader.getNonce())
+            .build();
+    retryStep(() -> directory.createPendingGeneration(start));
+    return writePendingBatches(start, snapshot);
+  }
+
+  /**
+   * Seals the current generation and continues in a prepared one.
+   *
+   * @param tail the records that were appended after the snapshot of {@code prepared} was taken
+   */
+  void switchGeneration(LogPosition prepared, List<LogRecord> tail) throws LeadershipLostException {
+    LogPosition continuation = tail.isEmpty() ? prepared : writePendingBatches(prepared, tail);
+    StoragePath sealFile = directory.getBatchFile(position);
+    publishBatch(sealFile, createBatch(position).setContinuation(continuation).build());
+    retryStep(() -> directory.activateGeneration(sealFile, continuation));
+    position = continuation;
+  }
+
+  void deleteObsoleteGenerations() throws StorageException {
+    directory.deleteObsoleteGenerations(position);
+  }
+
+  private LogPosition writePendingBatches(LogPosition start, List<LogRecord> records)
+      throws LeadershipLostException {
+    LogPosition next = start;
+    Iterator<LogRecord> remaining = records.iterator();
+    do {
+      LogBatch.Builder batch = createBatch(next);
+      for (long length = 0; remaining.hasNext() && length < SNAPSHOT_BATCH_BYTES; ) {
+        LogRecord record = remaining.next();
+        batch.addRecords(record);
+        length += record.getSerializedSize();
+      }
+      publishBatch(directory.getPendingBatchFile(next), batch.build());
+      next = LogDirectory.advancePosition(next, 1);
+    } while (remaining.hasNext());
+    return next;
+  }
+
+  private LogBatch.Builder createBatch(LogPosition batchPosition) {
+    return LogBatch.newBuilder().setPosition(batchPosition).setLeader(leader);
+  }
+
+  private int publishBatch(StoragePath file, LogBatch batch) throws LeadershipLostException {
+    byte[] content = BatchFormat.encodeBatch(batch);
+    retryStep(
+        () -> {
+          try {
+            storage.publishFile(file, content);
+          } catch (PathExistsException | PathNotFoundException e) {
+            // An earlier try may have succeeded and lost its reply.
+            if (!Arrays.equals(storage.readFile(file), content)) {
+              throw new PathExistsException(file);
+            }
+            storage.syncDirectory(file.getParent());
+          }
+          directory.verifyNotRetired(position);
+        });
+    return content.length;
+  }
+
+  private interface Step {
+    void run() throws StorageException;
+  }
+
+  private void retryStep(Step step) throws LeadershipLostException {
+    while (true) {
+      try {
+        step.run();
+        return;
+      } catch (PathExistsException | PathNotFoundException e) {
+        throw new LeadershipLostException(
+            "another coordinator has taken over the log (" + e.getMessage() + ")");
+      } catch (StorageException e) {
+        backoff.awaitRetry(e);
+      }
+    }
+  }
+}

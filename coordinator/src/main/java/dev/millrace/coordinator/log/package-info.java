@@ -1,0 +1,10 @@
+/**
+ * The coordinator's write-ahead log in storage: batches, generations, fencing and compaction.
+ *
+ * <p>Every method is a plain sequence of storage calls. Nothing here reads a clock or owns a
+ * thread, so the server and the simulation run the same code.
+ */
+@NullMarked
+package dev.millrace.coordinator.log;
+
+import org.jspecify.annotations.NullMarked;

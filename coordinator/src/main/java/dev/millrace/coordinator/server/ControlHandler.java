@@ -1,0 +1,75 @@
+package dev.millrace.coordinator.server;
+
+import dev.millrace.protocol.message.CoordinatorMessage;
+import dev.millrace.protocol.message.Ping;
+import dev.millrace.protocol.message.Refused;
+import dev.millrace.protocol.message.WorkerMessage;
+import dev.millrace.protocol.transport.MessageConnection;
+import dev.millrace.protocol.transport.MessageServer;
+import java.io.IOException;
+import java.time.Duration;
+
+/**
+ * Serves one connection to the control port. A worker starts with {@code Register}. A standby's
+ * probe starts with {@code Heartbeat}, which only a working leader answers with {@code Ping}.
+ */
+final class ControlHandler implements MessageServer.Handler<WorkerMessage, CoordinatorMessage> {
+  /** Closes the connections of peers that vanished before the state machine knew of them. */
+  private static final Duration RECEIVE_TIMEOUT = Duration.ofSeconds(60);
+
+  private final Role role;
+
+  ControlHandler(Role role) {
+    this.role = role;
+  }
+
+  @Override
+  public void handleConnection(MessageConnection<WorkerMessage, CoordinatorMessage> connection)
+      throws IOException {
+    connection.setReceiveTimeout(RECEIVE_TIMEOUT);
+    WorkerMessage first = connection.receive();
+    CoordinatorMessage.Builder reply = CoordinatorMessage.newBuilder();
+    try {
+      if (!first.hasHeartbeat()) {
+        role.recordWorkerContact();
+        serveWorker(role.awaitLeader(), connection, first);
+      } else if (role.awaitLeader().isMakingProgress()) {
+        reply.setPing(Ping.getDefaultInstance());
+      } else {
+        reply.setRefused(Refused.newBuilder().setReason("The leader is stalled"));
+      }
+    } catch (NotLeaderException e) {
+      reply.setRefused(
+          Refused.newBuilder().setNotLeader(true).setReason("This coordinator is not the leader"));
+    }
+    connection.send(reply.build());
+    connection.closeAfterSending();
+    while (true) {
+      connection.receive(); // Throws once the reply has been sent.
+    }
+  }
+
+  /** Ends only with an exception. */
+  private void serveWorker(
+      Leader leader,
+      MessageConnection<WorkerMessage, CoordinatorMessage> connection,
+      WorkerMessage first)
+      throws IOException {
+    connection.setReceiveTimeout(Duration.ZERO);
+    long connectionId = leader.addConnection(connection);
+    try {
+      for (WorkerMessage message = first; ; message = connection.receive()) {
+        role.recordWorkerContact();
+        if (message.hasArtifactRequest()) {
+          leader.getArtifactServer().serveChunk(message.getArtifactRequest(), connection::send);
+        } else if (message.hasTaskLog()) {
+          leader.getTaskLogs().appendLog(message.getTaskLog());
+        } else {
+          leader.postMessage(connectionId, message);
+        }
+      }
+    } finally {
+      leader.removeConnection(connectionId);
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package dev.millrace.coordinator.server;
+
+import dev.millrace.coordinator.log.LeadershipLostException;
+import dev.millrace.coordinator.log.LogDirectory;
+import dev.millrace.protocol.config.ConfigKeys;
+import dev.millrace.protocol.config.HostPort;
+import dev.millrace.protocol.config.NodeConfig;
+import dev.millrace.protocol.log.LeaderInfo;
+import dev.millrace.protocol.message.WorkerMessage;
+import dev.millrace.protocol.security.ClusterKeys;
+import dev.millrace.protocol.transport.MessageServer;
+import dev.millrace.storage.RoutingStorage;
+import dev.millrace.storage.Storage;
+import java.io.IOException;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running coordinator, which alternates between following the log and leading. */
+public final class CoordinatorServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(CoordinatorServer.class);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(2);
+
+  private final ServerConfig config;
+  private final Storage storage = new RoutingStorage();
+  private final Role role;
+  private final Standby standby;
+  private final MessageServer controlServer;
+  private final LeaderInfo identity;
+  private final Thread thread;
+
+  private CoordinatorServer(NodeConfig nodeConfig, ClusterKeys keys, String httpUrl)
+      throws IOException {
+    config = ServerConfig.from(nodeConfig);
+    role = new Role(config);
+    standby =
+        new Standby(
+            config, keys, new LogDirectory(storage, config.stateDirectory().resolve("log")), role);
+    String advertisedHost = nodeConfig.getAdvertisedHost();
+    HostPort bindAddress =
+        new HostPort(nodeConfig.get(ConfigKeys.BIND_HOST), nodeConfig.get(ConfigKeys.CONTROL_PORT));
+    controlServer =
+        MessageServer.start(bindAddress, keys, WorkerMessage.parser(), new ControlHandler(role));
+    String address = new HostPort(advertisedHost, controlServer.getPort()).toString();
+    identity =
+        LeaderInfo.newBuilder()
+            .setCoordinatorId(nodeConfig.find(ConfigKeys.COORDINATOR_ID).orElse(address))
+            .setControlAddress(address)
+            .setHttpUrl(httpUrl)
+            .build();
+    thread = Thread.ofPlatform().daemon().name("coordinator").unstarted(this::alternateRoles);
+  }
+
+  /**
+   * Binds the control port and starts the coordinator in the background.
+   *
+   * @param httpUrl where standbys redirect clients while this coordinator leads
+   */
+  public static CoordinatorServer start(NodeConfig config, ClusterKeys keys, String httpUrl)
+      throws IOException {
+    CoordinatorServer server = new CoordinatorServer(config, keys, httpUrl);
+    server.thread.start();
+    return server;
+  }
+
+  public CoordinatorService getService() {
+    return new LocalCoordinatorService(identity.getCoordinatorId(), role);
+  }
+
+  public int getControlPort() {
+    return controlServer.getPort();
+  }
+
+  /** Stops the coordinator. Nothing needs saving: a successor recovers as it would from a crash. */
+  @Override
+  public void close() {
+    controlServer.close();
+    thread.interrupt();
+    try {
+      thread.join(STOP_TIMEOUT);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    storage.close();
+  }
+
+  private void alternateRoles() {
+    for (boolean starting = true; ; starting = false) {
+      RetryBackoff backoff = new RetryBackoff();
+      try {
+        backoff.sleepUnlessCancelled(starting ? 0 : config.getLogHeartbeatMillis() / 2);
+        try (Leader leader =
+            new Leader(config, storage, standby.awaitElection(identity, starting, backoff))) {
+          LOG.info("Coordinator {} is the leader", identity.getCoordinatorId());
+          role.becomeLeader(leader, identity.getHttpUrl());
+          leader.runEventLoop(role::isIsolated);
+        }
+      } catch (InterruptedException | LeadershipLostException e) {
+        return;
+      } catch (RuntimeException | Error e) {
+        LOG.error("The coordinator failed, and recovers its state from the log", e);
+      } finally {
+        role.becomeCandidate();
+        backoff.cancel();
+      }
+    }
+  }
+}

@@ -1,0 +1,25 @@
+package dev.millrace.coordinator.server;
+
+import dev.millrace.coordinator.core.event.Request;
+import java.io.InputStream;
+import java.util.List;
+
+/**
+ * The blocking, thread-safe interface of a coordinator. Every method but {@link #getLeadership} can
+ * throw {@link NotLeaderException} or {@link RequestRejectedException}.
+ */
+public interface CoordinatorService {
+  /** Passes {@code request} to the state machine and waits for its reply. */
+  <T> T call(Request<T> request);
+
+  /** Returns whether the artifact is stored. If so, it stays for at least ten minutes. */
+  boolean hasArtifact(String sha256);
+
+  /** Verifies and durably stores an artifact, which stays for at least ten minutes. */
+  void storeArtifact(String sha256, InputStream content);
+
+  /** Returns the retained output of the job's attempts, in order of arrival. */
+  List<AttemptLog> readLogs(String jobId);
+
+  Leadership getLeadership();
+}

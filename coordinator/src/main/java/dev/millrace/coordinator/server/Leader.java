@@ -1,0 +1,270 @@
+package dev.millrace.coordinator.server;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.millrace.coordinator.commit.ArtifactStore;
+import dev.millrace.coordinator.commit.StorageOperationRunner;
+import dev.millrace.coordinator.core.StateMachine;
+import dev.millrace.coordinator.core.event.Command;
+import dev.millrace.coordinator.core.event.Effects;
+import dev.millrace.coordinator.core.event.Event;
+import dev.millrace.coordinator.core.event.RejectionReason;
+import dev.millrace.coordinator.core.event.Request;
+import dev.millrace.coordinator.core.event.StorageOperation;
+import dev.millrace.coordinator.core.event.StorageResult;
+import dev.millrace.coordinator.log.LeadershipLostException;
+import dev.millrace.protocol.message.CoordinatorMessage;
+import dev.millrace.protocol.message.JobKey;
+import dev.millrace.protocol.message.WorkerMessage;
+import dev.millrace.protocol.transport.MessageConnection;
+import dev.millrace.storage.Storage;
+import dev.millrace.storage.StorageException;
+import java.security.SecureRandom;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One period of leadership: the event loop, and all that is discarded when it ends. */
+final class Leader implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
+  private static final int MAX_EVENTS_PER_STEP = 256;
+  private static final int MAX_QUEUED_MESSAGES = 16_384;
+  private static final long MAX_JOB_LOG_BYTES = 8L << 20;
+  private static final long MAX_TOTAL_LOG_BYTES = 64L << 20;
+  private static final long ARTIFACT_CLEANUP_INTERVAL_MILLIS = 10 * 60_000;
+
+  private final ServerConfig config;
+  private final StateMachine machine;
+  private final LogFlusher log;
+  private final ArtifactStore artifacts;
+  private final ArtifactServer artifactServer;
+  private final StorageOperationRunner operations;
+  private final TaskLogStore taskLogs = new TaskLogStore(MAX_JOB_LOG_BYTES, MAX_TOTAL_LOG_BYTES);
+
+  // Platform threads: file I/O would occupy the carriers of the connections' virtual threads.
+  private final ExecutorService storageThreads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("storage-", 0).factory());
+
+  private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
+  private final Semaphore messagePermits = new Semaphore(MAX_QUEUED_MESSAGES, /* fair= */ true);
+  private final AtomicLong lastId = new AtomicLong();
+  private final Map<Long, MessageConnection<WorkerMessage, CoordinatorMessage>> connections =
+      new ConcurrentHashMap<>();
+  private final Map<Long, CompletableFuture<Object>> replies = new ConcurrentHashMap<>();
+  private volatile long lastStepMillis = MonotonicClock.getMillis();
+  private volatile boolean ended;
+
+  Leader(ServerConfig config, Storage storage, Standby.Election election) {
+    this.config = config;
+    machine = election.machine();
+    log =
+        new LogFlusher(
+            config,
+            election.writer(),
+            this::runInBackground,
+            count -> events.add(new Event.LogDurable(count)));
+    artifacts =
+        new ArtifactStore(
+            storage,
+            config.stateDirectory().resolve("artifacts"),
+            election.writer().getFirstPosition());
+    artifactServer = new ArtifactServer(storage, artifacts, this::runInBackground);
+    operations =
+        new StorageOperationRunner(storage, config.stateDirectory(), artifacts, new SecureRandom());
+  }
+
+  /** Runs the event loop until leadership is lost. */
+  void runEventLoop(BooleanSupplier isolated) throws InterruptedException {
+    machine.becomeLeader(MonotonicClock.getMillis());
+    executeEffects();
+    Thread.ofPlatform().daemon().name("log-writer").start(() -> writeLog(isolated));
+    long nextTickMillis = 0;
+    long nextCleanupMillis = MonotonicClock.getMillis() + ARTIFACT_CLEANUP_INTERVAL_MILLIS;
+    while (!ended) {
+      Event event = events.poll(nextTickMillis - MonotonicClock.getMillis(), TimeUnit.MILLISECONDS);
+      long nowMillis = MonotonicClock.getMillis();
+      for (int count = 1; event != null; count++) {
+        if (event instanceof Event.MessageReceived) {
+          messagePermits.release();
+        }
+        machine.apply(event, nowMillis);
+        event = count < MAX_EVENTS_PER_STEP ? events.poll() : null;
+      }
+      if (nowMillis >= nextTickMillis) {
+        machine.apply(new Event.Tick(), nowMillis);
+        nextTickMillis = nowMillis + StateMachine.TICK_INTERVAL_MILLIS;
+      }
+      if (nowMillis >= nextCleanupMillis) {
+        runInBackground(this::deleteUnusedArtifacts);
+        nextCleanupMillis = nowMillis + ARTIFACT_CLEANUP_INTERVAL_MILLIS;
+      }
+      executeEffects();
+      lastStepMillis = nowMillis;
+    }
+  }
+
+  /** See {@link CoordinatorService#call}. */
+  @SuppressWarnings("unchecked") // The state machine answers a Request<T> with a T.
+  <T> T call(Request<T> request) {
+    long requestId = lastId.incrementAndGet();
+    CompletableFuture<Object> reply = new CompletableFuture<>();
+    replies.put(requestId, reply);
+    boolean confirmed = false;
+    try {
+      confirmed = log.awaitRecentBatch();
+      requireLeading();
+      events.add(new Event.RequestReceived(requestId, request));
+      return (T) reply.get();
+    } catch (ExecutionException e) {
+      if (!confirmed && e.getCause() instanceof RequestRejectedException) {
+        // A successor may know the job that this process does not.
+        throw new RequestRejectedException(
+            RejectionReason.UNAVAILABLE, "The coordinator is waiting for the storage of its log");
+      }
+      throw (RuntimeException) requireNonNull(e.getCause());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new RequestRejectedException(
+          RejectionReason.UNAVAILABLE, "The request was interrupted");
+    } finally {
+      replies.remove(requestId);
+    }
+  }
+
+  long addConnection(MessageConnection<WorkerMessage, CoordinatorMessage> connection) {
+    long connectionId = lastId.incrementAndGet();
+    connections.put(connectionId, connection);
+    requireLeading();
+    return connectionId;
+  }
+
+  /** Queues a message, and blocks while the event loop is too far behind. */
+  void postMessage(long connectionId, WorkerMessage message) {
+    messagePermits.acquireUninterruptibly();
+    events.add(new Event.MessageReceived(connectionId, message));
+  }
+
+  void removeConnection(long connectionId) {
+    connections.remove(connectionId);
+    events.add(new Event.ConnectionClosed(connectionId));
+  }
+
+  boolean isMakingProgress() {
+    return !ended
+        && Math.max(MonotonicClock.getMillis() - lastStepMillis, log.getUnconfirmedMillis())
+            < config.getMaxStallMillis();
+  }
+
+  ArtifactStore getArtifacts() {
+    return artifacts;
+  }
+
+  ArtifactServer getArtifactServer() {
+    return artifactServer;
+  }
+
+  TaskLogStore getTaskLogs() {
+    return taskLogs;
+  }
+
+  @Override
+  public void close() {
+    ended = true;
+    log.stop();
+    storageThreads.shutdown();
+    connections.values().forEach(MessageConnection::close);
+    messagePermits.release(Integer.MAX_VALUE / 2);
+    replies.values().forEach(reply -> reply.completeExceptionally(new NotLeaderException(null)));
+  }
+
+  private void requireLeading() {
+    if (ended) {
+      throw new NotLeaderException(null);
+    }
+  }
+
+  private void executeEffects() {
+    Effects effects = machine.takeEffects();
+    effects.commands().forEach(this::executeCommand);
+    log.submitRecords(effects.records(), machine::createSnapshot);
+  }
+
+  private void executeCommand(Command command) {
+    switch (command) {
+      case Command.Send(long id, CoordinatorMessage message) ->
+          Optional.ofNullable(connections.get(id))
+              .ifPresent(connection -> connection.send(message));
+      case Command.Disconnect(long id) ->
+          Optional.ofNullable(connections.get(id)).ifPresent(MessageConnection::closeAfterSending);
+      case Command.Reply(long id, Object value) ->
+          Optional.ofNullable(replies.get(id)).ifPresent(reply -> reply.complete(value));
+      case Command.Reject(long id, RejectionReason reason, String message) ->
+          Optional.ofNullable(replies.get(id))
+              .ifPresent(
+                  reply ->
+                      reply.completeExceptionally(new RequestRejectedException(reason, message)));
+      case Command.RunStorageOperation(long id, StorageOperation operation) ->
+          runInBackground(
+              () -> events.add(new Event.StorageCompleted(id, runOperation(operation))));
+      case Command.DeleteTaskLogs(JobKey job) -> taskLogs.deleteLogs(job);
+      case Command.LogDiagnostic(boolean warning, String message) ->
+          (warning ? LOG.atWarn() : LOG.atInfo()).log("{}", message);
+    }
+  }
+
+  private StorageResult runOperation(StorageOperation operation) {
+    try {
+      return operations.runOperation(operation);
+    } catch (RuntimeException | LinkageError e) {
+      LOG.error("{} failed unexpectedly", operation.getClass().getSimpleName(), e);
+      // Only planning is known to have had no effect.
+      return operation instanceof StorageOperation.PlanJob
+          ? new StorageResult.Failed(e.toString())
+          : new StorageResult.Unavailable(e.toString());
+    }
+  }
+
+  private void runInBackground(Runnable task) {
+    try {
+      storageThreads.execute(task);
+    } catch (RejectedExecutionException _) {
+      // Leadership has ended, and the successor repeats the task.
+    }
+  }
+
+  private void writeLog(BooleanSupplier isolated) {
+    try {
+      log.writeBatches(isolated);
+    } catch (LeadershipLostException | InterruptedException e) {
+      LOG.warn("No longer leading: {}", e.getMessage());
+    } finally {
+      ended = true;
+    }
+  }
+
+  private void deleteUnusedArtifacts() {
+    try {
+      Set<String> liveHashes = call(new Request.ListLiveArtifacts());
+      // While the log is stalled, a job that has ended here may resume under a successor.
+      if (isMakingProgress()) {
+        artifacts.deleteUnusedArtifacts(liveHashes);
+      }
+    } catch (StorageException | NotLeaderException e) {
+      LOG.warn("Unused artifacts remain until the next clean-up: {}", e.getMessage());
+    }
+  }
+}

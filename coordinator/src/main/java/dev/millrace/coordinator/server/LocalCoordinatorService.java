@@ -1,0 +1,58 @@
+package dev.millrace.coordinator.server;
+
+import dev.millrace.coordinator.core.event.RejectionReason;
+import dev.millrace.coordinator.core.event.Request;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+
+/** Passes clients' calls to this process's current leader. */
+final class LocalCoordinatorService implements CoordinatorService {
+  private final String coordinatorId;
+  private final Role role;
+
+  LocalCoordinatorService(String coordinatorId, Role role) {
+    this.coordinatorId = coordinatorId;
+    this.role = role;
+  }
+
+  @Override
+  public <T> T call(Request<T> request) {
+    return role.awaitLeader().call(request);
+  }
+
+  @Override
+  public boolean hasArtifact(String sha256) {
+    try {
+      return role.awaitLeader().getArtifacts().findArtifact(sha256).isPresent();
+    } catch (IOException | IllegalArgumentException e) {
+      throw createRejection(e);
+    }
+  }
+
+  @Override
+  public void storeArtifact(String sha256, InputStream content) {
+    try {
+      role.awaitLeader().getArtifacts().storeArtifact(sha256, content);
+    } catch (IOException | IllegalArgumentException e) {
+      throw createRejection(e);
+    }
+  }
+
+  @Override
+  public List<AttemptLog> readLogs(String jobId) {
+    Leader leader = role.awaitLeader();
+    return leader.getTaskLogs().readLogs(leader.call(new Request.GetJobKey(jobId)));
+  }
+
+  @Override
+  public Leadership getLeadership() {
+    return role.getLeadership(coordinatorId);
+  }
+
+  private static RequestRejectedException createRejection(Exception cause) {
+    return new RequestRejectedException(
+        cause instanceof IOException ? RejectionReason.UNAVAILABLE : RejectionReason.INVALID,
+        String.valueOf(cause.getMessage()));
+  }
+}

@@ -1,0 +1,46 @@
+package dev.millrace.coordinator.server;
+
+import dev.millrace.coordinator.core.CoreConfig;
+import dev.millrace.protocol.config.ConfigException;
+import dev.millrace.protocol.config.ConfigKeys;
+import dev.millrace.protocol.config.NodeConfig;
+import dev.millrace.storage.StoragePath;
+
+/** The settings of one coordinator process. */
+record ServerConfig(StoragePath stateDirectory, int takeoverTimeoutMillis, CoreConfig core) {
+  static ServerConfig from(NodeConfig config) {
+    StoragePath stateDirectory;
+    try {
+      stateDirectory = StoragePath.parse(config.get(ConfigKeys.STATE_URI));
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException(
+          "invalid " + ConfigKeys.STATE_URI.name() + ": " + e.getMessage(), e);
+    }
+    CoreConfig defaults = CoreConfig.DEFAULT;
+    return new ServerConfig(
+        stateDirectory,
+        config.get(ConfigKeys.TAKEOVER_TIMEOUT_MILLIS),
+        new CoreConfig(
+            defaults.heartbeatIntervalMillis(),
+            config.find(ConfigKeys.WORKER_TIMEOUT_MILLIS).orElse(defaults.workerTimeoutMillis()),
+            config.find(ConfigKeys.MAX_ACTIVE_JOBS).orElse(defaults.maxActiveJobs()),
+            defaults.maxMapCount(),
+            defaults.maxReducerCount(),
+            config.find(ConfigKeys.MAX_HISTORY_JOBS).orElse(defaults.maxHistoryJobs())));
+  }
+
+  /** Returns the longest interval between the batches of a healthy leader. */
+  long getLogHeartbeatMillis() {
+    return takeoverTimeoutMillis / 3;
+  }
+
+  /** Returns the log silence after which a standby probes the leader, and the probe's timeout. */
+  long getSuspicionMillis() {
+    return takeoverTimeoutMillis / 2;
+  }
+
+  /** Returns the stall of its log or event loop after which a leader lets a standby take over. */
+  long getMaxStallMillis() {
+    return takeoverTimeoutMillis * 10L;
+  }
+}

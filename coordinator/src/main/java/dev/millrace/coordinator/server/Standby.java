@@ -1,0 +1,137 @@
+package dev.millrace.coordinator.server;
+
+import dev.millrace.coordinator.core.StateMachine;
+import dev.millrace.coordinator.log.LeadershipLostException;
+import dev.millrace.coordinator.log.LogCorruptException;
+import dev.millrace.coordinator.log.LogDirectory;
+import dev.millrace.coordinator.log.LogReader;
+import dev.millrace.coordinator.log.LogWriter;
+import dev.millrace.protocol.config.HostPort;
+import dev.millrace.protocol.log.LeaderInfo;
+import dev.millrace.protocol.message.CoordinatorMessage;
+import dev.millrace.protocol.message.Heartbeat;
+import dev.millrace.protocol.message.WorkerMessage;
+import dev.millrace.protocol.security.ClusterKeys;
+import dev.millrace.protocol.transport.MessageConnection;
+import dev.millrace.storage.StorageException;
+import dev.millrace.storage.StorageUnavailableException;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows the log and decides when to take over. A wrong decision costs time but is safe.
+ *
+ * <p>A leader is replaced when its log is silent and it also fails a probe over the network, so
+ * slow storage alone causes no takeover. It is also replaced when workers reach only this standby.
+ */
+final class Standby {
+  private static final Logger LOG = LoggerFactory.getLogger(Standby.class);
+  private static final long POLL_INTERVAL_MILLIS = 100;
+
+  /** A fenced log and the state that it holds. */
+  record Election(StateMachine machine, LogWriter writer) {}
+
+  private final ServerConfig config;
+  private final ClusterKeys keys;
+  private final LogDirectory directory;
+  private final Role role;
+  private final SecureRandom random = new SecureRandom();
+
+  Standby(ServerConfig config, ClusterKeys keys, LogDirectory directory, Role role) {
+    this.config = config;
+    this.keys = keys;
+    this.directory = directory;
+    this.role = role;
+  }
+
+  /**
+   * Returns once this coordinator has fenced the log.
+   *
+   * @param starting whether the process has just started, so that the log's silence is of unknown
+   *     length
+   * @throws LeadershipLostException if the thread is interrupted
+   */
+  Election awaitElection(LeaderInfo identity, boolean starting, RetryBackoff backoff)
+      throws LeadershipLostException {
+    for (boolean probeAtOnce = starting; ; probeAtOnce = false) {
+      try {
+        directory.createIfAbsent(random.nextLong());
+        StateMachine machine = new StateMachine(config.core(), random);
+        LogReader reader = new LogReader(directory, machine::replay);
+        reader.readAvailable();
+        return new Election(machine, followLog(reader, identity, probeAtOnce, backoff));
+      } catch (LogCorruptException e) {
+        LOG.error("{}", e.getMessage());
+        backoff.sleepUnlessCancelled(config.takeoverTimeoutMillis());
+      } catch (StorageException e) {
+        backoff.awaitRetry(e);
+      }
+    }
+  }
+
+  private LogWriter followLog(
+      LogReader reader, LeaderInfo identity, boolean probeAtOnce, RetryBackoff backoff)
+      throws StorageException, LeadershipLostException {
+    long lastActivityMillis = probeAtOnce ? 0 : MonotonicClock.getMillis();
+    long isolatedSinceMillis = MonotonicClock.getMillis();
+    while (true) {
+      try {
+        if (reader.readAvailable()) {
+          lastActivityMillis = MonotonicClock.getMillis();
+        }
+        long nowMillis = MonotonicClock.getMillis();
+        LeaderInfo leader = reader.getLeader().orElse(null);
+        if (leader == null || !leader.getIsolated() || role.isIsolated()) {
+          isolatedSinceMillis = nowMillis;
+        }
+        boolean takeOver =
+            leader == null || nowMillis - isolatedSinceMillis > config.takeoverTimeoutMillis();
+        if (leader != null && nowMillis - lastActivityMillis > config.getSuspicionMillis()) {
+          takeOver |= !probeLeader(leader);
+          lastActivityMillis = MonotonicClock.getMillis();
+        }
+        if (takeOver) {
+          role.becomeCandidate();
+          Optional<LogWriter> writer =
+              reader.tryTakeOver(identity.toBuilder().setNonce(random.nextLong()).build(), backoff);
+          if (writer.isPresent()) {
+            return writer.get();
+          }
+        } else if (leader != null && !leader.getHttpUrl().equals(identity.getHttpUrl())) {
+          role.becomeStandby(leader.getHttpUrl());
+        }
+        backoff.sleepUnlessCancelled(POLL_INTERVAL_MILLIS);
+      } catch (StorageUnavailableException e) {
+        backoff.awaitRetry(e);
+        lastActivityMillis = MonotonicClock.getMillis();
+      }
+    }
+  }
+
+  /** Returns whether {@code leader} answers that it leads; see {@link ControlHandler}. */
+  private boolean probeLeader(LeaderInfo leader) {
+    Duration timeout = Duration.ofMillis(config.getSuspicionMillis());
+    try (MessageConnection<CoordinatorMessage, WorkerMessage> connection =
+        MessageConnection.connect(
+            HostPort.parse(leader.getControlAddress()),
+            keys,
+            CoordinatorMessage.parser(),
+            timeout)) {
+      connection.setReceiveTimeout(timeout);
+      connection.send(
+          WorkerMessage.newBuilder().setHeartbeat(Heartbeat.getDefaultInstance()).build());
+      return connection.receive().hasPing();
+    } catch (IOException e) {
+      LOG.info(
+          "Leader {} at {} does not answer: {}",
+          leader.getCoordinatorId(),
+          leader.getControlAddress(),
+          e.getMessage());
+      return false;
+    }
+  }
+}

@@ -1,0 +1,12 @@
+/**
+ * The coordinator process: the threads, clocks and sockets around the state machine and its log.
+ *
+ * <p>The {@code coordinator} thread follows the log as a standby and runs the event loop as a
+ * leader; only it touches the state machine. {@code log-writer} appends batches, {@code storage-N}
+ * threads run storage operations, and each connection and client request has a thread that only
+ * queues events.
+ */
+@NullMarked
+package dev.millrace.coordinator.server;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,58 @@
+package dev.millrace.storage;
+
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** Overlaps the round trips of independent storage calls. */
+public final class ConcurrentCalls {
+  private static final int MAX_THREAD_COUNT = 64;
+
+  /** The storage calls for one index. */
+  @FunctionalInterface
+  public interface IndexedCall {
+    void run(int index) throws StorageException;
+  }
+
+  private ConcurrentCalls() {}
+
+  /**
+   * Runs {@code call} for each index below {@code count}, and returns or throws the first failure
+   * only when no call is still running. If {@code location} is a {@code file:} path, the calls run
+   * in order on the calling thread, because the kernel serializes renames anyway.
+   */
+  public static void runForEachIndex(StoragePath location, int count, IndexedCall call)
+      throws StorageException {
+    AtomicInteger nextIndex = new AtomicInteger();
+    AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+    Runnable loop =
+        () -> {
+          try {
+            for (int index = nextIndex.getAndIncrement();
+                index < count && failure.get() == null;
+                index = nextIndex.getAndIncrement()) {
+              call.run(index);
+            }
+          } catch (StorageException | RuntimeException | Error e) {
+            failure.compareAndSet(null, e);
+          }
+        };
+    if (location.isLocal() || count == 1) {
+      loop.run();
+    } else {
+      try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+        for (int i = 0; i < Math.min(count, MAX_THREAD_COUNT); i++) {
+          executor.execute(loop);
+        }
+      }
+    }
+    switch (failure.get()) {
+      case null -> {}
+      case StorageException e -> throw e;
+      case Error e -> throw e;
+      case Throwable e -> throw (RuntimeException) e;
+    }
+  }
+}
