@@ -1,10 +1,13 @@
 package dev.millrace.engine.segment;
 
 import java.io.Closeable;
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
@@ -84,7 +87,15 @@ public final class MapOutputFile implements Closeable {
    */
   public void verifySegment(int mapIndex, int partition, SegmentEncoding encoding)
       throws IOException {
-    locateSegment(partition);
+    SegmentRange range = locateSegment(partition);
+    try (InputStream input = Files.newInputStream(path);
+        var codec = new SegmentCodec(encoding)) {
+      input.skipNBytes(range.offset());
+      new BlockReader(codec, new SegmentIdentity(mapIndex, partition), input, range.length())
+          .verifySegment();
+    } catch (EOFException _) {
+      throw new CorruptSegmentException(path + " ends within partition " + partition);
+    }
   }
 
   @Override

@@ -18,4 +18,11 @@ public record SegmentEncoding(SegmentCompression compression, @Nullable SecretKe
   public static SegmentEncoding forNetwork(byte[] jobKey) {
     return new SegmentEncoding(SegmentCompression.ZSTD, new SecretKeySpec(jobKey, "AES"));
   }
+
+  /** Returns the encoding with which to write spills, which only the local disk has to carry. */
+  public SegmentEncoding forSpills() {
+    return compression == SegmentCompression.ZSTD
+        ? new SegmentEncoding(SegmentCompression.LZ4, key)
+        : this;
+  }
 }

@@ -10,7 +10,7 @@ public interface SegmentSink {
    * whole: after an exception nothing of it remains, and it may be delivered again. The call may
    * block while memory is spilled.
    *
-   * @param input should be buffered, because segments can be as short as 14 bytes
+   * @param input should be buffered, because segments can be as short as 15 bytes
    * @return the map's digest. If that map's segment was accepted before, the new one is discarded
    *     and the earlier digest is returned.
    * @throws CorruptSegmentException if verification fails; the position of {@code input} is then

@@ -1,28 +1,152 @@
 package dev.millrace.engine.task;
 
+import dev.millrace.engine.input.SplitReader;
+import dev.millrace.engine.merge.SpillSet;
+import dev.millrace.engine.output.BadRecordWriter;
+import dev.millrace.engine.output.OutputWriter;
+import dev.millrace.engine.program.JobProgram;
+import dev.millrace.engine.program.SortedRecords;
+import dev.millrace.engine.program.TaskContext;
+import dev.millrace.engine.scratch.ScratchOutput;
+import dev.millrace.engine.scratch.ScratchSpace;
+import dev.millrace.engine.segment.MapOutputWriter;
+import dev.millrace.engine.segment.SegmentCodec;
+import dev.millrace.engine.segment.ShuffleTotals;
+import dev.millrace.engine.sort.RecordCollector;
+import dev.millrace.engine.task.TaskResult.MapSummary;
+import dev.millrace.engine.task.TaskResult.StagedFile;
 import dev.millrace.storage.InputSplit;
+import dev.millrace.storage.StoragePath;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** Maps one split into a map output file or, in a map-only job, into a staged file of rows. */
 public final class MapTask implements Task {
+  private final TaskDefinition definition;
+  private final TaskResources resources;
+  private final long splitBytes;
+  private final Path outputFile;
+  private final StoragePath badRecordFile;
+  private final BadRecordWriter badRecords;
+  private final SplitReader input;
+  private final TaskContext context;
+
   /** Creates an attempt that writes {@code outputFile}, and deletes it again if it fails. */
   public MapTask(
       TaskDefinition definition,
       TaskResources resources,
       InputSplit split,
       long maxBadRecords,
-      Path outputFile) {}
-
-  @Override
-  public TaskResult run() {
-    throw new UnsupportedOperationException("not implemented");
+      Path outputFile) {
+    this.definition = definition;
+    this.resources = resources;
+    this.splitBytes = split.getLength();
+    this.outputFile = outputFile;
+    badRecordFile = definition.stagedFile().withPath(definition.stagedFile().path() + ".bad");
+    badRecords = new BadRecordWriter(resources.storage(), badRecordFile);
+    input = new SplitReader(resources.storage(), split, definition.settings().hasHeader());
+    context =
+        new TaskContext(
+            definition.taskIndex(),
+            definition.partitionCount(),
+            resources.scratchDirectory(),
+            maxBadRecords,
+            badRecords);
   }
 
   @Override
-  public void cancel() {}
+  public TaskResult run() {
+    try (badRecords;
+        input) {
+      return Attempts.runAttempt(
+          definition,
+          resources.storage(),
+          context,
+          definition.partitionCount() == 0 ? this::mapToRows : this::mapToSegments);
+    }
+  }
+
+  @Override
+  public void cancel() {
+    context.cancel();
+  }
 
   @Override
   public TaskProgress getProgress() {
-    return new TaskProgress(false, 0, 0, 0);
+    long processedBytes = input.getProcessedBytes();
+    return new TaskProgress(
+        false,
+        (double) processedBytes / Math.max(1, splitBytes),
+        splitBytes,
+        processedBytes + context.getInputRecordCount() + context.getProgressCount());
+  }
+
+  private TaskResult mapToRows() {
+    var timer = new PhaseTimer();
+    try (OutputWriter output = Attempts.createOutput(definition, resources.storage())) {
+      definition.program().mapToRows(context, input, output);
+      StagedFile skipped = finishBadRecords();
+      timer.endPhase("map");
+      StagedFile rows = Attempts.describeFile(definition.stagedFile(), output.finish());
+      timer.endPhase("sync");
+      return createResult(
+          new MapOutputWriter.Summary(0, ShuffleTotals.ZERO, 0), rows, skipped, timer);
+    }
+  }
+
+  private TaskResult mapToSegments() {
+    var timer = new PhaseTimer();
+    JobProgram program = definition.program();
+    var scratch = new ScratchSpace(context, resources.scratchLimitBytes());
+    var spills = new SpillSet(resources.memory(), scratch, definition.encoding());
+    try (var collector =
+        new RecordCollector(context, resources.memory(), spills, program.getSumWidth())) {
+      program.map(context, input, collector);
+      StagedFile skipped = finishBadRecords();
+      timer.addPhase("spill", collector.getSpillNanos());
+      timer.endPhase("map");
+      SortedRecords records = collector.sortRecords();
+      timer.endPhase("sort");
+      MapOutputWriter.Summary summary = writeSegments(records, scratch);
+      timer.endPhase(program.hasCombiner() ? "combine" : "write");
+      return createResult(summary, null, skipped, timer);
+    }
+  }
+
+  private MapOutputWriter.Summary writeSegments(SortedRecords records, ScratchSpace scratch) {
+    try (var codec = new SegmentCodec(definition.encoding());
+        var output = ScratchOutput.createExclusive(scratch, outputFile, resources.memory())) {
+      var writer =
+          new MapOutputWriter(codec, output, definition.taskIndex(), definition.partitionCount());
+      if (definition.program().hasCombiner()) {
+        definition.program().combine(context, records, writer);
+      } else {
+        writer.writeRecords(records);
+      }
+      return writer.finish();
+    }
+  }
+
+  private @Nullable StagedFile finishBadRecords() {
+    return badRecords
+        .finish()
+        .map(summary -> Attempts.describeFile(badRecordFile, summary))
+        .orElse(null);
+  }
+
+  private TaskResult createResult(
+      MapOutputWriter.Summary segments,
+      @Nullable StagedFile rows,
+      @Nullable StagedFile skipped,
+      PhaseTimer timer) {
+    var summary =
+        new MapSummary(
+            segments.digest(),
+            segments.totals(),
+            input.getProcessedBytes(),
+            context.getInputRecordCount(),
+            segments.length(),
+            skipped);
+    return new TaskResult(summary, rows, context.getCounters(), timer.getPhaseNanos());
   }
 }

@@ -1,8 +1,17 @@
 package dev.millrace.engine.task;
 
+import dev.millrace.engine.merge.SegmentStore;
+import dev.millrace.engine.output.OutputWriter;
+import dev.millrace.engine.program.TaskContext;
+import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.engine.scratch.ScratchSpace;
 import dev.millrace.engine.segment.SegmentSink;
+import dev.millrace.engine.task.TaskResult.ReduceSummary;
+import dev.millrace.engine.task.TaskResult.StagedFile;
+import dev.millrace.storage.Storage;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Reduces one partition. {@link #run} waits until every map's segment has been accepted. */
 public final class ReduceTask implements Task, SegmentSink {
@@ -11,27 +20,94 @@ public final class ReduceTask implements Task, SegmentSink {
     long computeTerm(int mapIndex, long digest);
   }
 
+  private final TaskDefinition definition;
+  private final Storage storage;
+  private final int mapCount;
+  private final FingerprintFunction fingerprint;
+  private final TaskContext context;
+  private final SegmentStore segments;
+  private final AtomicLong consumedRecordCount = new AtomicLong();
+
+  /** Creates an attempt. Once it has accepted a segment, only {@link #run} frees its memory. */
   public ReduceTask(
       TaskDefinition definition,
       TaskResources resources,
       int mapCount,
-      FingerprintFunction fingerprint) {}
+      FingerprintFunction fingerprint) {
+    this.definition = definition;
+    this.storage = resources.storage();
+    this.mapCount = mapCount;
+    this.fingerprint = fingerprint;
+    int partition = definition.taskIndex();
+    context = new TaskContext(partition, definition.partitionCount(), resources.scratchDirectory());
+    var scratch = new ScratchSpace(context, resources.scratchLimitBytes());
+    segments =
+        new SegmentStore(resources.memory(), scratch, definition.encoding(), partition, mapCount);
+  }
 
   @Override
   public long acceptSegment(int mapIndex, long length, InputStream input) throws IOException {
-    throw new UnsupportedOperationException("not implemented");
+    return segments.acceptSegment(mapIndex, length, input);
   }
 
   @Override
   public TaskResult run() {
-    throw new UnsupportedOperationException("not implemented");
+    try (segments) {
+      return Attempts.runAttempt(definition, storage, context, this::reducePartition);
+    }
   }
 
   @Override
-  public void cancel() {}
+  public void cancel() {
+    context.cancel();
+    segments.abort(new TaskFailure(TaskFailure.Kind.CANCELLED, "The attempt was cancelled"));
+  }
 
   @Override
   public TaskProgress getProgress() {
-    return new TaskProgress(false, 0, 0, 0);
+    SegmentStore.Totals fetched = segments.getTotals();
+    long consumedCount = consumedRecordCount.get();
+    boolean isFetching = fetched.segmentCount() < mapCount;
+    return new TaskProgress(
+        isFetching,
+        isFetching
+            ? (double) fetched.segmentCount() / mapCount
+            : (double) consumedCount / Math.max(1, fetched.recordCount()),
+        fetched.storedBytes(),
+        fetched.segmentCount() + consumedCount + context.getProgressCount());
+  }
+
+  private TaskResult reducePartition() {
+    var timer = new PhaseTimer();
+    segments.awaitSegments();
+    timer.endPhase("fetch");
+    var input = new ReduceInput(segments.mergeSegments(), context, consumedRecordCount);
+    timer.endPhase("merge");
+    try (OutputWriter output = Attempts.createOutput(definition, storage)) {
+      definition.program().reduce(context, input, output);
+      ReduceSummary summary = input.createSummary(computeFingerprint(), definition.program());
+      checkAllConsumed(summary.consumed().recordCount());
+      timer.endPhase("reduce");
+      StagedFile rows = Attempts.describeFile(definition.stagedFile(), output.finish());
+      timer.endPhase("sync");
+      return new TaskResult(summary, rows, context.getCounters(), timer.getPhaseNanos());
+    }
+  }
+
+  private void checkAllConsumed(long consumedCount) {
+    long fetchedCount = segments.getTotals().recordCount();
+    if (consumedCount != fetchedCount) {
+      throw new TaskFailure(
+          TaskFailure.Kind.USER_CODE,
+          "The reducer ended after " + consumedCount + " of " + fetchedCount + " records");
+    }
+  }
+
+  private long computeFingerprint() {
+    long sum = 0;
+    for (int mapIndex = 0; mapIndex < mapCount; mapIndex++) {
+      sum += fingerprint.computeTerm(mapIndex, segments.getDigest(mapIndex));
+    }
+    return sum;
   }
 }

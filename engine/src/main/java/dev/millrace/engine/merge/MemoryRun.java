@@ -1,0 +1,34 @@
+package dev.millrace.engine.merge;
+
+import dev.millrace.engine.memory.TaskMemory;
+import dev.millrace.engine.segment.BlockReader;
+import dev.millrace.engine.segment.SegmentCodec;
+import dev.millrace.engine.segment.SegmentIdentity;
+import dev.millrace.engine.segment.SegmentSummary;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.SequenceInputStream;
+import java.util.Collections;
+import java.util.List;
+
+/** A segment that starts at {@code offset} of its only page, or fills several from their start. */
+record MemoryRun(SegmentIdentity identity, SegmentSummary summary, List<byte[]> pages, int offset)
+    implements SortedRun {
+  @Override
+  public BlockReader openReader(SegmentCodec codec) throws IOException {
+    if (pages.size() == 1) {
+      return new BlockReader(codec, identity, pages.getFirst(), offset, (int) summary.length());
+    }
+    List<ByteArrayInputStream> streams =
+        pages.stream()
+            .map(page -> new ByteArrayInputStream(page, 0, page.length - TaskMemory.PADDING_BYTES))
+            .toList();
+    var input = new SequenceInputStream(Collections.enumeration(streams));
+    return new BlockReader(codec, identity, input, summary.length());
+  }
+
+  @Override
+  public long getCursorBytes() {
+    return pages.size() == 1 ? summary.decodeBytes() : summary.getStreamingBytes();
+  }
+}

@@ -1,0 +1,32 @@
+package dev.millrace.engine.merge;
+
+import java.io.OutputStream;
+import java.util.List;
+
+/** Fills a list of pages in order. */
+final class PageOutput extends OutputStream {
+  private final List<byte[]> pages;
+  private final int pageBytes;
+  private long position;
+
+  PageOutput(List<byte[]> pages, int pageBytes) {
+    this.pages = pages;
+    this.pageBytes = pageBytes;
+  }
+
+  @Override
+  public void write(int value) {
+    write(new byte[] {(byte) value}, 0, 1);
+  }
+
+  @Override
+  public void write(byte[] bytes, int offset, int length) {
+    for (int end = offset + length; offset < end; ) {
+      int pageOffset = (int) (position % pageBytes);
+      int count = Math.min(end - offset, pageBytes - pageOffset);
+      System.arraycopy(bytes, offset, pages.get((int) (position / pageBytes)), pageOffset, count);
+      offset += count;
+      position += count;
+    }
+  }
+}

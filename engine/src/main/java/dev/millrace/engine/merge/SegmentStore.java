@@ -1,0 +1,267 @@
+package dev.millrace.engine.merge;
+
+import dev.millrace.engine.memory.TaskMemory;
+import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.engine.scratch.ScratchOutput;
+import dev.millrace.engine.scratch.ScratchSpace;
+import dev.millrace.engine.segment.BlockReader;
+import dev.millrace.engine.segment.CorruptSegmentException;
+import dev.millrace.engine.segment.SegmentCodec;
+import dev.millrace.engine.segment.SegmentEncoding;
+import dev.millrace.engine.segment.SegmentIdentity;
+import dev.millrace.engine.segment.SegmentSink;
+import dev.millrace.engine.segment.SegmentSummary;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Supplier;
+import org.apache.commons.io.IOUtils;
+import org.apache.commons.io.input.TeeInputStream;
+
+/**
+ * Receives, verifies and keeps one segment of each map for one partition. Transfers run outside the
+ * lock, into memory or a file of their own, so a stalled source delays no other.
+ */
+public final class SegmentStore implements SegmentSink, AutoCloseable {
+  /** Totals over the accepted segments. */
+  public record Totals(int segmentCount, long storedBytes, long recordCount) {}
+
+  /** A generous estimate of the memory for reading one file. */
+  private static final int FILE_CURSOR_BYTES = 80 << 10;
+
+  private final TaskMemory memory;
+  private final ScratchSpace scratch;
+  private final SegmentEncoding encoding;
+  private final int partition;
+  private final int mapCount;
+
+  /** Whether one pass could merge all segments from files, so that spilling would be wasted. */
+  private final boolean isSinglePass;
+
+  /** Verification decompresses nothing, so these hold no native memory and are not closed. */
+  private final Queue<SegmentCodec> idleCodecs = new ConcurrentLinkedQueue<>();
+
+  private final CompletableFuture<Totals> completion = new CompletableFuture<>();
+  private volatile Totals totals = new Totals(0, 0, 0);
+
+  // Guarded by this.
+  private final RunStore runs;
+  private final BitSet acceptedMaps;
+  private final long[] digests;
+  private boolean closed;
+
+  public SegmentStore(
+      TaskMemory memory,
+      ScratchSpace scratch,
+      SegmentEncoding encoding,
+      int partition,
+      int mapCount) {
+    this.memory = memory;
+    this.scratch = scratch;
+    this.encoding = encoding;
+    this.partition = partition;
+    this.mapCount = mapCount;
+    isSinglePass =
+        mapCount
+            <= Math.min(SpillSet.MAX_OPEN_FILES, memory.getMergeBudgetBytes() / FILE_CURSOR_BYTES);
+    runs = new RunStore(memory, scratch, encoding);
+    acceptedMaps = new BitSet(mapCount);
+    digests = new long[mapCount];
+    if (mapCount == 0) {
+      completion.complete(totals);
+    }
+  }
+
+  @Override
+  public long acceptSegment(int mapIndex, long length, InputStream input) throws IOException {
+    var identity = new SegmentIdentity(Objects.checkIndex(mapIndex, mapCount), partition);
+    if (length <= 0) {
+      throw new CorruptSegmentException("The " + identity + " has length " + length);
+    }
+    SegmentCodec idleCodec = idleCodecs.poll();
+    SegmentCodec codec = idleCodec != null ? idleCodec : new SegmentCodec(encoding);
+    try {
+      return length <= memory.getPageBytes() / 4
+          ? receiveSmallSegment(codec, identity, (int) length, input)
+          : receiveLargeSegment(codec, identity, length, input);
+    } catch (TaskFailure e) {
+      abort(e);
+      throw e;
+    } finally {
+      idleCodecs.add(codec);
+    }
+  }
+
+  /** Makes {@link #awaitSegments} throw {@code cause}, unless all segments have been accepted. */
+  public void abort(Throwable cause) {
+    completion.completeExceptionally(cause);
+  }
+
+  /** Waits until every map's segment has been accepted. */
+  public void awaitSegments() {
+    try {
+      completion.join();
+    } catch (CompletionException e) {
+      switch (e.getCause()) {
+        case RuntimeException cause -> throw cause;
+        case Error cause -> throw cause;
+        case null, default -> throw e;
+      }
+    }
+  }
+
+  /** Never blocks. */
+  public Totals getTotals() {
+    return totals;
+  }
+
+  /** Returns the digest that arrived with an accepted segment. */
+  public synchronized long getDigest(int mapIndex) {
+    return digests[mapIndex];
+  }
+
+  /** Returns the merge of all segments. Call it once, after {@link #awaitSegments}. */
+  public synchronized MergedRecords mergeSegments() {
+    return runs.mergeAll();
+  }
+
+  /** Frees all memory and files. A transfer in progress frees its own when it ends. */
+  @Override
+  public synchronized void close() {
+    closed = true;
+    runs.close();
+  }
+
+  private long receiveSmallSegment(
+      SegmentCodec codec, SegmentIdentity identity, int length, InputStream input)
+      throws IOException {
+    byte[] bytes = new byte[length];
+    IOUtils.readFully(input, bytes);
+    SegmentSummary summary = new BlockReader(codec, identity, bytes, 0, length).verifySegment();
+    synchronized (this) {
+      if (isAccepted(identity)) {
+        return digests[identity.mapIndex()];
+      }
+      if (summary.recordCount() == 0
+          || updateRuns(() -> runs.tryAddCopy(identity, summary, bytes))) {
+        return markAccepted(identity, summary);
+      }
+    }
+    return receiveIntoFile(codec, identity, length, new ByteArrayInputStream(bytes));
+  }
+
+  private long receiveLargeSegment(
+      SegmentCodec codec, SegmentIdentity identity, long length, InputStream input)
+      throws IOException {
+    boolean maySpill = !isSinglePass && length <= memory.getRecordBudgetBytes() / 4;
+    List<byte[]> pages;
+    synchronized (this) {
+      // A duplicate must not spill, because the final merge may already be reading the runs.
+      boolean isNew = !isAccepted(identity);
+      pages = updateRuns(() -> runs.acquirePages(length, maySpill && isNew));
+    }
+    if (pages.isEmpty()) {
+      return receiveIntoFile(codec, identity, length, input);
+    }
+    Runnable releasePages = () -> pages.forEach(memory::releasePage);
+    SegmentSummary summary = null;
+    try {
+      var output = new PageOutput(pages, memory.getPageBytes());
+      summary = copySegment(codec, identity, length, input, output);
+    } finally {
+      if (summary == null) {
+        releasePages.run();
+      }
+    }
+    return commitRun(identity, summary, new MemoryRun(identity, summary, pages, 0), releasePages);
+  }
+
+  private long receiveIntoFile(
+      SegmentCodec codec, SegmentIdentity identity, long length, InputStream input)
+      throws IOException {
+    Path path = scratch.allocateSpillPath();
+    try (var output = ScratchOutput.createConcurrent(scratch, path)) {
+      SegmentSummary summary = copySegment(codec, identity, length, input, output);
+      output.finish();
+      var run = new FileRun(path, identity, summary);
+      return commitRun(identity, summary, run, () -> run.deleteFile(scratch));
+    }
+  }
+
+  private static SegmentSummary copySegment(
+      SegmentCodec codec,
+      SegmentIdentity identity,
+      long length,
+      InputStream input,
+      OutputStream output)
+      throws IOException {
+    return new BlockReader(codec, identity, new TeeInputStream(input, output), length)
+        .verifySegment();
+  }
+
+  /**
+   * Adds a run to the store, or calls {@code discardRun} if it is a duplicate or comes too late.
+   */
+  private synchronized long commitRun(
+      SegmentIdentity identity, SegmentSummary summary, SortedRun run, Runnable discardRun) {
+    boolean isNew = false;
+    try {
+      isNew = !isAccepted(identity);
+    } finally {
+      if (!isNew) {
+        discardRun.run();
+      }
+    }
+    if (!isNew) {
+      return digests[identity.mapIndex()];
+    }
+    return updateRuns(
+        () -> {
+          runs.addRun(run);
+          return markAccepted(identity, summary);
+        });
+  }
+
+  /** Applies an update. One that fails may have lost runs, so it aborts before the lock is free. */
+  private <T> T updateRuns(Supplier<T> update) {
+    try {
+      return update.get();
+    } catch (RuntimeException | Error e) {
+      abort(e);
+      throw e;
+    }
+  }
+
+  /** Returns whether a segment was accepted before; throws if the attempt has failed or ended. */
+  private boolean isAccepted(SegmentIdentity identity) {
+    if (closed || completion.isCompletedExceptionally()) {
+      throw new TaskFailure(TaskFailure.Kind.CANCELLED, "The reduce attempt has ended");
+    }
+    return acceptedMaps.get(identity.mapIndex());
+  }
+
+  private long markAccepted(SegmentIdentity identity, SegmentSummary summary) {
+    acceptedMaps.set(identity.mapIndex());
+    digests[identity.mapIndex()] = summary.digest();
+    Totals previous = totals;
+    var updated =
+        new Totals(
+            previous.segmentCount() + 1,
+            previous.storedBytes() + summary.length(),
+            previous.recordCount() + summary.recordCount());
+    totals = updated;
+    if (updated.segmentCount() == mapCount) {
+      completion.complete(updated);
+    }
+    return summary.digest();
+  }
+}

@@ -1,0 +1,13 @@
+package dev.millrace.engine.merge;
+
+import dev.millrace.engine.segment.BlockReader;
+import dev.millrace.engine.segment.SegmentCodec;
+import java.io.IOException;
+
+/** A fetched segment or a spill, which is read at most once. */
+sealed interface SortedRun permits MemoryRun, FileRun {
+  BlockReader openReader(SegmentCodec codec) throws IOException;
+
+  /** Returns the memory that reading the run takes. */
+  long getCursorBytes();
+}

@@ -1,0 +1,152 @@
+package dev.millrace.engine.merge;
+
+import dev.millrace.engine.memory.TaskMemory;
+import dev.millrace.engine.program.SortedRecords;
+import dev.millrace.engine.scratch.ScratchOutput;
+import dev.millrace.engine.scratch.ScratchSpace;
+import dev.millrace.engine.segment.RecordCursor;
+import dev.millrace.engine.segment.RecordWriter;
+import dev.millrace.engine.segment.SegmentCodec;
+import dev.millrace.engine.segment.SegmentEncoding;
+import dev.millrace.engine.segment.SegmentIdentity;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * An attempt's sorted runs on disk, and their merge in as many passes as memory and descriptors
+ * require. Every key in a spill carries its source index, so any runs may be merged in any order.
+ */
+public final class SpillSet implements AutoCloseable {
+  /** The most files that one merge reads. */
+  static final int MAX_OPEN_FILES = 256;
+
+  private final TaskMemory memory;
+  private final ScratchSpace scratch;
+  private final SegmentCodec codec;
+  private final List<FileRun> runs = new ArrayList<>();
+
+  public SpillSet(TaskMemory memory, ScratchSpace scratch, SegmentEncoding encoding) {
+    this.memory = memory;
+    this.scratch = scratch;
+    this.codec = new SegmentCodec(encoding.forSpills());
+  }
+
+  public boolean isEmpty() {
+    return runs.isEmpty();
+  }
+
+  /** Writes a spill whose values precede, key by key, those of any greater {@code sourceIndex}. */
+  public void spillRecords(SortedRecords records, int sourceIndex) {
+    writeSpill(
+        writer -> {
+          while (records.nextKey()) {
+            copyKey(records, sourceIndex, writer);
+            while (records.nextValue()) {
+              copyValue(records, writer);
+            }
+          }
+        });
+  }
+
+  /** Returns the merge of all spills, which is valid until {@link #close}. */
+  public MergedRecords mergeAll() {
+    return mergeAllWith(List.of());
+  }
+
+  MergedRecords mergeAllWith(List<MemoryRun> memoryRuns) {
+    while (true) {
+      runs.sort(Comparator.comparingLong(FileRun::getLength));
+      int fanIn = countMergeableRuns();
+      if (fanIn == runs.size()) {
+        List<SortedRun> allRuns = new ArrayList<>(memoryRuns);
+        allRuns.addAll(runs);
+        return openMerge(allRuns);
+      }
+      // Rewrites the shortest runs, and no more of them than lets every later pass be full.
+      int runCount = (runs.size() - 2) % (fanIn - 1) + 2;
+      spillRuns(List.copyOf(runs.subList(0, runCount)));
+      deleteRuns(runs.subList(0, runCount));
+    }
+  }
+
+  void addRun(FileRun run) {
+    runs.add(run);
+  }
+
+  /** Merges {@code sources} into a new spill. */
+  void spillRuns(List<? extends SortedRun> sources) {
+    MergedRecords records = openMerge(sources);
+    writeSpill(
+        writer -> {
+          while (records.nextKey()) {
+            int sourceIndex = -1;
+            while (records.nextValue()) {
+              if (records.getSourceIndex() != sourceIndex) {
+                sourceIndex = records.getSourceIndex();
+                copyKey(records, sourceIndex, writer);
+              }
+              copyValue(records, writer);
+            }
+          }
+        });
+  }
+
+  /** Deletes all files. */
+  @Override
+  public void close() {
+    deleteRuns(runs);
+    codec.close();
+  }
+
+  /** Returns how many of the first runs one merge can read; at least two, if there are two. */
+  private int countMergeableRuns() {
+    int maxCount = Math.min(runs.size(), MAX_OPEN_FILES);
+    long cursorBytes = 0;
+    for (int count = 0; count < maxCount; count++) {
+      cursorBytes += runs.get(count).getCursorBytes();
+      if (count >= 2 && cursorBytes > memory.getMergeBudgetBytes()) {
+        return count;
+      }
+    }
+    return maxCount;
+  }
+
+  private MergedRecords openMerge(List<? extends SortedRun> sources) {
+    List<RecordCursor> cursors = new ArrayList<>(sources.size());
+    try {
+      for (SortedRun source : sources) {
+        cursors.add(new RecordCursor(source.openReader(codec)));
+      }
+    } catch (IOException e) {
+      throw ScratchSpace.createDiskFailure(e);
+    }
+    return new MergedRecords(cursors);
+  }
+
+  private void writeSpill(Consumer<RecordWriter> producer) {
+    Path path = scratch.allocateSpillPath();
+    try (var output = ScratchOutput.createExclusive(scratch, path, memory)) {
+      var writer = new RecordWriter(codec, output, SegmentIdentity.SPILL);
+      producer.accept(writer);
+      runs.add(new FileRun(path, SegmentIdentity.SPILL, writer.finishSpill()));
+    }
+  }
+
+  private void deleteRuns(List<FileRun> obsoleteRuns) {
+    obsoleteRuns.forEach(run -> run.deleteFile(scratch));
+    obsoleteRuns.clear();
+  }
+
+  private static void copyKey(SortedRecords records, int sourceIndex, RecordWriter writer) {
+    writer.writeKey(
+        records.getKeyBytes(), records.getKeyOffset(), records.getKeyLength(), sourceIndex);
+  }
+
+  private static void copyValue(SortedRecords records, RecordWriter writer) {
+    writer.writeValue(records.getValueBytes(), records.getValueOffset(), records.getValueLength());
+  }
+}

@@ -1,0 +1,131 @@
+package dev.millrace.engine.scratch;
+
+import dev.millrace.engine.memory.TaskMemory;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/**
+ * Writes a new file within an attempt's scratch limit, and reports errors as task failures. The
+ * file is never synced: its content is checksummed and can be recomputed.
+ */
+public final class ScratchOutput extends OutputStream {
+  private static final int BUFFER_BYTES = 256 << 10;
+
+  private record WriteBuffer(ByteBuffer buffer) {}
+
+  private final ScratchSpace scratch;
+  private final Path path;
+  private final FileChannel channel;
+  private final ByteBuffer buffer;
+  private long flushedBytes;
+  private boolean closed;
+
+  private ScratchOutput(ScratchSpace scratch, Path path, ByteBuffer buffer) {
+    this.scratch = scratch;
+    this.path = path;
+    this.buffer = buffer.clear();
+    try {
+      channel = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
+    } catch (IOException e) {
+      throw ScratchSpace.createDiskFailure(e);
+    }
+  }
+
+  /**
+   * Creates a file that is written through the slot's buffer, so only one may be open at a time.
+   */
+  public static ScratchOutput createExclusive(ScratchSpace scratch, Path path, TaskMemory memory) {
+    WriteBuffer shared =
+        memory.getWorkspace(
+            WriteBuffer.class, () -> new WriteBuffer(ByteBuffer.allocateDirect(BUFFER_BYTES)));
+    return new ScratchOutput(scratch, path, shared.buffer());
+  }
+
+  /** Creates a file with a buffer of its own. */
+  public static ScratchOutput createConcurrent(ScratchSpace scratch, Path path) {
+    return new ScratchOutput(scratch, path, ByteBuffer.allocate(BUFFER_BYTES / 2));
+  }
+
+  /** Returns the number of bytes written. */
+  public long getLength() {
+    return flushedBytes + buffer.position();
+  }
+
+  @Override
+  public void write(int value) {
+    write(new byte[] {(byte) value}, 0, 1);
+  }
+
+  @Override
+  public void write(byte[] bytes, int offset, int length) {
+    while (length > buffer.remaining()) {
+      int count = buffer.remaining();
+      buffer.put(bytes, offset, count);
+      flushBuffer();
+      offset += count;
+      length -= count;
+    }
+    buffer.put(bytes, offset, length);
+  }
+
+  /** Replaces bytes that were written at {@code position} with {@code bytes[0, length)}. */
+  public void overwriteBytes(long position, byte[] bytes, int length) {
+    int flushedCount = Math.clamp(flushedBytes - position, 0, length);
+    if (flushedCount > 0) {
+      writeFully(ByteBuffer.wrap(bytes, 0, flushedCount), position);
+    }
+    if (flushedCount < length) {
+      int bufferOffset = (int) (position + flushedCount - flushedBytes);
+      buffer.put(bufferOffset, bytes, flushedCount, length - flushedCount);
+    }
+  }
+
+  /** Writes all buffered bytes and closes the file; returns its length. */
+  public long finish() {
+    flushBuffer();
+    try {
+      channel.close();
+    } catch (IOException e) {
+      throw ScratchSpace.createDiskFailure(e);
+    }
+    closed = true;
+    return flushedBytes;
+  }
+
+  /** Deletes the file unless it was finished. */
+  @Override
+  public void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    try {
+      channel.close();
+    } catch (IOException _) {
+      // The file is being discarded because of an earlier error.
+    }
+    scratch.deleteFile(path, flushedBytes);
+  }
+
+  private void flushBuffer() {
+    int byteCount = buffer.position();
+    scratch.reserveBytes(byteCount);
+    writeFully(buffer.flip(), flushedBytes);
+    flushedBytes += byteCount;
+    buffer.clear();
+  }
+
+  private void writeFully(ByteBuffer source, long position) {
+    try {
+      while (source.hasRemaining()) {
+        position += channel.write(source, position);
+      }
+    } catch (IOException e) {
+      throw ScratchSpace.createDiskFailure(e);
+    }
+  }
+}

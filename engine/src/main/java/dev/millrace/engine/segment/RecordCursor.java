@@ -1,0 +1,128 @@
+package dev.millrace.engine.segment;
+
+import static dev.millrace.engine.memory.TaskMemory.PADDING_BYTES;
+
+import dev.millrace.engine.program.SortedRecords;
+import dev.millrace.engine.scratch.ScratchSpace;
+import java.io.IOException;
+import java.util.Arrays;
+
+/**
+ * Decodes what a {@link RecordWriter} wrote. A key starts at offset 0 of a padded array, and stays
+ * valid until the next {@link #nextKey}. In a spill, consecutive keys may be equal and then differ
+ * in their source index.
+ *
+ * <p>A cursor reads only what this worker wrote or has already verified, so any error is a fault of
+ * the worker.
+ */
+public final class RecordCursor extends SortedRecords {
+  private final BlockReader blocks;
+  private final boolean hasSourceIndexes;
+  private byte[] bytes;
+  private int position;
+  private int limit;
+  private int sourceIndex;
+  private int sharedLength;
+  private long recordCount;
+
+  public RecordCursor(BlockReader blocks) {
+    this.blocks = blocks;
+    bytes = blocks.blockBytes;
+    hasSourceIndexes = blocks.getIdentity().isSpill();
+    sourceIndex = blocks.getIdentity().mapIndex();
+  }
+
+  /** Returns the index of the map, or of the map's spill, that the current values come from. */
+  public int getSourceIndex() {
+    return sourceIndex;
+  }
+
+  /** Returns the length of the longest common prefix of the current key and the previous one. */
+  public int getSharedLength() {
+    return sharedLength;
+  }
+
+  /** Advances to the next key. All values of the current key must have been read. */
+  @Override
+  public boolean nextKey() {
+    if (position == limit && !loadBlock()) {
+      return false;
+    }
+    sharedLength = readVarint() >>> 1;
+    int suffixLength = readVarint();
+    if (hasSourceIndexes) {
+      sourceIndex = readVarint();
+    }
+    keyLength = sharedLength + suffixLength;
+    if (keyLength + PADDING_BYTES > keyBytes.length) {
+      keyBytes = Arrays.copyOf(keyBytes, keyLength + keyLength / 8 + PADDING_BYTES);
+    }
+    readBytes(keyBytes, sharedLength, suffixLength);
+    return true;
+  }
+
+  @Override
+  public boolean nextValue() {
+    if ((position == limit && !loadBlock()) || (bytes[position] & RecordWriter.KEY_FLAG) != 0) {
+      // Otherwise each cursor of a merge could retain one very large value.
+      valueBytes = bytes;
+      return false;
+    }
+    valueLength = readVarint() >>> 1;
+    recordCount++;
+    if (valueLength <= limit - position) {
+      valueBytes = bytes;
+      valueOffset = position;
+      position += valueLength;
+    } else {
+      valueBytes = new byte[valueLength + PADDING_BYTES];
+      valueOffset = 0;
+      readBytes(valueBytes, 0, valueLength);
+    }
+    return true;
+  }
+
+  /** Copies bytes that may continue in later blocks. */
+  private void readBytes(byte[] target, int offset, int length) {
+    while (length > limit - position) {
+      int count = limit - position;
+      System.arraycopy(bytes, position, target, offset, count);
+      offset += count;
+      length -= count;
+      position = limit;
+      if (!loadBlock()) {
+        throw ScratchSpace.createDiskFailure(blocks.createException("ends within a record"));
+      }
+    }
+    System.arraycopy(bytes, position, target, offset, length);
+    position += length;
+  }
+
+  private int readVarint() {
+    byte current = bytes[position++];
+    int value = current & 0x7F;
+    for (int shift = 7; current < 0; shift += 7) {
+      current = bytes[position++];
+      value |= (current & 0x7F) << shift;
+    }
+    return value;
+  }
+
+  private boolean loadBlock() {
+    try {
+      if (blocks.nextBlock()) {
+        bytes = blocks.blockBytes;
+        position = blocks.blockStart;
+        limit = blocks.blockEnd;
+        return true;
+      }
+      if (recordCount != blocks.getRecordCount()) {
+        throw blocks.createException(
+            "has " + recordCount + " records instead of " + blocks.getRecordCount());
+      }
+      return false;
+    } catch (IOException e) {
+      throw ScratchSpace.createDiskFailure(e);
+    }
+  }
+}

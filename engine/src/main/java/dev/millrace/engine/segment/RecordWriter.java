@@ -1,0 +1,143 @@
+package dev.millrace.engine.segment;
+
+import static dev.millrace.engine.memory.TaskMemory.PADDING_BYTES;
+
+import dev.millrace.engine.memory.ByteArrays;
+import dev.millrace.engine.scratch.ScratchOutput;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Encodes sorted records as consecutive segments of one file. A key is stored once for its run of
+ * values, and without the prefix that it shares with the previous key.
+ */
+public final class RecordWriter {
+  /** Set in the first varint of a key, and clear in that of a value. */
+  static final int KEY_FLAG = 1;
+
+  private static final int BLOCK_START = BlockWriter.HEADER_BYTES;
+  private static final int BLOCK_END = BLOCK_START + SegmentCodec.BLOCK_BYTES;
+
+  /** The varints of a key or value, unlike its bytes, never continue in the next block. */
+  private static final int MAX_VARINTS_BYTES = 15;
+
+  private final SegmentCodec codec;
+  private final ScratchOutput output;
+  private final boolean hasSourceIndexes;
+  private final byte[] block = new byte[BLOCK_END + PADDING_BYTES];
+  private final byte[] unitBuffer = BlockWriter.createUnitBuffer();
+  private final List<BlockWriter> endedSegments = new ArrayList<>();
+  private BlockWriter segment;
+  private int position = BLOCK_START;
+  private byte[] previousKey = new byte[PADDING_BYTES];
+  private int previousKeyLength;
+  private int maxKeyLength;
+  private long recordCount;
+
+  /** Starts the first segment. */
+  public RecordWriter(SegmentCodec codec, ScratchOutput output, SegmentIdentity identity) {
+    this.codec = codec;
+    this.output = output;
+    hasSourceIndexes = identity.isSpill();
+    segment = new BlockWriter(codec, output, identity, unitBuffer);
+  }
+
+  /**
+   * Starts a run of at least one value.
+   *
+   * @param sourceIndex orders equal keys; stored in spills only
+   */
+  public void writeKey(byte[] key, int offset, int length, int sourceIndex) {
+    int mismatch = Arrays.mismatch(previousKey, 0, previousKeyLength, key, offset, offset + length);
+    int sharedLength = mismatch < 0 ? length : mismatch;
+    int suffixLength = length - sharedLength;
+    if (length > maxKeyLength) {
+      maxKeyLength = length;
+      if (length + PADDING_BYTES > previousKey.length) {
+        previousKey = Arrays.copyOf(previousKey, length + length / 8 + PADDING_BYTES);
+      }
+    }
+    System.arraycopy(key, offset + sharedLength, previousKey, sharedLength, suffixLength);
+    previousKeyLength = length;
+
+    reserveVarints();
+    position = ByteArrays.writeVarint(block, position, (long) sharedLength << 1 | KEY_FLAG);
+    position = ByteArrays.writeVarint(block, position, suffixLength);
+    if (hasSourceIndexes) {
+      position = ByteArrays.writeVarint(block, position, sourceIndex);
+    }
+    writeBytes(key, offset + sharedLength, suffixLength);
+  }
+
+  public void writeValue(byte[] value, int offset, int length) {
+    reserveVarints();
+    position = ByteArrays.writeVarint(block, position, (long) length << 1);
+    writeBytes(value, offset, length);
+    recordCount++;
+  }
+
+  /** Ends the only segment of a spill, and closes the file. */
+  public SegmentSummary finishSpill() {
+    endSegment();
+    int decodedLength =
+        codec.getCompression() == SegmentCompression.NONE ? 0 : SegmentCodec.BLOCK_BYTES;
+    long decodeBytes = SegmentSummary.computeDecodeBytes(maxKeyLength, decodedLength);
+    writeTrailers(0);
+    return new SegmentSummary(output.finish(), recordCount, 0, decodeBytes);
+  }
+
+  /** Compares a key with the segment's latest one. The result is positive if there is none. */
+  int compareWithLatestKey(byte[] key, int offset, int length) {
+    return recordCount == 0
+        ? 1
+        : Arrays.compareUnsigned(key, offset, offset + length, previousKey, 0, previousKeyLength);
+  }
+
+  void endSegment() {
+    if (position > BLOCK_START) {
+      flushBlock();
+    }
+    segment.reserveTrailer(recordCount, maxKeyLength);
+    endedSegments.add(segment);
+  }
+
+  void startSegment(SegmentIdentity identity) {
+    segment = new BlockWriter(codec, output, identity, unitBuffer);
+    previousKeyLength = 0;
+    maxKeyLength = 0;
+    recordCount = 0;
+  }
+
+  /** Completes all segments, which must have ended. */
+  void writeTrailers(long digest) {
+    for (BlockWriter ended : endedSegments) {
+      ended.writeTrailer(digest);
+    }
+    endedSegments.clear();
+  }
+
+  private void reserveVarints() {
+    if (position > BLOCK_END - MAX_VARINTS_BYTES) {
+      flushBlock();
+    }
+  }
+
+  private void writeBytes(byte[] source, int offset, int length) {
+    while (length > BLOCK_END - position) {
+      int count = BLOCK_END - position;
+      System.arraycopy(source, offset, block, position, count);
+      position = BLOCK_END;
+      flushBlock();
+      offset += count;
+      length -= count;
+    }
+    System.arraycopy(source, offset, block, position, length);
+    position += length;
+  }
+
+  private void flushBlock() {
+    segment.writeBlock(block, position - BLOCK_START);
+    position = BLOCK_START;
+  }
+}

@@ -1,0 +1,39 @@
+package dev.millrace.engine.sort;
+
+import dev.millrace.engine.program.SortedRecords;
+
+/** Iterates over sorted key entries, presenting entries with equal sort keys as one key. */
+abstract class BufferedRecords extends SortedRecords {
+  final KeyEntries entries;
+  private final int[] order;
+
+  // The range of positions in the order that have the current key.
+  int groupStart;
+  int groupEnd;
+
+  BufferedRecords(KeyEntries entries, int[] order) {
+    this.entries = entries;
+    this.order = order;
+  }
+
+  final int getEntryIndex(int position) {
+    return order[position] & ~KeySorter.DUPLICATE_FLAG;
+  }
+
+  /** Advances to the next group of entries and assigns the key, or returns false at the end. */
+  final boolean nextGroup() {
+    int count = entries.getCount();
+    if (groupEnd == count) {
+      return false;
+    }
+    groupStart = groupEnd;
+    do {
+      groupEnd++;
+    } while (groupEnd < count && (order[groupEnd] & KeySorter.DUPLICATE_FLAG) != 0);
+    int address = entries.getAddress(order[groupStart]);
+    keyBytes = entries.arena.getPage(address);
+    keyOffset = PageArena.getOffset(address) + KeyEntries.SORT_KEY_OFFSET;
+    keyLength = KeyEntries.getSortKeyLength(keyBytes, PageArena.getOffset(address));
+    return true;
+  }
+}

@@ -1,0 +1,103 @@
+package dev.millrace.engine.sort;
+
+import dev.millrace.engine.memory.TaskMemory;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Allocates byte ranges from pages and names each by a non-negative int. A range never crosses a
+ * page boundary; a large one gets an array of its own.
+ */
+final class PageArena {
+  static final int NO_ADDRESS = -1;
+
+  private static final int ALIGNMENT_BITS = 2;
+  private static final int OFFSET_BITS =
+      Integer.numberOfTrailingZeros(TaskMemory.MAX_PAGE_BYTES) - ALIGNMENT_BITS;
+  private static final int MAX_PAGE_COUNT = (1 << (Integer.SIZE - 1 - OFFSET_BITS)) - 1;
+
+  private final TaskMemory memory;
+  private final int pageBytes;
+  private byte[][] pages = new byte[16][];
+  private boolean[] isPooled = new boolean[16];
+  private int pageCount;
+  private int nextAddress;
+  private int remainingBytes;
+
+  PageArena(TaskMemory memory) {
+    this.memory = memory;
+    this.pageBytes = memory.getPageBytes();
+  }
+
+  static int getOffset(int address) {
+    return (address & ((1 << OFFSET_BITS) - 1)) << ALIGNMENT_BITS;
+  }
+
+  byte[] getPage(int address) {
+    return pages[address >>> OFFSET_BITS];
+  }
+
+  /**
+   * Returns the address of {@code length > 0} bytes, or {@link #NO_ADDRESS} if memory is exhausted.
+   * The first allocation always succeeds, so that any record can be processed.
+   */
+  int allocateBytes(int length) {
+    int alignedLength = (length + (1 << ALIGNMENT_BITS) - 1) & -(1 << ALIGNMENT_BITS);
+    if (alignedLength > remainingBytes) {
+      return allocateInNewPage(alignedLength);
+    }
+    int address = nextAddress;
+    nextAddress += alignedLength >>> ALIGNMENT_BITS;
+    remainingBytes -= alignedLength;
+    return address;
+  }
+
+  /** Invalidates all addresses. */
+  void releasePages() {
+    // In reverse, so that the pool hands the pages out in the same order again.
+    for (int index = pageCount - 1; index >= 0; index--) {
+      if (isPooled[index]) {
+        memory.releasePage(pages[index]);
+      } else {
+        memory.releaseBytes(pages[index].length - TaskMemory.PADDING_BYTES);
+      }
+    }
+    pages = new byte[pages.length][];
+    pageCount = 0;
+    remainingBytes = 0;
+  }
+
+  private int allocateInNewPage(int length) {
+    if (pageCount == MAX_PAGE_COUNT) {
+      return NO_ADDRESS;
+    }
+    List<byte[]> acquired = length <= pageBytes ? memory.tryAcquirePages(length) : List.of();
+    if (!acquired.isEmpty()) {
+      int address = addPage(acquired.getFirst(), true);
+      nextAddress = address + (length >>> ALIGNMENT_BITS);
+      remainingBytes = pageBytes - length;
+      return address;
+    }
+    if (pageCount == 0) {
+      memory.reserveBytes(length);
+    } else if (length <= pageBytes || !memory.tryReserveBytes(length)) {
+      return NO_ADDRESS;
+    }
+    try {
+      return addPage(new byte[length + TaskMemory.PADDING_BYTES], false);
+    } catch (OutOfMemoryError e) {
+      memory.releaseBytes(length);
+      throw e;
+    }
+  }
+
+  private int addPage(byte[] page, boolean pooled) {
+    if (pageCount == pages.length) {
+      pages = Arrays.copyOf(pages, 2 * pageCount);
+      isPooled = Arrays.copyOf(isPooled, 2 * pageCount);
+    }
+    pages[pageCount] = page;
+    isPooled[pageCount] = pooled;
+    return pageCount++ << OFFSET_BITS;
+  }
+}

@@ -1,0 +1,106 @@
+package dev.millrace.engine.task;
+
+import dev.millrace.engine.merge.MergedRecords;
+import dev.millrace.engine.program.JobProgram;
+import dev.millrace.engine.program.SortedRecords;
+import dev.millrace.engine.program.TaskContext;
+import dev.millrace.engine.segment.RecordHasher;
+import dev.millrace.engine.task.TaskResult.ReduceSummary;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The records that a reducer is fed. The totals are computed here, after the last merge and from
+ * the bytes that the program sees, so they expose a record that any stage lost, repeated or
+ * changed.
+ */
+final class ReduceInput extends SortedRecords {
+  private static final int MAX_DISPLAYED_KEY_CHARACTERS = 200;
+  private static final int MAX_RETAINED_KEY_BYTES = 64 << 10;
+
+  private final MergedRecords source;
+  private final TaskContext context;
+  private final AtomicLong publishedRecordCount;
+  private final RecordHasher hasher = new RecordHasher();
+  private boolean hasUnreadValues;
+  private long keyCount;
+  private long keyRecordCount;
+  private long heaviestKeyNumber;
+  private long heaviestKeyRecordCount;
+  private int heaviestKeyLength;
+  private byte[] heaviestKey = new byte[0];
+
+  ReduceInput(MergedRecords source, TaskContext context, AtomicLong publishedRecordCount) {
+    this.source = source;
+    this.context = context;
+    this.publishedRecordCount = publishedRecordCount;
+    partition = context.getTaskIndex();
+  }
+
+  @Override
+  public boolean nextKey() {
+    while (hasUnreadValues) {
+      // Values that the reducer chose not to read count as consumed.
+      nextValue();
+    }
+    if (!source.nextKey()) {
+      return false;
+    }
+    keyBytes = source.getKeyBytes();
+    keyOffset = source.getKeyOffset();
+    keyLength = source.getKeyLength();
+    hasher.setKey(partition, keyBytes, keyOffset, keyLength);
+    hasUnreadValues = true;
+    keyCount++;
+    keyRecordCount = 0;
+    return true;
+  }
+
+  @Override
+  public boolean nextValue() {
+    if (!source.nextValue()) {
+      hasUnreadValues = false;
+      return false;
+    }
+    valueBytes = source.getValueBytes();
+    valueOffset = source.getValueOffset();
+    valueLength = source.getValueLength();
+    hasher.addValue(valueBytes, valueOffset, valueLength);
+    if (++keyRecordCount > heaviestKeyRecordCount) {
+      updateHeaviestKey();
+    }
+    publishedRecordCount.setOpaque(hasher.getRecordCount());
+    context.checkCancelled();
+    return true;
+  }
+
+  ReduceSummary createSummary(long mapFingerprint, JobProgram program) {
+    return new ReduceSummary(
+        mapFingerprint,
+        hasher.getTotals(),
+        keyCount,
+        keyCount == 0 ? "" : describeHeaviestKey(program),
+        heaviestKeyRecordCount);
+  }
+
+  private void updateHeaviestKey() {
+    heaviestKeyRecordCount = keyRecordCount;
+    if (heaviestKeyNumber != keyCount) {
+      heaviestKeyNumber = keyCount;
+      heaviestKeyLength = keyLength;
+      int start = source.getKeyOffset();
+      int end = start + Math.min(keyLength, MAX_RETAINED_KEY_BYTES);
+      heaviestKey = Arrays.copyOfRange(source.getKeyBytes(), start, end);
+    }
+  }
+
+  private String describeHeaviestKey(JobProgram program) {
+    if (heaviestKeyLength > heaviestKey.length) {
+      return "(a key of " + heaviestKeyLength + " bytes)";
+    }
+    String text = program.describeKey(heaviestKey);
+    return text.codePointCount(0, text.length()) <= MAX_DISPLAYED_KEY_CHARACTERS
+        ? text
+        : text.substring(0, text.offsetByCodePoints(0, MAX_DISPLAYED_KEY_CHARACTERS)) + "...";
+  }
+}
