@@ -1,0 +1,268 @@
+package dev.millrace.engine.task;
+
+import static dev.millrace.engine.task.TaskFixture.deliverSegment;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.engine.program.InputSource;
+import dev.millrace.engine.program.RecordSink;
+import dev.millrace.engine.program.TaskContext;
+import dev.millrace.engine.program.TaskFailure.Kind;
+import dev.millrace.engine.segment.CorruptSegmentException;
+import dev.millrace.engine.segment.MapOutputFile;
+import dev.millrace.engine.segment.SegmentCompression;
+import dev.millrace.engine.segment.SegmentEncoding;
+import dev.millrace.engine.task.ScriptedProgram.Emitted;
+import dev.millrace.engine.task.TaskFixture.MapOutput;
+import dev.millrace.engine.task.TaskResult.MapSummary;
+import dev.millrace.engine.task.TaskResult.ReduceSummary;
+import java.io.ByteArrayInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class SegmentIntegrityTest {
+  private static final String ENCODINGS = "dev.millrace.engine.task.TaskFixture#listEncodings";
+
+  private TaskFixture worker;
+
+  @BeforeEach
+  void createWorker(@TempDir Path directory) throws IOException {
+    worker = new TaskFixture(directory, 256 << 10);
+  }
+
+  @ParameterizedTest
+  @MethodSource(ENCODINGS)
+  void rejectsEveryFlippedBitAndEveryOtherLength(SegmentEncoding encoding) throws IOException {
+    worker.encoding = encoding;
+    for (int recordCount : new int[] {0, 40}) {
+      ScriptedProgram program = createProgram(recordCount, "value");
+      byte[] segment = worker.runMap(program, 0).readSegment(0);
+      ReduceTask task = worker.createReduce(program, 0, 1);
+      for (int bitIndex = 0; bitIndex < 8 * segment.length; bitIndex++) {
+        assertRejected(task, 0, flipBit(segment, bitIndex));
+      }
+      for (int length = 0; length < segment.length + 20; length++) {
+        if (length != segment.length) {
+          assertRejected(task, 0, Arrays.copyOf(segment, length));
+        }
+      }
+      deliverSegment(task, 0, segment);
+      task.run();
+      assertThat(program.reducedGroups).hasSize(recordCount);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource(ENCODINGS)
+  void rejectsEmptySegmentOfAnotherMapOrPartition(SegmentEncoding encoding) throws IOException {
+    worker.encoding = encoding;
+    worker.partitionCount = 2;
+    ScriptedProgram program = createProgram(0, "");
+    MapOutput output = worker.runMap(program, 0);
+    ReduceTask task = worker.createReduce(program, 0, 2);
+
+    assertRejected(task, 1, output.readSegment(0));
+    assertRejected(task, 0, output.readSegment(1));
+  }
+
+  @ParameterizedTest
+  @MethodSource(ENCODINGS)
+  void keepsNothingOfPartialSplicedOrRepeatedSegments(SegmentEncoding encoding) throws IOException {
+    worker.encoding = encoding;
+    for (int recordCount : new int[] {10, 4000, 40_000}) {
+      ScriptedProgram program = createProgram(recordCount, "first");
+      MapOutput output = worker.runMap(program, 0);
+      byte[] segment = output.readSegment(0);
+      byte[] other = worker.runMap(createProgram(recordCount, "other"), 0).readSegment(0);
+      ReduceTask task = worker.createReduce(program, 0, 1);
+
+      var partial = new ByteArrayInputStream(other, 0, other.length - 1);
+      assertThatThrownBy(() -> task.acceptSegment(0, other.length, partial))
+          .isInstanceOf(EOFException.class);
+      for (int tailLength = 12; tailLength < 36; tailLength++) {
+        byte[] spliced = other.clone();
+        System.arraycopy(
+            segment, segment.length - tailLength, spliced, other.length - tailLength, tailLength);
+        assertRejected(task, 0, spliced);
+      }
+      assertThat(deliverSegment(task, 0, segment)).isEqualTo(output.summary().digest());
+      assertThat(deliverSegment(task, 0, other)).isEqualTo(output.summary().digest());
+
+      assertThat(((ReduceSummary) task.run().summary()).consumed())
+          .isEqualTo(output.summary().produced());
+      assertThat(worker.memory.getReservedBytes()).isZero();
+      assertThat(worker.listScratchFiles()).isEmpty();
+    }
+  }
+
+  @Test
+  void sourceConfirmsEveryFlippedBitOfHeaderIndexAndData() throws IOException {
+    worker.partitionCount = 3;
+    Path file = worker.runMap(createProgram(4, "value"), 0).file();
+    byte[] content = Files.readAllBytes(file);
+    verifyFile(file);
+
+    for (int bitIndex = 0; bitIndex < 8 * content.length; bitIndex++) {
+      Path corrupt =
+          Files.write(file.resolveSibling("bit-" + bitIndex), flipBit(content, bitIndex));
+      assertThatThrownBy(() -> verifyFile(corrupt), "bit %d", bitIndex)
+          .isInstanceOf(CorruptSegmentException.class);
+    }
+    for (int length = 0; length < content.length; length++) {
+      Path truncated =
+          Files.write(file.resolveSibling("length-" + length), Arrays.copyOf(content, length));
+      assertThatThrownBy(() -> verifyFile(truncated)).isInstanceOf(CorruptSegmentException.class);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource(ENCODINGS)
+  void corruptMapSpillIsWorkerFault(SegmentEncoding encoding) throws IOException {
+    worker.encoding = encoding;
+    var random = new Random(1);
+    var program =
+        new ScriptedProgram(createProgram(5000, "value").splits) {
+          @Override
+          public void map(TaskContext context, InputSource input, RecordSink output) {
+            super.map(context, input, output);
+            corruptScratchFile(random);
+          }
+        };
+    Path file = worker.directory.resolve("output");
+    for (int trial = 0; trial < 10; trial++) {
+      assertThatThrownBy(worker.createMap(program, 0, file)::run)
+          .hasFieldOrPropertyWithValue("kind", Kind.WORKER_FAULT);
+      assertThat(file).doesNotExist();
+      assertThat(worker.listScratchFiles()).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource(ENCODINGS)
+  void corruptReduceSpillIsWorkerFault(SegmentEncoding encoding) throws IOException {
+    worker.encoding = encoding;
+    var random = new Random(2);
+    List<List<Emitted>> splits = new ArrayList<>(createProgram(40_000, "value").splits);
+    IntStream.range(0, 30).forEach(_ -> splits.addAll(createProgram(2000, "value").splits));
+    var program = new ScriptedProgram(splits);
+    List<MapOutput> outputs = worker.runMaps(program);
+    for (int trial = 0; trial < 5; trial++) {
+      ReduceTask task = worker.createReduce(program, 0, outputs.size());
+      for (int mapIndex = 0; mapIndex < outputs.size(); mapIndex++) {
+        deliverSegment(task, mapIndex, outputs.get(mapIndex).readSegment(0));
+      }
+      corruptScratchFile(random);
+
+      assertThatThrownBy(task::run).hasFieldOrPropertyWithValue("kind", Kind.WORKER_FAULT);
+      assertThat(worker.listScratchFiles()).isEmpty();
+    }
+  }
+
+  @Test
+  void digestDependsOnValueOrderButNotOnKeyInterleaving() {
+    MapSummary original = mapRecords("a1", "b2", "a3");
+
+    assertThat(mapRecords("b2", "a1", "a3")).isEqualTo(original);
+    assertThat(mapRecords("a3", "b2", "a1").digest()).isNotEqualTo(original.digest());
+    assertThat(mapRecords("a3", "b2", "a1").produced()).isEqualTo(original.produced());
+    assertThat(mapRecords("a2", "b1", "a3").produced()).isNotEqualTo(original.produced());
+  }
+
+  @Test
+  void encryptionHidesRecordsAndNeedsTheJobKey() throws IOException {
+    worker.encoding =
+        new SegmentEncoding(
+            SegmentCompression.NONE, SegmentEncoding.forNetwork(new byte[32]).key());
+    ScriptedProgram program = createProgram(10, "confidential");
+    byte[] segment = worker.runMap(program, 0).readSegment(0);
+
+    assertThat(ScriptedProgram.toText(segment, 0, segment.length)).doesNotContain("confidential");
+    worker.encoding = SegmentEncoding.LOOPBACK;
+    assertRejected(worker.createReduce(program, 0, 1), 0, segment);
+    byte[] clearSegment = worker.runMap(program, 0).readSegment(0);
+    worker.encoding = SegmentEncoding.forNetwork(flipBit(new byte[32], 0));
+    assertRejected(worker.createReduce(program, 0, 1), 0, segment);
+    assertRejected(worker.createReduce(program, 0, 1), 0, clearSegment);
+  }
+
+  @Test
+  void noncesDifferBetweenSegmentsAndAttempts() throws IOException {
+    worker.encoding = SegmentEncoding.forNetwork(new byte[32]);
+    worker.partitionCount = 5;
+    List<String> nonces = new ArrayList<>();
+    for (int attempt = 0; attempt < 3; attempt++) {
+      MapOutput output = worker.runMap(createProgram(200, "value"), 0);
+      for (int partition = 0; partition < worker.partitionCount; partition++) {
+        var preamble =
+            ByteBuffer.wrap(output.readSegment(partition)).order(ByteOrder.LITTLE_ENDIAN);
+        // Each segment has one block and a trailer, which takes the next nonce.
+        nonces.add(preamble.getInt(0) + ":" + preamble.getLong(4));
+        nonces.add(preamble.getInt(0) + ":" + (preamble.getLong(4) + 1));
+      }
+    }
+    assertThat(nonces).doesNotHaveDuplicates();
+  }
+
+  private MapSummary mapRecords(String... records) {
+    List<Emitted> split =
+        Arrays.stream(records)
+            .map(text -> new Emitted(text.substring(0, 1), text.substring(1)))
+            .toList();
+    return worker.runMap(new ScriptedProgram(List.of(split)), 0).summary();
+  }
+
+  private void verifyFile(Path file) throws IOException {
+    try (MapOutputFile output = MapOutputFile.open(file)) {
+      for (int partition = 0;
+          partition < Math.max(worker.partitionCount, output.getPartitionCount());
+          partition++) {
+        output.verifySegment(0, partition, worker.encoding);
+      }
+    }
+  }
+
+  private void corruptScratchFile(Random random) {
+    try {
+      List<Path> files = worker.listScratchFiles();
+      Path file = files.get(random.nextInt(files.size()));
+      byte[] content = Files.readAllBytes(file);
+      Files.write(file, flipBit(content, random.nextInt(8 * content.length)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static ScriptedProgram createProgram(int recordCount, String valuePrefix) {
+    return new ScriptedProgram(
+        List.of(
+            IntStream.range(0, recordCount)
+                .mapToObj(index -> new Emitted("key" + index, valuePrefix + index * 7_654_321))
+                .toList()));
+  }
+
+  private static void assertRejected(ReduceTask task, int mapIndex, byte[] segment) {
+    assertThatThrownBy(() -> deliverSegment(task, mapIndex, segment))
+        .isInstanceOf(CorruptSegmentException.class);
+  }
+
+  private static byte[] flipBit(byte[] bytes, int bitIndex) {
+    byte[] flipped = bytes.clone();
+    flipped[bitIndex / 8] ^= (byte) (1 << (bitIndex % 8));
+    return flipped;
+  }
+}

@@ -1,0 +1,146 @@
+package dev.millrace.engine.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.engine.program.PartialSums;
+import dev.millrace.engine.program.PartitionHash;
+import dev.millrace.engine.segment.ShuffleTotals;
+import dev.millrace.engine.task.ScriptedProgram.Emitted;
+import dev.millrace.engine.task.ScriptedProgram.Group;
+import dev.millrace.engine.task.TaskFixture.MapOutput;
+import dev.millrace.engine.task.TaskResult.MapSummary;
+import dev.millrace.engine.task.TaskResult.ReduceSummary;
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Compares the whole data path with a naive model, on random records, memory and fetch orders. */
+class ShuffleModelTest {
+  @TempDir Path directory;
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, Integer.getInteger("shuffle.seedCount", 120));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void reducersSeeWhatTheModelPredicts(int seed) throws IOException {
+    var random = new Random(seed * 0x9E3779B97F4A7C15L);
+    int sumWidth = seed % 3 == 0 ? random.nextInt(1, 6) : 0;
+    var records = new RandomRecords(random, sumWidth);
+    int mapCount = records.pickElement(List.of(1, 2, 3, 7, 18));
+    var program =
+        new ScriptedProgram(
+            Stream.generate(records::createSplit).limit(mapCount).toList(),
+            sumWidth,
+            seed % 6 == 1);
+    var worker =
+        new TaskFixture(
+            directory, records.pickElement(List.of(8 << 10, 64 << 10, 600 << 10, 8 << 20)));
+    worker.encoding = records.pickElement(TaskFixture.listEncodings());
+    worker.partitionCount = records.pickElement(List.of(1, 2, 5));
+
+    List<MapOutput> outputs = worker.runMaps(program);
+
+    var reference = new TaskFixture(directory, 64 << 20);
+    reference.partitionCount = worker.partitionCount;
+    ShuffleTotals produced = ShuffleTotals.ZERO;
+    for (int mapIndex = 0; mapIndex < mapCount; mapIndex++) {
+      MapSummary expected = reference.runMap(program, mapIndex).summary();
+      assertThat(outputs.get(mapIndex).summary().digest()).isEqualTo(expected.digest());
+      assertThat(outputs.get(mapIndex).summary().produced()).isEqualTo(expected.produced());
+      produced = produced.add(expected.produced());
+    }
+    ShuffleTotals consumed = ShuffleTotals.ZERO;
+    for (int partition = 0; partition < worker.partitionCount; partition++) {
+      consumed = consumed.add(checkReduce(worker, program, partition, outputs, random).consumed());
+    }
+    assertThat(consumed).isEqualTo(produced);
+    assertThat(worker.memory.getReservedBytes()).isZero();
+    assertThat(worker.listScratchFiles()).isEmpty();
+  }
+
+  private static ReduceSummary checkReduce(
+      TaskFixture worker,
+      ScriptedProgram program,
+      int partition,
+      List<MapOutput> outputs,
+      Random random)
+      throws IOException {
+    ReduceTask task = worker.createReduce(program, partition, outputs.size());
+    var fetchOrder = new ArrayList<>(IntStream.range(0, outputs.size()).boxed().toList());
+    Collections.shuffle(fetchOrder, random);
+    long digestSum = 0;
+    for (int mapIndex : fetchOrder) {
+      MapOutput output = outputs.get(mapIndex);
+      assertThat(TaskFixture.deliverSegment(task, mapIndex, output.readSegment(partition)))
+          .isEqualTo(output.summary().digest());
+      digestSum += output.summary().digest();
+    }
+    program.reducedGroups.clear();
+
+    var summary = (ReduceSummary) task.run().summary();
+
+    List<Group> expected = computeGroups(program, partition, worker.partitionCount);
+    assertThat(program.reducedGroups).isEqualTo(expected);
+    assertThat(summary.mapFingerprint()).isEqualTo(digestSum);
+    assertThat(summary.keyCount()).isEqualTo(expected.size());
+    assertThat(summary.heaviestKeyRecords())
+        .isEqualTo(expected.stream().mapToInt(group -> group.values().size()).max().orElse(0));
+    return summary;
+  }
+
+  private static List<Group> computeGroups(
+      ScriptedProgram program, int partition, int partitionCount) {
+    var valuesByKey = new TreeMap<String, List<String>>();
+    for (List<Emitted> split : program.splits) {
+      split.stream()
+          .filter(emitted -> getPartition(emitted.key(), partitionCount) == partition)
+          .collect(Collectors.groupingBy(Emitted::key))
+          .forEach(
+              (key, records) ->
+                  valuesByKey
+                      .computeIfAbsent(key, _ -> new ArrayList<>())
+                      .addAll(computeMapValues(program, records)));
+    }
+    valuesByKey.values().removeIf(List::isEmpty);
+    return valuesByKey.entrySet().stream()
+        .map(entry -> new Group(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  private static int getPartition(String key, int partitionCount) {
+    return PartitionHash.getPartition(
+        ScriptedProgram.toBytes(key), 0, key.length(), partitionCount);
+  }
+
+  private static List<String> computeMapValues(ScriptedProgram program, List<Emitted> records) {
+    if (program.getSumWidth() == 0) {
+      List<String> values = records.stream().map(Emitted::value).toList();
+      return program.hasCombiner() ? ScriptedProgram.combineValues(values) : values;
+    }
+    byte[] value = new byte[program.getSumWidth() * PartialSums.MAX_COMPONENT_BYTES];
+    int length = 0;
+    for (int component = 0; component < program.getSumWidth(); component++) {
+      BigInteger sum = BigInteger.ZERO;
+      for (Emitted emitted : records) {
+        sum = sum.add(BigInteger.valueOf(emitted.addends().get(component)));
+      }
+      length =
+          PartialSums.writeComponent(
+              value, length, sum.longValue(), sum.shiftRight(64).longValue());
+    }
+    return List.of(ScriptedProgram.toText(value, 0, length));
+  }
+}

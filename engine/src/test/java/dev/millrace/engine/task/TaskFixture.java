@@ -1,0 +1,118 @@
+package dev.millrace.engine.task;
+
+import dev.millrace.engine.memory.TaskMemory;
+import dev.millrace.engine.program.JobProgram;
+import dev.millrace.engine.program.JobSettings;
+import dev.millrace.engine.segment.MapOutputFile;
+import dev.millrace.engine.segment.SegmentCompression;
+import dev.millrace.engine.segment.SegmentEncoding;
+import dev.millrace.engine.task.TaskResult.MapSummary;
+import dev.millrace.engine.task.TaskResult.ReduceSummary;
+import dev.millrace.storage.InputSplit;
+import dev.millrace.storage.RoutingStorage;
+import dev.millrace.storage.Storage;
+import dev.millrace.storage.StoragePath;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import javax.crypto.spec.SecretKeySpec;
+
+/** Plays the part of a worker with one slot. */
+final class TaskFixture {
+  record MapOutput(Path file, MapSummary summary) {
+    byte[] readSegment(int partition) throws IOException {
+      try (MapOutputFile output = MapOutputFile.open(file);
+          InputStream input = Files.newInputStream(file)) {
+        MapOutputFile.SegmentRange range = output.locateSegment(partition);
+        input.skipNBytes(range.offset());
+        return input.readNBytes((int) range.length());
+      }
+    }
+  }
+
+  private static final Storage STORAGE = new RoutingStorage();
+
+  final Path directory;
+  final TaskMemory memory;
+  SegmentEncoding encoding = SegmentEncoding.LOOPBACK;
+  int partitionCount = 1;
+  long scratchLimitBytes = Long.MAX_VALUE;
+  private int attemptCount;
+
+  TaskFixture(Path parentDirectory, long memoryBytes) throws IOException {
+    directory = Files.createTempDirectory(parentDirectory, "worker");
+    memory = new TaskMemory(memoryBytes);
+  }
+
+  /** Returns every compression, with and without encryption. */
+  static List<SegmentEncoding> listEncodings() {
+    List<SegmentEncoding> encodings = new ArrayList<>();
+    for (SegmentCompression compression : SegmentCompression.values()) {
+      encodings.add(new SegmentEncoding(compression, null));
+      encodings.add(new SegmentEncoding(compression, new SecretKeySpec(new byte[32], "AES")));
+    }
+    return encodings;
+  }
+
+  static long deliverSegment(ReduceTask task, int mapIndex, byte[] segment) throws IOException {
+    return task.acceptSegment(mapIndex, segment.length, new ByteArrayInputStream(segment));
+  }
+
+  MapTask createMap(JobProgram program, int mapIndex, Path outputFile) {
+    return new MapTask(
+        defineTask(program, mapIndex), getResources(), new InputSplit(List.of()), 0, outputFile);
+  }
+
+  MapOutput runMap(JobProgram program, int mapIndex) {
+    Path file = directory.resolve("map-" + attemptCount);
+    return new MapOutput(file, (MapSummary) createMap(program, mapIndex, file).run().summary());
+  }
+
+  List<MapOutput> runMaps(ScriptedProgram program) {
+    List<MapOutput> outputs = new ArrayList<>();
+    for (int mapIndex = 0; mapIndex < program.splits.size(); mapIndex++) {
+      outputs.add(runMap(program, mapIndex));
+    }
+    return outputs;
+  }
+
+  ReduceTask createReduce(JobProgram program, int partition, int mapCount) {
+    return new ReduceTask(
+        defineTask(program, partition), getResources(), mapCount, (_, digest) -> digest);
+  }
+
+  /** Runs a reduce that receives the segments in descending order of map index. */
+  ReduceSummary runReduce(JobProgram program, int partition, List<MapOutput> outputs)
+      throws IOException {
+    ReduceTask task = createReduce(program, partition, outputs.size());
+    for (int mapIndex = outputs.size() - 1; mapIndex >= 0; mapIndex--) {
+      deliverSegment(task, mapIndex, outputs.get(mapIndex).readSegment(partition));
+    }
+    return (ReduceSummary) task.run().summary();
+  }
+
+  List<Path> listScratchFiles() throws IOException {
+    if (!Files.exists(directory.resolve("scratch"))) {
+      return List.of();
+    }
+    try (Stream<Path> files = Files.list(directory.resolve("scratch"))) {
+      return files.sorted().toList();
+    }
+  }
+
+  private TaskDefinition defineTask(JobProgram program, int taskIndex) {
+    StoragePath stagedFile = StoragePath.of(directory.resolve("attempt-" + attemptCount++));
+    return new TaskDefinition(
+        program, new JobSettings(Map.of()), encoding, taskIndex, partitionCount, stagedFile);
+  }
+
+  private TaskResources getResources() {
+    return new TaskResources(STORAGE, memory, directory.resolve("scratch"), scratchLimitBytes);
+  }
+}

@@ -1,0 +1,244 @@
+package dev.millrace.engine.task;
+
+import static dev.millrace.engine.task.TaskFixture.deliverSegment;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.engine.program.RowSink;
+import dev.millrace.engine.program.SortedRecords;
+import dev.millrace.engine.program.TaskContext;
+import dev.millrace.engine.program.TaskFailure.Kind;
+import dev.millrace.engine.task.ScriptedProgram.Emitted;
+import dev.millrace.engine.task.ScriptedProgram.Group;
+import dev.millrace.engine.task.TaskFixture.MapOutput;
+import dev.millrace.engine.task.TaskResult.ReduceSummary;
+import java.io.IOException;
+import java.io.PipedInputStream;
+import java.io.PipedOutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TaskLimitsTest {
+  @TempDir Path directory;
+
+  @Test
+  void streamsOneKeyThatIsFarLargerThanMemory() throws IOException {
+    var worker = new TaskFixture(directory, 128 << 10);
+    ScriptedProgram program = createNumberingProgram(3, 100_000, 1);
+
+    ReduceSummary summary = worker.runReduce(program, 0, worker.runMaps(program));
+
+    assertNumbered(program, 300_000, 1);
+    assertThat(summary.heaviestKey()).isEqualTo("key0");
+    assertThat(summary.heaviestKeyRecords()).isEqualTo(300_000);
+  }
+
+  @Test
+  void groupsKeysThatStartToRepeatOnlyLate() throws IOException {
+    var worker = new TaskFixture(directory, 256 << 20);
+    ScriptedProgram program = createNumberingProgram(1, 900_000, 150_000);
+
+    worker.runReduce(program, 0, worker.runMaps(program));
+
+    assertNumbered(program, 900_000, 150_000);
+  }
+
+  @Test
+  void mergesTwentyThousandSegmentsFromConcurrentFetches() throws IOException {
+    var worker = new TaskFixture(directory, 2 << 20);
+    ScriptedProgram program = createNumberingProgram(20_000, 2, 7);
+    List<MapOutput> outputs = worker.runMaps(program);
+    ReduceTask task = worker.createReduce(program, 0, outputs.size());
+    List<Future<Long>> fetches = new ArrayList<>();
+
+    try (var fetchers = Executors.newFixedThreadPool(8)) {
+      for (int index = 0; index < outputs.size(); index++) {
+        int mapIndex = index * 7919 % outputs.size();
+        fetches.add(
+            fetchers.submit(
+                () -> deliverSegment(task, mapIndex, outputs.get(mapIndex).readSegment(0))));
+      }
+    }
+    assertThat(fetches).allMatch(fetch -> fetch.state() == Future.State.SUCCESS);
+    task.run();
+
+    assertNumbered(program, 40_000, 7);
+  }
+
+  @Test
+  void limitsTheFilesOfTheFinalMerge() throws IOException {
+    var worker = new TaskFixture(directory, 64 << 20);
+    List<Path> mergedFiles = new ArrayList<>();
+    var program =
+        new ScriptedProgram(createNumberingProgram(1000, 2, 7).splits) {
+          @Override
+          public void reduce(TaskContext context, SortedRecords input, RowSink output) {
+            try {
+              mergedFiles.addAll(worker.listScratchFiles());
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+            super.reduce(context, input, output);
+          }
+        };
+    List<MapOutput> outputs = worker.runMaps(program);
+    // Without any free memory, every segment becomes a file.
+    worker.memory.reserveBytes(worker.memory.getBudgetBytes());
+
+    worker.runReduce(program, 0, outputs);
+
+    assertThat(mergedFiles).hasSizeBetween(2, 256);
+    assertNumbered(program, 2000, 7);
+  }
+
+  @Test
+  void shufflesKeysAndValuesOf64MiB() throws IOException {
+    var worker = new TaskFixture(directory, 8 << 20);
+    String large = "0123456789abcdef".repeat(4 << 20);
+    var program =
+        new ScriptedProgram(
+            List.of(
+                List.of(
+                    new Emitted("a", "first"), new Emitted("a", large), new Emitted(large, "x")),
+                List.of(new Emitted(large, "y"), new Emitted("a", "last"))));
+
+    worker.runReduce(program, 0, worker.runMaps(program));
+
+    List<Group> expected =
+        List.of(
+            new Group(large, List.of("x", "y")), new Group("a", List.of("first", large, "last")));
+    assertThat(program.reducedGroups.equals(expected)).isTrue();
+    assertThat(worker.memory.getReservedBytes()).isZero();
+  }
+
+  @Test
+  void stalledTransferBlocksNeitherOtherFetchesNorTheReduce() throws Exception {
+    var worker = new TaskFixture(directory, 256 << 10);
+    ScriptedProgram program = createNumberingProgram(30, 3000, 5);
+    List<MapOutput> outputs = worker.runMaps(program);
+    ReduceTask task = worker.createReduce(program, 0, outputs.size());
+    byte[] segment = outputs.getFirst().readSegment(0);
+
+    try (var fetchers = Executors.newSingleThreadExecutor();
+        var source = new PipedOutputStream()) {
+      var input = new PipedInputStream(source);
+      Future<Long> stalled = fetchers.submit(() -> task.acceptSegment(0, segment.length, input));
+      source.write(segment, 0, segment.length / 2);
+      for (int mapIndex = 0; mapIndex < outputs.size(); mapIndex++) {
+        deliverSegment(task, mapIndex, outputs.get(mapIndex).readSegment(0));
+      }
+      task.run();
+      assertThat(stalled).isNotDone();
+    }
+
+    assertNumbered(program, 90_000, 5);
+    assertThat(worker.memory.getReservedBytes()).isZero();
+  }
+
+  @Test
+  void scratchLimitFailsMapsAndReducesAndLeavesNoFile() throws IOException {
+    var worker = new TaskFixture(directory, 64 << 10);
+    ScriptedProgram program = createNumberingProgram(1, 50_000, 100);
+    byte[] segment = worker.runMap(program, 0).readSegment(0);
+    worker.scratchLimitBytes = 100_000;
+
+    Path file = directory.resolve("output");
+    assertThatThrownBy(worker.createMap(program, 0, file)::run)
+        .hasFieldOrPropertyWithValue("kind", Kind.SCRATCH_LIMIT);
+    ReduceTask task = worker.createReduce(program, 0, 1);
+    assertThatThrownBy(() -> deliverSegment(task, 0, segment))
+        .hasFieldOrPropertyWithValue("kind", Kind.SCRATCH_LIMIT);
+    assertThatThrownBy(task::run).hasFieldOrPropertyWithValue("kind", Kind.SCRATCH_LIMIT);
+
+    assertThat(file).doesNotExist();
+    assertThat(worker.listScratchFiles()).isEmpty();
+    assertThat(worker.memory.getReservedBytes()).isZero();
+  }
+
+  @Test
+  void cancellationEndsWaitingReduce() throws IOException {
+    var worker = new TaskFixture(directory, 1 << 20);
+    ScriptedProgram program = createNumberingProgram(2, 10, 1);
+    List<MapOutput> outputs = worker.runMaps(program);
+    ReduceTask task = worker.createReduce(program, 0, 2);
+    deliverSegment(task, 0, outputs.get(0).readSegment(0));
+    assertThat(task.getProgress().isFetching()).isTrue();
+    assertThat(task.getProgress().fraction()).isEqualTo(0.5);
+
+    try (var executor = Executors.newSingleThreadExecutor()) {
+      Future<TaskResult> result = executor.submit(task::run);
+      task.cancel();
+      assertThatThrownBy(result::get).cause().hasFieldOrPropertyWithValue("kind", Kind.CANCELLED);
+    }
+
+    assertThatThrownBy(() -> deliverSegment(task, 1, outputs.get(1).readSegment(0)))
+        .hasFieldOrPropertyWithValue("kind", Kind.CANCELLED);
+    assertThat(worker.memory.getReservedBytes()).isZero();
+  }
+
+  @Test
+  void unreadValuesCountAsConsumedButUnreadKeysFailTheReduce() throws IOException {
+    var worker = new TaskFixture(directory, 1 << 20);
+    List<MapOutput> outputs = worker.runMaps(createNumberingProgram(2, 10, 3));
+
+    assertThat(worker.runReduce(createKeyReader(4), 0, outputs).consumed())
+        .isEqualTo(outputs.get(0).summary().produced().add(outputs.get(1).summary().produced()));
+    assertThatThrownBy(() -> worker.runReduce(createKeyReader(2), 0, outputs))
+        .hasMessage("The reducer ended after 7 of 20 records");
+  }
+
+  @Test
+  void mapOnlyTaskStagesRowsInEmissionOrder() throws IOException {
+    var worker = new TaskFixture(directory, 1 << 20);
+    worker.partitionCount = 0;
+
+    TaskResult result =
+        worker.createMap(createNumberingProgram(1, 3, 2), 0, directory.resolve("unused")).run();
+
+    assertThat(Files.readString(worker.directory.resolve(result.output().name())))
+        .isEqualTo("key0\t0\nkey1\t1\nkey0\t2\n");
+    assertThat(result.output().recordCount()).isEqualTo(3);
+  }
+
+  private static ScriptedProgram createKeyReader(int callCount) {
+    return new ScriptedProgram(List.of()) {
+      @Override
+      public void reduce(TaskContext context, SortedRecords input, RowSink output) {
+        IntStream.range(0, callCount).forEach(_ -> input.nextKey());
+      }
+    };
+  }
+
+  /** Returns a program whose nth record, over all maps, has the value n and key n mod keyCount. */
+  private static ScriptedProgram createNumberingProgram(
+      int mapCount, int recordsPerMap, int keyCount) {
+    return new ScriptedProgram(
+        IntStream.range(0, mapCount)
+            .mapToObj(
+                mapIndex ->
+                    IntStream.range(mapIndex * recordsPerMap, (mapIndex + 1) * recordsPerMap)
+                        .mapToObj(number -> new Emitted("key" + number % keyCount, "" + number))
+                        .toList())
+            .toList());
+  }
+
+  private static void assertNumbered(ScriptedProgram program, int recordCount, int keyCount) {
+    assertThat(program.reducedGroups.stream().map(Group::key)).hasSize(keyCount).isSorted();
+    for (Group group : program.reducedGroups) {
+      int first = Integer.parseInt(group.key().substring("key".length()));
+      assertThat(group.values())
+          .isEqualTo(
+              IntStream.iterate(first, number -> number < recordCount, number -> number + keyCount)
+                  .mapToObj(Integer::toString)
+                  .toList());
+    }
+  }
+}
