@@ -31,6 +31,7 @@ public final class StorageOperationRunner {
     try {
       return switch (operation) {
         case StorageOperation.PlanJob plan -> planner.planJob(plan);
+        case StorageOperation.VerifyInput verify -> planner.verifyInput(verify.ranges());
         case StorageOperation.CreateStaging create -> {
           new StagingDirectory(storage, create.plan()).create();
           yield new StorageResult.Done();

@@ -1,35 +1,68 @@
 package dev.millrace.coordinator.core;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.millrace.coordinator.core.event.Effects;
 import dev.millrace.coordinator.core.event.Event;
+import dev.millrace.coordinator.core.state.ClusterState;
 import dev.millrace.protocol.log.LogRecord;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
-/** The entry point of the core. */
+/** The entry point of the core: a standby that replays records until it becomes the leader. */
 public final class StateMachine {
   /** The interval at which the caller applies {@link Event.Tick}. */
   public static final int TICK_INTERVAL_MILLIS = 20;
 
+  private final CoreConfig config;
+  private final RandomGenerator random;
+  private final ClusterState state = new ClusterState();
+  private @Nullable Leader leader;
+
   /** Creates an empty standby. In production {@code random} must be a {@code SecureRandom}. */
-  public StateMachine(CoreConfig config, RandomGenerator random) {}
+  public StateMachine(CoreConfig config, RandomGenerator random) {
+    this.config = config;
+    this.random = random;
+  }
 
   /** Applies one record of a snapshot or of the log. Allowed only before {@link #becomeLeader}. */
-  public void replay(LogRecord record) {}
+  public void replay(LogRecord record) {
+    checkStandby();
+    state.applyRecord(record);
+  }
 
   /** Starts the next epoch. The caller has fenced the log and replayed all of it. */
-  public void becomeLeader(long nowMillis) {}
+  public void becomeLeader(long nowMillis) {
+    checkStandby();
+    leader = new Leader(config, state, random, nowMillis);
+  }
 
   /** Applies one event. {@code nowMillis} approximates Unix time and never decreases. */
-  public void apply(Event event, long nowMillis) {}
+  public void apply(Event event, long nowMillis) {
+    getLeader().applyEvent(event, nowMillis);
+  }
 
   /** Runs the scheduler and returns the effects of all events since the previous call. */
   public Effects takeEffects() {
-    return new Effects(List.of(), List.of());
+    return getLeader().takeEffects();
   }
 
-  /** Returns records that replace all that were replayed or returned by {@link #takeEffects}. */
+  /**
+   * Returns records that replace all that were replayed or returned by {@link #takeEffects}. The
+   * list is immutable and builds each record when it is read, which any thread may do.
+   */
   public List<LogRecord> createSnapshot() {
-    return List.of();
+    return state.createSnapshot();
+  }
+
+  private Leader getLeader() {
+    return requireNonNull(leader, "becomeLeader has not been called");
+  }
+
+  private void checkStandby() {
+    if (leader != null) {
+      throw new IllegalStateException("becomeLeader has already been called");
+    }
   }
 }

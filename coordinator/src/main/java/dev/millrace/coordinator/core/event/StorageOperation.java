@@ -1,6 +1,7 @@
 package dev.millrace.coordinator.core.event;
 
 import dev.millrace.protocol.log.JobPlan;
+import dev.millrace.protocol.message.InputRange;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.protocol.message.StagedFile;
@@ -16,6 +17,12 @@ public sealed interface StorageOperation {
 
   /** Pins and splits the input, and writes nothing. Ends as Planned or OutputExists. */
   record PlanJob(JobKey job, JobRequest request, int maxMapCount) implements StorageOperation {}
+
+  /**
+   * Checks input files against the manifest, and writes nothing. Ends as Done if they are
+   * unchanged. It may run beside the job's other operations.
+   */
+  record VerifyInput(JobKey job, List<InputRange> ranges) implements StorageOperation {}
 
   /** Creates the staging and attempt directories if they are absent. Ends as Done. */
   record CreateStaging(JobKey job, JobPlan plan) implements StorageOperation {}

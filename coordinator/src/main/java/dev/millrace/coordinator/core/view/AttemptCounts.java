@@ -3,7 +3,7 @@ package dev.millrace.coordinator.core.view;
 /**
  * The attempts that the current leader knows of: all of its own epoch, and earlier winners.
  *
- * @param reruns attempts of tasks whose finished output was lost, revoked or slow to fetch
+ * @param reruns attempts of tasks whose finished output was lost or revoked
  * @param slotMillis the duration of all ended attempts
  * @param backupSlotMillis the part of {@code slotMillis} that speculative attempts took
  */

@@ -1,0 +1,72 @@
+package dev.millrace.coordinator.core;
+
+import dev.millrace.coordinator.core.event.Effects;
+import dev.millrace.coordinator.core.event.Event;
+import dev.millrace.coordinator.core.event.Request;
+import dev.millrace.coordinator.core.event.StorageResult;
+import dev.millrace.coordinator.core.job.JobAdmission;
+import dev.millrace.coordinator.core.job.JobQueries;
+import dev.millrace.coordinator.core.job.JobRegistry;
+import dev.millrace.coordinator.core.job.RequestHandler;
+import dev.millrace.coordinator.core.job.StorageDispatcher;
+import dev.millrace.coordinator.core.scheduler.Scheduler;
+import dev.millrace.coordinator.core.state.ClusterState;
+import dev.millrace.coordinator.core.state.LogicalClock;
+import dev.millrace.coordinator.core.state.Outbox;
+import dev.millrace.protocol.log.LeaderElected;
+import dev.millrace.protocol.log.LogRecord;
+import dev.millrace.protocol.message.WorkerMessage;
+import java.util.UUID;
+import java.util.random.RandomGenerator;
+
+/** The parts of the state machine that exist only while it leads, and the routing of events. */
+final class Leader {
+  private final LogicalClock clock;
+  private final Outbox outbox;
+  private final StorageDispatcher storage;
+  private final Scheduler scheduler;
+  private final RequestHandler requests;
+
+  Leader(CoreConfig config, ClusterState state, RandomGenerator random, long nowMillis) {
+    clock = new LogicalClock(nowMillis);
+    outbox = new Outbox(state, clock);
+    LeaderElected.Builder elected =
+        state.getLeader().toBuilder().setEpoch(state.getLeader().getEpoch() + 1);
+    if (elected.getClusterId().isEmpty()) {
+      elected.setClusterId(new UUID(random.nextLong(), random.nextLong()).toString());
+    }
+    outbox.appendRecord(LogRecord.newBuilder().setLeaderElected(elected));
+
+    storage = new StorageDispatcher(outbox);
+    scheduler = new Scheduler(config, state, outbox, clock);
+    JobRegistry registry = new JobRegistry(config, state, outbox, clock, storage, scheduler);
+    JobQueries queries = new JobQueries(state, outbox, clock, registry);
+    JobAdmission admission =
+        new JobAdmission(config, state, clock, random, storage, registry, queries);
+    requests = new RequestHandler(state, outbox, clock, scheduler, registry, queries, admission);
+    registry.recoverJobs();
+  }
+
+  void applyEvent(Event event, long nowMillis) {
+    clock.advanceTo(nowMillis);
+    switch (event) {
+      case Event.Tick() -> {
+        clock.onTick();
+        scheduler.onTick();
+      }
+      case Event.LogDurable(long recordCount) -> outbox.onLogDurable(recordCount);
+      case Event.MessageReceived(long connectionId, WorkerMessage message) ->
+          scheduler.onMessage(connectionId, message);
+      case Event.ConnectionClosed(long connectionId) -> scheduler.onConnectionClosed(connectionId);
+      case Event.RequestReceived(long requestId, Request<?> request) ->
+          requests.handleRequest(requestId, request);
+      case Event.StorageCompleted(long operationId, StorageResult result) ->
+          storage.onCompleted(operationId, result);
+    }
+  }
+
+  Effects takeEffects() {
+    scheduler.assignTasks();
+    return outbox.takeEffects();
+  }
+}

@@ -1,0 +1,269 @@
+package dev.millrace.coordinator.core.job;
+
+import dev.millrace.coordinator.core.event.Command;
+import dev.millrace.coordinator.core.event.RejectionReason;
+import dev.millrace.coordinator.core.scheduler.JobActivity;
+import dev.millrace.coordinator.core.state.ClusterState;
+import dev.millrace.coordinator.core.state.JobLedger;
+import dev.millrace.coordinator.core.state.LogicalClock;
+import dev.millrace.coordinator.core.state.Outbox;
+import dev.millrace.coordinator.core.state.PartitionSkew;
+import dev.millrace.coordinator.core.view.DataTotals;
+import dev.millrace.coordinator.core.view.JobReport;
+import dev.millrace.coordinator.core.view.JobState;
+import dev.millrace.coordinator.core.view.JobStatus;
+import dev.millrace.coordinator.core.view.JobSummary;
+import dev.millrace.coordinator.core.view.PartitionView;
+import dev.millrace.coordinator.core.view.TaskCounts;
+import dev.millrace.protocol.log.JobEnded;
+import dev.millrace.protocol.log.JobSubmitted;
+import dev.millrace.protocol.log.JobTotals;
+import dev.millrace.protocol.log.LogRecord;
+import dev.millrace.protocol.log.PartitionSummary;
+import dev.millrace.protocol.message.JobRequest;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Builds job views. They show a submission or an outcome only once it is durable. */
+public final class JobQueries {
+  private static final long REPORTED_LOG_STALL_MILLIS = 2_000;
+  private static final long NANOS_PER_MILLI = 1_000_000;
+
+  private final ClusterState state;
+  private final Outbox outbox;
+  private final LogicalClock clock;
+  private final JobRegistry registry;
+
+  public JobQueries(ClusterState state, Outbox outbox, LogicalClock clock, JobRegistry registry) {
+    this.state = state;
+    this.outbox = outbox;
+    this.clock = clock;
+    this.registry = registry;
+  }
+
+  void sendStatusWhenDurable(long requestId, String jobId) {
+    outbox.runWhenDurable(
+        () -> {
+          try {
+            outbox.sendReply(requestId, getStatus(jobId));
+          } catch (RequestRejectedException e) { // The job has left the history meanwhile.
+            outbox.emitCommand(e.toCommand(requestId));
+          }
+        });
+  }
+
+  /**
+   * Sends a rejection. One that a successor's state could contradict waits for a log write, which
+   * proves that this coordinator still leads.
+   */
+  void sendRejection(Command.Reject rejection) {
+    if (rejection.reason() == RejectionReason.NOT_FOUND
+        || rejection.reason() == RejectionReason.CONFLICT) {
+      outbox.appendRecord(LogRecord.newBuilder().setLeaderElected(state.getLeader()));
+      outbox.runWhenDurable(() -> outbox.emitCommand(rejection));
+    } else {
+      outbox.emitCommand(rejection);
+    }
+  }
+
+  JobSubmitted getSubmission(String jobId) {
+    JobDriver driver = registry.findDriver(jobId);
+    return driver != null ? driver.ledger.getSubmission() : getEndedJob(jobId).getSubmission();
+  }
+
+  List<JobSummary> listActiveJobs() {
+    return registry.getDrivers().stream()
+        .map(driver -> summarizeActiveJob(driver, registry.getActivity(driver.ledger.getId())))
+        .toList();
+  }
+
+  List<JobSummary> listJobs() {
+    Stream<JobSummary> ended =
+        state.getHistory().getJobsById().entrySet().stream()
+            .filter(entry -> registry.findDriver(entry.getKey()) == null)
+            .map(entry -> summarizeEndedJob(entry.getValue()));
+    return Stream.concat(ended, listActiveJobs().stream())
+        .sorted(Comparator.comparingLong(JobSummary::submitEpochMillis))
+        .toList()
+        .reversed();
+  }
+
+  JobStatus getStatus(String jobId) {
+    JobDriver driver = registry.findDriver(jobId);
+    if (driver != null) {
+      JobActivity activity = registry.getActivity(jobId);
+      return buildStatus(
+          summarizeActiveJob(driver, activity),
+          driver.buildTotals(),
+          activity,
+          driver.ledger.findLargestReduce().map(JobReports::toPartition).orElse(null),
+          null);
+    }
+    JobEnded job = getEndedJob(jobId);
+    PartitionSummary largest =
+        job.getPartitionsList().stream()
+            .max(
+                Comparator.comparingLong(
+                    partition -> partition.getReduce().getConsumed().getByteCount()))
+            .orElse(null);
+    String badRecordsUri =
+        job.getCommitted() && job.getTotals().getBadRecords() > 0
+            ? job.getSubmission().getPlan().getBadRecordsUri()
+            : null;
+    return buildStatus(
+        summarizeEndedJob(job),
+        job.getTotals(),
+        registry.getActivity(jobId),
+        largest,
+        badRecordsUri);
+  }
+
+  /** The report of an active job includes winners that may not be durable yet. */
+  JobReport getReport(String jobId) {
+    JobDriver driver = registry.findDriver(jobId);
+    JobEnded files =
+        driver == null
+            ? getEndedJob(jobId)
+            : JobEnded.newBuilder()
+                .setSubmission(driver.ledger.getSubmission())
+                .setTotals(driver.buildTotals())
+                .addAllInputFiles(JobReports.listInputFiles(driver.ledger))
+                .addAllPartitions(JobReports.listPartitions(driver.ledger))
+                .build();
+    return JobReports.buildReport(getStatus(jobId), files);
+  }
+
+  private JobEnded getEndedJob(String jobId) {
+    JobEnded job = state.getHistory().findJob(jobId);
+    if (job == null) {
+      throw new RequestRejectedException(RejectionReason.NOT_FOUND, "No job has the ID " + jobId);
+    }
+    return job;
+  }
+
+  private JobSummary summarizeActiveJob(JobDriver driver, JobActivity activity) {
+    JobLedger ledger = driver.ledger;
+    JobRequest request = ledger.getRequest();
+    JobState jobState = activity.attempts().started() == 0 ? JobState.QUEUED : JobState.RUNNING;
+    long nowMillis = clock.getEpochMillis();
+    long submitMillis = ledger.getSubmission().getSubmitEpochMillis();
+    Long remainingMillis = activity.remainingMillis();
+    Long estimatedEndMillis = remainingMillis == null ? null : nowMillis + remainingMillis;
+    return new JobSummary(
+        request.getJobId(),
+        request.getName(),
+        request.getUser(),
+        ledger.getPriority(),
+        ledger.isComplete() ? JobState.COMMITTING : jobState,
+        activity.progress(),
+        activity.maps(),
+        activity.reduces(),
+        ledger.getPlan().getOutputUri(),
+        submitMillis,
+        null,
+        Math.max(0, nowMillis - submitMillis),
+        getDeadline(request),
+        estimatedEndMillis,
+        isAfterDeadline(request, estimatedEndMillis == null ? nowMillis : estimatedEndMillis),
+        explainWait(driver, activity),
+        null);
+  }
+
+  private @Nullable String explainWait(JobDriver driver, JobActivity activity) {
+    if (driver.getStorageOutage() != null) {
+      return "storage, which is unavailable: " + driver.getStorageOutage();
+    }
+    if (outbox.getLogStallMillis() >= REPORTED_LOG_STALL_MILLIS) {
+      return "storage, which has not confirmed a write to the coordinator's log for "
+          + outbox.getLogStallMillis() / 1000
+          + " s";
+    }
+    return driver.ledger.isComplete() ? "the output to be published" : activity.waitingFor();
+  }
+
+  private static JobSummary summarizeEndedJob(JobEnded job) {
+    JobRequest request = job.getSubmission().getRequest();
+    JobTotals totals = job.getTotals();
+    long submitMillis = job.getSubmission().getSubmitEpochMillis();
+    double finishedFraction =
+        (double) (totals.getFinishedMapCount() + totals.getFinishedReducerCount())
+            / Math.max(1, totals.getMapCount() + totals.getReducerCount());
+    return new JobSummary(
+        request.getJobId(),
+        request.getName(),
+        request.getUser(),
+        job.getPriority(),
+        job.getCommitted() ? JobState.COMMITTED : JobState.FAILED,
+        job.getCommitted() ? 1 : finishedFraction,
+        new TaskCounts(totals.getMapCount(), 0, totals.getFinishedMapCount()),
+        new TaskCounts(totals.getReducerCount(), 0, totals.getFinishedReducerCount()),
+        job.getSubmission().getPlan().getOutputUri(),
+        submitMillis,
+        job.getEndEpochMillis(),
+        Math.max(0, job.getEndEpochMillis() - submitMillis),
+        getDeadline(request),
+        null,
+        isAfterDeadline(request, job.getEndEpochMillis()),
+        null,
+        job.getCommitted() ? null : job.getFailure());
+  }
+
+  private static JobStatus buildStatus(
+      JobSummary summary,
+      JobTotals totals,
+      JobActivity activity,
+      @Nullable PartitionSummary largest,
+      @Nullable String badRecordsUri) {
+    DataTotals data =
+        new DataTotals(
+            totals.getPlannedInputBytes(),
+            totals.getInputBytes(),
+            totals.getInputRecords(),
+            totals.getProduced().getRecordCount(),
+            totals.getProduced().getByteCount(),
+            totals.getStoredShuffleBytes(),
+            totals.getOutputRecords(),
+            totals.getOutputBytes(),
+            totals.getBadRecords());
+    Map<String, Long> phaseMillis = new TreeMap<>();
+    totals
+        .getPhaseNanosMap()
+        .forEach((name, nanos) -> phaseMillis.put(name, nanos / NANOS_PER_MILLI));
+    Map<String, Long> milestoneMillis = new LinkedHashMap<>();
+    totals.getMilestoneMillisMap().entrySet().stream()
+        .sorted(Map.Entry.comparingByValue())
+        .forEachOrdered(entry -> milestoneMillis.put(entry.getKey(), entry.getValue()));
+    PartitionView skewed =
+        largest != null
+                && PartitionSkew.isSkewed(
+                    largest.getReduce().getConsumed().getByteCount(),
+                    totals.getProduced().getByteCount(),
+                    totals.getReducerCount())
+            ? JobReports.toView(largest)
+            : null;
+    return new JobStatus(
+        summary,
+        data,
+        activity.attempts(),
+        new TreeMap<>(totals.getCountersMap()),
+        phaseMillis,
+        milestoneMillis,
+        skewed,
+        badRecordsUri,
+        List.copyOf(totals.getWarningsList()),
+        activity.recentFailures());
+  }
+
+  private static @Nullable Long getDeadline(JobRequest request) {
+    return request.hasDeadlineEpochMillis() ? request.getDeadlineEpochMillis() : null;
+  }
+
+  private static boolean isAfterDeadline(JobRequest request, long epochMillis) {
+    return request.hasDeadlineEpochMillis() && epochMillis > request.getDeadlineEpochMillis();
+  }
+}

@@ -1,0 +1,84 @@
+package dev.millrace.coordinator.core.job;
+
+import dev.millrace.coordinator.core.state.JobLedger;
+import dev.millrace.coordinator.core.view.JobReport;
+import dev.millrace.coordinator.core.view.JobStatus;
+import dev.millrace.coordinator.core.view.PartitionView;
+import dev.millrace.protocol.log.InputFileSummary;
+import dev.millrace.protocol.log.JobEnded;
+import dev.millrace.protocol.log.PartitionSummary;
+import dev.millrace.protocol.log.PlannedSplit;
+import dev.millrace.protocol.log.WinnerChosen;
+import dev.millrace.protocol.message.ReduceResult;
+import dev.millrace.protocol.message.StagedFile;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+
+/** Builds the per-file parts of a job's report. */
+final class JobReports {
+
+  private JobReports() {}
+
+  static List<InputFileSummary> listInputFiles(JobLedger ledger) {
+    Map<String, Long> lengths = new LinkedHashMap<>();
+    for (PlannedSplit split : ledger.getPlan().getSplitsList()) {
+      split
+          .getRangesList()
+          .forEach(range -> lengths.putIfAbsent(range.getUri(), range.getFileLength()));
+    }
+    return lengths.entrySet().stream()
+        .map(
+            file ->
+                InputFileSummary.newBuilder()
+                    .setUri(file.getKey())
+                    .setLength(file.getValue())
+                    .build())
+        .toList();
+  }
+
+  static List<PartitionSummary> listPartitions(JobLedger ledger) {
+    return ledger
+        .getWinners(ledger.getOutputKind())
+        .streamWinners()
+        .map(JobReports::toPartition)
+        .toList();
+  }
+
+  static PartitionSummary toPartition(WinnerChosen winner) {
+    return PartitionSummary.newBuilder()
+        .setIndex(winner.getAttempt().getTaskIndex())
+        .setOutput(winner.getResult().getOutput())
+        .setReduce(winner.getResult().getReduce())
+        .build();
+  }
+
+  static JobReport buildReport(JobStatus status, JobEnded job) {
+    return new JobReport(
+        status,
+        job.getInputFilesList().stream()
+            .map(file -> new JobReport.InputFileView(file.getUri(), file.getLength()))
+            .toList(),
+        List.copyOf(job.getSubmission().getPlan().getSkippedInputUrisList()),
+        job.getPartitionsList().stream().map(JobReports::toView).toList(),
+        Reconciler.buildView(job.getTotals()));
+  }
+
+  static PartitionView toView(PartitionSummary partition) {
+    StagedFile file = partition.getOutput();
+    ReduceResult reduce = partition.getReduce();
+    return new PartitionView(
+        partition.getIndex(),
+        String.format(Locale.ROOT, "part-%05d", partition.getIndex()),
+        file.getLength(),
+        file.getRecordCount(),
+        HexFormat.of().toHexDigits(file.getCrc32C()),
+        reduce.getConsumed().getByteCount(),
+        reduce.getConsumed().getRecordCount(),
+        reduce.getKeyCount(),
+        reduce.getHeaviestKey(),
+        reduce.getHeaviestKeyRecords());
+  }
+}

@@ -1,0 +1,181 @@
+package dev.millrace.coordinator.core.job;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.millrace.coordinator.core.event.Caller;
+import dev.millrace.coordinator.core.event.RejectionReason;
+import dev.millrace.coordinator.core.event.Request;
+import dev.millrace.coordinator.core.scheduler.ClusterActivity;
+import dev.millrace.coordinator.core.scheduler.Scheduler;
+import dev.millrace.coordinator.core.state.ClusterState;
+import dev.millrace.coordinator.core.state.LogicalClock;
+import dev.millrace.coordinator.core.state.Outbox;
+import dev.millrace.coordinator.core.view.ClusterMetrics;
+import dev.millrace.coordinator.core.view.JobState;
+import dev.millrace.coordinator.core.view.JobSummary;
+import dev.millrace.coordinator.core.view.WorkerView;
+import dev.millrace.protocol.log.DrainChanged;
+import dev.millrace.protocol.log.JobEnded;
+import dev.millrace.protocol.log.JobSubmitted;
+import dev.millrace.protocol.log.LogRecord;
+import dev.millrace.protocol.log.PriorityChanged;
+import dev.millrace.protocol.message.JobRequest;
+import java.util.List;
+
+/** Routes client requests. A change is answered once it is durable, a query at once. */
+public final class RequestHandler {
+  private static final long MAX_AWAIT_MILLIS = 600_000;
+
+  private final ClusterState state;
+  private final Outbox outbox;
+  private final LogicalClock clock;
+  private final Scheduler scheduler;
+  private final JobRegistry registry;
+  private final JobQueries queries;
+  private final JobAdmission admission;
+  private final TokenRegistry tokens;
+
+  public RequestHandler(
+      ClusterState state,
+      Outbox outbox,
+      LogicalClock clock,
+      Scheduler scheduler,
+      JobRegistry registry,
+      JobQueries queries,
+      JobAdmission admission) {
+    this.state = state;
+    this.outbox = outbox;
+    this.clock = clock;
+    this.scheduler = scheduler;
+    this.registry = registry;
+    this.queries = queries;
+    this.admission = admission;
+    tokens = new TokenRegistry(state, outbox);
+  }
+
+  public void handleRequest(long requestId, Request<?> request) {
+    try {
+      routeRequest(requestId, request);
+    } catch (RequestRejectedException e) {
+      queries.sendRejection(e.toCommand(requestId));
+    }
+  }
+
+  private void routeRequest(long id, Request<?> request) {
+    switch (request) {
+      case Request.SubmitJob(Caller caller, JobRequest job) -> admission.submitJob(id, caller, job);
+      case Request.CancelJob(Caller caller, String jobId) -> {
+        cancelJob(caller, jobId);
+        queries.sendStatusWhenDurable(id, jobId);
+      }
+      case Request.SetPriority(Caller caller, String jobId, int priority) -> {
+        setPriority(caller, jobId, priority);
+        queries.sendStatusWhenDurable(id, jobId);
+      }
+      case Request.AwaitJob(String jobId, long timeoutMillis) ->
+          registry.awaitEnd(
+              jobId,
+              Math.min(timeoutMillis, MAX_AWAIT_MILLIS),
+              () -> outbox.sendReply(id, queries.getStatus(jobId)));
+      case Request.ListJobs() -> outbox.sendReply(id, queries.listJobs());
+      case Request.GetJob(String jobId) -> outbox.sendReply(id, queries.getStatus(jobId));
+      case Request.GetReport(String jobId) -> outbox.sendReply(id, queries.getReport(jobId));
+      case Request.GetTimeline(String jobId) ->
+          outbox.sendReply(
+              id, registry.getTimeline(queries.getSubmission(jobId).getRequest().getJobId()));
+      case Request.GetJobKey(String jobId) ->
+          outbox.sendReply(id, queries.getSubmission(jobId).getJob());
+      case Request.ListLiveArtifacts() -> sendReplyWhenDurable(id, admission.listLiveArtifacts());
+      case Request.ListWorkers() -> outbox.sendReply(id, scheduler.listWorkers());
+      case Request.DrainWorker drain -> sendReplyWhenDurable(id, drainWorker(drain));
+      case Request.GetMetrics() -> outbox.sendReply(id, buildMetrics());
+      case Request.IssueToken issue ->
+          sendReplyWhenDurable(id, tokens.issueToken(issue, clock.getEpochMillis()));
+      case Request.RevokeToken(Caller caller, String tokenId) ->
+          sendReplyWhenDurable(id, tokens.revokeToken(caller, tokenId));
+      case Request.ListTokens(Caller caller) -> outbox.sendReply(id, tokens.listTokens(caller));
+      case Request.Authenticate(String secretSha256) ->
+          outbox.sendReply(id, tokens.findOwner(secretSha256));
+    }
+  }
+
+  private void sendReplyWhenDurable(long requestId, Object value) {
+    outbox.runWhenDurable(() -> outbox.sendReply(requestId, value));
+  }
+
+  /** Cancelling a job that has already failed succeeds, so that a client can repeat the request. */
+  private void cancelJob(Caller caller, String jobId) {
+    RequestValidator.checkOwner(caller, queries.getSubmission(jobId).getRequest());
+    JobEnded ended = state.getHistory().findJob(jobId);
+    if (ended != null) {
+      if (ended.getCommitted()) {
+        throw new RequestRejectedException(
+            RejectionReason.CONFLICT, "Job " + jobId + " has already committed");
+      }
+      return;
+    }
+    JobDriver driver = requireNonNull(registry.findDriver(jobId));
+    if (driver.ledger.isCommitDecided()) {
+      throw new RequestRejectedException(
+          RejectionReason.CONFLICT,
+          "Job " + jobId + " is publishing its output and can no longer be cancelled");
+    }
+    driver.onFailure("The job was cancelled by " + caller.user());
+  }
+
+  private void setPriority(Caller caller, String jobId, int priority) {
+    JobSubmitted submission = queries.getSubmission(jobId);
+    RequestValidator.checkOwner(caller, submission.getRequest());
+    RequestValidator.checkPriority(caller, priority);
+    if (state.findActiveJob(jobId) == null) {
+      throw new RequestRejectedException(
+          RejectionReason.CONFLICT, "Job " + jobId + " has already ended");
+    }
+    outbox.appendRecord(
+        LogRecord.newBuilder()
+            .setPriorityChanged(
+                PriorityChanged.newBuilder().setJob(submission.getJob()).setPriority(priority)));
+    scheduler.onPriorityChanged(submission.getJob());
+  }
+
+  private WorkerView drainWorker(Request.DrainWorker request) {
+    RequestValidator.checkAdministrator(request.caller());
+    if (scheduler.findWorker(request.workerId()) == null) {
+      throw new RequestRejectedException(
+          RejectionReason.NOT_FOUND, "No worker has the ID " + request.workerId());
+    }
+    outbox.appendRecord(
+        LogRecord.newBuilder()
+            .setDrainChanged(
+                DrainChanged.newBuilder()
+                    .setWorkerId(request.workerId())
+                    .setDraining(request.draining())));
+    scheduler.onDrainChanged(request.workerId());
+    return requireNonNull(scheduler.findWorker(request.workerId()));
+  }
+
+  private ClusterMetrics buildMetrics() {
+    List<JobSummary> jobs = queries.listActiveJobs();
+    int queuedCount = (int) jobs.stream().filter(job -> job.state() == JobState.QUEUED).count();
+    int atRiskCount = (int) jobs.stream().filter(JobSummary::atRisk).count();
+    ClusterActivity cluster = scheduler.describeCluster();
+    return new ClusterMetrics(
+        state.getLeader().getClusterId(),
+        state.getLeader().getEpoch(),
+        cluster.liveWorkers(),
+        cluster.suspectWorkers(),
+        cluster.totalSlots(),
+        cluster.busySlots(),
+        queuedCount,
+        jobs.size() - queuedCount,
+        atRiskCount,
+        cluster.pendingTasks(),
+        outbox.getLogStallMillis(),
+        registry.getSubmittedCount(),
+        registry.getCommittedCount(),
+        registry.getFailedCount(),
+        cluster.lostWorkers(),
+        cluster.fetchFailures(),
+        cluster.attempts());
+  }
+}

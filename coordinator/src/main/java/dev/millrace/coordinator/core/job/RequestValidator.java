@@ -1,0 +1,101 @@
+package dev.millrace.coordinator.core.job;
+
+import dev.millrace.coordinator.core.CoreConfig;
+import dev.millrace.coordinator.core.event.Caller;
+import dev.millrace.coordinator.core.event.RejectionReason;
+import dev.millrace.protocol.message.JobRequest;
+import java.util.regex.Pattern;
+
+/** Checks job requests and callers' rights. */
+final class RequestValidator {
+  private static final Pattern JOB_ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._:+-]{0,127}");
+  private static final int MAX_PRIORITY = 9;
+  private static final int MAX_NAME_LENGTH = 256;
+  private static final int MAX_ATTEMPTS = 100;
+  private static final int DEFAULT_MAX_ATTEMPTS = 4;
+  private static final long DEFAULT_NO_PROGRESS_TIMEOUT_MILLIS = 600_000;
+
+  private RequestValidator() {}
+
+  /** Validates {@code request}, and returns it with its user and defaults filled in. */
+  static JobRequest normalizeRequest(JobRequest request, Caller caller, CoreConfig config) {
+    requireValid(
+        JOB_ID.matcher(request.getJobId()).matches(),
+        "A job ID has 1 to 128 letters, digits and characters of \"._:+-\", and starts with a letter or digit");
+    requireValid(request.getInputUrisCount() > 0, "The job names no input");
+    requireValid(!request.getOutputUri().isEmpty(), "The job names no output directory");
+    requireRange("The length of the job name", request.getName().length(), MAX_NAME_LENGTH);
+    requireRange("The number of reducers", request.getReducerCount(), config.maxReducerCount());
+    requireRange("The maximum number of attempts", request.getMaxAttempts(), MAX_ATTEMPTS);
+    requireValid(
+        !request.hasSplitBytes() || request.getSplitBytes() > 0, "The split size must be positive");
+    requireValid(request.getMaxBadRecords() >= 0, "The bad record limit must not be negative");
+    requireValid(
+        request.getNoProgressTimeoutMillis() >= 0, "The no-progress timeout must not be negative");
+    checkPriority(caller, request.getPriority());
+    JobRequest.Builder normalized = request.toBuilder().setUser(caller.user());
+    if (request.getMaxAttempts() == 0) {
+      normalized.setMaxAttempts(DEFAULT_MAX_ATTEMPTS);
+    }
+    if (request.getNoProgressTimeoutMillis() == 0) {
+      normalized.setNoProgressTimeoutMillis(DEFAULT_NO_PROGRESS_TIMEOUT_MILLIS);
+    }
+    return normalized.build();
+  }
+
+  /** Returns whether two requests have the same owner and describe the same output. */
+  static boolean isSameJob(JobRequest first, JobRequest second) {
+    return clearSchedulingOptions(first).equals(clearSchedulingOptions(second));
+  }
+
+  static void checkPriority(Caller caller, int priority) {
+    requireRange("The priority", priority, MAX_PRIORITY);
+    if (priority > caller.maxPriority() && !caller.administrator()) {
+      throw new RequestRejectedException(
+          RejectionReason.FORBIDDEN,
+          "User "
+              + caller.user()
+              + " may use priorities up to "
+              + caller.maxPriority()
+              + ", not "
+              + priority);
+    }
+  }
+
+  static void checkOwner(Caller caller, JobRequest job) {
+    if (!caller.administrator() && !caller.user().equals(job.getUser())) {
+      throw new RequestRejectedException(
+          RejectionReason.FORBIDDEN, "Job " + job.getJobId() + " belongs to user " + job.getUser());
+    }
+  }
+
+  static void checkAdministrator(Caller caller) {
+    if (!caller.administrator()) {
+      throw new RequestRejectedException(
+          RejectionReason.FORBIDDEN, "User " + caller.user() + " is not an administrator");
+    }
+  }
+
+  private static JobRequest clearSchedulingOptions(JobRequest request) {
+    return request.toBuilder()
+        .clearName()
+        .clearPriority()
+        .clearDeadlineEpochMillis()
+        .clearBackupsEnabled()
+        .clearMaxAttempts()
+        .clearNoProgressTimeoutMillis()
+        .build();
+  }
+
+  private static void requireRange(String subject, int value, int maximum) {
+    requireValid(
+        value >= 0 && value <= maximum,
+        subject + " must be from 0 to " + maximum + ", but is " + value);
+  }
+
+  private static void requireValid(boolean condition, String message) {
+    if (!condition) {
+      throw new RequestRejectedException(RejectionReason.INVALID, message);
+    }
+  }
+}

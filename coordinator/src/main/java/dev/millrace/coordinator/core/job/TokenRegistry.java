@@ -1,0 +1,78 @@
+package dev.millrace.coordinator.core.job;
+
+import dev.millrace.coordinator.core.event.Caller;
+import dev.millrace.coordinator.core.event.RejectionReason;
+import dev.millrace.coordinator.core.event.Request;
+import dev.millrace.coordinator.core.state.ClusterState;
+import dev.millrace.coordinator.core.state.Outbox;
+import dev.millrace.coordinator.core.view.TokenView;
+import dev.millrace.protocol.log.LogRecord;
+import dev.millrace.protocol.log.TokenIssued;
+import dev.millrace.protocol.log.TokenRevoked;
+import java.util.List;
+import java.util.Optional;
+
+/** Issues, revokes and looks up user tokens. */
+final class TokenRegistry {
+  private final ClusterState state;
+  private final Outbox outbox;
+
+  TokenRegistry(ClusterState state, Outbox outbox) {
+    this.state = state;
+    this.outbox = outbox;
+  }
+
+  TokenView issueToken(Request.IssueToken request, long nowMillis) {
+    RequestValidator.checkAdministrator(request.caller());
+    Caller owner = request.owner();
+    RequestValidator.checkPriority(request.caller(), owner.maxPriority());
+    if (state.getTokensById().containsKey(request.tokenId())
+        || state.findTokenByHash(request.secretSha256()) != null) {
+      throw new RequestRejectedException(
+          RejectionReason.CONFLICT, "Token " + request.tokenId() + " already exists");
+    }
+    TokenIssued token =
+        TokenIssued.newBuilder()
+            .setTokenId(request.tokenId())
+            .setSecretSha256(request.secretSha256())
+            .setUser(owner.user())
+            .setAdministrator(owner.administrator())
+            .setMaxPriority(owner.maxPriority())
+            .setIssueEpochMillis(nowMillis)
+            .build();
+    outbox.appendRecord(LogRecord.newBuilder().setTokenIssued(token));
+    return toView(token);
+  }
+
+  TokenView revokeToken(Caller caller, String tokenId) {
+    RequestValidator.checkAdministrator(caller);
+    TokenIssued token = state.getTokensById().get(tokenId);
+    if (token == null) {
+      throw new RequestRejectedException(
+          RejectionReason.NOT_FOUND, "No token has the ID " + tokenId);
+    }
+    outbox.appendRecord(
+        LogRecord.newBuilder().setTokenRevoked(TokenRevoked.newBuilder().setTokenId(tokenId)));
+    return toView(token);
+  }
+
+  List<TokenView> listTokens(Caller caller) {
+    RequestValidator.checkAdministrator(caller);
+    return state.getTokensById().values().stream().map(TokenRegistry::toView).toList();
+  }
+
+  Optional<Caller> findOwner(String secretSha256) {
+    return Optional.ofNullable(state.findTokenByHash(secretSha256))
+        .map(
+            token -> new Caller(token.getUser(), token.getAdministrator(), token.getMaxPriority()));
+  }
+
+  private static TokenView toView(TokenIssued token) {
+    return new TokenView(
+        token.getTokenId(),
+        token.getUser(),
+        token.getAdministrator(),
+        token.getMaxPriority(),
+        token.getIssueEpochMillis());
+  }
+}

@@ -1,0 +1,79 @@
+package dev.millrace.coordinator.core.scheduler;
+
+import dev.millrace.coordinator.core.view.AttemptReason;
+import dev.millrace.coordinator.core.view.AttemptState;
+import dev.millrace.coordinator.core.view.AttemptView;
+import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.AttemptPhase;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One execution of a task on a worker. */
+final class Attempt {
+  final AttemptId id;
+  final Task task;
+  final Job job;
+  final Participant participant;
+  final Worker worker;
+  final AttemptReason reason;
+  AttemptState state = AttemptState.RUNNING;
+  long startMillis;
+  long startEpochMillis;
+  long endEpochMillis;
+  @Nullable String message;
+
+  /** It was found in a registration, so it began before {@link #startMillis}. */
+  boolean adopted;
+
+  /**
+   * It pays a cost that most peers do not: a map on an executor that has not run the job, or a
+   * reduce that could fetch nothing in advance.
+   */
+  boolean cold;
+
+  /** A new attempt is expected to finish sooner. */
+  boolean straggling;
+
+  /** Present from the first heartbeat that names the attempt until it ends. */
+  @Nullable ProgressMeter progress;
+
+  /** The sources that a reduce attempt currently fails to fetch from, by worker ID. */
+  @Nullable Map<String, BlameWindow> failingSources;
+
+  /** The length of a finished map's output file. */
+  long storedBytes;
+
+  Attempt(AttemptId id, Task task, Participant participant, AttemptReason reason) {
+    this.id = id;
+    this.task = task;
+    this.job = participant.job;
+    this.participant = participant;
+    this.worker = participant.worker;
+    this.reason = reason;
+  }
+
+  boolean isRunning() {
+    return state == AttemptState.RUNNING;
+  }
+
+  boolean isSpeculative() {
+    return reason == AttemptReason.BACKUP || reason == AttemptReason.SLOW_SOURCE;
+  }
+
+  AttemptView toView() {
+    AttemptPhase runningPhase = progress == null ? AttemptPhase.STARTING : progress.getPhase();
+    return new AttemptView(
+        id.getKind(),
+        task.index,
+        id.getEpoch(),
+        id.getNumber(),
+        worker.id,
+        reason,
+        state,
+        startEpochMillis,
+        isRunning() ? null : endEpochMillis,
+        isRunning() ? runningPhase : null,
+        progress == null ? 0 : progress.getFetchedMapCount(),
+        message);
+  }
+}

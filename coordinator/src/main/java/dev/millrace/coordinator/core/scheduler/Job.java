@@ -1,0 +1,121 @@
+package dev.millrace.coordinator.core.scheduler;
+
+import dev.millrace.coordinator.core.state.JobLedger;
+import dev.millrace.protocol.message.AttemptFailure;
+import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.TaskKind;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/** The scheduling state of an active job. */
+final class Job {
+  /** Which of a recovered job's tasks must not start yet; see {@link FailoverGrace}. */
+  enum Hold {
+    ALL_TASKS,
+    FINISHED_MAPS,
+    NONE
+  }
+
+  final JobLedger ledger;
+  final JobListener listener;
+
+  /** Unique, and ascending in submission order. */
+  final long sequence;
+
+  final Stage maps;
+  final Stage reduces;
+  final Map<Worker, Participant> participants = new LinkedHashMap<>();
+
+  /** Running reduce attempts that are not known to have fetched all of their input. */
+  final SequencedSet<Attempt> fetchingReducers = new LinkedHashSet<>();
+
+  /** Workers that have finished one of this job's attempts and may be idle, latest first. */
+  final SequencedSet<Worker> warmWorkers = new LinkedHashSet<>();
+
+  final LocationList locations;
+  final Timeline timeline;
+  final AttemptTally tally = new AttemptTally();
+
+  /** The staging directory exists, so attempts may start. */
+  boolean enabled;
+
+  Hold hold = Hold.NONE;
+  int availableOutputCount;
+  int relocatingCount;
+
+  /** When a map output last became available. */
+  long lastOutputMillis;
+
+  /** Since when the job has had a task to start and has started none. */
+  long blockedSinceMillis;
+
+  /** Since when it has had a map to start and has started none beside its input. */
+  long localityWaitSinceMillis;
+
+  /** When the first of the currently waiting reducers could have started, or -1. */
+  long reducersWaitingSinceMillis = -1;
+
+  /** The worker on which tasks gather when fetches between workers keep failing. */
+  @Nullable Worker anchor;
+
+  /** The latest failure that spent no attempt, until an attempt succeeds. */
+  @Nullable AttemptFailure infrastructureFailure;
+
+  /** The number of participants that do not share the job's paths. */
+  int unsharedWorkerCount;
+
+  /** When some worker was last not known to lack the job's paths. */
+  long possiblySharedMillis;
+
+  String unsharedMessage = "";
+
+  Job(JobLedger ledger, JobListener listener, long sequence) {
+    this.ledger = ledger;
+    this.listener = listener;
+    this.sequence = sequence;
+    maps = new Stage(this, ledger, TaskKind.MAP);
+    reduces = new Stage(this, ledger, TaskKind.REDUCE);
+    locations = new LocationList(ledger.getKey());
+    timeline = new Timeline(ledger);
+  }
+
+  /** Returns the task that a worker's message names, or null if the job has no such task. */
+  @Nullable Task findTask(AttemptId id) {
+    List<Task> tasks =
+        switch (id.getKind()) {
+          case MAP -> maps.tasks;
+          case REDUCE -> reduces.tasks;
+          case UNRECOGNIZED -> List.of();
+        };
+    return id.getTaskIndex() >= 0 && id.getTaskIndex() < tasks.size()
+        ? tasks.get(id.getTaskIndex())
+        : null;
+  }
+
+  /** Returns the number of maps that reducers have to wait for. */
+  int countAwaitedMaps() {
+    return maps.tasks.size() - availableOutputCount + relocatingCount;
+  }
+
+  /** Returns the stage from which the job's next attempt comes, or null if it needs no slot. */
+  @Nullable Stage findRunnableStage() {
+    if (!enabled || hold == Hold.ALL_TASKS) {
+      return null;
+    }
+    // A lost output is not recomputed while every unfinished reduce has already fetched it.
+    boolean mapsNeeded =
+        !maps.winners.isComplete() || !reduces.pending.isEmpty() || !fetchingReducers.isEmpty();
+    if (mapsNeeded && !maps.pending.isEmpty()) {
+      return maps;
+    }
+    return reduces.pending.isEmpty() ? null : reduces;
+  }
+
+  int countRunningAttempts() {
+    return maps.running.size() + reduces.running.size();
+  }
+}

@@ -1,0 +1,28 @@
+package dev.millrace.coordinator.core.scheduler;
+
+import dev.millrace.coordinator.core.view.AttemptCounts;
+import dev.millrace.coordinator.core.view.AttemptView;
+import dev.millrace.coordinator.core.view.TaskCounts;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The scheduler's part of a job's status. */
+public record JobActivity(
+    TaskCounts maps,
+    TaskCounts reduces,
+    double progress,
+    @Nullable Long remainingMillis,
+    @Nullable String waitingFor,
+    AttemptCounts attempts,
+    List<AttemptView> recentFailures) {
+  /** The activity of a job that ended under a previous leader. */
+  public static final JobActivity NONE =
+      new JobActivity(
+          new TaskCounts(0, 0, 0),
+          new TaskCounts(0, 0, 0),
+          0,
+          null,
+          null,
+          new AttemptTally().toView(),
+          List.of());
+}

@@ -1,0 +1,16 @@
+package dev.millrace.coordinator.core.scheduler;
+
+/** Receives what the scheduler learns about one job. A method may remove the job. */
+public interface JobListener {
+  /** Every task has a winner, whose record may not be durable yet. */
+  void onTasksComplete();
+
+  /** The job cannot succeed. */
+  void onFailure(String message);
+
+  /** A worker found a map's {@code file:} input changed, or does not share the file system. */
+  void onInputMismatch(int mapIndex);
+
+  /** The job has reached a step of its time breakdown. */
+  void onMilestone(String name);
+}

@@ -1,0 +1,273 @@
+package dev.millrace.coordinator.core.scheduler;
+
+import dev.millrace.coordinator.core.state.JobLedger;
+import dev.millrace.coordinator.core.state.LogicalClock;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.SequencedSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Orders jobs for free slots, and for giving slots up.
+ *
+ * <p>Work is ordered by rank, then by the slots that its user holds at that priority, then by the
+ * slots that its job holds. Runnable tasks rank by their job's priority. Reducers that would have
+ * to wait for maps rank just below that, and below everything once they have waited for long.
+ */
+final class JobQueue {
+  /** The rank of a job that needs no slot, or that has no waiting reducer. */
+  static final int NO_RANK = -1;
+
+  private static final int LOWEST_RANK = 0;
+  private static final long WAITING_REDUCER_RANK_MILLIS = 15_000;
+
+  /** Among jobs with equal slots, this much input counts as submitting one millisecond later. */
+  private static final long INPUT_BYTES_PER_MILLI = 100_000;
+
+  /** The sort keys of a job, frozen while it is in the ordered sets. */
+  record Entry(
+      Job job,
+      Share share,
+      int slotCount,
+      int demandRank,
+      int waitingCount,
+      int waitingRank,
+      long order) {
+    /** Returns whether the job needs a slot for work that can make progress at once. */
+    boolean isRunnable() {
+      return demandRank == toRank(share.key.priority());
+    }
+  }
+
+  private record ShareKey(int priority, String user) {}
+
+  /** One user's jobs at one priority. */
+  static final class Share {
+    private final ShareKey key;
+    private final NavigableSet<Entry> runnable = new TreeSet<>(BY_SLOTS);
+    private final NavigableSet<Entry> holders = new TreeSet<>(BY_SLOTS.reversed());
+    private int slotCount;
+    private int jobCount;
+
+    private Share(ShareKey key) {
+      this.key = key;
+    }
+  }
+
+  private static final Comparator<Entry> BY_ORDER =
+      Comparator.comparingLong(Entry::order).thenComparingLong(entry -> entry.job().sequence);
+  private static final Comparator<Entry> BY_SLOTS =
+      Comparator.comparingInt(Entry::slotCount).thenComparing(BY_ORDER);
+
+  private final LogicalClock clock;
+  private final Map<Job, Entry> entries = new HashMap<>();
+  private final Map<ShareKey, Share> shares = new HashMap<>();
+  private final SequencedSet<Job> changedJobs = new LinkedHashSet<>();
+  private final NavigableSet<Share> runnableShares =
+      new TreeSet<>(
+          Comparator.<Share>comparingInt(share -> -share.key.priority())
+              .thenComparingInt(share -> share.slotCount)
+              .thenComparing(share -> share.runnable.first(), BY_ORDER));
+  private final NavigableSet<Share> holderShares =
+      new TreeSet<>(
+          Comparator.<Share>comparingInt(share -> share.key.priority())
+              .thenComparingInt(share -> -share.slotCount)
+              .thenComparing(share -> share.key.user()));
+  private final NavigableSet<Entry> earlyReducerDemand =
+      new TreeSet<>(
+          Comparator.<Entry>comparingInt(entry -> -entry.demandRank()).thenComparing(BY_SLOTS));
+  private final NavigableSet<Entry> waitingReducerHolders =
+      new TreeSet<>(Comparator.comparingInt(Entry::waitingRank).thenComparing(BY_SLOTS.reversed()));
+
+  private int waitingReducerCount;
+
+  JobQueue(LogicalClock clock) {
+    this.clock = clock;
+  }
+
+  /** Notes that a job's sort keys may have changed. They are recomputed before the next look-up. */
+  void markChanged(Job job) {
+    changedJobs.add(job);
+  }
+
+  void removeJob(Job job) {
+    changedJobs.remove(job);
+    removeEntry(job);
+  }
+
+  /** Returns the job that is next in line for a slot. */
+  @Nullable Entry findFirst() {
+    while (!changedJobs.isEmpty()) {
+      updateEntry(changedJobs.removeFirst());
+    }
+    Entry runnable = runnableShares.isEmpty() ? null : runnableShares.first().runnable.first();
+    Entry early = earlyReducerDemand.isEmpty() ? null : earlyReducerDemand.first();
+    return runnable == null || (early != null && early.demandRank() > runnable.demandRank())
+        ? early
+        : runnable;
+  }
+
+  /** Hides a job's demand until it is next marked as changed. */
+  void skipJob(Entry entry) {
+    earlyReducerDemand.remove(entry);
+    updateShare(entry.share(), () -> entry.share().runnable.remove(entry));
+  }
+
+  /** Returns the number of reducers in the cluster that wait for maps. */
+  int countWaitingReducers() {
+    return waitingReducerCount;
+  }
+
+  /** Returns whether any attempt ranks below {@code rank}. */
+  boolean hasAttemptsBelow(int rank) {
+    return (!holderShares.isEmpty() && toRank(holderShares.first().key.priority()) < rank)
+        || (!waitingReducerHolders.isEmpty() && waitingReducerHolders.first().waitingRank() < rank);
+  }
+
+  /** Lists jobs whose waiting reducers rank below {@code rank}, lowest first. */
+  List<Job> listWaitingJobsBelow(int rank, int limit) {
+    return waitingReducerHolders.stream()
+        .takeWhile(entry -> entry.waitingRank() < rank)
+        .limit(limit)
+        .map(Entry::job)
+        .toList();
+  }
+
+  /**
+   * Lists jobs with slots that rank below {@code rank}: lowest priority, then most slots, first.
+   */
+  List<Job> listJobsBelow(int rank, int limit) {
+    return holderShares.stream()
+        .takeWhile(share -> toRank(share.key.priority()) < rank)
+        .flatMap(share -> share.holders.stream())
+        .limit(limit)
+        .map(Entry::job)
+        .toList();
+  }
+
+  /**
+   * Returns a job of the same priority whose user, or else which itself, would still hold more than
+   * twice as many slots as {@code claimant} after giving up one.
+   */
+  @Nullable Job findJobAboveFairShare(Entry claimant) {
+    Share own = claimant.share();
+    Share largest = holderShares.isEmpty() ? own : holderShares.first();
+    if (largest.key.priority() == own.key.priority() && largest.slotCount > 2 * own.slotCount + 1) {
+      return largest.holders.first().job();
+    }
+    return !own.holders.isEmpty() && own.holders.first().slotCount() > 2 * claimant.slotCount() + 1
+        ? own.holders.first().job()
+        : null;
+  }
+
+  private void updateEntry(Job job) {
+    Entry previous = removeEntry(job);
+    JobLedger ledger = job.ledger;
+    Stage stage = job.findRunnableStage();
+    int rank = toRank(ledger.getPriority());
+    boolean earlyDemand = job.reduces.equals(stage) && job.countAwaitedMaps() > 0;
+    int waitingCount = job.countAwaitedMaps() > 0 ? job.fetchingReducers.size() : 0;
+    int earlyRank = computeEarlyRank(job, rank, earlyDemand || waitingCount > 0);
+    int stageRank = earlyDemand ? earlyRank : rank;
+    if (previous == null || previous.demandRank() == NO_RANK) {
+      job.blockedSinceMillis = clock.getActiveMillis();
+      job.localityWaitSinceMillis = job.blockedSinceMillis;
+    }
+    Share share =
+        shares.computeIfAbsent(
+            new ShareKey(ledger.getPriority(), ledger.getRequest().getUser()), Share::new);
+    addEntry(
+        new Entry(
+            job,
+            share,
+            job.countRunningAttempts(),
+            stage == null ? NO_RANK : stageRank,
+            waitingCount,
+            earlyRank,
+            ledger.getSubmission().getSubmitEpochMillis()
+                + ledger.getPlannedInputBytes() / INPUT_BYTES_PER_MILLI));
+  }
+
+  private int computeEarlyRank(Job job, int rank, boolean waiting) {
+    if (!waiting) {
+      job.reducersWaitingSinceMillis = -1;
+      return NO_RANK;
+    }
+    if (job.reducersWaitingSinceMillis < 0) {
+      job.reducersWaitingSinceMillis = clock.getActiveMillis();
+    }
+    return clock.getActiveMillis() - job.reducersWaitingSinceMillis < WAITING_REDUCER_RANK_MILLIS
+        ? rank - 1
+        : LOWEST_RANK;
+  }
+
+  private void addEntry(Entry entry) {
+    entries.put(entry.job(), entry);
+    Share share = entry.share();
+    share.jobCount++;
+    updateShare(
+        share,
+        () -> {
+          share.slotCount += entry.slotCount();
+          if (entry.slotCount() > 0) {
+            share.holders.add(entry);
+          }
+          if (entry.isRunnable()) {
+            share.runnable.add(entry);
+          }
+        });
+    if (entry.demandRank() != NO_RANK && !entry.isRunnable()) {
+      earlyReducerDemand.add(entry);
+    }
+    if (entry.waitingCount() > 0) {
+      waitingReducerHolders.add(entry);
+      waitingReducerCount += entry.waitingCount();
+    }
+  }
+
+  private @Nullable Entry removeEntry(Job job) {
+    Entry entry = entries.remove(job);
+    if (entry == null) {
+      return null;
+    }
+    Share share = entry.share();
+    updateShare(
+        share,
+        () -> {
+          share.slotCount -= entry.slotCount();
+          share.holders.remove(entry);
+          share.runnable.remove(entry);
+        });
+    if (--share.jobCount == 0) {
+      shares.remove(share.key);
+    }
+    earlyReducerDemand.remove(entry);
+    waitingReducerHolders.remove(entry);
+    waitingReducerCount -= entry.waitingCount();
+    return entry;
+  }
+
+  /** Takes a share out of the ordered sets while {@code change} modifies its sort keys. */
+  private void updateShare(Share share, Runnable change) {
+    holderShares.remove(share);
+    if (!share.runnable.isEmpty()) {
+      runnableShares.remove(share);
+    }
+    change.run();
+    if (!share.holders.isEmpty()) {
+      holderShares.add(share);
+    }
+    if (!share.runnable.isEmpty()) {
+      runnableShares.add(share);
+    }
+  }
+
+  private static int toRank(int priority) {
+    return 2 * (priority + 1);
+  }
+}

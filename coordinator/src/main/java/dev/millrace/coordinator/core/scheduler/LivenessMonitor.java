@@ -1,0 +1,102 @@
+package dev.millrace.coordinator.core.scheduler;
+
+import dev.millrace.coordinator.core.CoreConfig;
+import dev.millrace.coordinator.core.state.LogicalClock;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Detects workers that stop sending. A short silence only suspends assignments and allows backups;
+ * the worker is lost after the configured timeout.
+ */
+final class LivenessMonitor {
+  private static final int MAX_HEARTBEATS_PER_MILLI = 5;
+  private static final int MAX_SCALED_INTERVAL_MILLIS = 800;
+  private static final int SILENT_HEARTBEAT_COUNT = 6;
+  private static final double GAP_SMOOTHING = 0.01;
+
+  /** Lengthens the timeout while most workers are silent, which points at overload or our link. */
+  private static final int MASS_SILENCE_TIMEOUT_FACTOR = 3;
+
+  private static final int MIN_MASS_SILENCE_COUNT = 3;
+
+  private final CoreConfig config;
+  private final LogicalClock clock;
+  private final WorkerPool workers;
+
+  // Both are ordered by the time of the last message.
+  private final SequencedSet<Worker> responsive = new LinkedHashSet<>();
+  private final SequencedSet<Worker> silent = new LinkedHashSet<>();
+
+  /** The moving mean of the time between a worker's messages, which grows under overload. */
+  private double meanGapMillis;
+
+  LivenessMonitor(CoreConfig config, LogicalClock clock, WorkerPool workers) {
+    this.config = config;
+    this.clock = clock;
+    this.workers = workers;
+  }
+
+  int getHeartbeatIntervalMillis() {
+    return Math.max(
+        config.heartbeatIntervalMillis(),
+        Math.min(workers.getWorkerCount() / MAX_HEARTBEATS_PER_MILLI, MAX_SCALED_INTERVAL_MILLIS));
+  }
+
+  void onMessage(Worker worker) {
+    long nowMillis = clock.getActiveMillis();
+    if (worker.lastHeardEpochMillis != 0) {
+      meanGapMillis +=
+          GAP_SMOOTHING * ((double) (nowMillis - worker.lastHeardMillis) - meanGapMillis);
+    }
+    worker.lastHeardMillis = nowMillis;
+    worker.lastHeardEpochMillis = clock.getEpochMillis();
+    responsive.addLast(worker);
+    if (worker.silent) {
+      worker.silent = false;
+      silent.remove(worker);
+      workers.reindexHealth(worker);
+    }
+  }
+
+  void removeWorker(Worker worker) {
+    responsive.remove(worker);
+    silent.remove(worker);
+  }
+
+  /** Marks workers as silent, and passes those that have timed out to {@code onTimeout}. */
+  void checkWorkers(Consumer<Worker> onTimeout) {
+    double silenceMillis =
+        Math.min(
+            SILENT_HEARTBEAT_COUNT * Math.max(getHeartbeatIntervalMillis(), meanGapMillis),
+            config.workerTimeoutMillis());
+    while (!responsive.isEmpty() && getSilenceMillis(responsive.getFirst()) > silenceMillis) {
+      Worker worker = responsive.removeFirst();
+      worker.silent = true;
+      silent.add(worker);
+      workers.reindexHealth(worker);
+    }
+    long timeoutMillis =
+        (long) config.workerTimeoutMillis() * (isMassSilence() ? MASS_SILENCE_TIMEOUT_FACTOR : 1);
+    while (!silent.isEmpty() && getSilenceMillis(silent.getFirst()) > timeoutMillis) {
+      onTimeout.accept(silent.removeFirst());
+    }
+  }
+
+  /**
+   * Returns the silent workers, unless there are so many that the fault is unlikely to be theirs.
+   */
+  Set<Worker> getSilentOutliers() {
+    return isMassSilence() ? Set.of() : silent;
+  }
+
+  private boolean isMassSilence() {
+    return silent.size() >= MIN_MASS_SILENCE_COUNT && silent.size() > responsive.size();
+  }
+
+  private long getSilenceMillis(Worker worker) {
+    return clock.getActiveMillis() - worker.lastHeardMillis;
+  }
+}

@@ -1,0 +1,36 @@
+package dev.millrace.coordinator.core.scheduler;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/** The state of one job on one worker. It exists once the worker has been sent DefineJob. */
+final class Participant {
+  final Job job;
+  final Worker worker;
+
+  /** The map attempts whose output reducers are told to fetch from this worker. */
+  final Set<Attempt> outputs = new LinkedHashSet<>();
+
+  /** The total length of {@link #outputs}. */
+  long storedBytes;
+
+  /** This worker's index in the job's source list, or -1. */
+  int sourceIndex = -1;
+
+  int sentSourceCount;
+  int sentEntryCount;
+  boolean sentFetchEagerly;
+  int fetchingReducerCount;
+  int finishedMapCount;
+
+  /** The job's attempts that failed here since the last one that succeeded. */
+  int consecutiveFailureCount;
+
+  long backoffUntilMillis;
+  boolean pathsNotShared;
+
+  Participant(Job job, Worker worker) {
+    this.job = job;
+    this.worker = worker;
+  }
+}

@@ -1,0 +1,187 @@
+package dev.millrace.coordinator.core.scheduler;
+
+import dev.millrace.coordinator.core.view.AttemptReason;
+import dev.millrace.protocol.message.ShuffleSource;
+import dev.millrace.protocol.message.TaskKind;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Matches one stage's pending tasks with workers at one instant.
+ *
+ * <p>Locality, healthy workers and the avoidance of earlier failures are preferences. Each is given
+ * up after the job has been blocked for some time, so none can stop a job.
+ */
+final class Placement {
+  /** A task and the worker on which it may start. */
+  record Match(Task task, Worker worker) {}
+
+  private static final int MAX_SCANNED_TASKS = 16;
+
+  /** A 1 Gbit/s link, which prices a remote read against waiting for a local slot. */
+  private static final long REMOTE_READ_BYTES_PER_MILLI = 100_000;
+
+  private static final long MAX_LOCALITY_WAIT_MILLIS = 3_000;
+  private static final long MIN_HEALTHY_WORKER_WAIT_MILLIS = 1_000;
+  private static final long MIN_PREFERRED_WORKER_WAIT_MILLIS = 5_000;
+  private static final int PREFERENCE_WAIT_TASK_DURATIONS = 3;
+
+  /** A suspect worker gets a map only while a backup of it would not delay the job. */
+  private static final int PROBE_BACKLOG_WAVES = 3;
+
+  final Stage stage;
+  private final Job job;
+  private final WorkerPool workers;
+  private final long nowMillis;
+  private final boolean allowRemote;
+  private final boolean allowSuspects;
+  private final boolean allowProbe;
+  private final boolean allowAvoided;
+
+  Placement(Stage stage, WorkerPool workers, long nowMillis) {
+    this.stage = stage;
+    this.job = stage.job;
+    this.workers = workers;
+    this.nowMillis = nowMillis;
+    long blockedMillis = nowMillis - job.blockedSinceMillis;
+    long preferenceMillis =
+        PREFERENCE_WAIT_TASK_DURATIONS
+            * Math.max(stage.durations.getTypicalMillis(), job.maps.durations.getTypicalMillis());
+    allowSuspects =
+        workers.getHealthyCount() == 0
+            || blockedMillis > Math.max(MIN_HEALTHY_WORKER_WAIT_MILLIS, preferenceMillis);
+    allowAvoided = blockedMillis > Math.max(MIN_PREFERRED_WORKER_WAIT_MILLIS, preferenceMillis);
+    allowProbe =
+        stage.kind == TaskKind.MAP
+            && stage.pending.size() > PROBE_BACKLOG_WAVES * workers.getSlotCount();
+    allowRemote = isRemoteReadFaster(stage, nowMillis);
+  }
+
+  /** Returns a match on a worker with a free slot: a local one, a warm one, or any. */
+  @Nullable Match findIdleMatch() {
+    Match match = job.anchor != null && job.anchor.hasFreeSlot() ? matchWorker(job.anchor) : null;
+    if (match == null && !workers.idle.getHosts().isEmpty()) {
+      match = findLocalMatch();
+      if (match == null && (allowRemote || !stage.pending.withoutLocalWorker.isEmpty())) {
+        match = findWarmMatch();
+        if (match == null) {
+          match = BoundedScan.findRotating(workers.idle.getHosts(), this::matchIdleHost);
+        }
+      }
+    }
+    if (match == null && (allowSuspects || allowProbe)) {
+      match = BoundedScan.findRotating(workers.idleSuspects, this::matchWorker);
+    }
+    return match;
+  }
+
+  /** Returns the best pending task for a worker, whether or not it has a free slot. */
+  @Nullable Match matchWorker(Worker worker) {
+    if (!isWorkerAllowed(worker)) {
+      return null;
+    }
+    Task task = findAllowedTask(stage.pending.byHost.getElements(worker.host), worker);
+    if (task == null) {
+      task = findAllowedTask(stage.pending.withoutLocalWorker, worker);
+    }
+    if (task == null && allowRemote) {
+      task = findAllowedTask(stage.pending.all, worker);
+    }
+    return task == null ? null : new Match(task, worker);
+  }
+
+  /** Compares the cost of a remote read with the past and the expected wait for a local slot. */
+  private static boolean isRemoteReadFaster(Stage stage, long nowMillis) {
+    long typicalMillis = stage.durations.getTypicalMillis();
+    long penaltyMillis =
+        Math.min(
+            stage.pending.all.getFirst().inputBytes / REMOTE_READ_BYTES_PER_MILLI,
+            MAX_LOCALITY_WAIT_MILLIS);
+    long backlogMillis = typicalMillis * stage.pending.size() / Math.max(1, stage.running.size());
+    return nowMillis - stage.job.localityWaitSinceMillis >= penaltyMillis
+        || backlogMillis > penaltyMillis + typicalMillis;
+  }
+
+  private @Nullable Match findLocalMatch() {
+    SequencedSet<String> inputHosts = stage.pending.byHost.getHosts();
+    SequencedSet<String> idleHosts = workers.idle.getHosts();
+    return BoundedScan.findRotating(
+        inputHosts.size() < idleHosts.size() ? inputHosts : idleHosts,
+        host -> inputHosts.contains(host) ? matchIdleHost(host) : null);
+  }
+
+  private @Nullable Match matchIdleHost(String host) {
+    return BoundedScan.findRotating(workers.idle.getElements(host), this::matchWorker);
+  }
+
+  private @Nullable Match findWarmMatch() {
+    while (!job.warmWorkers.isEmpty()) {
+      Worker worker = job.warmWorkers.removeFirst();
+      Match match = worker.isHealthy() && worker.hasFreeSlot() ? matchWorker(worker) : null;
+      if (match != null) {
+        return match;
+      }
+    }
+    return null;
+  }
+
+  private boolean isWorkerAllowed(Worker worker) {
+    Participant participant = job.participants.get(worker);
+    if (!worker.isUsable()
+        || (participant != null
+            && (participant.pathsNotShared || participant.backoffUntilMillis > nowMillis))) {
+      return false;
+    }
+    boolean probed =
+        allowProbe
+            && (worker.problem == Worker.Problem.SLOW || worker.problem == Worker.Problem.FAULTY);
+    return worker.problem == null || allowSuspects || probed || worker.equals(job.anchor);
+  }
+
+  private @Nullable Task findAllowedTask(SequencedSet<Task> tasks, Worker worker) {
+    Iterator<Task> iterator = tasks.iterator();
+    for (int scanned = 0; scanned < MAX_SCANNED_TASKS && iterator.hasNext(); scanned++) {
+      Task task = iterator.next();
+      if (isTaskAllowed(task, worker)) {
+        return task;
+      }
+    }
+    return null;
+  }
+
+  private boolean isTaskAllowed(Task task, Worker worker) {
+    for (Attempt attempt : task.running) {
+      if (attempt.worker.equals(worker)) {
+        return false;
+      }
+    }
+    if (task.anchored && job.anchor != null && isWorkerAllowed(job.anchor)) {
+      return worker.equals(job.anchor);
+    }
+    if (worker.problem != null && !allowSuspects && task.nextReason != AttemptReason.FIRST) {
+      return false;
+    }
+    return allowAvoided || task.avoidedWorkers.isEmpty() || isBestAlternative(task, worker);
+  }
+
+  /** Prefers another machine than those the task failed on, and failing that another worker. */
+  private boolean isBestAlternative(Task task, Worker worker) {
+    Set<String> hosts =
+        task.avoidedWorkers.stream().map(ShuffleSource::getHost).collect(Collectors.toSet());
+    if (!hosts.containsAll(workers.healthyByHost.getHosts())) {
+      return !hosts.contains(worker.host);
+    }
+    List<Worker> avoided =
+        task.avoidedWorkers.stream()
+            .map(source -> workers.findById(source.getWorkerId()))
+            .filter(Objects::nonNull)
+            .toList();
+    return !avoided.contains(worker)
+        || avoided.stream().filter(Worker::isHealthy).count() == workers.getHealthyCount();
+  }
+}

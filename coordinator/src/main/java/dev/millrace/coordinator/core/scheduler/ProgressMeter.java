@@ -1,0 +1,90 @@
+package dev.millrace.coordinator.core.scheduler;
+
+import dev.millrace.protocol.message.AttemptPhase;
+import dev.millrace.protocol.message.AttemptProgress;
+
+/** Measures the recent speed of a running attempt within its current phase. */
+final class ProgressMeter {
+  private static final long MIN_WINDOW_MILLIS = 500;
+
+  private AttemptPhase phase = AttemptPhase.STARTING;
+  private int fetchedMapCount;
+  private long sizeBytes;
+  private double fraction;
+  private long lastAdvanceMillis;
+  private long windowStartMillis;
+  private double windowStartFraction;
+  private double phaseMillis = Double.NaN;
+
+  ProgressMeter(long startMillis) {
+    lastAdvanceMillis = startMillis;
+    windowStartMillis = startMillis;
+  }
+
+  /** Applies a heartbeat, and returns whether it completed a measurement of the speed. */
+  boolean recordProgress(AttemptProgress report, int mapCount, long windowMillis, long nowMillis) {
+    fetchedMapCount = report.getFetchedMapCount();
+    sizeBytes = Math.max(sizeBytes, Math.max(report.getTotalBytes(), report.getProcessedBytes()));
+    double reported =
+        report.getPhase() == AttemptPhase.FETCHING
+            ? divide(fetchedMapCount, mapCount)
+            : divide(report.getProcessedBytes(), report.getTotalBytes());
+    if (report.getPhase() != phase || reported < fraction) {
+      phase = report.getPhase();
+      fraction = reported;
+      restartMeasurement(nowMillis);
+      return false;
+    }
+    if (reported == fraction) {
+      return false;
+    }
+    fraction = reported;
+    lastAdvanceMillis = nowMillis;
+    if (nowMillis - windowStartMillis < Math.max(MIN_WINDOW_MILLIS, windowMillis)) {
+      return false;
+    }
+    phaseMillis = (double) (nowMillis - windowStartMillis) / (fraction - windowStartFraction);
+    windowStartMillis = nowMillis;
+    windowStartFraction = fraction;
+    return true;
+  }
+
+  /** Forgets the speed, because the attempt has changed phase or has been waiting for others. */
+  void restartMeasurement(long nowMillis) {
+    lastAdvanceMillis = nowMillis;
+    windowStartMillis = nowMillis;
+    windowStartFraction = fraction;
+    phaseMillis = Double.NaN;
+  }
+
+  AttemptPhase getPhase() {
+    return phase;
+  }
+
+  int getFetchedMapCount() {
+    return fetchedMapCount;
+  }
+
+  /** Returns the largest byte count that any phase has reported. */
+  long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  /** Returns the finished part of the current phase, from 0 to 1. */
+  double getFraction() {
+    return fraction;
+  }
+
+  long getLastAdvanceMillis() {
+    return lastAdvanceMillis;
+  }
+
+  /** Returns how long the whole phase takes at the latest measured speed, or NaN. */
+  double getPhaseMillis() {
+    return phaseMillis;
+  }
+
+  private static double divide(long part, long whole) {
+    return whole <= 0 ? 0 : Math.clamp((double) part / (double) whole, 0, 1);
+  }
+}

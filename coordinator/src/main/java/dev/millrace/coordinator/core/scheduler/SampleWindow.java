@@ -1,0 +1,32 @@
+package dev.millrace.coordinator.core.scheduler;
+
+import java.util.Arrays;
+
+/** The median of the latest samples of one quantity. */
+final class SampleWindow {
+  private static final int CAPACITY = 31;
+
+  private final double[] samples = new double[CAPACITY];
+  private long sampleCount;
+  private long sortedSampleCount;
+  private double median;
+
+  void addSample(double value) {
+    samples[(int) (sampleCount++ % CAPACITY)] = value;
+  }
+
+  boolean isEmpty() {
+    return sampleCount == 0;
+  }
+
+  /** Returns the lower median, or 0 without samples. */
+  double getMedian() {
+    if (sortedSampleCount != sampleCount) {
+      sortedSampleCount = sampleCount;
+      double[] sorted = Arrays.copyOf(samples, (int) Math.min(sampleCount, CAPACITY));
+      Arrays.sort(sorted);
+      median = sorted[(sorted.length - 1) / 2];
+    }
+    return median;
+  }
+}

@@ -1,0 +1,78 @@
+package dev.millrace.coordinator.core.scheduler;
+
+import dev.millrace.coordinator.core.view.AttemptReason;
+import dev.millrace.protocol.message.ShuffleSource;
+import dev.millrace.protocol.message.TaskKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One map or reduce of a job. */
+final class Task {
+  final Stage stage;
+  final int index;
+
+  /** The length of a map's split; 0 for a reduce. */
+  final long inputBytes;
+
+  /** The hosts that store a map's split. */
+  final List<String> hosts;
+
+  final List<Attempt> running = new ArrayList<>(0);
+
+  /** Workers on which the task failed or got stuck, and which it therefore prefers to avoid. */
+  List<ShuffleSource> avoidedWorkers = List.of();
+
+  /** The attempt that holds the winning version of a map's output. */
+  @Nullable Attempt output;
+
+  /** When {@link #output} was last withdrawn. */
+  long outputLostMillis;
+
+  /** Why the next attempt will be started. */
+  AttemptReason nextReason = AttemptReason.FIRST;
+
+  int nextAttemptNumber;
+  boolean backupRequested;
+
+  /** The map is being rerun because the holder of {@link #output} is slow. */
+  boolean relocating;
+
+  /** How often a stuck fetch has moved this reduce, or has discarded this map's output. */
+  int fetchEscalationCount;
+
+  /** It prefers the job's anchor worker; see {@link FetchFailureJudge}. */
+  boolean anchored;
+
+  int killedExecutorCount;
+
+  Task(Stage stage, int index, long inputBytes, List<String> hosts) {
+    this.stage = stage;
+    this.index = index;
+    this.inputBytes = inputBytes;
+    this.hosts = hosts;
+  }
+
+  boolean hasWinner() {
+    return stage.winners.hasWinner(index);
+  }
+
+  /** Returns whether a successful attempt would be of use. */
+  boolean needsResult() {
+    return !hasWinner() || (stage.feedsReducers && (output == null || relocating));
+  }
+
+  void avoidWorker(Worker worker) {
+    avoidedWorkers =
+        Stream.concat(
+                avoidedWorkers.stream().filter(avoided -> !avoided.getWorkerId().equals(worker.id)),
+                Stream.of(worker.source))
+            .toList();
+  }
+
+  @Override
+  public String toString() {
+    return (stage.kind == TaskKind.MAP ? "Map " : "Reduce ") + index;
+  }
+}

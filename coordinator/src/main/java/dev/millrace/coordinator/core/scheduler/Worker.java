@@ -1,0 +1,101 @@
+package dev.millrace.coordinator.core.scheduler;
+
+import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.Register;
+import dev.millrace.protocol.message.ShuffleSource;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One registration of a worker process. A worker that reconnects gets a new instance. */
+final class Worker {
+  /** Why a connected worker is avoided. */
+  enum Problem {
+    SLOW("its attempts run several times slower than their peers"),
+    SLOW_SOURCE("it serves map output slowly"),
+    UNREACHABLE("reducers cannot fetch from it"),
+    CANNOT_FETCH("its reducers cannot fetch map output"),
+    FAULTY("its disk or executor failed");
+
+    final String description;
+
+    Problem(String description) {
+      this.description = description;
+    }
+  }
+
+  final long connectionId;
+  final String id;
+  final long incarnation;
+  final String host;
+  final ShuffleSource source;
+  final int slotCount;
+  final long taskMemoryBytes;
+
+  /** Attempts whose end is unreported. The first {@code slotCount} run, and the rest are queued. */
+  final List<Attempt> attempts = new ArrayList<>();
+
+  final Set<Participant> participants = new LinkedHashSet<>();
+  final BlameWindow fetchFailureReporters = new BlameWindow();
+  final BlameWindow slowFetchReporters = new BlameWindow();
+
+  boolean connected = true;
+  boolean draining;
+
+  /** It has missed several heartbeats, but has not timed out yet. */
+  boolean silent;
+
+  @Nullable Problem problem;
+  long problemExpiryMillis;
+  long lastHeardMillis;
+  long lastHeardEpochMillis;
+  long freeDiskBytes;
+  long succeededCount;
+  long failedCount;
+
+  /** The latest measured ratio of its attempts' duration to their peers'. */
+  double slowdown = 1;
+
+  Worker(long connectionId, Register register) {
+    this.connectionId = connectionId;
+    id = register.getWorkerId();
+    incarnation = register.getIncarnation();
+    host = register.getHost();
+    source =
+        ShuffleSource.newBuilder()
+            .setWorkerId(id)
+            .setHost(host)
+            .setPort(register.getShufflePort())
+            .build();
+    slotCount = register.getSlotCount();
+    taskMemoryBytes = register.getTaskMemoryBytes();
+  }
+
+  /** Returns whether it may be given attempts at all. */
+  boolean isUsable() {
+    return connected && !draining && !silent;
+  }
+
+  boolean isHealthy() {
+    return isUsable() && problem == null;
+  }
+
+  boolean isSuspect() {
+    return connected && (silent || problem != null);
+  }
+
+  boolean hasFreeSlot() {
+    return attempts.size() < slotCount;
+  }
+
+  @Nullable Attempt findAttempt(AttemptId attemptId) {
+    for (Attempt attempt : attempts) {
+      if (attempt.task.index == attemptId.getTaskIndex() && attempt.id.equals(attemptId)) {
+        return attempt;
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,142 @@
+package dev.millrace.coordinator.core.state;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.millrace.protocol.log.DrainChanged;
+import dev.millrace.protocol.log.JobEnded;
+import dev.millrace.protocol.log.LeaderElected;
+import dev.millrace.protocol.log.LogRecord;
+import dev.millrace.protocol.log.TokenIssued;
+import dev.millrace.protocol.message.JobKey;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Everything that a successor learns from the log. */
+public final class ClusterState {
+  private final Map<JobKey, JobLedger> jobsByKey = new LinkedHashMap<>();
+  private final Map<String, JobLedger> jobsById = new HashMap<>();
+  private final OutputReservations reservations = new OutputReservations();
+  private final JobHistory history = new JobHistory();
+  private final Map<String, TokenIssued> tokensById = new LinkedHashMap<>();
+  private final Map<String, TokenIssued> tokensByHash = new HashMap<>();
+  private final Set<String> drainingWorkerIds = new LinkedHashSet<>();
+  private LeaderElected leader = LeaderElected.getDefaultInstance();
+
+  /** The only way in which this state changes, both on a leader and in replay. */
+  public void applyRecord(LogRecord record) {
+    switch (record.getBodyCase()) {
+      case LEADER_ELECTED -> leader = record.getLeaderElected();
+      case JOB_SUBMITTED -> addJob(new JobLedger(record.getJobSubmitted()));
+      case PRIORITY_CHANGED ->
+          getJob(record.getPriorityChanged().getJob())
+              .setPriority(record.getPriorityChanged().getPriority());
+      case WINNER_CHOSEN ->
+          getJob(record.getWinnerChosen().getAttempt().getJob())
+              .putWinner(record.getWinnerChosen());
+      case WINNERS_REVOKED ->
+          getJob(record.getWinnersRevoked().getJob()).revokeWinners(record.getWinnersRevoked());
+      case ATTEMPT_SPENT ->
+          getJob(record.getAttemptSpent().getAttempt().getJob())
+              .putSpentAttempts(record.getAttemptSpent());
+      case COMMIT_DECIDED -> getJob(record.getCommitDecided().getJob()).decideCommit();
+      case JOB_ENDED -> endJob(record.getJobEnded());
+      case STAGING_DELETED -> history.markStagingDeleted(record.getStagingDeleted().getJobId());
+      case JOB_EVICTED -> history.removeJob(record.getJobEvicted().getJobId());
+      case TOKEN_ISSUED -> {
+        TokenIssued token = record.getTokenIssued();
+        tokensById.put(token.getTokenId(), token);
+        tokensByHash.put(token.getSecretSha256(), token);
+      }
+      case TOKEN_REVOKED -> {
+        TokenIssued token = tokensById.remove(record.getTokenRevoked().getTokenId());
+        tokensByHash.remove(requireNonNull(token).getSecretSha256());
+      }
+      case DRAIN_CHANGED -> {
+        if (record.getDrainChanged().getDraining()) {
+          drainingWorkerIds.add(record.getDrainChanged().getWorkerId());
+        } else {
+          drainingWorkerIds.remove(record.getDrainChanged().getWorkerId());
+        }
+      }
+      case BODY_NOT_SET ->
+          throw new IllegalStateException(
+              "The log holds a record of an unknown type; a newer Millrace version wrote it");
+    }
+  }
+
+  private void addJob(JobLedger job) {
+    jobsByKey.put(job.getKey(), job);
+    jobsById.put(job.getId(), job);
+    reservations.reservePath(job.getPlan().getOutputUri(), job.getId());
+  }
+
+  private void endJob(JobEnded ended) {
+    JobLedger job = jobsByKey.remove(ended.getSubmission().getJob());
+    if (job != null) { // A snapshot has no earlier record of an ended job.
+      jobsById.remove(job.getId());
+      reservations.releasePath(job.getPlan().getOutputUri());
+    }
+    history.addJob(ended);
+  }
+
+  private JobLedger getJob(JobKey key) {
+    return requireNonNull(jobsByKey.get(key), "A log record names a job that is not active");
+  }
+
+  /** Returns an immutable list of records that rebuild this state. Any thread may read it. */
+  public List<LogRecord> createSnapshot() {
+    Snapshot snapshot = new Snapshot();
+    snapshot.addRecord(LogRecord.newBuilder().setLeaderElected(leader));
+    for (TokenIssued token : tokensById.values()) {
+      snapshot.addRecord(LogRecord.newBuilder().setTokenIssued(token));
+    }
+    for (String workerId : drainingWorkerIds) {
+      snapshot.addRecord(
+          LogRecord.newBuilder()
+              .setDrainChanged(DrainChanged.newBuilder().setWorkerId(workerId).setDraining(true)));
+    }
+    history.writeSnapshot(snapshot);
+    jobsByKey.values().forEach(job -> job.writeSnapshot(snapshot));
+    return snapshot;
+  }
+
+  public LeaderElected getLeader() {
+    return leader;
+  }
+
+  /** Returns the jobs that have not ended, in submission order. */
+  public Collection<JobLedger> getActiveJobs() {
+    return Collections.unmodifiableCollection(jobsByKey.values());
+  }
+
+  public @Nullable JobLedger findActiveJob(String jobId) {
+    return jobsById.get(jobId);
+  }
+
+  public OutputReservations getReservations() {
+    return reservations;
+  }
+
+  public JobHistory getHistory() {
+    return history;
+  }
+
+  public Map<String, TokenIssued> getTokensById() {
+    return Collections.unmodifiableMap(tokensById);
+  }
+
+  public @Nullable TokenIssued findTokenByHash(String secretSha256) {
+    return tokensByHash.get(secretSha256);
+  }
+
+  public boolean isDraining(String workerId) {
+    return drainingWorkerIds.contains(workerId);
+  }
+}

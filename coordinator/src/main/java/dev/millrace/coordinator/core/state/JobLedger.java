@@ -1,0 +1,224 @@
+package dev.millrace.coordinator.core.state;
+
+import dev.millrace.protocol.log.AttemptSpent;
+import dev.millrace.protocol.log.CommitDecided;
+import dev.millrace.protocol.log.JobPlan;
+import dev.millrace.protocol.log.JobSubmitted;
+import dev.millrace.protocol.log.JobTotals;
+import dev.millrace.protocol.log.LogRecord;
+import dev.millrace.protocol.log.PlannedSplit;
+import dev.millrace.protocol.log.PriorityChanged;
+import dev.millrace.protocol.log.WinnerChosen;
+import dev.millrace.protocol.log.WinnersRevoked;
+import dev.millrace.protocol.message.InputRange;
+import dev.millrace.protocol.message.JobKey;
+import dev.millrace.protocol.message.JobRequest;
+import dev.millrace.protocol.message.TaskKind;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The durable state of an active job: its plan, winners and commit decision. */
+public final class JobLedger {
+  private static final int MAX_COUNTERS = 10_000;
+
+  private final JobSubmitted submission;
+  private final WinnerTable maps;
+  private final WinnerTable reduces;
+  private final WinnerTotals totals = new WinnerTotals();
+  private final NavigableSet<Integer> nondeterministicMaps = new TreeSet<>();
+  private final long plannedInputBytes;
+  private int largestReduceIndex;
+  private long largestReduceBytes;
+  private int priority;
+  private int commitRound;
+  private boolean commitDecided;
+
+  JobLedger(JobSubmitted submission) {
+    this.submission = submission;
+    maps = new WinnerTable(submission.getPlan().getSplitsCount());
+    reduces = new WinnerTable(submission.getPlan().getReducerCount());
+    plannedInputBytes =
+        submission.getPlan().getSplitsList().stream().mapToLong(JobLedger::sumRangeBytes).sum();
+    priority = submission.getRequest().getPriority();
+    commitRound = submission.getCommitRound();
+  }
+
+  public JobSubmitted getSubmission() {
+    return submission;
+  }
+
+  public JobKey getKey() {
+    return submission.getJob();
+  }
+
+  public String getId() {
+    return getRequest().getJobId();
+  }
+
+  public JobRequest getRequest() {
+    return submission.getRequest();
+  }
+
+  public JobPlan getPlan() {
+    return submission.getPlan();
+  }
+
+  public int getPriority() {
+    return priority;
+  }
+
+  public long getPlannedInputBytes() {
+    return plannedInputBytes;
+  }
+
+  public long getSplitBytes(int mapIndex) {
+    return sumRangeBytes(getPlan().getSplits(mapIndex));
+  }
+
+  public WinnerTable getWinners(TaskKind kind) {
+    return kind == TaskKind.MAP ? maps : reduces;
+  }
+
+  /** Returns the kind of the tasks that write the output files. */
+  public TaskKind getOutputKind() {
+    return reduces.getTaskCount() == 0 ? TaskKind.MAP : TaskKind.REDUCE;
+  }
+
+  /** Returns whether every task has a winner. */
+  public boolean isComplete() {
+    return maps.isComplete() && reduces.isComplete();
+  }
+
+  /** Returns the fingerprint that a reduce attempt reports if it consumed the current winners. */
+  public long getMapFingerprint() {
+    return totals.getMapFingerprint();
+  }
+
+  public long getBadRecordCount() {
+    return totals.getBadRecordCount();
+  }
+
+  /** Describes a job-wide limit that the winners exceed together, or returns null. */
+  public @Nullable String findExceededLimit() {
+    if (getBadRecordCount() > getRequest().getMaxBadRecords()) {
+      return "The job has at least "
+          + getBadRecordCount()
+          + " bad records, more than --max-bad-records "
+          + getRequest().getMaxBadRecords();
+    }
+    if (totals.getCounterCount() > MAX_COUNTERS) {
+      return "The job uses more than " + MAX_COUNTERS + " distinct counters";
+    }
+    return null;
+  }
+
+  /** Returns the reduce winner that consumed the most bytes. */
+  public Optional<WinnerChosen> findLargestReduce() {
+    return largestReduceBytes > 0 && reduces.hasWinner(largestReduceIndex)
+        ? Optional.of(reduces.getWinner(largestReduceIndex))
+        : Optional.empty();
+  }
+
+  /** Returns the bytes that the finished maps have produced for reducers. */
+  public long getShuffleBytes() {
+    return totals.getShuffleBytes();
+  }
+
+  /** Returns the shuffled bytes for each input byte of the finished maps. */
+  public double getShuffleRatio() {
+    return (double) getShuffleBytes() / (double) Math.max(1, totals.getInputBytes());
+  }
+
+  public int getCommitRound() {
+    return commitRound;
+  }
+
+  public boolean isCommitDecided() {
+    return commitDecided;
+  }
+
+  public boolean hasNondeterministicMaps() {
+    return !nondeterministicMaps.isEmpty();
+  }
+
+  /** Returns the totals over the current winners. */
+  public JobTotals.Builder buildTotals() {
+    JobTotals.Builder builder =
+        totals.toBuilder()
+            .setMapCount(maps.getTaskCount())
+            .setReducerCount(reduces.getTaskCount())
+            .setFinishedMapCount(maps.getWinnerCount())
+            .setFinishedReducerCount(reduces.getWinnerCount())
+            .setPlannedInputBytes(plannedInputBytes);
+    if (hasNondeterministicMaps()) {
+      builder.addWarnings(
+          "The map function is nondeterministic: reruns of "
+              + nondeterministicMaps.size()
+              + " map task(s), such as map "
+              + nondeterministicMaps.first()
+              + ", produced different output. All reducers use the same version of each map.");
+    }
+    return builder;
+  }
+
+  void setPriority(int priority) {
+    this.priority = priority;
+  }
+
+  void putWinner(WinnerChosen winner) {
+    WinnerTable table = getWinners(winner.getAttempt().getKind());
+    if (table.hasWinner(winner.getAttempt().getTaskIndex())) {
+      totals.subtractWinner(table.removeWinner(winner.getAttempt().getTaskIndex()));
+    }
+    table.addWinner(winner);
+    totals.addWinner(winner);
+    long consumedBytes = winner.getResult().getReduce().getConsumed().getByteCount();
+    if (consumedBytes > largestReduceBytes) {
+      largestReduceBytes = consumedBytes;
+      largestReduceIndex = winner.getAttempt().getTaskIndex();
+    }
+  }
+
+  void revokeWinners(WinnersRevoked revoked) {
+    for (int taskIndex : revoked.getTaskIndexesList()) {
+      totals.subtractWinner(getWinners(getOutputKind()).removeWinner(taskIndex));
+    }
+    commitRound = revoked.getCommitRound();
+  }
+
+  void putSpentAttempts(AttemptSpent spent) {
+    getWinners(spent.getAttempt().getKind()).putSpentAttempts(spent);
+    if (spent.getNondeterministic()) {
+      nondeterministicMaps.add(spent.getAttempt().getTaskIndex());
+    }
+  }
+
+  void decideCommit() {
+    commitDecided = true;
+  }
+
+  void writeSnapshot(Snapshot snapshot) {
+    snapshot.addRecord(
+        LogRecord.newBuilder().setJobSubmitted(submission.toBuilder().setCommitRound(commitRound)));
+    snapshot.addRecord(
+        LogRecord.newBuilder()
+            .setPriorityChanged(
+                PriorityChanged.newBuilder().setJob(getKey()).setPriority(priority)));
+    maps.writeSnapshot(snapshot);
+    reduces.writeSnapshot(snapshot);
+    if (commitDecided) {
+      snapshot.addRecord(
+          LogRecord.newBuilder().setCommitDecided(CommitDecided.newBuilder().setJob(getKey())));
+    }
+  }
+
+  private static long sumRangeBytes(PlannedSplit split) {
+    long bytes = 0;
+    for (InputRange range : split.getRangesList()) {
+      bytes += range.getLength();
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,93 @@
+package dev.millrace.coordinator.core.state;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.millrace.protocol.log.AttemptSpent;
+import dev.millrace.protocol.log.LogRecord;
+import dev.millrace.protocol.log.WinnerChosen;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The winners and spent attempts of a job's maps, or of its reduces. */
+public final class WinnerTable {
+  /** Serialized, because a parsed result with its counter maps is several times larger. */
+  private final @Nullable ByteString[] winners;
+
+  private final Map<Integer, AttemptSpent> spentAttempts = new TreeMap<>();
+  private int winnerCount;
+
+  WinnerTable(int taskCount) {
+    winners = new ByteString[taskCount];
+  }
+
+  public int getTaskCount() {
+    return winners.length;
+  }
+
+  public int getWinnerCount() {
+    return winnerCount;
+  }
+
+  public boolean isComplete() {
+    return winnerCount == winners.length;
+  }
+
+  public boolean hasWinner(int taskIndex) {
+    return winners[taskIndex] != null;
+  }
+
+  public WinnerChosen getWinner(int taskIndex) {
+    return parseWinner(requireNonNull(winners[taskIndex]));
+  }
+
+  /** Returns the winners in task order. */
+  public Stream<WinnerChosen> streamWinners() {
+    return IntStream.range(0, winners.length).filter(this::hasWinner).mapToObj(this::getWinner);
+  }
+
+  /** Returns the task's latest record of spent attempts, or the default instance. */
+  public AttemptSpent getSpentAttempts(int taskIndex) {
+    return spentAttempts.getOrDefault(taskIndex, AttemptSpent.getDefaultInstance());
+  }
+
+  void putSpentAttempts(AttemptSpent spent) {
+    spentAttempts.put(spent.getAttempt().getTaskIndex(), spent);
+  }
+
+  void addWinner(WinnerChosen winner) {
+    winners[winner.getAttempt().getTaskIndex()] = winner.toByteString();
+    winnerCount++;
+  }
+
+  WinnerChosen removeWinner(int taskIndex) {
+    WinnerChosen winner = getWinner(taskIndex);
+    winners[taskIndex] = null;
+    winnerCount--;
+    return winner;
+  }
+
+  void writeSnapshot(Snapshot snapshot) {
+    for (ByteString winner : winners) {
+      if (winner != null) {
+        snapshot.addLazyRecord(
+            () -> LogRecord.newBuilder().setWinnerChosen(parseWinner(winner)).build());
+      }
+    }
+    for (AttemptSpent spent : spentAttempts.values()) {
+      snapshot.addRecord(LogRecord.newBuilder().setAttemptSpent(spent));
+    }
+  }
+
+  private static WinnerChosen parseWinner(ByteString bytes) {
+    try {
+      return WinnerChosen.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("Cannot parse a winner that this process serialized", e);
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package dev.millrace.coordinator.core.state;
+
+import dev.millrace.protocol.MapFingerprint;
+import dev.millrace.protocol.log.JobTotals;
+import dev.millrace.protocol.log.WinnerChosen;
+import dev.millrace.protocol.message.AttemptResult;
+import dev.millrace.protocol.message.MapResult;
+import dev.millrace.protocol.message.ShuffleTotals;
+import dev.millrace.protocol.message.TaskKind;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Running sums over a job's winners. All arithmetic wraps, so removing a winner is exact. */
+final class WinnerTotals {
+  /** A sum and the number of winners in it, so that a name disappears with its last winner. */
+  private record Sum(long value, int termCount) {}
+
+  private final JobTotals.Builder totals = JobTotals.newBuilder();
+  private final Map<String, Sum> counters = new TreeMap<>();
+  private final Map<String, Sum> phaseNanos = new TreeMap<>();
+  private long mapFingerprint;
+
+  void addWinner(WinnerChosen winner) {
+    accumulateWinner(winner, 1);
+  }
+
+  void subtractWinner(WinnerChosen winner) {
+    accumulateWinner(winner, -1);
+  }
+
+  long getMapFingerprint() {
+    return mapFingerprint;
+  }
+
+  long getBadRecordCount() {
+    return totals.getBadRecords();
+  }
+
+  long getInputBytes() {
+    return totals.getInputBytes();
+  }
+
+  long getShuffleBytes() {
+    return totals.getProducedOrBuilder().getByteCount();
+  }
+
+  int getCounterCount() {
+    return counters.size();
+  }
+
+  JobTotals.Builder toBuilder() {
+    JobTotals.Builder copy = totals.build().toBuilder();
+    counters.forEach((name, sum) -> copy.putCounters(name, sum.value()));
+    phaseNanos.forEach((name, sum) -> copy.putPhaseNanos(name, sum.value()));
+    return copy;
+  }
+
+  private void accumulateWinner(WinnerChosen winner, int sign) {
+    AttemptResult result = winner.getResult();
+    boolean isMap = winner.getAttempt().getKind() == TaskKind.MAP;
+    if (isMap) {
+      MapResult map = result.getMap();
+      mapFingerprint +=
+          sign * MapFingerprint.computeTerm(winner.getAttempt().getTaskIndex(), map.getDigest());
+      totals
+          .setInputBytes(totals.getInputBytes() + sign * map.getInputBytes())
+          .setInputRecords(totals.getInputRecords() + sign * map.getInputRecords())
+          .setStoredShuffleBytes(totals.getStoredShuffleBytes() + sign * map.getStoredBytes())
+          .setBadRecords(totals.getBadRecords() + sign * map.getBadRecords().getRecordCount());
+      accumulateShuffle(totals.getProducedBuilder(), map.getProduced(), sign);
+    } else {
+      accumulateShuffle(totals.getConsumedBuilder(), result.getReduce().getConsumed(), sign);
+    }
+    totals
+        .setOutputBytes(totals.getOutputBytes() + sign * result.getOutput().getLength())
+        .setOutputRecords(totals.getOutputRecords() + sign * result.getOutput().getRecordCount());
+    result.getCountersMap().forEach((name, value) -> accumulateSum(counters, name, value, sign));
+    String prefix = isMap ? "map." : "reduce.";
+    result
+        .getPhaseNanosMap()
+        .forEach((name, value) -> accumulateSum(phaseNanos, prefix + name, value, sign));
+  }
+
+  private static void accumulateShuffle(ShuffleTotals.Builder sum, ShuffleTotals term, int sign) {
+    sum.setRecordCount(sum.getRecordCount() + sign * term.getRecordCount())
+        .setByteCount(sum.getByteCount() + sign * term.getByteCount())
+        .setChecksum(sum.getChecksum() + sign * term.getChecksum());
+  }
+
+  private static void accumulateSum(Map<String, Sum> sums, String name, long value, int sign) {
+    Sum sum =
+        sums.merge(
+            name,
+            new Sum(sign * value, sign),
+            (left, right) ->
+                new Sum(left.value() + right.value(), left.termCount() + right.termCount()));
+    if (sum.termCount() == 0) {
+      sums.remove(name);
+    }
+  }
+}
