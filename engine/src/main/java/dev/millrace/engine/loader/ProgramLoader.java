@@ -1,5 +1,6 @@
 package dev.millrace.engine.loader;
 
+import dev.millrace.engine.javajob.JavaProgramLoader;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.TaskFailure;
@@ -8,6 +9,8 @@ import java.util.Map;
 
 /** Loads programs. A process keeps one loader, so that a repeated job reuses JIT-compiled code. */
 public final class ProgramLoader {
+  private final JavaProgramLoader javaLoader = new JavaProgramLoader();
+
   /**
    * Loads one job's program, which the caller closes when the job has ended.
    *
@@ -17,6 +20,6 @@ public final class ProgramLoader {
   public JobProgram loadProgram(
       JobSettings settings, Map<String, String> parameters, Path artifactDirectory) {
     String className = settings.getJobClassName().orElse("");
-    throw new TaskFailure(TaskFailure.Kind.INVALID_JOB, "cannot load program " + className);
+    return javaLoader.loadProgram(className, parameters, artifactDirectory);
   }
 }

@@ -119,6 +119,14 @@ public final class RecordBatch {
     return bytes;
   }
 
+  /** Returns {@link #getSums}, grown if necessary to hold one more record. */
+  public long[] reserveSums() {
+    if (recordCount == partitions.length) {
+      growRecords();
+    }
+    return sums;
+  }
+
   /** Appends the record that was encoded in place at {@link #getByteCount}; returns its index. */
   public int commitRecord(int keyEnd, int valueEnd) {
     int index = recordCount;
@@ -145,6 +153,11 @@ public final class RecordBatch {
   /** Returns whether the batch should be flushed. A full batch still accepts records. */
   public boolean isFull() {
     return recordCount >= TARGET_RECORD_COUNT || getByteCount() >= TARGET_BYTES;
+  }
+
+  /** Returns whether the batch should be flushed even in the middle of an input record. */
+  public boolean isOverfull() {
+    return recordCount >= 4 * TARGET_RECORD_COUNT || getByteCount() >= 4 * TARGET_BYTES;
   }
 
   /** Passes the records, if there are any, to {@code sink} and empties the batch. */

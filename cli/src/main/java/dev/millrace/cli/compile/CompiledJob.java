@@ -1,0 +1,13 @@
+package dev.millrace.cli.compile;
+
+import java.util.List;
+
+/**
+ * A valid Java job.
+ *
+ * @param className the binary name of the job's class
+ * @param isMapOnly whether the job runs without reducers unless the user asks for some
+ * @param warnings messages to show before submission
+ */
+@SuppressWarnings("ArrayRecordComponent") // The jar is only written out, never compared.
+public record CompiledJob(byte[] jar, String className, boolean isMapOnly, List<String> warnings) {}

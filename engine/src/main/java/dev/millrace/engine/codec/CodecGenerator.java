@@ -1,0 +1,255 @@
+package dev.millrace.engine.codec;
+
+import static java.lang.constant.ConstantDescs.BSM_CLASS_DATA_AT;
+import static java.lang.constant.ConstantDescs.DEFAULT_NAME;
+import static java.lang.constant.ConstantDescs.INIT_NAME;
+import static java.lang.constant.ConstantDescs.MTD_void;
+
+import dev.millrace.api.Text;
+import dev.millrace.api.TextAccess;
+import dev.millrace.engine.codec.DataType.Kind;
+import dev.millrace.engine.program.RecordBatch;
+import java.lang.classfile.ClassBuilder;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.TypeKind;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.DynamicConstantDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Generates a {@link Codec} as straight-line bytecode that passes only scalars to {@link Encoders}.
+ * It is fast before the JIT has optimized it, and afterwards lets escape analysis remove the job's
+ * records and views. The job's classes, which may be private, are reached through constant method
+ * handles.
+ */
+public final class CodecGenerator {
+  // The local variable slots of the parameters of encode and storeSums, and of decode.
+  private static final int OBJECT_SLOT = 1;
+  private static final int TARGET_SLOT = 2;
+  private static final int POSITION_SLOT = 3;
+  private static final int DECODER_SLOT = 1;
+
+  private final DataType rootType;
+  private final List<DataType> columns;
+  private final Encoding encoding;
+  private final List<Object> constants = new ArrayList<>();
+
+  private CodecGenerator(DataType rootType, Encoding encoding) {
+    this.rootType = rootType;
+    this.columns = rootType.getColumns();
+    this.encoding = encoding;
+  }
+
+  public static Codec generateCodec(DataType type, Encoding encoding) {
+    var generator = new CodecGenerator(type, encoding);
+    byte[] classFile =
+        ClassFile.of()
+            .build(
+                ClassDesc.of(Codec.class.getPackageName(), "GeneratedCodec"),
+                generator::buildClass);
+    try {
+      return MethodHandles.lookup()
+          .defineHiddenClassWithClassData(classFile, List.copyOf(generator.constants), true)
+          .lookupClass()
+          .asSubclass(Codec.class)
+          .getConstructor()
+          .newInstance();
+    } catch (ReflectiveOperationException exception) {
+      throw new LinkageError("cannot define the codec of " + type.javaClass(), exception);
+    }
+  }
+
+  private void buildClass(ClassBuilder builder) {
+    builder.withSuperclass(describeClass(Codec.class)).withFlags(ClassFile.ACC_FINAL);
+    builder.withMethodBody(
+        INIT_NAME,
+        MTD_void,
+        ClassFile.ACC_PUBLIC,
+        code ->
+            code.aload(0).invokespecial(describeClass(Codec.class), INIT_NAME, MTD_void).return_());
+    builder.withMethodBody(
+        "encode",
+        describeMethod(int.class, Object.class, RecordBatch.class, int.class),
+        ClassFile.ACC_PUBLIC,
+        code -> {
+          visitColumns(code.aload(OBJECT_SLOT), rootType, column -> writeColumn(code, column));
+          code.iload(POSITION_SLOT).ireturn();
+        });
+    builder.withMethodBody(
+        "decode",
+        describeMethod(Object.class, Decoder.class),
+        ClassFile.ACC_PUBLIC,
+        code -> {
+          readObject(code, rootType);
+          code.areturn();
+        });
+    if (columns.stream().allMatch(column -> column.kind() == Kind.LONG)) {
+      builder.withMethodBody(
+          "storeSums",
+          describeMethod(void.class, Object.class, long[].class, int.class),
+          ClassFile.ACC_PUBLIC,
+          code -> {
+            visitColumns(code.aload(OBJECT_SLOT), rootType, _ -> storeSum(code));
+            code.return_();
+          });
+    }
+  }
+
+  /** Pops an object, and runs {@code consumer} with each of its columns, unboxed, on the stack. */
+  private void visitColumns(CodeBuilder code, DataType type, Consumer<DataType> consumer) {
+    if (type.kind() == Kind.VOID) {
+      code.pop();
+      return;
+    }
+    if (!type.javaClass().isPrimitive()) {
+      code.ldc(type.name());
+      invokeStatic(code, Encoders.class, "checkNotNull", Object.class, Object.class, String.class);
+    }
+    if (type.kind() != Kind.RECORD) {
+      unboxColumn(code, type);
+      consumer.accept(type);
+      return;
+    }
+    int recordSlot = code.allocateLocal(TypeKind.REFERENCE);
+    code.astore(recordSlot);
+    for (int index = 0; index < type.components().size(); index++) {
+      MethodHandle getter = RecordHandles.findGetter(type, index);
+      loadConstant(code, getter, MethodHandle.class);
+      invokeHandle(code.aload(recordSlot), getter);
+      visitColumns(code, type.components().get(index), consumer);
+    }
+  }
+
+  private static void unboxColumn(CodeBuilder code, DataType column) {
+    Class<?> javaClass = column.kind() == Kind.ENUM ? Enum.class : column.javaClass();
+    if (!javaClass.isPrimitive()) {
+      code.checkcast(describeClass(javaClass));
+    }
+    Class<?> unboxed = getUnboxedClass(javaClass);
+    if (unboxed != javaClass) {
+      code.invokevirtual(
+          describeClass(javaClass), unboxed.getName() + "Value", describeMethod(unboxed));
+    }
+  }
+
+  private static void storeSum(CodeBuilder code) {
+    int valueSlot = code.allocateLocal(TypeKind.LONG);
+    code.lstore(valueSlot).aload(TARGET_SLOT).iload(POSITION_SLOT).lload(valueSlot).lastore();
+    code.iinc(POSITION_SLOT, 1);
+  }
+
+  private void writeColumn(CodeBuilder code, DataType column) {
+    String prefix = isLast(column) ? "writeLast" : "write";
+    String suffix = encoding == Encoding.KEY ? "Key" : "";
+    switch (column.kind()) {
+      case TEXT -> {
+        invokeStatic(code.dup(), TextAccess.class, "getBytes", byte[].class, Text.class);
+        invokeStatic(code.swap().dup(), TextAccess.class, "getStart", int.class, Text.class);
+        invokeStatic(code.swap(), TextAccess.class, "getEnd", int.class, Text.class);
+        invokeEncoder(code, prefix + "Bytes", byte[].class, int.class, int.class);
+      }
+      case BYTES -> {
+        code.dup().arraylength().iconst_0().swap();
+        invokeEncoder(code, prefix + "Bytes", byte[].class, int.class, int.class);
+      }
+      case STRING -> invokeEncoder(code, prefix + "String", String.class);
+      case INT, BOOLEAN -> invokeEncoder(code.i2l(), "writeLong", long.class);
+      case LONG -> invokeEncoder(code, "writeLong", long.class);
+      case DOUBLE -> invokeEncoder(code, "writeDouble" + suffix, double.class);
+      case DECIMAL -> invokeEncoder(code, "writeDecimal" + suffix, BigDecimal.class);
+      case ENUM -> {
+        code.invokevirtual(describeClass(Enum.class), "ordinal", describeMethod(int.class));
+        invokeEncoder(code.i2l(), "writeLong", long.class);
+      }
+      case VOID, RECORD -> throw new AssertionError(column);
+    }
+  }
+
+  /** Pushes a decoded object, or a primitive if {@code type} is one. */
+  private void readObject(CodeBuilder code, DataType type) {
+    String prefix = isLast(type) ? "readLast" : "read";
+    switch (type.kind()) {
+      case TEXT -> invokeDecoder(code, prefix + "Text", Text.class);
+      case STRING -> invokeDecoder(code, prefix + "String", String.class);
+      case BYTES -> invokeDecoder(code, prefix + "Bytes", byte[].class);
+      case INT, BOOLEAN -> invokeDecoder(code, "readLong", long.class).l2i();
+      case LONG -> invokeDecoder(code, "readLong", long.class);
+      case DOUBLE -> invokeDecoder(code, "readDouble", double.class);
+      case DECIMAL ->
+          invokeDecoder(
+              code, encoding == Encoding.KEY ? "readDecimalKey" : "readDecimal", BigDecimal.class);
+      case ENUM -> {
+        loadConstant(code, type.javaClass().getEnumConstants(), Object[].class);
+        invokeDecoder(code, "readLong", long.class).l2i().aaload();
+      }
+      case VOID -> code.aconst_null();
+      case RECORD -> {
+        MethodHandle constructor = RecordHandles.findConstructor(type);
+        loadConstant(code, constructor, MethodHandle.class);
+        type.components().forEach(component -> readObject(code, component));
+        invokeHandle(code, constructor);
+      }
+    }
+    Class<?> unboxed = getUnboxedClass(type.javaClass());
+    if (unboxed != type.javaClass() && type.kind() != Kind.VOID) {
+      invokeStatic(code, type.javaClass(), "valueOf", type.javaClass(), unboxed);
+    }
+  }
+
+  private boolean isLast(DataType type) {
+    return !columns.isEmpty() && type.name().equals(columns.getLast().name());
+  }
+
+  private void loadConstant(CodeBuilder code, Object constant, Class<?> constantClass) {
+    code.ldc(
+        DynamicConstantDesc.ofNamed(
+            BSM_CLASS_DATA_AT, DEFAULT_NAME, describeClass(constantClass), constants.size()));
+    constants.add(constant);
+  }
+
+  private static void invokeHandle(CodeBuilder code, MethodHandle handle) {
+    code.invokevirtual(
+        describeClass(MethodHandle.class),
+        "invokeExact",
+        handle.type().describeConstable().orElseThrow());
+  }
+
+  private static void invokeEncoder(CodeBuilder code, String name, Class<?>... valueClasses) {
+    MethodTypeDesc method =
+        describeMethod(int.class, valueClasses)
+            .insertParameterTypes(
+                valueClasses.length, describeClass(RecordBatch.class), describeClass(int.class));
+    code.aload(TARGET_SLOT).iload(POSITION_SLOT);
+    code.invokestatic(describeClass(Encoders.class), name, method).istore(POSITION_SLOT);
+  }
+
+  private static CodeBuilder invokeDecoder(CodeBuilder code, String name, Class<?> result) {
+    return code.aload(DECODER_SLOT)
+        .invokevirtual(describeClass(Decoder.class), name, describeMethod(result));
+  }
+
+  private static void invokeStatic(
+      CodeBuilder code, Class<?> owner, String name, Class<?> result, Class<?>... parameters) {
+    code.invokestatic(describeClass(owner), name, describeMethod(result, parameters));
+  }
+
+  private static Class<?> getUnboxedClass(Class<?> javaClass) {
+    return MethodType.methodType(javaClass).unwrap().returnType();
+  }
+
+  private static ClassDesc describeClass(Class<?> javaClass) {
+    return javaClass.describeConstable().orElseThrow();
+  }
+
+  private static MethodTypeDesc describeMethod(Class<?> result, Class<?>... parameters) {
+    return MethodType.methodType(result, parameters).describeConstable().orElseThrow();
+  }
+}

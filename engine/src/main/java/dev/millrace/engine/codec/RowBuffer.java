@@ -1,0 +1,147 @@
+package dev.millrace.engine.codec;
+
+import dev.millrace.api.internal.Bytes;
+import dev.millrace.api.internal.Utf8;
+import dev.millrace.engine.program.RowSink;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/**
+ * Collects output rows. Each column is appended with a tab, and a row's last tab becomes its LF.
+ */
+public final class RowBuffer {
+  private static final int FLUSH_BYTES = 64 << 10;
+  private static final int INITIAL_BYTES = 256;
+  private static final int MAX_LONG_BYTES = 20;
+  private static final long EIGHT_DIGITS = 100_000_000;
+
+  private byte[] bytes = new byte[INITIAL_BYTES];
+  private int rowStart;
+  private int position;
+  private int rowCount;
+
+  /** Text that would break the structure of a row. */
+  public static final class BrokenRowException extends IllegalArgumentException {
+    private static final long serialVersionUID = 1;
+
+    BrokenRowException(String message) {
+      super(message);
+    }
+  }
+
+  /**
+   * Appends a text column.
+   *
+   * @param name the column's name in the exception's message
+   * @throws BrokenRowException if the text has a line feed, or a tab without {@code allowsTabs}
+   */
+  public void appendText(byte[] source, int start, int end, boolean allowsTabs, String name) {
+    boolean hasLineFeed = Bytes.findByte(source, start, end, (byte) '\n') < end;
+    if (hasLineFeed || (!allowsTabs && Bytes.findByte(source, start, end, (byte) '\t') < end)) {
+      throw new BrokenRowException(
+          name
+              + " contains a "
+              + (hasLineFeed ? "line feed" : "tab")
+              + ", which would break the row: "
+              + Utf8.quoteExcerpt(source, start, end));
+    }
+    appendBytes(source, start, end - start);
+    bytes[position++] = '\t';
+  }
+
+  /** Appends a column that is known to contain neither a tab nor a line feed. */
+  void appendToken(String token) {
+    byte[] encoded = token.getBytes(StandardCharsets.UTF_8);
+    appendBytes(encoded, 0, encoded.length);
+    bytes[position++] = '\t';
+  }
+
+  public void appendLong(long value) {
+    reserveBytes(MAX_LONG_BYTES);
+    if (value < 0) {
+      bytes[position++] = '-';
+    }
+    appendUnsigned(value < 0 ? -value : value);
+    bytes[position++] = '\t';
+  }
+
+  private void appendUnsigned(long value) {
+    if (value >= 0 && value < EIGHT_DIGITS) {
+      long digits = spreadDigits(value);
+      int zeroCount = Long.numberOfTrailingZeros(digits | (1L << 56)) >>> 3;
+      Bytes.writeWord(bytes, position, (digits | (Bytes.LOW_BITS * '0')) >>> (8 * zeroCount));
+      position += Long.BYTES - zeroCount;
+    } else {
+      long quotient = (value >>> 1) / (EIGHT_DIGITS / 2);
+      appendUnsigned(quotient);
+      Bytes.writeWord(
+          bytes, position, spreadDigits(value - quotient * EIGHT_DIGITS) | (Bytes.LOW_BITS * '0'));
+      position += Long.BYTES;
+    }
+  }
+
+  /**
+   * Returns the 8 decimal digits of {@code value}, one in each byte, the most significant lowest.
+   */
+  private static long spreadDigits(long value) {
+    long quads = (value / 10_000) | ((value % 10_000) << 32);
+    // Each lane is divided by multiplying with the divisor's reciprocal.
+    long hundreds = ((quads * 10_486) >>> 20) & 0x0000007F0000007FL;
+    long pairs = hundreds | ((quads - 100 * hundreds) << 16);
+    long tens = ((pairs * 103) >>> 10) & 0x000F000F000F000FL;
+    return tens | ((pairs - 10 * tens) << 8);
+  }
+
+  /** Appends the columns of the unfinished row of {@code source}. */
+  public void appendColumns(RowBuffer source) {
+    appendBytes(source.bytes, source.rowStart, source.position - source.rowStart);
+  }
+
+  public void endRow() {
+    if (position == rowStart) {
+      appendToken("");
+    }
+    bytes[position - 1] = '\n';
+    rowStart = position;
+    rowCount++;
+  }
+
+  /** Removes the columns of the unfinished row. */
+  public void discardRow() {
+    position = rowStart;
+  }
+
+  /** Returns the columns of the unfinished row. */
+  public String getRowText() {
+    return new String(
+        bytes, rowStart, Math.max(0, position - rowStart - 1), StandardCharsets.UTF_8);
+  }
+
+  public boolean isFull() {
+    return rowStart >= FLUSH_BYTES;
+  }
+
+  /** Passes the finished rows to {@code sink} and empties the buffer. */
+  public void flushTo(RowSink sink) {
+    if (rowCount > 0) {
+      sink.writeRows(bytes, 0, rowStart, rowCount);
+    }
+    rowStart = 0;
+    position = 0;
+    rowCount = 0;
+  }
+
+  private void appendBytes(byte[] source, int start, int length) {
+    reserveBytes(length);
+    System.arraycopy(source, start, bytes, position, length);
+    position += length;
+  }
+
+  /** Makes room for {@code length} bytes and a word after them. */
+  private void reserveBytes(int length) {
+    if (length > bytes.length - position - Long.BYTES) {
+      int required = Math.addExact(position, length);
+      bytes = Arrays.copyOf(bytes, Math.addExact(required, Math.min(required, FLUSH_BYTES)));
+    }
+  }
+}

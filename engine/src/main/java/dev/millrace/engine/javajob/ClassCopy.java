@@ -1,0 +1,48 @@
+package dev.millrace.engine.javajob;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.invoke.MethodHandles;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.InvocationTargetException;
+import java.util.Objects;
+
+/**
+ * One job's private copy of an engine class. The JIT keeps one type profile for each call site, so
+ * a loop shared by all jobs would stop inlining user code and codecs after the second job.
+ *
+ * <p>The copy is a hidden class. The template therefore has one constructor, no nested classes or
+ * lambdas, and no field or method whose signature mentions the template itself.
+ *
+ * @param <T> the supertype through which instances are used
+ */
+final class ClassCopy<T> {
+  private final Class<T> supertype;
+  private final Constructor<?> constructor;
+
+  ClassCopy(Class<T> supertype, Class<? extends T> template) {
+    this.supertype = supertype;
+    try (InputStream input = template.getResourceAsStream(template.getSimpleName() + ".class")) {
+      byte[] classFile = Objects.requireNonNull(input).readAllBytes();
+      constructor =
+          MethodHandles.lookup()
+              .defineHiddenClass(classFile, true)
+              .lookupClass()
+              .getDeclaredConstructors()[0];
+    } catch (IOException | IllegalAccessException exception) {
+      throw new LinkageError("cannot copy " + template, exception);
+    }
+  }
+
+  T createInstance(Object... arguments) {
+    try {
+      return supertype.cast(constructor.newInstance(arguments));
+    } catch (ReflectiveOperationException exception) {
+      if (exception instanceof InvocationTargetException
+          && exception.getCause() instanceof Error error) {
+        throw error;
+      }
+      throw new LinkageError("cannot call " + constructor, exception);
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package dev.millrace.engine.javajob;
+
+import dev.millrace.api.Counter;
+import dev.millrace.engine.program.TaskContext;
+import dev.millrace.engine.program.TaskFailure;
+import java.util.HashMap;
+import java.util.Map;
+
+/** One job instance's counters, which can discard what the current input record added. */
+final class Counters {
+  private final TaskGuard guard;
+  private final Thread taskThread = Thread.currentThread();
+  private final Map<String, RevertibleCounter> counters = new HashMap<>();
+  private long recordNumber;
+
+  private final class RevertibleCounter implements Counter {
+    private long total;
+    private long totalBeforeRecord;
+    private long lastRecordNumber;
+
+    @Override
+    public void add(long amount) {
+      checkThread();
+      if (lastRecordNumber != recordNumber) {
+        lastRecordNumber = recordNumber;
+        totalBeforeRecord = total;
+      }
+      total += amount;
+    }
+  }
+
+  Counters(TaskGuard guard) {
+    this.guard = guard;
+  }
+
+  Counter getCounter(String name) {
+    checkThread();
+    Counter counter = counters.get(name);
+    return counter != null ? counter : createCounter(name);
+  }
+
+  private Counter createCounter(String name) {
+    try {
+      TaskContext.checkNewCounter(name, counters.size());
+    } catch (TaskFailure failure) {
+      guard.recordFailure(failure);
+      throw failure;
+    }
+    var counter = new RevertibleCounter();
+    counters.put(name, counter);
+    return counter;
+  }
+
+  /** Unlike output, counters remain usable in tearDown, after the guard has revoked access. */
+  private void checkThread() {
+    if (!taskThread.equals(Thread.currentThread())) {
+      guard.checkAccess();
+    }
+  }
+
+  void startRecord() {
+    recordNumber++;
+  }
+
+  void discardRecord() {
+    for (RevertibleCounter counter : counters.values()) {
+      if (counter.lastRecordNumber == recordNumber) {
+        counter.total = counter.totalBeforeRecord;
+      }
+    }
+  }
+
+  void addTo(TaskContext context) {
+    for (Map.Entry<String, RevertibleCounter> entry : counters.entrySet()) {
+      context.addToCounter(entry.getKey(), entry.getValue().total);
+    }
+  }
+}

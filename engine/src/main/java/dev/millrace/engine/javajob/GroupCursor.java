@@ -1,0 +1,124 @@
+package dev.millrace.engine.javajob;
+
+import dev.millrace.engine.codec.ColumnFormatter;
+import dev.millrace.engine.codec.Decoder;
+import dev.millrace.engine.codec.RowBuffer;
+import dev.millrace.engine.program.SortedRecords;
+import java.util.Arrays;
+
+/** Presents sorted records as groups: single keys, or runs of keys with equal leading columns. */
+final class GroupCursor {
+  private final TaskGuard guard;
+  private final SortedRecords input;
+  private final ColumnFormatter keyFormatter;
+  private final int groupColumnCount;
+  private final boolean groupsByPrefix;
+  private final Decoder decoder = new Decoder();
+  private byte[] key = new byte[64];
+  private int keyLength;
+  private int prefixLength;
+  private long groupNumber;
+  private boolean isGroupEnded = true;
+
+  /** Whether the input is already at the next group's first key. */
+  private boolean hasPendingKey;
+
+  private boolean isInputEnded;
+
+  GroupCursor(TaskGuard guard, SortedRecords input, JobCode code, boolean groupsByPrefix) {
+    this.guard = guard;
+    this.input = input;
+    this.keyFormatter = code.createKeyFormatter();
+    this.groupColumnCount = code.jobClass.groupColumnCount();
+    this.groupsByPrefix = groupsByPrefix;
+  }
+
+  boolean nextGroup() {
+    while (groupsByPrefix && !isGroupEnded) {
+      isGroupEnded = !nextKeyOfGroup();
+    }
+    groupNumber++;
+    if (isInputEnded || !(hasPendingKey || input.nextKey())) {
+      return false;
+    }
+    hasPendingKey = false;
+    isGroupEnded = false;
+    keyLength = input.getKeyLength();
+    if (keyLength > key.length - Long.BYTES) {
+      key = new byte[keyLength + keyLength / 8 + Long.BYTES];
+    }
+    System.arraycopy(input.getKeyBytes(), input.getKeyOffset(), key, 0, keyLength);
+    if (groupsByPrefix) {
+      prefixLength = keyFormatter.measureLeadingColumns(key, 0, keyLength, groupColumnCount);
+    }
+    return true;
+  }
+
+  /**
+   * Advances to the group's next value. User code is the caller, and may catch what this throws.
+   */
+  boolean nextValue() {
+    try {
+      while (!isGroupEnded) {
+        if (input.nextValue()) {
+          return true;
+        }
+        isGroupEnded = !(groupsByPrefix && nextKeyOfGroup());
+      }
+      return false;
+    } catch (RuntimeException | Error failure) {
+      guard.recordFailure(failure);
+      throw failure;
+    }
+  }
+
+  private boolean nextKeyOfGroup() {
+    isInputEnded = !input.nextKey();
+    if (isInputEnded) {
+      return false;
+    }
+    // Leading columns are self-delimiting, so equal bytes mean equal columns.
+    int offset = input.getKeyOffset();
+    int end = offset + Math.min(prefixLength, input.getKeyLength());
+    hasPendingKey = !Arrays.equals(key, 0, prefixLength, input.getKeyBytes(), offset, end);
+    return !hasPendingKey;
+  }
+
+  long getGroupNumber() {
+    return groupNumber;
+  }
+
+  void checkCurrent(long expectedGroupNumber) {
+    guard.checkAccess();
+    if (groupNumber != expectedGroupNumber) {
+      throw new IllegalStateException(
+          "a key's values can be read only during the call that received them");
+    }
+  }
+
+  /** Returns an array that starts with the group's first key. */
+  byte[] getKeyBytes() {
+    return key;
+  }
+
+  int getKeyLength() {
+    return keyLength;
+  }
+
+  Decoder openKey() {
+    return decoder.reset(key, 0, keyLength);
+  }
+
+  Decoder openValue() {
+    return decoder.reset(input.getValueBytes(), input.getValueOffset(), input.getValueLength());
+  }
+
+  void appendGroupColumns(RowBuffer row) {
+    keyFormatter.appendLeadingColumns(key, 0, keyLength, groupColumnCount, row);
+  }
+
+  /** Returns the group's first key, quoted for a message. */
+  String describeKey() {
+    return UserErrors.quoteText(keyFormatter.describeColumns(key, 0, keyLength));
+  }
+}

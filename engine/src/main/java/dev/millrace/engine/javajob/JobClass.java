@@ -1,0 +1,140 @@
+package dev.millrace.engine.javajob;
+
+import dev.millrace.api.GroupBy;
+import dev.millrace.api.Job;
+import dev.millrace.api.MapOnlyJob;
+import dev.millrace.api.Output;
+import dev.millrace.api.Partitioner;
+import dev.millrace.api.SumJob;
+import dev.millrace.engine.codec.DataType;
+import dev.millrace.engine.codec.TypeResolver;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * What a job's class declares.
+ *
+ * @param groupColumnCount the number of leading key columns that form a reduce group
+ * @param sumWidth the number of value columns of a sum job, or 0
+ */
+public record JobClass(
+    Constructor<?> constructor,
+    DataType keyType,
+    DataType valueType,
+    int groupColumnCount,
+    int sumWidth,
+    boolean hasCombiner) {
+
+  /**
+   * Inspects a class without running any of its code.
+   *
+   * @throws IllegalArgumentException with a message for the user, if it is not a valid job
+   */
+  public static JobClass inspect(Class<?> type) {
+    if (!Job.class.isAssignableFrom(type) || Modifier.isAbstract(type.getModifiers())) {
+      throw new IllegalArgumentException("it is not a concrete class that implements Job");
+    }
+    DataType keyType = TypeResolver.resolveTypeArgument(type, Job.class, 0, "key");
+    DataType valueType = TypeResolver.resolveTypeArgument(type, Job.class, 1, "value");
+    boolean hasCombiner = overridesMethod(type, "combine", Consumer.class);
+    checkPartitioner(type);
+    int sumWidth = 0;
+    if (SumJob.class.isAssignableFrom(type)) {
+      if (hasCombiner || overridesMethod(type, "reduce", Output.class)) {
+        throw new IllegalArgumentException(
+            "a SumJob cannot override reduce or combine; implement Job instead");
+      }
+      sumWidth = countSumColumns(valueType);
+    }
+    return new JobClass(
+        findConstructor(type),
+        keyType,
+        valueType,
+        countGroupColumns(type, keyType),
+        sumWidth,
+        hasCombiner);
+  }
+
+  public Class<?> getJavaClass() {
+    return constructor.getDeclaringClass();
+  }
+
+  public boolean isMapOnly() {
+    return MapOnlyJob.class.isAssignableFrom(getJavaClass());
+  }
+
+  boolean hasSecondarySort() {
+    return groupColumnCount < keyType.getColumns().size();
+  }
+
+  private static Constructor<?> findConstructor(Class<?> type) {
+    try {
+      Constructor<?> constructor = type.getDeclaredConstructor();
+      constructor.setAccessible(true);
+      return constructor;
+    } catch (NoSuchMethodException exception) {
+      throw new IllegalArgumentException("it has no constructor without parameters", exception);
+    }
+  }
+
+  private static boolean overridesMethod(Class<?> type, String name, Class<?> outputClass) {
+    try {
+      Class<?> owner =
+          type.getMethod(name, Object.class, Iterable.class, outputClass).getDeclaringClass();
+      return owner != Job.class && owner != SumJob.class;
+    } catch (NoSuchMethodException exception) {
+      throw new LinkageError("Job does not declare " + name, exception);
+    }
+  }
+
+  private static void checkPartitioner(Class<?> type) {
+    for (Method method : type.getMethods()) {
+      if (method.getName().equals("getPartition")
+          && method.getParameterCount() == 2
+          && !Partitioner.class.isAssignableFrom(type)) {
+        throw new IllegalArgumentException(
+            "it declares getPartition but does not implement Partitioner");
+      }
+    }
+  }
+
+  private static int countSumColumns(DataType valueType) {
+    List<DataType> columns = valueType.getColumns();
+    for (DataType column : columns.isEmpty() ? List.of(valueType) : columns) {
+      if (column.kind() != DataType.Kind.LONG) {
+        throw new IllegalArgumentException(
+            "a SumJob's value must be a Long or a record of longs, but "
+                + column.name()
+                + " has the type "
+                + column.javaClass().getSimpleName());
+      }
+    }
+    return columns.size();
+  }
+
+  private static int countGroupColumns(Class<?> type, DataType keyType) {
+    GroupBy groupBy = type.getAnnotation(GroupBy.class);
+    if (groupBy == null) {
+      return keyType.getColumns().size();
+    }
+    String[] names = groupBy.value();
+    List<DataType> components = keyType.components();
+    int columnCount = 0;
+    for (int index = 0; index < names.length; index++) {
+      if (index >= components.size()
+          || !components.get(index).name().equals(keyType.name() + "." + names[index])) {
+        throw new IllegalArgumentException(
+            "@GroupBy must name the leading components of a record key in order, but the component at index "
+                + index
+                + " is not \""
+                + names[index]
+                + "\"");
+      }
+      columnCount += components.get(index).getColumns().size();
+    }
+    return columnCount;
+  }
+}

@@ -1,0 +1,28 @@
+package dev.millrace.engine.javajob;
+
+import dev.millrace.api.Job;
+import dev.millrace.api.TextAccess;
+import java.net.MalformedURLException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Path;
+
+/** Gives a job its jar, the API and the JDK, but neither the engine nor the engine's libraries. */
+public final class JobClassLoader extends URLClassLoader {
+  /** Identifies the job's frames in a stack trace. */
+  static final String NAME = "job";
+
+  public JobClassLoader(Path jar) throws MalformedURLException {
+    super(NAME, new URL[] {jar.toUri().toURL()}, ClassLoader.getPlatformClassLoader());
+  }
+
+  @Override
+  protected Class<?> findClass(String name) throws ClassNotFoundException {
+    String packageName = name.substring(0, Math.max(0, name.lastIndexOf('.')));
+    if (packageName.equals(Job.class.getPackageName())
+        && !name.equals(TextAccess.class.getName())) {
+      return Job.class.getClassLoader().loadClass(name);
+    }
+    return super.findClass(name);
+  }
+}

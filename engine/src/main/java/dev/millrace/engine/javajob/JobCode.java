@@ -1,0 +1,38 @@
+package dev.millrace.engine.javajob;
+
+import dev.millrace.engine.codec.Codec;
+import dev.millrace.engine.codec.CodecGenerator;
+import dev.millrace.engine.codec.ColumnFormatter;
+import dev.millrace.engine.codec.Encoding;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The classes that are loaded, generated and copied for one job class. Holds no data of any job.
+ */
+final class JobCode {
+  final JobClass jobClass;
+
+  /** Whether a line or a view of it may be used after the map call that received it. */
+  final boolean mayRetainViews;
+
+  final Codec keyCodec;
+  final Codec valueCodec;
+  final Map<Class<?>, Codec> outputCodecs = new ConcurrentHashMap<>();
+  final ClassCopy<Runnable> mapLoop = new ClassCopy<>(Runnable.class, MapLoop.class);
+  final ClassCopy<Runnable> combineLoop = new ClassCopy<>(Runnable.class, CombineLoop.class);
+  final ClassCopy<Runnable> reduceLoop = new ClassCopy<>(Runnable.class, ReduceLoop.class);
+  final ClassCopy<ValuesFactory> groupValues =
+      new ClassCopy<>(ValuesFactory.class, GroupValues.class);
+
+  JobCode(JobClass jobClass, boolean mayRetainViews) {
+    this.jobClass = jobClass;
+    this.mayRetainViews = mayRetainViews;
+    this.keyCodec = CodecGenerator.generateCodec(jobClass.keyType(), Encoding.KEY);
+    this.valueCodec = CodecGenerator.generateCodec(jobClass.valueType(), Encoding.VALUE);
+  }
+
+  ColumnFormatter createKeyFormatter() {
+    return new ColumnFormatter(jobClass.keyType(), Encoding.KEY);
+  }
+}

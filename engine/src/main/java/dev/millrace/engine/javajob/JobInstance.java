@@ -1,0 +1,125 @@
+package dev.millrace.engine.javajob;
+
+import dev.millrace.api.Counter;
+import dev.millrace.api.Job;
+import dev.millrace.api.JobContext;
+import dev.millrace.api.SideFile;
+import dev.millrace.api.Text;
+import dev.millrace.engine.program.TaskContext;
+import dev.millrace.engine.program.TaskFailure;
+import java.lang.reflect.InvocationTargetException;
+import java.util.Map;
+import java.util.Objects;
+
+/** One instance of the user's class, its life cycle, and the context that it sees. */
+final class JobInstance implements JobContext {
+  final JobCode code;
+  final TaskContext context;
+  final TaskGuard guard;
+  final Counters counters;
+  final Job<Object, Object> job;
+  private final Phase phase;
+  private final Map<String, String> parameters;
+  private final SideFiles sideFiles;
+
+  @SuppressWarnings("unchecked") // The codecs check the classes of keys and values.
+  JobInstance(
+      JobCode code,
+      TaskContext context,
+      Phase phase,
+      Map<String, String> parameters,
+      SideFiles sideFiles) {
+    this.code = code;
+    this.context = context;
+    this.phase = phase;
+    this.parameters = parameters;
+    this.sideFiles = sideFiles;
+    this.guard = new TaskGuard(context);
+    this.counters = new Counters(guard);
+    try {
+      this.job = (Job<Object, Object>) code.jobClass.constructor().newInstance();
+    } catch (InvocationTargetException exception) {
+      throw guard.toFailure(
+          "The job's constructor failed", Objects.requireNonNull(exception.getCause()));
+    } catch (ReflectiveOperationException | Error thrown) {
+      throw guard.toFailure("The job's class failed to initialize", thrown);
+    }
+  }
+
+  /** Runs {@code loop} between the job's setUp and tearDown. */
+  void runLoop(Runnable loop) {
+    try {
+      job.setUp(this);
+    } catch (Throwable thrown) {
+      throw guard.toFailure("setUp failed", thrown);
+    }
+    try {
+      guard.throwIfFailed();
+      loop.run();
+    } catch (RuntimeException | Error failure) {
+      guard.recordFailure(failure);
+    }
+    guard.revokeAccess();
+    try {
+      job.tearDown();
+    } catch (Throwable thrown) {
+      throw guard.toFailure("tearDown failed", thrown);
+    }
+    guard.throwIfFailed();
+    // User code may have caught the interrupt of a cancellation and returned early.
+    context.checkCancelled();
+    sideFiles.checkUnmodified();
+    counters.addTo(context);
+  }
+
+  @Override
+  public Phase getPhase() {
+    return phase;
+  }
+
+  @Override
+  public int getTaskIndex() {
+    return context.getTaskIndex();
+  }
+
+  @Override
+  public String getParameter(String name) {
+    String value = parameters.get(name);
+    if (value == null) {
+      throw guard.failTask(
+          TaskFailure.Kind.INVALID_JOB, "The job needs --param " + name + "=VALUE");
+    }
+    return value;
+  }
+
+  @Override
+  public String getParameter(String name, String defaultValue) {
+    return parameters.getOrDefault(name, defaultValue);
+  }
+
+  @Override
+  public Counter getCounter(String name) {
+    return counters.getCounter(name);
+  }
+
+  @Override
+  public <T> T loadSideFile(String name, SideFile.Parser<T> parser) {
+    if (!sideFiles.containsFile(name)) {
+      throw guard.failTask(
+          TaskFailure.Kind.INVALID_JOB,
+          "The job needs the side file " + name + "; pass it with --file");
+    }
+    try {
+      return sideFiles.loadFile(name, parser);
+    } catch (Exception exception) {
+      TaskFailure failure = guard.toFailure("Cannot parse side file " + name, exception);
+      guard.recordFailure(failure);
+      throw failure;
+    }
+  }
+
+  @Override
+  public Map<Text, Text> loadLookupTable(String name) {
+    return loadSideFile(name, SideFiles::parseLookupTable);
+  }
+}

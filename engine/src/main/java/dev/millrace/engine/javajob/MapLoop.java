@@ -1,0 +1,158 @@
+package dev.millrace.engine.javajob;
+
+import dev.millrace.api.Counter;
+import dev.millrace.api.Emitter;
+import dev.millrace.api.Job;
+import dev.millrace.api.Line;
+import dev.millrace.api.internal.UnbalancedQuoteException;
+import dev.millrace.engine.codec.Codec;
+import dev.millrace.engine.line.LineBlock;
+import dev.millrace.engine.line.LineScanner;
+import dev.millrace.engine.program.InputSource;
+import dev.millrace.engine.program.RecordBatch;
+import dev.millrace.engine.program.RecordSink;
+import dev.millrace.engine.program.TaskContext;
+import dev.millrace.engine.program.TaskFailure;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Maps each line of a split and encodes what the job emits. This is a {@link ClassCopy} template.
+ */
+final class MapLoop implements Runnable, Emitter<Object, Object> {
+  private final Job<Object, Object> job;
+  private final TaskContext context;
+  private final TaskGuard guard;
+  private final Counters counters;
+  private final LineScanner scanner;
+  private final RecordSink sink;
+  private final Codec keyCodec;
+  private final Codec valueCodec;
+  private final int sumWidth;
+  private final @Nullable KeyPartitioner partitioner;
+  private final RecordBatch batch;
+
+  /** Whether the current line may yet be skipped, so that its records must stay in the batch. */
+  private boolean isBatchDiscardable;
+
+  private long inputRecordCount;
+
+  MapLoop(JobInstance instance, InputSource input, RecordSink sink) {
+    this.job = instance.job;
+    this.context = instance.context;
+    this.guard = instance.guard;
+    this.counters = instance.counters;
+    this.scanner = new LineScanner(input, !instance.code.mayRetainViews);
+    this.sink = sink;
+    this.keyCodec = instance.code.keyCodec;
+    this.valueCodec = instance.code.valueCodec;
+    this.sumWidth = instance.code.jobClass.sumWidth();
+    this.partitioner = KeyPartitioner.createIfNeeded(instance);
+    this.batch = new RecordBatch(context.getPartitionCount(), sumWidth);
+    this.isBatchDiscardable = context.getMaxBadRecords() > 0;
+  }
+
+  @Override
+  public void run() {
+    for (LineBlock block = scanner.readBlock(); block != null; block = scanner.readBlock()) {
+      context.checkCancelled();
+      mapBlock(block);
+    }
+    context.addInputRecords(inputRecordCount);
+    isBatchDiscardable = false;
+    try {
+      job.finishMap(this);
+    } catch (Throwable thrown) {
+      throw guard.toFailure("finishMap failed", thrown);
+    }
+    guard.throwIfFailed();
+    batch.flushTo(sink);
+  }
+
+  private void mapBlock(LineBlock block) {
+    int lineIndex = 0;
+    while (lineIndex < block.getLineCount()) {
+      lineIndex = fillBatch(block, lineIndex);
+      guard.throwIfFailed();
+      if (batch.isFull()) {
+        batch.flushTo(sink);
+      }
+    }
+  }
+
+  /** Maps lines until the batch is full or the block ends; returns the next line's index. */
+  private int fillBatch(LineBlock block, int lineIndex) {
+    for (; lineIndex < block.getLineCount() && !batch.isFull(); lineIndex++) {
+      if (!block.isLineEmpty(lineIndex)) {
+        int committedCount = batch.getRecordCount();
+        inputRecordCount++;
+        counters.startRecord();
+        try {
+          job.map(block.getLine(lineIndex), this);
+          block.checkRecordComplete(lineIndex);
+        } catch (Throwable thrown) {
+          skipOrFail(block, lineIndex, thrown);
+          batch.truncate(committedCount);
+          counters.discardRecord();
+        }
+      }
+    }
+    return lineIndex;
+  }
+
+  private void skipOrFail(LineBlock block, int lineIndex, Throwable thrown) {
+    guard.throwIfEngineFault(thrown);
+    Line line = block.getLine(lineIndex);
+    try {
+      block.checkRecordComplete(lineIndex);
+    } catch (UnbalancedQuoteException exception) {
+      throw createFailure(
+          block, line, thrown instanceof UnbalancedQuoteException ? thrown : exception);
+    }
+    // An Error, such as a stack overflow, need not recur for the same record in another attempt.
+    boolean isSkippable =
+        thrown instanceof Exception && !(thrown instanceof UnbalancedQuoteException);
+    if (!isSkippable
+        || !context.trySkipRecord(
+            block.getUri(),
+            line.getOffset(),
+            line.toByteArray(),
+            UserErrors.describeReason(thrown))) {
+      throw createFailure(block, line, thrown);
+    }
+  }
+
+  private TaskFailure createFailure(LineBlock block, Line line, Throwable thrown) {
+    return UserErrors.createBadRecordFailure(
+        block.getUri(), line.getOffset(), line.toByteArray(), thrown, context.getBadRecordCount());
+  }
+
+  @Override
+  public void emit(Object key, Object value) {
+    guard.checkAccess();
+    int keyStart = batch.getByteCount();
+    int keyEnd = keyCodec.encode(key, batch, keyStart);
+    int partition =
+        partitioner == null
+            ? 0
+            : partitioner.getPartition(batch.getBytes(), keyStart, keyEnd - keyStart);
+    // The record is committed last, so an exception that the job catches leaves nothing behind.
+    int valueEnd = keyEnd;
+    if (sumWidth > 0) {
+      valueCodec.storeSums(value, batch.reserveSums(), batch.getRecordCount() * sumWidth);
+    } else {
+      valueEnd = valueCodec.encode(value, batch, keyEnd);
+    }
+    batch.commitRecord(keyEnd, valueEnd);
+    if (partitioner != null) {
+      batch.setLastPartition(partition);
+    }
+    if (batch.isOverfull() && !isBatchDiscardable) {
+      guard.flushBatch(batch, sink);
+    }
+  }
+
+  @Override
+  public Counter getCounter(String name) {
+    return counters.getCounter(name);
+  }
+}

@@ -1,0 +1,146 @@
+package dev.millrace.engine.javajob;
+
+import dev.millrace.api.Counter;
+import dev.millrace.api.Job;
+import dev.millrace.api.Output;
+import dev.millrace.engine.codec.Codec;
+import dev.millrace.engine.codec.ObjectFormatter;
+import dev.millrace.engine.codec.RowBuffer;
+import dev.millrace.engine.program.RowSink;
+import dev.millrace.engine.program.SortedRecords;
+import dev.millrace.engine.program.TaskContext;
+import dev.millrace.engine.program.TaskFailure;
+import org.jspecify.annotations.Nullable;
+
+/** Reduces each group of a partition and formats its rows. This is a {@link ClassCopy} template. */
+final class ReduceLoop implements Runnable, Output {
+  private final Job<Object, Object> job;
+  private final TaskContext context;
+  private final TaskGuard guard;
+  private final Counters counters;
+  private final Codec keyCodec;
+  private final @Nullable KeyPartitioner partitioner;
+  private final RowSink sink;
+  private final GroupCursor cursor;
+  private final ValuesFactory valuesFactory;
+  private final ObjectFormatter formatter;
+  private final RowBuffer rows = new RowBuffer();
+
+  /** Formatted at the group's first row: a key without rows need not be writable. */
+  private final RowBuffer keyColumns = new RowBuffer();
+
+  private boolean isKeyFormatted;
+
+  ReduceLoop(JobInstance instance, SortedRecords input, RowSink sink) {
+    JobCode code = instance.code;
+    this.job = instance.job;
+    this.context = instance.context;
+    this.guard = instance.guard;
+    this.counters = instance.counters;
+    this.keyCodec = code.keyCodec;
+    this.partitioner = KeyPartitioner.createIfNeeded(instance);
+    this.sink = sink;
+    this.cursor = new GroupCursor(guard, input, code, code.jobClass.hasSecondarySort());
+    this.valuesFactory = code.groupValues.createInstance(cursor, code.valueCodec);
+    this.formatter = new ObjectFormatter(code.outputCodecs);
+  }
+
+  @Override
+  public void run() {
+    while (cursor.nextGroup()) {
+      reduceGroup();
+    }
+    rows.flushTo(sink);
+  }
+
+  private void reduceGroup() {
+    context.checkCancelled();
+    isKeyFormatted = false;
+    try {
+      if (partitioner != null) {
+        partitioner.checkPartition(
+            cursor.getKeyBytes(), cursor.getKeyLength(), context.getTaskIndex());
+      }
+      job.reduce(keyCodec.decode(cursor.openKey()), valuesFactory.createValues(), this);
+    } catch (Throwable thrown) {
+      throw guard.toFailure("reduce failed for key " + cursor.describeKey(), thrown);
+    }
+    guard.throwIfFailed();
+  }
+
+  @Override
+  public void write() {
+    startRow();
+    endRow();
+  }
+
+  @Override
+  public void write(long value) {
+    startRow();
+    rows.appendLong(value);
+    endRow();
+  }
+
+  @Override
+  public void write(Object value) {
+    startRow();
+    appendObject(value, true);
+    endRow();
+  }
+
+  @Override
+  public void write(Object first, Object second, Object... remaining) {
+    startRow();
+    appendObject(first, false);
+    appendObject(second, false);
+    for (Object column : remaining) {
+      appendObject(column, false);
+    }
+    endRow();
+  }
+
+  @Override
+  public Counter getCounter(String name) {
+    return counters.getCounter(name);
+  }
+
+  private void startRow() {
+    guard.checkAccess();
+    if (!isKeyFormatted) {
+      formatKey();
+    }
+    rows.discardRow();
+    rows.appendColumns(keyColumns);
+  }
+
+  private void formatKey() {
+    try {
+      keyColumns.discardRow();
+      cursor.appendGroupColumns(keyColumns);
+      isKeyFormatted = true;
+    } catch (IllegalArgumentException exception) {
+      throw failRow(exception);
+    }
+  }
+
+  private void appendObject(Object value, boolean allowsTabs) {
+    try {
+      formatter.appendObject(value, allowsTabs, rows);
+    } catch (IllegalArgumentException exception) {
+      throw failRow(exception);
+    }
+  }
+
+  private void endRow() {
+    rows.endRow();
+    if (rows.isFull()) {
+      guard.flushRows(rows, sink);
+    }
+  }
+
+  private TaskFailure failRow(IllegalArgumentException exception) {
+    TaskFailure failure = UserErrors.createRowFailure(cursor.describeKey(), exception);
+    guard.recordFailure(failure);
+    return failure;
+  }
+}

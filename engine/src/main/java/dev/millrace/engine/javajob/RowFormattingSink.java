@@ -1,0 +1,59 @@
+package dev.millrace.engine.javajob;
+
+import dev.millrace.engine.codec.ColumnFormatter;
+import dev.millrace.engine.codec.Encoding;
+import dev.millrace.engine.codec.RowBuffer;
+import dev.millrace.engine.codec.RowBuffer.BrokenRowException;
+import dev.millrace.engine.program.RecordBatch;
+import dev.millrace.engine.program.RecordSink;
+import dev.millrace.engine.program.RowSink;
+
+/** Writes the records of a map-only job as rows. */
+final class RowFormattingSink implements RecordSink {
+  private final RowSink sink;
+  private final ColumnFormatter keyFormatter;
+  private final ColumnFormatter valueFormatter;
+  private final int sumWidth;
+  private final RowBuffer rows = new RowBuffer();
+
+  RowFormattingSink(JobCode code, RowSink sink) {
+    this.sink = sink;
+    this.keyFormatter = code.createKeyFormatter();
+    this.valueFormatter = new ColumnFormatter(code.jobClass.valueType(), Encoding.VALUE);
+    this.sumWidth = code.jobClass.sumWidth();
+  }
+
+  @Override
+  public void writeBatch(RecordBatch batch) {
+    for (int index = 0; index < batch.getRecordCount(); index++) {
+      try {
+        appendRow(batch, index);
+      } catch (BrokenRowException exception) {
+        String key =
+            keyFormatter.describeColumns(
+                batch.getBytes(), batch.getKeyOffset(index), batch.getKeyLength(index));
+        throw UserErrors.createRowFailure(UserErrors.quoteText(key), exception);
+      }
+      if (rows.isFull()) {
+        flushRows();
+      }
+    }
+  }
+
+  void flushRows() {
+    rows.flushTo(sink);
+  }
+
+  private void appendRow(RecordBatch batch, int index) {
+    keyFormatter.appendColumns(
+        batch.getBytes(), batch.getKeyOffset(index), batch.getKeyLength(index), rows);
+    if (sumWidth == 0) {
+      valueFormatter.appendColumns(
+          batch.getBytes(), batch.getValueOffset(index), batch.getValueLength(index), rows);
+    }
+    for (int column = 0; column < sumWidth; column++) {
+      rows.appendLong(batch.getSums()[index * sumWidth + column]);
+    }
+    rows.endRow();
+  }
+}

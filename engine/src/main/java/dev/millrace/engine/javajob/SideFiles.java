@@ -1,0 +1,122 @@
+package dev.millrace.engine.javajob;
+
+import dev.millrace.api.SideFile;
+import dev.millrace.api.Text;
+import dev.millrace.api.TextAccess;
+import dev.millrace.api.internal.Bytes;
+import dev.millrace.api.internal.Utf8;
+import dev.millrace.engine.program.TaskFailure;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One job's side files, and their parsed forms that its tasks in this process share. */
+final class SideFiles {
+  private record ParsedFile(Object value, int elementCount) {}
+
+  private record LocalFile(Path path) implements SideFile {
+    @Override
+    public Path getPath() {
+      return path;
+    }
+
+    @Override
+    public List<Text> readLines() throws IOException {
+      byte[] bytes = Files.readAllBytes(path);
+      List<Text> lines = new ArrayList<>();
+      int start = Math.max(0, Utf8.matchPrefix(bytes, 0, bytes.length, "\uFEFF"));
+      while (start < bytes.length) {
+        int lineFeed = Bytes.findByte(bytes, start, bytes.length, (byte) '\n');
+        int end = Bytes.findByte(bytes, start, lineFeed, (byte) '\r');
+        if (end < lineFeed - 1) {
+          throw new IOException(
+              "byte " + end + " is a CR without an LF; lines must end with LF or CRLF");
+        }
+        if (end > start) {
+          Utf8.checkValid(bytes, start, end);
+          lines.add(TextAccess.wrapBytes(bytes, start, end));
+        }
+        start = lineFeed + 1;
+      }
+      return Collections.unmodifiableList(lines);
+    }
+  }
+
+  private final Path directory;
+
+  /** Keyed by the file's name and the parser's class. */
+  private final Map<Map.Entry<String, Class<?>>, ParsedFile> parsedFiles = new HashMap<>();
+
+  SideFiles(Path directory) {
+    this.directory = directory;
+  }
+
+  boolean containsFile(String name) {
+    return !name.contains("/") && Files.isRegularFile(directory.resolve(name));
+  }
+
+  @SuppressWarnings("unchecked") // The value came from a parser of the same class.
+  synchronized <T> T loadFile(String name, SideFile.Parser<T> parser) throws Exception {
+    Map.Entry<String, Class<?>> key = Map.entry(name, parser.getClass());
+    ParsedFile parsed = parsedFiles.get(key);
+    if (parsed != null) {
+      return (T) parsed.value();
+    }
+    T value = parser.parse(new LocalFile(directory.resolve(name)));
+    if (isStateless(parser.getClass())) {
+      parsedFiles.put(key, new ParsedFile(value, countElements(value)));
+    }
+    return value;
+  }
+
+  /** Fails the task if it added to or removed from a shared collection. */
+  synchronized void checkUnmodified() {
+    for (var entry : parsedFiles.entrySet()) {
+      if (countElements(entry.getValue().value()) != entry.getValue().elementCount()) {
+        throw new TaskFailure(
+            TaskFailure.Kind.INVALID_JOB,
+            "The job modified the parsed side file "
+                + entry.getKey().getKey()
+                + ", which tasks share; modify a copy");
+      }
+    }
+  }
+
+  static Map<Text, Text> parseLookupTable(SideFile file) throws IOException {
+    Map<Text, Text> table = new LinkedHashMap<>();
+    for (Text line : file.readLines()) {
+      Text key = line.getField(0);
+      if (key.getByteCount() == line.getByteCount()) {
+        throw new IOException("line " + UserErrors.quoteText(line.toString()) + " has no tab");
+      }
+      Text value =
+          TextAccess.wrapBytes(
+              TextAccess.getBytes(line), TextAccess.getEnd(key) + 1, TextAccess.getEnd(line));
+      Text previous = table.put(key, value);
+      if (previous != null && !previous.equals(value)) {
+        throw new IOException(
+            "key " + UserErrors.quoteText(key.toString()) + " has two different values");
+      }
+    }
+    return Collections.unmodifiableMap(table);
+  }
+
+  private static boolean isStateless(Class<?> parserClass) {
+    return parserClass.getSuperclass() == Object.class
+        && parserClass.getDeclaredFields().length == 0;
+  }
+
+  private static int countElements(Object value) {
+    if (value instanceof Map<?, ?> map) {
+      return map.size();
+    }
+    return value instanceof Collection<?> collection ? collection.size() : 0;
+  }
+}

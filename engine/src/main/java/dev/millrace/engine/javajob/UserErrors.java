@@ -1,0 +1,79 @@
+package dev.millrace.engine.javajob;
+
+import dev.millrace.api.internal.Utf8;
+import dev.millrace.engine.program.TaskFailure;
+import java.nio.charset.StandardCharsets;
+
+/**
+ * Describes what user code threw: the cause and the job's own stack frames, without the engine's.
+ */
+final class UserErrors {
+  private static final int MAX_FRAME_COUNT = 8;
+  private static final int MAX_CAUSE_COUNT = 4;
+  private static final int MAX_REASON_LENGTH = 1000;
+
+  private UserErrors() {}
+
+  static TaskFailure createFailure(String summary, Throwable thrown) {
+    return createFailure(summary, thrown, "");
+  }
+
+  private static TaskFailure createFailure(String summary, Throwable thrown, String details) {
+    var message = new StringBuilder(summary).append(": ").append(describeReason(thrown));
+    appendFrames(message.append(details), thrown);
+    Throwable cause = thrown.getCause();
+    for (int count = 0; cause != null && count < MAX_CAUSE_COUNT; count++) {
+      appendFrames(message.append("\n  caused by ").append(describeReason(cause)), cause);
+      cause = cause.getCause();
+    }
+    return new TaskFailure(TaskFailure.Kind.USER_CODE, message.toString(), thrown);
+  }
+
+  /** The command line recognizes the start of this message and adds a replay command. */
+  static TaskFailure createBadRecordFailure(
+      String uri, long offset, byte[] line, Throwable thrown, long skippedCount) {
+    String details = "\n  record: " + Utf8.quoteExcerpt(line, 0, line.length);
+    if (skippedCount > 0) {
+      details += "\n  bad records already skipped in this split: " + skippedCount;
+    }
+    return createFailure("Bad record in " + uri + " at offset " + offset, thrown, details);
+  }
+
+  static TaskFailure createRowFailure(String quotedKey, Throwable thrown) {
+    return createFailure("Cannot write a row for key " + quotedKey, thrown);
+  }
+
+  /** Returns the exception's class and message as one line. */
+  static String describeReason(Throwable thrown) {
+    String reason = thrown.getClass().getSimpleName();
+    if (thrown.getMessage() != null) {
+      reason += ": " + thrown.getMessage();
+    }
+    if (reason.length() > MAX_REASON_LENGTH) {
+      reason = reason.substring(0, MAX_REASON_LENGTH) + "...";
+    }
+    return reason.replaceAll("\\p{Cc}", " ");
+  }
+
+  static String quoteText(String text) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    return Utf8.quoteExcerpt(bytes, 0, bytes.length);
+  }
+
+  private static void appendFrames(StringBuilder message, Throwable thrown) {
+    int frameCount = 0;
+    for (StackTraceElement frame : thrown.getStackTrace()) {
+      if (JobClassLoader.NAME.equals(frame.getClassLoaderName())
+          && frameCount++ < MAX_FRAME_COUNT) {
+        message
+            .append("\n  at ")
+            .append(
+                new StackTraceElement(
+                    frame.getClassName(),
+                    frame.getMethodName(),
+                    frame.getFileName(),
+                    frame.getLineNumber()));
+      }
+    }
+  }
+}

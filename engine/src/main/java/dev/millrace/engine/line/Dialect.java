@@ -1,0 +1,29 @@
+package dev.millrace.engine.line;
+
+/**
+ * A way to split lines into fields, packed in an int: a delimiter and whether CSV quoting applies.
+ */
+final class Dialect {
+  /** No fields are indexed. */
+  static final int NONE = -1;
+
+  private static final int CSV_FLAG = 1 << Character.SIZE;
+
+  private Dialect() {}
+
+  static int ofDelimited(char delimiter) {
+    return delimiter;
+  }
+
+  static int ofCsv(char delimiter) {
+    return CSV_FLAG | delimiter;
+  }
+
+  static boolean isCsv(int dialect) {
+    return dialect >= CSV_FLAG;
+  }
+
+  static char getDelimiter(int dialect) {
+    return (char) dialect;
+  }
+}

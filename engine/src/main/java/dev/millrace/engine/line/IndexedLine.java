@@ -1,0 +1,176 @@
+package dev.millrace.engine.line;
+
+import dev.millrace.api.Line;
+import dev.millrace.api.Text;
+import dev.millrace.api.TextAccess;
+import dev.millrace.api.internal.ByteRange;
+import dev.millrace.api.internal.Bytes;
+import dev.millrace.api.internal.JsonObject;
+import java.util.Arrays;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A line that reads its fields from its block's index, or scans for them if that does not apply.
+ */
+final class IndexedLine implements Line {
+  private final LineBlock block;
+
+  /** The index, in the block's positions, of the separator before the line. */
+  private final int firstSeparator;
+
+  private final int indexedFieldCount;
+  private final int end;
+  private @Nullable JsonObject jsonObject;
+
+  IndexedLine(LineBlock block, int firstSeparator, int indexedFieldCount, int end) {
+    this.block = block;
+    this.firstSeparator = firstSeparator;
+    this.indexedFieldCount = indexedFieldCount;
+    this.end = end;
+  }
+
+  @Override
+  public Text getText() {
+    return wrapRange(block.checkUtf8(ByteRange.of(getStart(), end)));
+  }
+
+  @Override
+  public Text getField(int index) {
+    return getField('\t', index);
+  }
+
+  @Override
+  public Text getField(String name) {
+    return getField('\t', name);
+  }
+
+  @Override
+  public Text getField(char delimiter, String name) {
+    return getField(delimiter, block.file.getColumnIndex(Dialect.ofDelimited(delimiter), name));
+  }
+
+  @Override
+  public Text getField(char delimiter, int index) {
+    int fieldStart;
+    int fieldEnd;
+    if (isIndexed(Dialect.ofDelimited(delimiter), index)) {
+      fieldStart = getFieldStart(index);
+      fieldEnd = getFieldEnd(index);
+    } else {
+      long range = block.scanField(getStart(), end, delimiter, index);
+      fieldStart = ByteRange.getStart(range);
+      fieldEnd = ByteRange.getEnd(range);
+    }
+    return TextAccess.wrapBytes(block.bytes, fieldStart, fieldEnd);
+  }
+
+  @Override
+  public int getFieldCount() {
+    if (block.dialect == Dialect.ofDelimited('\t')) {
+      return indexedFieldCount;
+    }
+    int fieldCount = 1;
+    for (int index = getStart(); index < end; index++) {
+      fieldCount += block.bytes[index] == '\t' ? 1 : 0;
+    }
+    return fieldCount;
+  }
+
+  @Override
+  public Text getCsvField(int index) {
+    return getCsvField(',', index);
+  }
+
+  @Override
+  public Text getCsvField(String name) {
+    return getCsvField(',', name);
+  }
+
+  @Override
+  public Text getCsvField(char delimiter, String name) {
+    return getCsvField(delimiter, block.file.getColumnIndex(Dialect.ofCsv(delimiter), name));
+  }
+
+  @Override
+  public Text getCsvField(char delimiter, int index) {
+    block.file.isCsv = true;
+    long range =
+        isIndexed(Dialect.ofCsv(delimiter), index)
+            ? removeQuotes(block, getFieldStart(index), getFieldEnd(index))
+            : block.scanCsvField(getStart(), end, delimiter, index);
+    return TextAccess.wrapCsvField(block.bytes, range);
+  }
+
+  private static long removeQuotes(LineBlock block, int start, int end) {
+    if (block.bytes[start] != '"') {
+      return ByteRange.of(start, end);
+    }
+    boolean isEscaped =
+        block.hasEscapedQuotes && Bytes.findByte(block.bytes, start + 1, end, (byte) '"') < end - 1;
+    return ByteRange.of(start + 1, end - 1, isEscaped);
+  }
+
+  @Override
+  public Text getJsonField(String name) {
+    return TextAccess.wrapJsonValue(block.bytes, block.checkUtf8(getJsonObject().getMember(name)));
+  }
+
+  @Override
+  public Optional<Text> findJsonField(String name) {
+    long range = getJsonObject().findMember(name);
+    return range == ByteRange.ABSENT
+        ? Optional.empty()
+        : Optional.of(TextAccess.wrapJsonValue(block.bytes, block.checkUtf8(range)));
+  }
+
+  private JsonObject getJsonObject() {
+    JsonObject parsed = jsonObject;
+    if (parsed == null) {
+      block.file.requestedDialect = Dialect.NONE;
+      parsed = JsonObject.parse(block.bytes, getStart(), end);
+      jsonObject = parsed;
+    }
+    return parsed;
+  }
+
+  @Override
+  public String getInputPath() {
+    return block.file.path;
+  }
+
+  @Override
+  public long getOffset() {
+    return block.baseOffset + getStart();
+  }
+
+  @Override
+  public byte[] toByteArray() {
+    return Arrays.copyOfRange(block.bytes, getStart(), end);
+  }
+
+  @Override
+  public String toString() {
+    return getText().toString();
+  }
+
+  private boolean isIndexed(int dialect, int index) {
+    return block.dialect == dialect && index >= 0 && index < indexedFieldCount;
+  }
+
+  private int getStart() {
+    return getFieldStart(0);
+  }
+
+  private int getFieldStart(int index) {
+    return block.positions[firstSeparator + index] + 1;
+  }
+
+  private int getFieldEnd(int index) {
+    return Math.min(end, block.positions[firstSeparator + index + 1]);
+  }
+
+  private Text wrapRange(long range) {
+    return TextAccess.wrapBytes(block.bytes, ByteRange.getStart(range), ByteRange.getEnd(range));
+  }
+}

@@ -1,0 +1,140 @@
+package dev.millrace.engine.line;
+
+import dev.millrace.api.internal.Bytes;
+import dev.millrace.api.internal.Utf8;
+import dev.millrace.engine.line.CsvMasks.Quoting;
+import dev.millrace.engine.program.InputChunk;
+import dev.millrace.engine.program.InputSource;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Divides a split's chunks into cache-sized blocks of whole lines, and indexes each block. */
+public final class LineScanner {
+  private static final int BLOCK_BYTES = 16 << 10;
+
+  /** A longer line has no field index, whose size could be four times that of the line. */
+  private static final int MAX_INDEXED_LINE_BYTES = 1 << 20;
+
+  private final InputSource input;
+  private final boolean reusesBuffers;
+  private final SeparatorIndex index = new SeparatorIndex();
+  private long[] lineFeeds = {};
+  private long[] delimiters = {};
+  private long[] quotes = {};
+  private long[] carriageReturns = {};
+  private @Nullable InputChunk chunk;
+  private @Nullable FileState file;
+  private byte[] bytes = {};
+  private int position;
+
+  /**
+   * Creates a scanner.
+   *
+   * @param reusesBuffers whether nothing refers to a block's lines once the next block is read
+   */
+  public LineScanner(InputSource input, boolean reusesBuffers) {
+    this.input = input;
+    this.reusesBuffers = reusesBuffers;
+  }
+
+  /** Returns the next block, or null at the end of the split. */
+  public @Nullable LineBlock readBlock() {
+    while (chunk == null || file == null || position == chunk.end()) {
+      if (chunk != null && reusesBuffers) {
+        input.recycle(chunk);
+      }
+      chunk = input.readChunk();
+      if (chunk == null) {
+        return null;
+      }
+      startChunk(chunk);
+    }
+    return scanBlock(chunk, file);
+  }
+
+  private void startChunk(InputChunk next) {
+    if (file == null || !file.uri.equals(next.path())) {
+      file = new FileState(next, file == null ? Dialect.ofDelimited('\t') : file.requestedDialect);
+    }
+    int paddedEnd = next.end() + InputChunk.PADDING_BYTES;
+    bytes =
+        next.bytes().length >= paddedEnd ? next.bytes() : Arrays.copyOf(next.bytes(), paddedEnd);
+    position = next.start();
+  }
+
+  private LineBlock scanBlock(InputChunk chunk, FileState file) {
+    int start = position;
+    long baseOffset = chunk.fileOffset() - chunk.start();
+    int length = matchLineFeeds(start, Math.min(BLOCK_BYTES, chunk.end() - start));
+    if (length == 0) {
+      length = Bytes.findByte(bytes, start, chunk.end(), (byte) '\n') + 1 - start;
+      if (length > MAX_INDEXED_LINE_BYTES) {
+        position = start + length;
+        boolean isValid = Utf8.isValid(bytes, start, position);
+        return new LineBlock(
+            bytes,
+            baseOffset,
+            file,
+            SeparatorIndex.ofLine(start, position - 1),
+            Dialect.NONE,
+            isValid,
+            false);
+      }
+      matchLineFeeds(start, length);
+    }
+    position = start + length;
+    int groupCount = Math.ceilDiv(length, Long.SIZE);
+    boolean isValid =
+        ByteMatcher.isAscii(bytes, start, groupCount) || Utf8.isValid(bytes, start, position);
+    int dialect = isValid ? file.requestedDialect : Dialect.NONE;
+    Quoting quoting =
+        dialect == Dialect.NONE ? Quoting.SIMPLE : matchDelimiters(start, length, dialect);
+    if (quoting == Quoting.IRREGULAR) {
+      dialect = Dialect.NONE;
+    }
+    index.build(start, lineFeeds, dialect == Dialect.NONE ? lineFeeds : delimiters, groupCount);
+    return new LineBlock(
+        bytes,
+        baseOffset,
+        file,
+        reusesBuffers ? index : index.copy(),
+        dialect,
+        isValid,
+        quoting == Quoting.ESCAPED);
+  }
+
+  /** Matches the line feeds of a range; returns the length up to and including the last, or 0. */
+  private int matchLineFeeds(int start, int length) {
+    int groupCount = Math.ceilDiv(length, Long.SIZE);
+    if (groupCount > lineFeeds.length) {
+      lineFeeds = new long[groupCount];
+      delimiters = new long[groupCount];
+      quotes = new long[groupCount];
+      carriageReturns = new long[groupCount];
+    }
+    matchRange(start, length, '\n', lineFeeds);
+    for (int group = groupCount - 1; group >= 0; group--) {
+      if (lineFeeds[group] != 0) {
+        return (group + 1) * Long.SIZE - Long.numberOfLeadingZeros(lineFeeds[group]);
+      }
+    }
+    return 0;
+  }
+
+  private Quoting matchDelimiters(int start, int length, int dialect) {
+    matchRange(start, length, Dialect.getDelimiter(dialect), delimiters);
+    if (!Dialect.isCsv(dialect)) {
+      return Quoting.SIMPLE;
+    }
+    matchRange(start, length, '"', quotes);
+    matchRange(start, length, '\r', carriageReturns);
+    return CsvMasks.removeQuotedDelimiters(
+        delimiters, quotes, lineFeeds, carriageReturns, Math.ceilDiv(length, Long.SIZE));
+  }
+
+  private void matchRange(int start, int length, char target, long[] masks) {
+    int groupCount = Math.ceilDiv(length, Long.SIZE);
+    ByteMatcher.matchBytes(bytes, start, groupCount, target, masks);
+    masks[groupCount - 1] &= -1L >>> (groupCount * Long.SIZE - length);
+  }
+}

@@ -1,0 +1,71 @@
+package dev.millrace.engine.line;
+
+import java.util.Arrays;
+
+/** The positions of a block's delimiters and line feeds. */
+final class SeparatorIndex {
+  private static final int UNROLLED_COUNT = 8;
+
+  /** Ascending indexes into the block's bytes. The first is that of the byte before the block. */
+  int[] positions = {};
+
+  /** For each line, and for the block's end, the index in positions of the separator before it. */
+  int[] lineBoundaries = {};
+
+  int lineCount;
+
+  static SeparatorIndex ofLine(int start, int lineFeedPosition) {
+    var index = new SeparatorIndex();
+    index.positions = new int[] {start - 1, lineFeedPosition};
+    index.lineBoundaries = new int[] {0, 1};
+    index.lineCount = 1;
+    return index;
+  }
+
+  SeparatorIndex copy() {
+    var copy = new SeparatorIndex();
+    copy.positions = Arrays.copyOf(positions, lineBoundaries[lineCount] + 1);
+    copy.lineBoundaries = Arrays.copyOf(lineBoundaries, lineCount + 1);
+    copy.lineCount = lineCount;
+    return copy;
+  }
+
+  /** Replaces the index by that of the block at {@code start}, given its match masks. */
+  void build(int start, long[] lineFeeds, long[] delimiters, int groupCount) {
+    int capacity = groupCount * Long.SIZE + 2 * UNROLLED_COUNT;
+    if (positions.length < capacity) {
+      positions = new int[capacity + capacity / 8];
+      lineBoundaries = new int[positions.length];
+    }
+    int[] positions = this.positions;
+    int[] lineBoundaries = this.lineBoundaries;
+    positions[0] = start - 1;
+    int positionCount = 1;
+    int boundaryCount = 1;
+    // Entries are written before it is known that they exist, and overwritten if they do not. That
+    // is cheaper than the branch mispredictions of a loop over each mask's bits.
+    for (int group = 0; group < groupCount; group++) {
+      long lineFeedMask = lineFeeds[group];
+      long separators = lineFeedMask | delimiters[group];
+      int boundaryIndex = boundaryCount;
+      boundaryCount += Long.bitCount(lineFeedMask);
+      do {
+        long precedingSeparators = separators & (Long.lowestOneBit(lineFeedMask) - 1);
+        lineBoundaries[boundaryIndex++] = positionCount + Long.bitCount(precedingSeparators);
+        lineFeedMask &= lineFeedMask - 1;
+      } while (lineFeedMask != 0);
+
+      int groupStart = start + group * Long.SIZE;
+      int positionIndex = positionCount;
+      positionCount += Long.bitCount(separators);
+      do {
+        for (int step = 0; step < UNROLLED_COUNT; step++) {
+          positions[positionIndex + step] = groupStart + Long.numberOfTrailingZeros(separators);
+          separators &= separators - 1;
+        }
+        positionIndex += UNROLLED_COUNT;
+      } while (separators != 0);
+    }
+    lineCount = boundaryCount - 1;
+  }
+}
