@@ -1,5 +1,21 @@
 package dev.millrace.cli;
 
+import dev.millrace.cli.admin.DrainCommand;
+import dev.millrace.cli.admin.TokenCommand;
+import dev.millrace.cli.admin.UiCommand;
+import dev.millrace.cli.admin.WorkersCommand;
+import dev.millrace.cli.cluster.ClusterCommand;
+import dev.millrace.cli.jobs.CancelCommand;
+import dev.millrace.cli.jobs.JobsCommand;
+import dev.millrace.cli.jobs.LogsCommand;
+import dev.millrace.cli.jobs.PriorityCommand;
+import dev.millrace.cli.jobs.ReportCommand;
+import dev.millrace.cli.jobs.StatusCommand;
+import dev.millrace.cli.jobs.VerifyCommand;
+import dev.millrace.cli.jobs.WaitCommand;
+import dev.millrace.cli.node.CoordinatorCommand;
+import dev.millrace.cli.node.KeysCommand;
+import dev.millrace.cli.support.Distribution;
 import dev.millrace.cli.support.ErrorPrinter;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -11,10 +27,27 @@ import picocli.CommandLine.ScopeType;
     name = "millrace",
     description = "A batch MapReduce engine.",
     mixinStandardHelpOptions = true,
+    versionProvider = Distribution.class,
+    abbreviateSynopsis = true,
     scope = ScopeType.INHERIT,
     sortOptions = false,
     usageHelpWidth = 100,
     subcommands = {
+      JobsCommand.class,
+      StatusCommand.class,
+      WaitCommand.class,
+      LogsCommand.class,
+      CancelCommand.class,
+      PriorityCommand.class,
+      ReportCommand.class,
+      VerifyCommand.class,
+      ClusterCommand.class,
+      WorkersCommand.class,
+      DrainCommand.class,
+      UiCommand.class,
+      TokenCommand.class,
+      KeysCommand.class,
+      CoordinatorCommand.class,
       HelpCommand.class,
     })
 public final class Main {

@@ -1,5 +1,6 @@
 package dev.millrace.cli.support;
 
+import dev.millrace.protocol.config.ConfigException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -28,8 +29,12 @@ public final class ErrorPrinter implements IParameterExceptionHandler, IExecutio
     PrintWriter error = command.getErr();
     switch (exception) {
       case CommandException expected -> {
-        error.println("millrace: " + expected.getMessage());
+        error.println(Formats.escapeControlCharacters("millrace: " + expected.getMessage()));
         return expected.getExitCode().getValue();
+      }
+      case ConfigException invalid -> {
+        error.println("millrace: " + invalid.getMessage());
+        return ExitCode.USAGE.getValue();
       }
       case IOException failure -> error.println("millrace: " + failure);
       case UncheckedIOException failure -> error.println("millrace: " + failure.getCause());

@@ -1,0 +1,53 @@
+package dev.millrace.cli.admin;
+
+import dev.millrace.cli.client.ApiClient;
+import dev.millrace.cli.cluster.ConnectionOptions;
+import dev.millrace.cli.support.ExitCode;
+import dev.millrace.cli.support.JsonOption;
+import dev.millrace.coordinator.core.view.WorkerView;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code millrace drain}. */
+@Command(
+    name = "drain",
+    description = "Stop assigning tasks to a worker, so that it can be shut down.")
+public final class DrainCommand implements Callable<Integer> {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  @Parameters(paramLabel = "WORKER", description = "The worker ID.")
+  private String workerId = "";
+
+  @Option(
+      names = "--wait",
+      description = "Return when no job needs the worker's tasks or map output.")
+  private boolean waitUntilDrained;
+
+  @Option(names = "--undo", description = "Assign tasks to the worker again.")
+  private boolean undo;
+
+  @Mixin private final ConnectionOptions connection = new ConnectionOptions();
+  @Mixin private final JsonOption json = new JsonOption();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    ApiClient client = connection.createClient();
+    WorkerView worker = client.drainWorker(workerId, !undo);
+    while (waitUntilDrained && worker.state() == WorkerView.State.DRAINING) {
+      Thread.sleep(POLL_INTERVAL);
+      // A new leader lists the worker only after it has registered again.
+      worker =
+          client.listWorkers().stream()
+              .filter(other -> other.id().equals(workerId))
+              .findFirst()
+              .orElse(worker);
+    }
+    json.printResult(worker, result -> "Worker " + result.id() + " is " + result.state());
+    return ExitCode.SUCCESS.getValue();
+  }
+}

@@ -1,0 +1,103 @@
+package dev.millrace.cli.client;
+
+import dev.millrace.cli.support.CommandException;
+import dev.millrace.cli.support.ExitCode;
+import dev.millrace.coordinator.http.api.Json;
+import dev.millrace.protocol.security.ClusterCertificate;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.HttpURLConnection;
+import java.net.InetAddress;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLSocketFactory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends one request to one coordinator. It uses {@link HttpURLConnection}, which starts several
+ * times faster than {@code HttpClient} (journal/client-start-up.md).
+ */
+final class HttpTransport {
+  private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
+
+  /** A request body that can be sent more than once. */
+  interface Body {
+    void writeTo(HttpURLConnection connection) throws IOException;
+
+    static Body ofJson(Object value) {
+      byte[] json = Json.formatBytes(value);
+      return connection -> {
+        connection.setRequestProperty("Content-Type", "application/json");
+        connection.getOutputStream().write(json);
+      };
+    }
+
+    static Body ofFile(Path file, long length) {
+      return connection -> {
+        connection.setRequestProperty("Content-Type", "application/octet-stream");
+        connection.setFixedLengthStreamingMode(length);
+        Files.copy(file, connection.getOutputStream());
+      };
+    }
+  }
+
+  /**
+   * A request.
+   *
+   * @param waitMillis how long the server may hold the request before it answers
+   */
+  record Call(String method, String path, @Nullable Body body, long waitMillis) {}
+
+  @SuppressWarnings("ArrayRecordComponent") // The body is parsed once and never compared.
+  record Response(int status, byte[] body) {}
+
+  private final String token;
+  private final @Nullable SSLSocketFactory pinnedSocketFactory;
+
+  HttpTransport(ClusterAddress address) {
+    token = address.token();
+    Path certificateFile = address.certificateFile();
+    try {
+      pinnedSocketFactory =
+          certificateFile == null
+              ? null
+              : ClusterCertificate.createPinnedContext(certificateFile).getSocketFactory();
+    } catch (IOException e) {
+      throw new CommandException(ExitCode.USAGE, e.getMessage(), e);
+    }
+  }
+
+  Response sendRequest(URI baseUrl, Call call, int responseTimeoutMillis) throws IOException {
+    if (!baseUrl.getScheme().equals("https")
+        && !InetAddress.getByName(baseUrl.getHost()).isLoopbackAddress()) {
+      throw new CommandException(
+          ExitCode.USAGE, baseUrl + " would receive the token unencrypted; use an https: URL");
+    }
+    var connection =
+        (HttpURLConnection) baseUrl.resolve(call.path()).toURL().openConnection(Proxy.NO_PROXY);
+    if (pinnedSocketFactory != null && connection instanceof HttpsURLConnection https) {
+      https.setSSLSocketFactory(pinnedSocketFactory);
+    }
+    connection.setInstanceFollowRedirects(false);
+    connection.setConnectTimeout(CONNECT_TIMEOUT_MILLIS);
+    connection.setReadTimeout((int) call.waitMillis() + responseTimeoutMillis);
+    connection.setRequestMethod(call.method());
+    connection.setRequestProperty("Authorization", "Bearer " + token);
+    if (call.body() != null) {
+      connection.setDoOutput(true);
+      call.body().writeTo(connection);
+    }
+    int status = connection.getResponseCode();
+    try (InputStream input =
+        status < 400 ? connection.getInputStream() : connection.getErrorStream()) {
+      byte[] body = input == null ? new byte[0] : input.readAllBytes();
+      if (body.length < connection.getContentLengthLong()) {
+        throw new IOException("the connection closed in the middle of the response");
+      }
+      return new Response(status, body);
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package dev.millrace.cli.cluster;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.millrace.cli.client.ClusterAddress;
+import dev.millrace.cli.support.CommandException;
+import dev.millrace.cli.support.ExitCode;
+import dev.millrace.coordinator.http.AccessTokens;
+import dev.millrace.coordinator.http.api.Json;
+import dev.millrace.protocol.security.PrivateFiles;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.commons.io.FileUtils;
+
+/**
+ * The files of a local cluster.
+ *
+ * <pre>
+ * cluster.json    nodes, ports and settings
+ * cluster.lock    held while a command starts or stops nodes
+ * keys/           the cluster secret and the administrator's token
+ * state/          the coordinators' log, unless it is on HDFS
+ * nodes/ID/       pid, node.log and data/
+ * </pre>
+ */
+record ClusterDirectory(Path path) {
+  ClusterDirectory {
+    path = path.toAbsolutePath().normalize();
+  }
+
+  static Path getDefaultPath() {
+    String home =
+        requireNonNullElse(ConnectionOptions.getVariable("HOME"), System.getProperty("user.home"));
+    return Path.of(home, ".millrace", "cluster");
+  }
+
+  boolean exists() {
+    return Files.exists(getSpecFile());
+  }
+
+  /** Returns whether the cluster was started and not stopped since. Its nodes may have died. */
+  boolean isStarted() {
+    return getNode(NodeRole.COORDINATOR, 0).findRecordedPid().isPresent();
+  }
+
+  Path getKeyDirectory() {
+    return path.resolve("keys");
+  }
+
+  Path getTokenFile() {
+    return getKeyDirectory().resolve(AccessTokens.ADMIN_TOKEN_FILE_NAME);
+  }
+
+  Path getStateDirectory() {
+    return path.resolve("state");
+  }
+
+  LocalNode getNode(NodeRole role, int index) {
+    String id = role.formatId(index);
+    return new LocalNode(role, index, id, path.resolve("nodes").resolve(id));
+  }
+
+  List<LocalNode> listNodes(ClusterSpec spec, NodeRole... roles) {
+    List<LocalNode> nodes = new ArrayList<>();
+    for (NodeRole role : roles) {
+      int nodeCount =
+          switch (role) {
+            case NAMENODE -> spec.nameNodePort() == 0 ? 0 : 1;
+            case DATANODE -> spec.dataNodePorts().size();
+            case COORDINATOR -> spec.coordinators().size();
+            case WORKER -> spec.workerCount();
+          };
+      for (int index = 0; index < nodeCount; index++) {
+        nodes.add(getNode(role, index));
+      }
+    }
+    return nodes;
+  }
+
+  /**
+   * Creates the directory, and refuses one in which a later deletion would remove foreign files.
+   */
+  void createDirectory() throws IOException {
+    PrivateFiles.createDirectories(path);
+    if (!Files.exists(getLockFile())) {
+      for (Path entry : listOwnedEntries()) {
+        if (Files.exists(entry)) {
+          throw new CommandException(
+              ExitCode.USAGE, entry + " exists and is not part of a cluster; choose another --dir");
+        }
+      }
+    }
+  }
+
+  /** Waits for exclusive access, which lasts until the result is closed. */
+  Closeable acquireLock() throws IOException {
+    FileChannel channel =
+        FileChannel.open(getLockFile(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    channel.lock();
+    return channel;
+  }
+
+  void requireCluster() {
+    if (!exists()) {
+      throw new CommandException(ExitCode.USAGE, "there is no cluster in " + path);
+    }
+  }
+
+  ClusterSpec readSpec() throws IOException {
+    requireCluster();
+    ClusterSpec spec = Json.parse(Files.readAllBytes(getSpecFile()), ClusterSpec.class);
+    if (spec.formatVersion() != ClusterSpec.FORMAT_VERSION) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          getSpecFile() + " has the unsupported formatVersion " + spec.formatVersion());
+    }
+    return spec;
+  }
+
+  void writeSpec(ClusterSpec spec) throws IOException {
+    PrivateFiles.writeFile(getSpecFile(), Json.formatBytes(spec));
+  }
+
+  ClusterAddress readAddress() throws IOException {
+    return new ClusterAddress(
+        readSpec().listCoordinatorUrls(), Files.readString(getTokenFile()).strip(), null);
+  }
+
+  /** Deletes the cluster's files, and the directory too unless it holds others. */
+  void deleteFiles() throws IOException {
+    for (Path entry : listOwnedEntries()) {
+      FileUtils.deleteQuietly(entry.toFile());
+    }
+    if (FileUtils.isEmptyDirectory(path.toFile())) {
+      Files.delete(path);
+    }
+  }
+
+  private List<Path> listOwnedEntries() {
+    return List.of(
+        path.resolve("nodes"),
+        getStateDirectory(),
+        getKeyDirectory(),
+        getSpecFile(),
+        getLockFile());
+  }
+
+  private Path getSpecFile() {
+    return path.resolve("cluster.json");
+  }
+
+  private Path getLockFile() {
+    return path.resolve("cluster.lock");
+  }
+}

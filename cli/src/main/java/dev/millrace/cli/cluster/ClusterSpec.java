@@ -1,0 +1,80 @@
+package dev.millrace.cli.cluster;
+
+import java.io.IOException;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * The nodes, ports and settings of a local cluster, as stored in its {@code cluster.json}.
+ *
+ * @param nameNodePort 0 for a cluster without HDFS
+ * @param settings configuration keys for every coordinator and worker
+ */
+record ClusterSpec(
+    int formatVersion,
+    List<CoordinatorPorts> coordinators,
+    int workerCount,
+    int nameNodePort,
+    List<Integer> dataNodePorts,
+    Map<String, String> settings) {
+  static final int FORMAT_VERSION = 1;
+  static final String HOST = "127.0.0.1";
+  static final ClusterSpec EMPTY =
+      new ClusterSpec(FORMAT_VERSION, List.of(), 0, 0, List.of(), Map.of());
+
+  record CoordinatorPorts(int httpPort, int controlPort) {}
+
+  /**
+   * Returns a specification with the given node counts, in which existing nodes keep their ports.
+   */
+  ClusterSpec resizeCluster(
+      int coordinatorCount, int newWorkerCount, int dataNodeCount, Map<String, String> newSettings)
+      throws IOException {
+    var ports = new PortAllocator(listPorts());
+    List<CoordinatorPorts> newCoordinators = new ArrayList<>(coordinators);
+    while (newCoordinators.size() < coordinatorCount) {
+      newCoordinators.add(new CoordinatorPorts(ports.allocatePort(), ports.allocatePort()));
+    }
+    List<Integer> newDataNodePorts = new ArrayList<>(dataNodePorts);
+    while (newDataNodePorts.size() < dataNodeCount) {
+      newDataNodePorts.add(ports.allocatePort());
+    }
+    Map<String, String> mergedSettings = new TreeMap<>(settings);
+    mergedSettings.putAll(newSettings);
+    return new ClusterSpec(
+        FORMAT_VERSION,
+        newCoordinators.subList(0, coordinatorCount),
+        newWorkerCount,
+        nameNodePort == 0 && dataNodeCount > 0 ? ports.allocatePort() : nameNodePort,
+        newDataNodePorts,
+        mergedSettings);
+  }
+
+  List<URI> listCoordinatorUrls() {
+    return coordinators.stream()
+        .map(ports -> URI.create("http://" + HOST + ":" + ports.httpPort()))
+        .toList();
+  }
+
+  Optional<String> findHdfsUri() {
+    return nameNodePort == 0
+        ? Optional.empty()
+        : Optional.of("hdfs://" + HOST + ":" + nameNodePort);
+  }
+
+  private Set<Integer> listPorts() {
+    Set<Integer> ports = new HashSet<>(dataNodePorts);
+    ports.add(nameNodePort);
+    for (CoordinatorPorts coordinator : coordinators) {
+      ports.add(coordinator.httpPort());
+      ports.add(coordinator.controlPort());
+    }
+    return ports;
+  }
+}

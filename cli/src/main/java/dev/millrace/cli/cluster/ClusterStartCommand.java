@@ -1,0 +1,163 @@
+package dev.millrace.cli.cluster;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.millrace.cli.support.CommandException;
+import dev.millrace.cli.support.ExitCode;
+import dev.millrace.cli.support.Formats;
+import dev.millrace.cli.support.JsonOption;
+import dev.millrace.cli.support.OptionChecks;
+import dev.millrace.protocol.config.ConfigKeys;
+import dev.millrace.protocol.config.NodeConfig;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code millrace cluster start}. */
+@Command(
+    name = "start",
+    description = {
+      "Start a cluster on this machine, or restart its dead nodes.",
+      "An option that is left out keeps its previous value. Running nodes keep their settings."
+    })
+final class ClusterStartCommand implements Callable<Integer> {
+  private static final int DEFAULT_WORKER_COUNT = 2;
+  private static final int DEFAULT_DATA_NODE_COUNT = 3;
+
+  enum StorageKind {
+    FILE,
+    HDFS
+  }
+
+  @Option(names = "--workers", paramLabel = "N", description = "Worker processes. Default: 2.")
+  private @Nullable Integer workerCount;
+
+  @Option(
+      names = "--slots",
+      paramLabel = "K",
+      description = "Concurrent tasks of each worker. Default: its share of the processors.")
+  private @Nullable String slotCount;
+
+  @Option(
+      names = "--task-memory",
+      paramLabel = "SIZE",
+      description = "Memory of one task. Default: 1g.")
+  private @Nullable String taskMemory;
+
+  @Option(
+      names = "--coordinators",
+      paramLabel = "N",
+      description = "Coordinator processes; all but one are standbys. Default: 1.")
+  private @Nullable Integer coordinatorCount;
+
+  @Option(
+      names = "--storage",
+      paramLabel = "file|hdfs",
+      description = "hdfs also starts a NameNode and DataNodes. Default: file.")
+  private @Nullable StorageKind storageKind;
+
+  @Option(
+      names = "--datanodes",
+      paramLabel = "N",
+      description = "DataNodes with --storage hdfs. Default: 3.")
+  private @Nullable Integer dataNodeCount;
+
+  @Option(
+      names = "--set",
+      paramLabel = "KEY=VALUE",
+      description = "A configuration setting for every node.")
+  private Map<String, String> settings = new HashMap<>();
+
+  @Mixin private final DirectoryOption directoryOption = new DirectoryOption();
+  @Mixin private final JsonOption json = new JsonOption();
+
+  @Override
+  public Integer call() throws IOException {
+    validateOptions();
+    ClusterDirectory directory = directoryOption.getDirectory();
+    directory.createDirectory();
+    try (var _ = directory.acquireLock()) {
+      boolean wasStarted = directory.isStarted();
+      ClusterSpec previous = directory.exists() ? directory.readSpec() : ClusterSpec.EMPTY;
+      ClusterSpec spec = resolveSpec(previous, wasStarted);
+      LocalCluster.stopNodes(
+          directory.listNodes(previous, NodeRole.WORKER).stream()
+              .skip(spec.workerCount())
+              .toList());
+      var cluster = new LocalCluster(directory, spec);
+      try {
+        cluster.startDeadNodes();
+        cluster.waitUntilReady();
+      } catch (CommandException | UncheckedIOException e) {
+        if (!wasStarted) {
+          cluster.stopAllNodes();
+        }
+        throw e;
+      }
+      json.printResult(
+          ClusterStatus.inspectCluster(directory),
+          status -> formatResult(status, cluster.getStartedNodeCount()));
+    }
+    return ExitCode.SUCCESS.getValue();
+  }
+
+  private void validateOptions() {
+    OptionChecks.requireRange("--workers", workerCount, 0, 10_000);
+    OptionChecks.requireRange("--coordinators", coordinatorCount, 1, 9);
+    OptionChecks.requireRange("--datanodes", dataNodeCount, 1, 100);
+    if (slotCount != null) {
+      settings.put(ConfigKeys.WORKER_SLOTS.name(), slotCount);
+    }
+    if (taskMemory != null) {
+      settings.put(ConfigKeys.WORKER_TASK_MEMORY.name(), taskMemory);
+    }
+    if (!NodeConfig.of(settings).get(ConfigKeys.BIND_HOST).equals(ClusterSpec.HOST)) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "a local cluster listens on loopback only; to set bind-host, run 'millrace coordinator' and 'millrace worker'");
+    }
+  }
+
+  private ClusterSpec resolveSpec(ClusterSpec previous, boolean wasStarted) throws IOException {
+    boolean isNew = previous.coordinators().isEmpty();
+    boolean hadHdfs = previous.findHdfsUri().isPresent();
+    boolean hasHdfs = storageKind == null ? hadHdfs : storageKind == StorageKind.HDFS;
+    int coordinators =
+        requireNonNullElse(coordinatorCount, isNew ? 1 : previous.coordinators().size());
+    int dataNodes =
+        requireNonNullElse(
+            dataNodeCount,
+            isNew && hasHdfs ? DEFAULT_DATA_NODE_COUNT : previous.dataNodePorts().size());
+    if (!isNew && hasHdfs != hadHdfs) {
+      throw new CommandException(
+          ExitCode.USAGE, "--storage of an existing cluster cannot change; use another --dir");
+    }
+    if (dataNodes > 0 && !hasHdfs) {
+      throw new CommandException(ExitCode.USAGE, "--datanodes requires --storage hdfs");
+    }
+    if (dataNodes < previous.dataNodePorts().size()) {
+      throw new CommandException(
+          ExitCode.USAGE, "--datanodes cannot decrease, because HDFS blocks would be lost");
+    }
+    if (wasStarted && coordinators != previous.coordinators().size()) {
+      throw new CommandException(ExitCode.USAGE, "stop the cluster before changing --coordinators");
+    }
+    int workers =
+        requireNonNullElse(workerCount, isNew ? DEFAULT_WORKER_COUNT : previous.workerCount());
+    return previous.resizeCluster(coordinators, workers, dataNodes, settings);
+  }
+
+  private String formatResult(ClusterStatus status, int startedNodeCount) {
+    return status.formatText()
+        + "\nStarted "
+        + Formats.formatCount(startedNodeCount, "node")
+        + ". For the web UI, run: millrace ui"
+        + directoryOption.formatClusterOption();
+  }
+}

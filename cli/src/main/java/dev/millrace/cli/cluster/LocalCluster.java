@@ -1,0 +1,152 @@
+package dev.millrace.cli.cluster;
+
+import dev.millrace.cli.client.ApiClient;
+import dev.millrace.cli.client.RequestRefusedException;
+import dev.millrace.cli.support.CommandException;
+import dev.millrace.cli.support.ExitCode;
+import dev.millrace.cli.support.Polling;
+import dev.millrace.coordinator.core.view.JobSummary;
+import dev.millrace.coordinator.core.view.WorkerView;
+import dev.millrace.coordinator.http.AccessTokens;
+import dev.millrace.protocol.security.ClusterKeys;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+
+/** Starts and stops the processes of a local cluster. The caller holds the directory's lock. */
+final class LocalCluster {
+  private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+  private static final Duration CANCEL_TIMEOUT = Duration.ofSeconds(10);
+
+  private final ClusterDirectory directory;
+  private final ClusterSpec spec;
+  private final Map<LocalNode, Process> startedProcesses = new HashMap<>();
+  private final long startEpochMillis = System.currentTimeMillis();
+
+  LocalCluster(ClusterDirectory directory, ClusterSpec spec) {
+    this.directory = directory;
+    this.spec = spec;
+  }
+
+  /** Starts every node that is not running. It waits for HDFS, but not for the other nodes. */
+  void startDeadNodes() throws IOException {
+    ClusterKeys.generateSecretIfAbsent(directory.getKeyDirectory());
+    AccessTokens.generateAdminTokenIfAbsent(directory.getKeyDirectory());
+    directory.writeSpec(spec);
+    var launcher = new NodeLauncher(directory, spec);
+    List<LocalNode> hdfsNodes = directory.listNodes(spec, NodeRole.NAMENODE, NodeRole.DATANODE);
+    startedProcesses.putAll(launcher.startDeadNodes(hdfsNodes));
+    waitForStart(
+        "HDFS to start",
+        () -> hdfsNodes.stream().map(NodeLauncher::getHdfsReadyFile).allMatch(Files::exists));
+    startedProcesses.putAll(
+        launcher.startDeadNodes(directory.listNodes(spec, NodeRole.COORDINATOR)));
+    startedProcesses.putAll(launcher.startDeadNodes(directory.listNodes(spec, NodeRole.WORKER)));
+  }
+
+  int getStartedNodeCount() {
+    return startedProcesses.size();
+  }
+
+  /** Waits until a coordinator leads and each worker that was just started has registered. */
+  void waitUntilReady() throws IOException {
+    var client = new ApiClient(directory.readAddress(), START_TIMEOUT);
+    waitForStart("a coordinator to lead", () -> client.findLeader().isPresent());
+    Set<String> pendingWorkerIds = new HashSet<>();
+    for (LocalNode node : startedProcesses.keySet()) {
+      if (node.role() == NodeRole.WORKER) {
+        pendingWorkerIds.add(node.id());
+      }
+    }
+    waitForStart(
+        "the workers to register",
+        () -> {
+          for (WorkerView worker : client.listWorkers()) {
+            if (worker.state() != WorkerView.State.LOST
+                && worker.lastHeartbeatEpochMillis() >= startEpochMillis) {
+              pendingWorkerIds.remove(worker.id());
+            }
+          }
+          return pendingWorkerIds.isEmpty();
+        });
+  }
+
+  /** Cancels active jobs, so that the coordinator deletes their staging directories. */
+  void cancelActiveJobs() throws IOException {
+    if (findProcesses(directory.listNodes(spec, NodeRole.COORDINATOR)).isEmpty()) {
+      return;
+    }
+    var client = new ApiClient(directory.readAddress(), CANCEL_TIMEOUT);
+    if (client.findLeader().isEmpty()) {
+      return;
+    }
+    for (JobSummary job : client.listJobs()) {
+      if (!job.state().isTerminal()) {
+        try {
+          client.cancelJob(job.id());
+        } catch (RequestRefusedException e) {
+          System.err.println("Job " + job.id() + " was not cancelled: " + e.getMessage());
+        }
+        client.awaitJob(job.id(), CANCEL_TIMEOUT.toMillis());
+      }
+    }
+  }
+
+  void stopAllNodes() throws IOException {
+    stopNodes(directory.listNodes(spec, NodeRole.COORDINATOR, NodeRole.WORKER));
+    stopNodes(directory.listNodes(spec, NodeRole.NAMENODE, NodeRole.DATANODE));
+  }
+
+  static void stopNodes(List<LocalNode> nodes) throws IOException {
+    List<ProcessHandle> processes = findProcesses(nodes);
+    if (!processes.isEmpty()) {
+      List<ProcessHandle> executors = Processes.listChildren(processes);
+      Processes.stopProcesses(processes);
+      Processes.stopProcesses(executors);
+    }
+    for (LocalNode node : nodes) {
+      node.forgetProcess();
+    }
+  }
+
+  private static List<ProcessHandle> findProcesses(List<LocalNode> nodes) {
+    return nodes.stream().flatMap(node -> node.findProcess().stream()).toList();
+  }
+
+  private void waitForStart(String description, BooleanSupplier condition) {
+    BooleanSupplier checkedCondition =
+        () -> {
+          startedProcesses.forEach(LocalCluster::requireAlive);
+          return condition.getAsBoolean();
+        };
+    if (!Polling.waitUntil(START_TIMEOUT.plusSeconds(spec.workerCount()), checkedCondition)) {
+      throw new CommandException(
+          ExitCode.FAILED,
+          "timed out waiting for "
+              + description
+              + "; see "
+              + directory.path()
+              + "/nodes/*/node.log");
+    }
+  }
+
+  private static void requireAlive(LocalNode node, Process process) {
+    if (!process.isAlive()) {
+      throw new CommandException(
+          ExitCode.FAILED,
+          node.id()
+              + " exited with code "
+              + process.exitValue()
+              + ". The end of "
+              + node.getLogFile()
+              + ":\n"
+              + node.readLogTail());
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package dev.millrace.cli.cluster;
+
+import dev.millrace.cli.node.LogRotation;
+import dev.millrace.cli.support.CommandException;
+import dev.millrace.cli.support.Distribution;
+import dev.millrace.cli.support.ExitCode;
+import dev.millrace.protocol.config.ConfigKey;
+import dev.millrace.protocol.config.ConfigKeys;
+import dev.millrace.storage.StoragePath;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Builds the command line of each node, and starts nodes in parallel. */
+final class NodeLauncher {
+  private static final int MAX_HDFS_REPLICATION = 3;
+
+  private final ClusterDirectory directory;
+  private final ClusterSpec spec;
+
+  NodeLauncher(ClusterDirectory directory, ClusterSpec spec) {
+    this.directory = directory;
+    this.spec = spec;
+  }
+
+  /**
+   * Returns a builder for {@code prefix}, then this distribution's launcher, then {@code
+   * arguments}.
+   */
+  static ProcessBuilder createLauncherBuilder(List<String> prefix, List<String> arguments) {
+    List<String> command = new ArrayList<>(prefix);
+    command.add(Distribution.getRootDirectory().resolve("bin/millrace").toString());
+    command.addAll(arguments);
+    ProcessBuilder builder = Processes.createDetachedBuilder(command);
+    builder.environment().put("MILLRACE_JAVA_HOME", System.getProperty("java.home"));
+    return builder;
+  }
+
+  /** Starts those of {@code nodes} that are not running, and returns their processes. */
+  Map<LocalNode, Process> startDeadNodes(List<LocalNode> nodes) {
+    return nodes.parallelStream()
+        .filter(node -> node.findProcess().isEmpty())
+        .collect(Collectors.toMap(node -> node, this::startNode));
+  }
+
+  static Path getHdfsReadyFile(LocalNode node) {
+    return node.getDataDirectory().resolve("ready");
+  }
+
+  private Process startNode(LocalNode node) {
+    try {
+      return node.startProcess(
+          switch (node.role()) {
+            case COORDINATOR -> createMillraceBuilder(node, getCoordinatorSettings(node));
+            case WORKER -> createMillraceBuilder(node, getWorkerSettings(node));
+            case NAMENODE, DATANODE -> {
+              Files.deleteIfExists(getHdfsReadyFile(node));
+              yield createHdfsBuilder(node);
+            }
+          });
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private Map<ConfigKey<?>, Object> getCoordinatorSettings(LocalNode node) {
+    ClusterSpec.CoordinatorPorts ports = spec.coordinators().get(node.index());
+    String stateUri =
+        spec.findHdfsUri()
+            .map(uri -> uri + "/_millrace")
+            .orElse(StoragePath.of(directory.getStateDirectory()).toString());
+    return Map.of(
+        ConfigKeys.COORDINATOR_ID, node.id(),
+        ConfigKeys.STATE_URI, stateUri,
+        ConfigKeys.HTTP_PORT, ports.httpPort(),
+        ConfigKeys.CONTROL_PORT, ports.controlPort());
+  }
+
+  private Map<ConfigKey<?>, Object> getWorkerSettings(LocalNode node) {
+    String addresses =
+        spec.coordinators().stream()
+            .map(ports -> ClusterSpec.HOST + ":" + ports.controlPort())
+            .collect(Collectors.joining(","));
+    return Map.of(
+        ConfigKeys.WORKER_ID, node.id(),
+        ConfigKeys.WORKER_DATA_DIRECTORY, node.getDataDirectory(),
+        ConfigKeys.COORDINATORS, addresses);
+  }
+
+  private ProcessBuilder createMillraceBuilder(
+      LocalNode node, Map<ConfigKey<?>, Object> nodeSettings) {
+    Map<String, String> settings = new TreeMap<>(spec.settings());
+    settings.putIfAbsent(
+        ConfigKeys.WORKER_SLOTS.name(), Integer.toString(LocalSizing.computeSlotCount(spec)));
+    settings.put(ConfigKeys.KEY_DIRECTORY.name(), directory.getKeyDirectory().toString());
+    settings.put(ConfigKeys.BIND_HOST.name(), ClusterSpec.HOST);
+    nodeSettings.forEach((key, value) -> settings.put(key.name(), value.toString()));
+    List<String> arguments = new ArrayList<>(List.of(node.role().getCommandName()));
+    settings.forEach((key, value) -> arguments.addAll(List.of("--set", key + "=" + value)));
+    ProcessBuilder builder = createLauncherBuilder(List.of(), arguments);
+    builder.environment().put(LogRotation.LOG_FILE_VARIABLE, node.getLogFile().toString());
+    return builder;
+  }
+
+  private ProcessBuilder createHdfsBuilder(LocalNode node) {
+    List<String> command = new ArrayList<>();
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add("@" + Distribution.getRootDirectory().resolve("conf/jvm-common.options"));
+    command.addAll(List.of("-XX:+UseSerialGC", "-Xms64m", "-Xmx1g"));
+    command.addAll(List.of("-cp", findHdfsLibraryDirectory() + "/*"));
+    command.addAll(List.of("dev.millrace.localhdfs.HdfsDaemon", node.role().getCommandName()));
+    command.addAll(List.of("--dir", node.getDataDirectory().toString()));
+    command.addAll(List.of("--namenode", ClusterSpec.HOST + ":" + spec.nameNodePort()));
+    int replication = Math.min(MAX_HDFS_REPLICATION, spec.dataNodePorts().size());
+    command.addAll(List.of("--replication", Integer.toString(replication)));
+    if (node.role() == NodeRole.DATANODE) {
+      command.addAll(List.of("--port", spec.dataNodePorts().get(node.index()).toString()));
+    }
+    return Processes.createDetachedBuilder(command);
+  }
+
+  /** Returns the HDFS daemons' jars: in a release archive, or else in the checkout. */
+  private static Path findHdfsLibraryDirectory() {
+    Path root = Distribution.getRootDirectory();
+    return Stream.of(root.resolve("lib/hdfs"), root.resolve("../../../local-hdfs/target/lib"))
+        .filter(Files::isDirectory)
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new CommandException(
+                    ExitCode.FAILED,
+                    "the HDFS daemons are missing from " + root.resolve("lib/hdfs")))
+        .normalize();
+  }
+}

@@ -1,0 +1,84 @@
+package dev.millrace.cli.cluster;
+
+import dev.millrace.cli.client.ApiClient;
+import dev.millrace.cli.support.CommandException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A local cluster that ends with this process. A watchdog shell blocks on a pipe from this process,
+ * and runs {@code cluster stop --delete} if the pipe closes first, as it does after SIGKILL.
+ */
+public final class TemporaryCluster implements AutoCloseable {
+  private final ClusterDirectory directory;
+  private final LocalCluster cluster;
+  private final Process watchdog;
+  private boolean closed;
+
+  private TemporaryCluster(int workerCount, Map<String, String> settings) throws IOException {
+    directory = new ClusterDirectory(Files.createTempDirectory("millrace-cluster-"));
+    cluster =
+        new LocalCluster(directory, ClusterSpec.EMPTY.resizeCluster(1, workerCount, 0, settings));
+    watchdog =
+        NodeLauncher.createLauncherBuilder(
+                List.of("/bin/sh", "-c", "read -r line; exec \"$@\"", "millrace-watchdog"),
+                List.of("cluster", "stop", "--delete", "--dir", directory.path().toString()))
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .start();
+  }
+
+  /** Starts a coordinator and one worker that uses the whole machine, and returns at once. */
+  public static TemporaryCluster start() throws IOException {
+    return start(1, Map.of());
+  }
+
+  /** Starts a cluster whose nodes have the configuration {@code settings}, and returns at once. */
+  public static TemporaryCluster start(int workerCount, Map<String, String> settings)
+      throws IOException {
+    var temporary = new TemporaryCluster(workerCount, settings);
+    Runtime.getRuntime().addShutdownHook(new Thread(temporary::close));
+    temporary.startNodes();
+    return temporary;
+  }
+
+  /** Waits until the cluster is ready, and returns a client for it. */
+  public ApiClient getClient() throws IOException {
+    cluster.waitUntilReady();
+    return new ApiClient(directory.readAddress(), ConnectionOptions.JOB_RETRY_TIMEOUT);
+  }
+
+  /** Returns the value of {@code --cluster} that selects this cluster. */
+  public Path getDirectory() {
+    return directory.path();
+  }
+
+  /**
+   * Cancels active jobs, stops the nodes and deletes their files. It never masks a job's outcome.
+   */
+  @Override
+  public synchronized void close() {
+    if (closed) {
+      return;
+    }
+    closed = true;
+    try {
+      cluster.cancelActiveJobs();
+      cluster.stopAllNodes();
+      directory.deleteFiles();
+      watchdog.toHandle().destroyForcibly();
+    } catch (IOException | CommandException e) {
+      System.err.println(
+          "The temporary cluster will be removed in the background: " + e.getMessage());
+    }
+  }
+
+  private synchronized void startNodes() throws IOException {
+    if (!closed) {
+      cluster.startDeadNodes();
+    }
+  }
+}

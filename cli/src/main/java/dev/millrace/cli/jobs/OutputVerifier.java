@@ -1,0 +1,58 @@
+package dev.millrace.cli.jobs;
+
+import dev.millrace.coordinator.core.view.PartitionView;
+import dev.millrace.storage.PathNotFoundException;
+import dev.millrace.storage.Storage;
+import dev.millrace.storage.StorageException;
+import dev.millrace.storage.StoragePath;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+
+/** Compares a directory with the file names, lengths and checksums of a job's report. */
+record OutputVerifier(Storage storage, StoragePath directory) {
+  /** Returns one message for each missing, changed or unexpected file. */
+  List<String> findProblems(List<PartitionView> expectedFiles) throws StorageException {
+    if (!storage.exists(directory)) {
+      return List.of("the directory does not exist");
+    }
+    Set<String> unexpectedNames = new TreeSet<>();
+    storage.listDirectory(directory).forEach(entry -> unexpectedNames.add(entry.path().getName()));
+    expectedFiles.forEach(file -> unexpectedNames.remove(file.fileName()));
+    return Stream.concat(
+            expectedFiles.parallelStream()
+                .flatMap(
+                    file ->
+                        findProblem(file).map(problem -> file.fileName() + " " + problem).stream()),
+            unexpectedNames.stream().map(name -> name + " is not part of the output"))
+        .toList();
+  }
+
+  private Optional<String> findProblem(PartitionView expected) {
+    var checksum = new CRC32C();
+    long length;
+    try (var input =
+        new CheckedInputStream(
+            storage.openFile(directory.resolve(expected.fileName()), 0), checksum)) {
+      length = input.transferTo(OutputStream.nullOutputStream());
+    } catch (PathNotFoundException e) {
+      return Optional.of("is missing");
+    } catch (IOException e) {
+      return Optional.of("cannot be read: " + e.getMessage());
+    }
+    if (length != expected.outputBytes()) {
+      return Optional.of("has " + length + " bytes, expected " + expected.outputBytes());
+    }
+    String crc32c = HexFormat.of().toHexDigits((int) checksum.getValue());
+    return crc32c.equals(expected.crc32c())
+        ? Optional.empty()
+        : Optional.of("has CRC32C " + crc32c + ", expected " + expected.crc32c());
+  }
+}

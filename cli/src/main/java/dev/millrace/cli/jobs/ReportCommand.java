@@ -1,0 +1,47 @@
+package dev.millrace.cli.jobs;
+
+import dev.millrace.cli.submit.JobFormatter;
+import dev.millrace.cli.support.ExitCode;
+import dev.millrace.cli.support.Table;
+import dev.millrace.coordinator.core.view.JobReport;
+import dev.millrace.coordinator.core.view.PartitionView;
+import java.io.IOException;
+import picocli.CommandLine.Command;
+
+/** {@code millrace report}. */
+@Command(
+    name = "report",
+    description = "List a job's input files, output checksums and reconciliation.")
+public final class ReportCommand extends JobCommand {
+  @Override
+  public Integer call() throws IOException {
+    json.printResult(connection.createClient().getReport(jobId), ReportCommand::formatReport);
+    return ExitCode.SUCCESS.getValue();
+  }
+
+  private static String formatReport(JobReport report) {
+    Table inputs = new Table().addRow("INPUT FILE", "BYTES");
+    report.inputFiles().forEach(file -> inputs.addRow(file.uri(), file.length()));
+    report.skippedInputUris().forEach(uri -> inputs.addRow(uri, "skipped"));
+    Table outputs = new Table().addRow("OUTPUT FILE", "RECORDS", "BYTES", "CRC32C");
+    for (PartitionView file : report.partitions()) {
+      outputs.addRow(file.fileName(), file.outputRecords(), file.outputBytes(), file.crc32c());
+    }
+    JobReport.Reconciliation totals = report.reconciliation();
+    Table reconciliation =
+        new Table()
+            .addRow("RECONCILIATION", "PLANNED OR PRODUCED", "READ OR CONSUMED")
+            .addRow("Input bytes", totals.plannedInputBytes(), totals.readInputBytes())
+            .addRow("Shuffle records", totals.producedRecords(), totals.consumedRecords())
+            .addRow("Shuffle bytes", totals.producedBytes(), totals.consumedBytes())
+            .addRow("Shuffle checksum", totals.producedChecksum(), totals.consumedChecksum())
+            .addRow("Balanced", totals.balanced() ? "yes" : "no");
+    return JobFormatter.formatStatus(report.status())
+        + "\n"
+        + inputs
+        + "\n"
+        + outputs
+        + "\n"
+        + reconciliation;
+  }
+}

@@ -1,0 +1,66 @@
+package dev.millrace.cli.jobs;
+
+import dev.millrace.cli.submit.DataOptions;
+import dev.millrace.cli.support.CommandException;
+import dev.millrace.cli.support.ExitCode;
+import dev.millrace.cli.support.Formats;
+import dev.millrace.coordinator.core.view.JobReport;
+import dev.millrace.coordinator.core.view.JobState;
+import dev.millrace.coordinator.core.view.JobSummary;
+import dev.millrace.storage.RoutingStorage;
+import dev.millrace.storage.Storage;
+import dev.millrace.storage.StoragePath;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code millrace verify}. */
+@Command(
+    name = "verify",
+    description = "Check a committed job's output against the checksums in its report.")
+public final class VerifyCommand extends JobCommand {
+  /** The outcome of a verification. */
+  record Verification(
+      String id, String outputUri, boolean intact, int fileCount, List<String> problems) {}
+
+  @Option(
+      names = "--output",
+      paramLabel = "URI",
+      description = "Check this copy instead of the job's output directory.")
+  private @Nullable String copy;
+
+  @Override
+  public Integer call() throws IOException {
+    JobReport report = connection.createClient().getReport(jobId);
+    JobSummary job = report.status().summary();
+    if (job.state() != JobState.COMMITTED) {
+      throw new CommandException(
+          ExitCode.FAILED, "job " + jobId + " is " + job.state() + " and has no output to verify");
+    }
+    String outputUri = copy == null ? job.outputUri() : DataOptions.resolveUri("--output", copy);
+    List<String> problems;
+    try (Storage storage = new RoutingStorage()) {
+      problems =
+          new OutputVerifier(storage, StoragePath.parse(outputUri))
+              .findProblems(report.partitions());
+    }
+    var result =
+        new Verification(
+            jobId, outputUri, problems.isEmpty(), report.partitions().size(), problems);
+    json.printResult(result, VerifyCommand::formatResult);
+    return (result.intact() ? ExitCode.SUCCESS : ExitCode.FAILED).getValue();
+  }
+
+  private static String formatResult(Verification result) {
+    return result.intact()
+        ? "Verified "
+            + Formats.formatCount(result.fileCount(), "file")
+            + " in "
+            + result.outputUri()
+        : result.outputUri()
+            + " differs from the committed output:\n"
+            + String.join("\n", result.problems()).indent(2);
+  }
+}

@@ -1,0 +1,72 @@
+package dev.millrace.cli.submit;
+
+import dev.millrace.cli.support.ByteSizeConverter;
+import dev.millrace.cli.support.CommandException;
+import dev.millrace.cli.support.ExitCode;
+import dev.millrace.cli.support.OptionChecks;
+import dev.millrace.storage.StoragePath;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that name a job's input and output, and how they are divided. */
+public final class DataOptions {
+  @Option(
+      names = "--input",
+      paramLabel = "URI",
+      arity = "1..*",
+      required = true,
+      description = "Files, directories or globs: local paths, file: or hdfs: URIs.")
+  private List<String> inputs = new ArrayList<>();
+
+  @Option(names = "--output", paramLabel = "URI", description = "A directory that does not exist.")
+  private @Nullable String output;
+
+  @Option(
+      names = "--reducers",
+      paramLabel = "R",
+      description =
+          "The number of output files; 0 for a map-only job. Default: from the input size.")
+  private @Nullable Integer reducerCount;
+
+  @Option(
+      names = "--split-size",
+      paramLabel = "SIZE",
+      converter = ByteSizeConverter.class,
+      description = "Input bytes of one map task, such as 128m. Default: from the input size.")
+  private @Nullable Long splitBytes;
+
+  @Option(
+      names = "--max-bad-records",
+      paramLabel = "N",
+      description = "Skip and save up to N records on which map fails. Default: 0.")
+  private long maxBadRecords;
+
+  /** Validates the options, and resolves relative paths against the working directory. */
+  public JobDefinition defineJob(PreparedProgram program) {
+    OptionChecks.requireAtLeast("--reducers", reducerCount, 0);
+    OptionChecks.requireAtLeast("--split-size", splitBytes, 1);
+    OptionChecks.requireAtLeast("--max-bad-records", maxBadRecords, 0);
+    return new JobDefinition(
+        program,
+        inputs.stream().map(input -> resolveUri("--input", input)).toList(),
+        output == null ? null : resolveUri("--output", output),
+        reducerCount,
+        splitBytes,
+        maxBadRecords);
+  }
+
+  boolean hasOutput() {
+    return output != null;
+  }
+
+  /** Returns the absolute URI of {@code text}, which the user passed to {@code option}. */
+  public static String resolveUri(String option, String text) {
+    try {
+      return StoragePath.parse(text).toString();
+    } catch (IllegalArgumentException e) {
+      throw new CommandException(ExitCode.USAGE, "invalid " + option + ": " + e.getMessage(), e);
+    }
+  }
+}

@@ -1,0 +1,188 @@
+package dev.millrace.cli.submit;
+
+import static dev.millrace.cli.support.Formats.formatCount;
+import static dev.millrace.cli.support.Formats.formatDuration;
+import static dev.millrace.cli.support.Formats.formatTime;
+import static dev.millrace.protocol.config.ByteSizes.formatBytes;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.millrace.cli.support.Formats;
+import dev.millrace.cli.support.Table;
+import dev.millrace.coordinator.core.view.AttemptCounts;
+import dev.millrace.coordinator.core.view.AttemptView;
+import dev.millrace.coordinator.core.view.DataTotals;
+import dev.millrace.coordinator.core.view.JobStatus;
+import dev.millrace.coordinator.core.view.JobSummary;
+import dev.millrace.coordinator.core.view.PartitionView;
+import dev.millrace.coordinator.core.view.TaskCounts;
+import dev.millrace.protocol.message.TaskKind;
+import java.util.Locale;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.stream.Collectors;
+
+/** Formats a job's status as text. */
+public final class JobFormatter {
+  private JobFormatter() {}
+
+  /** Returns the closing summary of a committed job. */
+  static String formatOutcome(JobStatus status) {
+    JobSummary job = status.summary();
+    return "Committed "
+        + job.outputUri()
+        + " in "
+        + formatDuration(job.elapsedMillis())
+        + "\n"
+        + addMeasurements(new Table(), status).toString().indent(2)
+        + formatCounters(status)
+        + formatWarnings(status);
+  }
+
+  static String formatFailure(JobStatus status) {
+    return formatWarnings(status)
+        + "Job "
+        + status.summary().id()
+        + " failed: "
+        + status.summary().failure();
+  }
+
+  public static String formatStatus(JobStatus status) {
+    JobSummary job = status.summary();
+    Table table =
+        new Table()
+            .addRow("Job", job.id() + " (" + job.name() + ")")
+            .addRow(
+                "State",
+                job.state()
+                    + (job.state().isTerminal()
+                        ? ""
+                        : ", " + Formats.formatPercent(job.progress())))
+            .addRow("Owner", job.user() + ", priority " + job.priority())
+            .addRow("Submitted", formatTime(job.submitEpochMillis()))
+            .addRow("Elapsed", formatDuration(job.elapsedMillis()));
+    if (job.estimatedEndEpochMillis() != null) {
+      table.addRow("Estimated end", formatTime(job.estimatedEndEpochMillis()));
+    }
+    if (job.deadlineEpochMillis() != null) {
+      String flag = job.state().isTerminal() ? " MISSED" : " AT RISK";
+      table.addRow("Deadline", formatTime(job.deadlineEpochMillis()) + (job.atRisk() ? flag : ""));
+    }
+    if (job.waitingFor() != null) {
+      table.addRow("Waiting for", job.waitingFor());
+    }
+    table.addRow("Maps", formatTasks(job.maps()) + formatRunning(job.maps()));
+    table.addRow("Reduces", formatTasks(job.reduces()) + formatRunning(job.reduces()));
+    table.addRow("Directory", job.outputUri());
+    return addMeasurements(table, status)
+        + formatCounters(status)
+        + formatWarnings(status)
+        + formatErrors(status);
+  }
+
+  public static String formatTasks(TaskCounts tasks) {
+    return formatCount(tasks.finished()) + "/" + formatCount(tasks.total());
+  }
+
+  public static String formatAttemptName(TaskKind kind, int taskIndex, int epoch, int number) {
+    return kind.name().toLowerCase(Locale.ROOT) + "-" + taskIndex + "-e" + epoch + "-a" + number;
+  }
+
+  private static String formatRunning(TaskCounts tasks) {
+    return tasks.running() == 0 ? "" : ", " + formatCount(tasks.running()) + " running";
+  }
+
+  private static Table addMeasurements(Table table, JobStatus status) {
+    DataTotals totals = status.totals();
+    table.addRow("Input", formatVolume(totals.inputRecords(), totals.inputBytes()));
+    if (status.summary().reduces().total() > 0) {
+      table.addRow("Shuffle", formatVolume(totals.shuffleRecords(), totals.shuffleBytes()));
+    }
+    table.addRow("Output", formatVolume(totals.outputRecords(), totals.outputBytes()));
+    if (totals.badRecords() > 0) {
+      String location =
+          status.badRecordsUri() == null ? "" : ", saved in " + status.badRecordsUri();
+      table.addRow("Skipped", formatCount(totals.badRecords(), "bad record") + location);
+    }
+    table.addRow("Tasks", formatAttempts(status.summary(), status.attempts()));
+    if (!status.phaseMillis().isEmpty()) {
+      table.addRow("Task time", formatTimes(status.phaseMillis()));
+    }
+    if (!status.milestoneMillis().isEmpty()) {
+      table.addRow("Timeline", formatTimes(status.milestoneMillis()));
+    }
+    if (status.skewedPartition() != null) {
+      table.addRow("Skew", formatSkew(status.skewedPartition()));
+    }
+    return table;
+  }
+
+  private static String formatVolume(long recordCount, long byteCount) {
+    return formatCount(recordCount, "record") + ", " + formatBytes(byteCount);
+  }
+
+  private static String formatAttempts(JobSummary job, AttemptCounts attempts) {
+    var details = new StringJoiner(", ", " (", ")").setEmptyValue("");
+    addIfPositive(details, attempts.failed(), "failed");
+    addIfPositive(details, attempts.lost(), "lost");
+    addIfPositive(details, attempts.preempted(), "preempted");
+    addIfPositive(details, attempts.reruns(), "rerun");
+    addIfPositive(details, attempts.backups(), "as backups");
+    return formatCount(job.maps().total(), "map")
+        + ", "
+        + formatCount(job.reduces().total(), "reduce")
+        + ", "
+        + formatCount(attempts.started(), "attempt")
+        + details;
+  }
+
+  private static void addIfPositive(StringJoiner details, long count, String label) {
+    if (count > 0) {
+      details.add(formatCount(count) + " " + label);
+    }
+  }
+
+  private static String formatTimes(Map<String, Long> millisByName) {
+    var text = new StringJoiner(", ");
+    millisByName.forEach((name, millis) -> text.add(name + " " + formatDuration(millis)));
+    return text.toString();
+  }
+
+  private static String formatSkew(PartitionView partition) {
+    return "partition "
+        + partition.index()
+        + " has "
+        + formatVolume(partition.shuffleRecords(), partition.shuffleBytes())
+        + "; its heaviest key '"
+        + partition.heaviestKey()
+        + "' has "
+        + formatCount(partition.heaviestKeyRecords(), "record");
+  }
+
+  private static String formatCounters(JobStatus status) {
+    Table table = new Table();
+    status.counters().forEach((name, value) -> table.addRow(name, formatCount(value)));
+    return status.counters().isEmpty() ? "" : "Counters\n" + table.toString().indent(2);
+  }
+
+  private static String formatWarnings(JobStatus status) {
+    return status.warnings().stream()
+        .map(warning -> "Warning: " + warning + "\n")
+        .collect(Collectors.joining());
+  }
+
+  private static String formatErrors(JobStatus status) {
+    if (status.summary().failure() != null) {
+      return "Failure\n" + status.summary().failure().indent(2);
+    }
+    Table table = new Table();
+    for (AttemptView attempt : status.recentFailures()) {
+      table.addRow(
+          formatAttemptName(attempt.kind(), attempt.taskIndex(), attempt.epoch(), attempt.number()),
+          attempt.workerId(),
+          requireNonNullElse(attempt.message(), "").lines().findFirst().orElse(""));
+    }
+    return status.recentFailures().isEmpty()
+        ? ""
+        : "Recent failed attempts\n" + table.toString().indent(2);
+  }
+}

@@ -1,0 +1,118 @@
+package dev.millrace.cli.submit;
+
+import dev.millrace.cli.client.ApiClient;
+import dev.millrace.cli.support.CommandException;
+import dev.millrace.cli.support.ExitCode;
+import dev.millrace.cli.support.Formats;
+import dev.millrace.cli.support.JsonOption;
+import dev.millrace.coordinator.core.view.JobState;
+import dev.millrace.coordinator.core.view.JobStatus;
+import dev.millrace.coordinator.http.api.JobSubmission;
+import dev.millrace.coordinator.http.api.JobSubmission.ArtifactReference;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** Uploads and submits a job, shows its progress and prints its outcome. */
+public final class JobRunner {
+  private final ApiClient client;
+  private final boolean json;
+
+  public JobRunner(ApiClient client, boolean json) {
+    this.client = client;
+    this.json = json;
+  }
+
+  /** Runs {@code job} to its end, and returns the exit code. */
+  public int runJob(JobDefinition job, SchedulingOptions scheduling) throws IOException {
+    return waitForJob(submitJob(job, scheduling).summary().id());
+  }
+
+  /** Like {@link #runJob}, but says that the job continues if this process is interrupted. */
+  int runJobOnSharedCluster(JobDefinition job, SchedulingOptions scheduling) throws IOException {
+    String jobId = submitJob(job, scheduling).summary().id();
+    var waiting = new AtomicBoolean(true);
+    Runnable printNotice =
+        () -> {
+          if (waiting.get()) {
+            System.err.println("\nThe job continues. To stop it, run: millrace cancel " + jobId);
+          }
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(printNotice));
+    try {
+      return waitForJob(jobId);
+    } finally {
+      waiting.set(false);
+    }
+  }
+
+  int detachJob(JobDefinition job, SchedulingOptions scheduling) throws IOException {
+    JobStatus status = submitJob(job, scheduling);
+    if (status.summary().state() == JobState.FAILED) {
+      return printOutcome(status);
+    }
+    if (json) {
+      JsonOption.printJson(status);
+    } else {
+      System.out.println(status.summary().id());
+    }
+    return ExitCode.SUCCESS.getValue();
+  }
+
+  /** Follows a submitted job to its end, and returns the exit code. */
+  public int waitForJob(String jobId) {
+    JobStatus status;
+    try (var display = ProgressDisplay.createForStandardError()) {
+      status = client.awaitJob(jobId, display.getRefreshMillis());
+      while (!status.summary().state().isTerminal()) {
+        display.showProgress(status.summary());
+        status = client.awaitJob(jobId, display.getRefreshMillis());
+      }
+    } catch (CommandException e) {
+      throw createUnknownOutcomeException(jobId, e);
+    }
+    return printOutcome(status);
+  }
+
+  private JobStatus submitJob(JobDefinition job, SchedulingOptions scheduling) throws IOException {
+    String jobId = scheduling.resolveJobId(job);
+    System.err.println("Job ID: " + jobId);
+    List<ArtifactReference> artifacts = new ArrayList<>();
+    for (LocalArtifact file : job.program().artifacts()) {
+      String sha256 = client.uploadArtifact(file.path());
+      artifacts.add(
+          new ArtifactReference(file.name(), sha256, Files.size(file.path()), file.executable()));
+    }
+    var program =
+        new JobSubmission.Program(job.program().settings(), job.program().parameters(), artifacts);
+    try {
+      return client.submitJob(scheduling.createSubmission(jobId, job, program));
+    } catch (CommandException e) {
+      throw e.getExitCode() == ExitCode.UNKNOWN_OUTCOME
+          ? createUnknownOutcomeException(jobId, e)
+          : e;
+    }
+  }
+
+  private int printOutcome(JobStatus status) {
+    boolean committed = status.summary().state() == JobState.COMMITTED;
+    if (json) {
+      JsonOption.printJson(status);
+    } else if (committed) {
+      System.out.print(Formats.escapeControlCharacters(JobFormatter.formatOutcome(status)));
+    }
+    if (!committed) {
+      System.err.println(Formats.escapeControlCharacters(JobFormatter.formatFailure(status)));
+    }
+    return (committed ? ExitCode.SUCCESS : ExitCode.FAILED).getValue();
+  }
+
+  private static CommandException createUnknownOutcomeException(String jobId, Exception cause) {
+    return new CommandException(
+        ExitCode.UNKNOWN_OUTCOME,
+        "the outcome of job " + jobId + " is unknown: " + cause.getMessage(),
+        cause);
+  }
+}

@@ -1,0 +1,115 @@
+package dev.millrace.cli.submit;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.millrace.cli.support.DeadlineConverter;
+import dev.millrace.cli.support.DurationConverter;
+import dev.millrace.cli.support.OptionChecks;
+import dev.millrace.coordinator.http.api.ApiLimits;
+import dev.millrace.coordinator.http.api.JobSubmission;
+import dev.millrace.protocol.security.Secrets;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HexFormat;
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that identify a job and control how it is scheduled. None affects its output. */
+public final class SchedulingOptions {
+  private static final int MAX_ID_PREFIX_LENGTH = 32;
+
+  enum Toggle {
+    ON,
+    OFF
+  }
+
+  @Option(
+      names = "--job-id",
+      paramLabel = "ID",
+      description = "The same ID with the same job reattaches to it. Default: a generated ID.")
+  private @Nullable String jobId;
+
+  @Option(names = "--name", paramLabel = "NAME", description = "The name in job lists.")
+  private @Nullable String name;
+
+  @Option(
+      names = "--priority",
+      paramLabel = "P",
+      description = "0 to 9; higher preempts lower. Default: 4.")
+  private @Nullable Integer priority;
+
+  @Option(
+      names = "--deadline",
+      paramLabel = "TIME",
+      converter = DeadlineConverter.class,
+      description =
+          "Flag the job as at risk if it may end after 06:00, in over 90m or after an ISO time.")
+  private @Nullable Instant deadline;
+
+  @Option(
+      names = "--max-attempts",
+      paramLabel = "N",
+      description = "Failures of one task that fail the job. Default: 4.")
+  private @Nullable Integer maxAttempts;
+
+  @Option(
+      names = "--task-timeout",
+      paramLabel = "DURATION",
+      converter = DurationConverter.class,
+      description = "The time without progress that fails an attempt. Default: 10m.")
+  private @Nullable Duration taskTimeout;
+
+  @Option(
+      names = "--backups",
+      paramLabel = "on|off",
+      description = "Start backup attempts for stragglers. Default: on.")
+  private Toggle backups = Toggle.ON;
+
+  public static SchedulingOptions createDefault() {
+    return new SchedulingOptions();
+  }
+
+  void validateOptions() {
+    OptionChecks.requireRange("--priority", priority, 0, ApiLimits.MAX_PRIORITY);
+    OptionChecks.requireAtLeast("--max-attempts", maxAttempts, 1);
+  }
+
+  /** Returns {@code --job-id}, or else a new ID such as {@code billing-rollup-3f9a1c0e52}. */
+  String resolveJobId(JobDefinition job) {
+    if (jobId != null) {
+      return jobId;
+    }
+    String words =
+        getName(job)
+            .replaceAll("(?<=[a-z])(?=[A-Z])", "-")
+            .toLowerCase(Locale.ROOT)
+            .replaceAll("[^a-z0-9]+", "-");
+    String prefix =
+        words.substring(0, Math.min(words.length(), MAX_ID_PREFIX_LENGTH)).replaceAll("^-|-$", "");
+    return (prefix.isEmpty() ? "job" : prefix)
+        + "-"
+        + HexFormat.of().formatHex(Secrets.generateSecret(), 0, 5);
+  }
+
+  JobSubmission createSubmission(String id, JobDefinition job, JobSubmission.Program program) {
+    return new JobSubmission(
+        id,
+        getName(job),
+        program,
+        job.inputUris(),
+        job.outputUri(),
+        job.reducerCount(),
+        job.splitBytes(),
+        priority,
+        maxAttempts,
+        backups == Toggle.ON,
+        deadline == null ? null : deadline.toEpochMilli(),
+        job.maxBadRecords(),
+        taskTimeout == null ? null : taskTimeout.toMillis());
+  }
+
+  private String getName(JobDefinition job) {
+    return requireNonNullElse(name, job.program().name());
+  }
+}

@@ -1,0 +1,51 @@
+package dev.millrace.cli.submit;
+
+import dev.millrace.cli.cluster.ConnectionOptions;
+import dev.millrace.cli.cluster.TemporaryCluster;
+import dev.millrace.cli.support.CommandException;
+import dev.millrace.cli.support.ExitCode;
+import dev.millrace.cli.support.JsonOption;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options of every command that submits a job, and the submission itself. */
+public final class SubmitOptions {
+  @Mixin private final SchedulingOptions scheduling = new SchedulingOptions();
+
+  @Option(names = "--detach", description = "Print the job ID and return once the job is accepted.")
+  private boolean detach;
+
+  @Mixin private final ConnectionOptions connection = new ConnectionOptions();
+  @Mixin private final JsonOption json = new JsonOption();
+
+  public boolean isJson() {
+    return json.isEnabled();
+  }
+
+  /**
+   * Runs a job on the selected cluster, or else on a temporary one, which starts while {@code
+   * definer} compiles the job. Returns the exit code.
+   */
+  public int runJob(Callable<JobDefinition> definer) throws Exception {
+    scheduling.validateOptions();
+    if (connection.isConfigured()) {
+      var runner =
+          new JobRunner(connection.createClient(ConnectionOptions.JOB_RETRY_TIMEOUT), isJson());
+      JobDefinition job = definer.call();
+      return detach
+          ? runner.detachJob(job, scheduling)
+          : runner.runJobOnSharedCluster(job, scheduling);
+    }
+    if (detach) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "--detach needs a cluster: run 'millrace cluster start' or pass --cluster");
+    }
+    System.err.println("No cluster is configured; starting a temporary local one.");
+    try (var cluster = TemporaryCluster.start()) {
+      JobDefinition job = definer.call();
+      return new JobRunner(cluster.getClient(), isJson()).runJob(job, scheduling);
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package dev.millrace.coordinator.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.millrace.protocol.security.PrivateFiles;
+import dev.millrace.protocol.security.Secrets;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermission;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
+
+/** Bearer tokens of clients. They are random, so the cluster secret does not reveal them. */
+public final class AccessTokens {
+  /** The first administrator's token. Needed by coordinators, but not by workers. */
+  public static final String ADMIN_TOKEN_FILE_NAME = "admin.token";
+
+  private static final int MIN_TOKEN_LENGTH = 32;
+
+  private AccessTokens() {}
+
+  public static void generateAdminTokenIfAbsent(Path keyDirectory) throws IOException {
+    PrivateFiles.createDirectories(keyDirectory);
+    Path file = keyDirectory.resolve(ADMIN_TOKEN_FILE_NAME);
+    if (!Files.exists(file)) {
+      PrivateFiles.writeFile(file, (generateToken() + "\n").getBytes(UTF_8));
+    }
+  }
+
+  static String readAdminToken(Path keyDirectory) throws IOException {
+    Path file = keyDirectory.resolve(ADMIN_TOKEN_FILE_NAME);
+    if (!Files.isReadable(file)) {
+      throw new IOException(
+          file + " is missing or not readable; 'millrace keys generate' creates it");
+    }
+    if (Files.getPosixFilePermissions(file).contains(PosixFilePermission.OTHERS_READ)) {
+      throw new IOException("every user can read " + file + "; set its mode to 0600");
+    }
+    String token = Files.readString(file).strip();
+    if (token.length() < MIN_TOKEN_LENGTH) {
+      throw new IOException(file + " must hold at least " + MIN_TOKEN_LENGTH + " characters");
+    }
+    return token;
+  }
+
+  static String generateToken() {
+    return "millrace_" + HexFormat.of().formatHex(Secrets.generateSecret());
+  }
+
+  static String hashToken(String token) {
+    try {
+      return HexFormat.of()
+          .formatHex(MessageDigest.getInstance("SHA-256").digest(token.getBytes(UTF_8)));
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("SHA-256 is unavailable", e);
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package dev.millrace.coordinator.http;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.millrace.coordinator.core.event.Caller;
+import dev.millrace.coordinator.core.event.Request;
+import dev.millrace.coordinator.core.view.TokenView;
+import dev.millrace.coordinator.core.view.WorkerView;
+import dev.millrace.coordinator.http.api.ApiLimits;
+import dev.millrace.coordinator.http.api.DrainChange;
+import dev.millrace.coordinator.http.api.ErrorCode;
+import dev.millrace.coordinator.http.api.IssuedToken;
+import dev.millrace.coordinator.http.api.TokenRequest;
+import dev.millrace.coordinator.server.CoordinatorService;
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The routes for the cluster, its workers and its users' tokens. */
+final class AdministrationRoutes {
+  private static final Logger LOG = LoggerFactory.getLogger(AdministrationRoutes.class);
+  private static final int TOKEN_ID_LENGTH = 12;
+
+  private final CoordinatorService service;
+
+  AdministrationRoutes(CoordinatorService service) {
+    this.service = service;
+  }
+
+  List<Route> listRoutes() {
+    return List.of(
+        Route.ofApi("GET", "/cluster", _ -> Reply.ofJson(service.call(new Request.GetMetrics()))),
+        Route.ofApi("GET", "/workers", _ -> Reply.ofJson(service.call(new Request.ListWorkers()))),
+        Route.ofApi("PUT", "/workers/{id}/drain", this::drainWorker),
+        Route.ofApi("GET", "/caller", request -> Reply.ofJson(request.caller())),
+        Route.ofApi(
+            "GET",
+            "/tokens",
+            request -> Reply.ofJson(service.call(new Request.ListTokens(request.caller())))),
+        Route.ofApi("POST", "/tokens", this::issueToken),
+        Route.ofApi("DELETE", "/tokens/{id}", this::revokeToken));
+  }
+
+  private Reply drainWorker(ApiRequest request) throws IOException {
+    boolean draining =
+        ApiException.requireField("draining", request.parseBody(DrainChange.class).draining());
+    WorkerView worker =
+        service.call(new Request.DrainWorker(request.caller(), request.pathVariable(), draining));
+    LOG.info(
+        "User {} set draining={} on worker {}", request.caller().user(), draining, worker.id());
+    return Reply.ofJson(worker);
+  }
+
+  private Reply issueToken(ApiRequest request) throws IOException {
+    Caller owner = decodeOwner(request.parseBody(TokenRequest.class));
+    String token = AccessTokens.generateToken();
+    String hash = AccessTokens.hashToken(token);
+    TokenView issued =
+        service.call(
+            new Request.IssueToken(
+                request.caller(), hash.substring(0, TOKEN_ID_LENGTH), hash, owner));
+    LOG.info("User {} issued token {} to {}", request.caller().user(), issued.id(), owner);
+    return Reply.ofJson(
+        new IssuedToken(
+            issued.id(), issued.user(), issued.administrator(), issued.maxPriority(), token));
+  }
+
+  private Reply revokeToken(ApiRequest request) {
+    TokenView token =
+        service.call(new Request.RevokeToken(request.caller(), request.pathVariable()));
+    LOG.info("User {} revoked token {} of {}", request.caller().user(), token.id(), token.user());
+    return Reply.ofJson(token);
+  }
+
+  private static Caller decodeOwner(TokenRequest body) {
+    String user = ApiException.requireField("user", body.user());
+    if (!user.matches("[\\p{L}\\p{N}._@-]{1,64}")) {
+      throw new ApiException(
+          ErrorCode.INVALID, "user must be 1 to 64 letters, digits or characters of ._@-");
+    }
+    int defaultPriority =
+        body.administrator() ? ApiLimits.MAX_PRIORITY : ApiLimits.DEFAULT_USER_MAX_PRIORITY;
+    int maxPriority = requireNonNullElse(body.maxPriority(), defaultPriority);
+    ApiException.requireRange("maxPriority", maxPriority, 0, ApiLimits.MAX_PRIORITY);
+    return new Caller(user, body.administrator(), maxPriority);
+  }
+}

@@ -1,0 +1,109 @@
+package dev.millrace.coordinator.http;
+
+import dev.millrace.coordinator.core.event.Request;
+import dev.millrace.coordinator.core.view.JobStatus;
+import dev.millrace.coordinator.http.api.ApiLimits;
+import dev.millrace.coordinator.http.api.ErrorCode;
+import dev.millrace.coordinator.http.api.JobSubmission;
+import dev.millrace.coordinator.http.api.PriorityChange;
+import dev.millrace.coordinator.server.CoordinatorService;
+import dev.millrace.protocol.message.JobRequest;
+import java.io.IOException;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The routes for artifacts and jobs. */
+final class JobRoutes {
+  private static final Logger LOG = LoggerFactory.getLogger(JobRoutes.class);
+
+  private final CoordinatorService service;
+
+  JobRoutes(CoordinatorService service) {
+    this.service = service;
+  }
+
+  List<Route> listRoutes() {
+    return List.of(
+        Route.ofApi("GET", "/artifacts/{sha256}", this::checkArtifact),
+        Route.ofApi("PUT", "/artifacts/{sha256}", this::storeArtifact),
+        Route.ofApi("POST", "/jobs", this::submitJob),
+        Route.ofApi("GET", "/jobs", _ -> forwardRequest(new Request.ListJobs())),
+        Route.ofApi("GET", "/jobs/{id}", this::getJob),
+        Route.ofApi(
+            "GET",
+            "/jobs/{id}/attempts",
+            request -> forwardRequest(new Request.GetTimeline(request.pathVariable()))),
+        Route.ofApi(
+            "GET",
+            "/jobs/{id}/report",
+            request -> forwardRequest(new Request.GetReport(request.pathVariable()))),
+        Route.ofApi(
+            "GET",
+            "/jobs/{id}/logs",
+            request -> Reply.ofJson(service.readLogs(request.pathVariable()))),
+        Route.ofApi("POST", "/jobs/{id}/cancel", this::cancelJob),
+        Route.ofApi("PUT", "/jobs/{id}/priority", this::setPriority));
+  }
+
+  private Reply checkArtifact(ApiRequest request) {
+    if (!service.hasArtifact(SubmissionDecoder.requireSha256(request.pathVariable()))) {
+      throw new ApiException(ErrorCode.NOT_FOUND, "no such artifact");
+    }
+    return Reply.NO_CONTENT;
+  }
+
+  private Reply storeArtifact(ApiRequest request) {
+    request.requireContentLength(ApiLimits.MAX_ARTIFACT_BYTES);
+    service.storeArtifact(
+        SubmissionDecoder.requireSha256(request.pathVariable()),
+        request.exchange().getRequestBody());
+    return Reply.NO_CONTENT;
+  }
+
+  private Reply submitJob(ApiRequest request) throws IOException {
+    long waitMillis = getWaitMillis(request);
+    JobRequest job =
+        SubmissionDecoder.decodeSubmission(
+            request.parseBody(JobSubmission.class), request.caller().user());
+    JobStatus status = service.call(new Request.SubmitJob(request.caller(), job));
+    return waitMillis == 0
+        ? Reply.ofJson(status)
+        : forwardRequest(new Request.AwaitJob(job.getJobId(), waitMillis));
+  }
+
+  private Reply getJob(ApiRequest request) {
+    long waitMillis = getWaitMillis(request);
+    return forwardRequest(
+        waitMillis == 0
+            ? new Request.GetJob(request.pathVariable())
+            : new Request.AwaitJob(request.pathVariable(), waitMillis));
+  }
+
+  private Reply cancelJob(ApiRequest request) {
+    Reply reply = forwardRequest(new Request.CancelJob(request.caller(), request.pathVariable()));
+    LOG.info("User {} cancelled job {}", request.caller().user(), request.pathVariable());
+    return reply;
+  }
+
+  private Reply setPriority(ApiRequest request) throws IOException {
+    int priority =
+        ApiException.requireField("priority", request.parseBody(PriorityChange.class).priority());
+    Reply reply =
+        forwardRequest(new Request.SetPriority(request.caller(), request.pathVariable(), priority));
+    LOG.info(
+        "User {} set the priority of job {} to {}",
+        request.caller().user(),
+        request.pathVariable(),
+        priority);
+    return reply;
+  }
+
+  private static long getWaitMillis(ApiRequest request) {
+    return request.getQueryNumber("waitMillis", ApiLimits.MAX_WAIT_MILLIS);
+  }
+
+  private Reply forwardRequest(Request<?> request) {
+    return Reply.ofJson(service.call(request));
+  }
+}

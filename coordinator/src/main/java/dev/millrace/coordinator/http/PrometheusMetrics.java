@@ -1,0 +1,95 @@
+package dev.millrace.coordinator.http;
+
+import dev.millrace.coordinator.core.event.Request;
+import dev.millrace.coordinator.core.view.AttemptCounts;
+import dev.millrace.coordinator.core.view.ClusterMetrics;
+import dev.millrace.coordinator.server.CoordinatorService;
+import dev.millrace.coordinator.server.NotLeaderException;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmThreadMetrics;
+import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.binder.system.UptimeMetrics;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+
+/** The metrics of this process and, on the leader only, of the cluster. */
+final class PrometheusMetrics {
+  private final CoordinatorService service;
+  private final PrometheusMeterRegistry processRegistry =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+
+  PrometheusMetrics(CoordinatorService service) {
+    this.service = service;
+    new JvmMemoryMetrics().bindTo(processRegistry);
+    new JvmThreadMetrics().bindTo(processRegistry);
+    new FileDescriptorMetrics().bindTo(processRegistry);
+    new ProcessorMetrics().bindTo(processRegistry);
+    new UptimeMetrics().bindTo(processRegistry);
+    Gauge.builder("millrace.leader", () -> service.getLeadership().leading() ? 1 : 0)
+        .description("1 on the leader, 0 on a standby")
+        .register(processRegistry);
+  }
+
+  String scrapeText() {
+    try {
+      return new ClusterSample().formatText(service.call(new Request.GetMetrics()))
+          + processRegistry.scrape();
+    } catch (NotLeaderException e) {
+      return processRegistry.scrape();
+    }
+  }
+
+  /** A registry for one scrape, so that a former leader reports no stale values. */
+  private static final class ClusterSample {
+    private final PrometheusMeterRegistry registry =
+        new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+
+    String formatText(ClusterMetrics cluster) {
+      addGauge("epoch", "Increases with each change of leader", cluster.epoch());
+      addGauge("workers.live", "Connected workers", cluster.liveWorkers());
+      addGauge("workers.suspect", "Slow, silent or failing workers", cluster.suspectWorkers());
+      addGauge("slots", "Slots of connected workers", cluster.totalSlots());
+      addGauge("slots.busy", "Slots that run an attempt", cluster.busySlots());
+      addGauge("jobs.queued", "Jobs with no started attempt", cluster.queuedJobs());
+      addGauge("jobs.running", "Jobs that are running or committing", cluster.runningJobs());
+      addGauge("jobs.at.risk", "Jobs estimated to miss their deadline", cluster.atRiskJobs());
+      addGauge("tasks.pending", "Tasks that wait for a slot", cluster.pendingTasks());
+      addGauge(
+          "log.stall.seconds",
+          "Age of the oldest unwritten log record",
+          cluster.logStallMillis() / 1000.0);
+      addCounter("jobs.submitted", "Accepted jobs", cluster.submittedJobs());
+      addCounter("jobs.committed", "Committed jobs", cluster.committedJobs());
+      addCounter("jobs.failed", "Failed and cancelled jobs", cluster.failedJobs());
+      addCounter("workers.lost", "Workers declared lost", cluster.lostWorkers());
+      addCounter("fetch.failures", "Failed shuffle fetches", cluster.fetchFailures());
+      AttemptCounts attempts = cluster.attempts();
+      addCounter("attempts.started", "Started attempts", attempts.started());
+      addCounter("attempts.failed", "Failed attempts", attempts.failed());
+      addCounter("attempts.lost", "Attempts lost with their worker", attempts.lost());
+      addCounter("attempts.preempted", "Preempted attempts", attempts.preempted());
+      addCounter("attempts.backup", "Started backup attempts", attempts.backups());
+      addCounter("attempts.backup.won", "Backup attempts that won", attempts.backupsWon());
+      addCounter("attempts.rerun", "Reruns of finished tasks", attempts.reruns());
+      addCounter("slot.seconds", "Duration of ended attempts", attempts.slotMillis() / 1000.0);
+      addCounter(
+          "input.local.bytes", "Input read on a host that stores it", attempts.localInputBytes());
+      addCounter("input.remote.bytes", "Input read from another host", attempts.remoteInputBytes());
+      return registry.scrape();
+    }
+
+    private void addGauge(String name, String description, Number value) {
+      Gauge.builder("millrace." + name, () -> value).description(description).register(registry);
+    }
+
+    private void addCounter(String name, String description, Number value) {
+      Counter.builder("millrace." + name)
+          .description(description)
+          .register(registry)
+          .increment(value.doubleValue());
+    }
+  }
+}

@@ -1,0 +1,110 @@
+package dev.millrace.coordinator.http;
+
+import static dev.millrace.coordinator.http.ApiException.requireField;
+import static dev.millrace.coordinator.http.ApiException.requireRange;
+import static java.util.Objects.requireNonNullElse;
+
+import dev.millrace.coordinator.http.api.ApiLimits;
+import dev.millrace.coordinator.http.api.ErrorCode;
+import dev.millrace.coordinator.http.api.JobSubmission;
+import dev.millrace.coordinator.http.api.JobSubmission.ArtifactReference;
+import dev.millrace.protocol.message.Artifact;
+import dev.millrace.protocol.message.JobRequest;
+import dev.millrace.protocol.message.Program;
+import org.jspecify.annotations.Nullable;
+
+/** Converts a submission to the protocol's form. The state machine validates the result. */
+final class SubmissionDecoder {
+  /** The end of the year 9999. Sums of such times cannot overflow. */
+  private static final long MAX_MILLIS = 253_402_300_799_999L;
+
+  private SubmissionDecoder() {}
+
+  static JobRequest decodeSubmission(JobSubmission job, String user) {
+    String id = requireField("id", job.id());
+    JobRequest.Builder request =
+        JobRequest.newBuilder()
+            .setJobId(id)
+            .setName(requireNonNullElse(job.name(), id))
+            .setUser(user)
+            .setProgram(decodeProgram(requireField("program", job.program())))
+            .setOutputUri(requireAbsoluteUri("outputUri", job.outputUri()))
+            .setPriority(requireNonNullElse(job.priority(), ApiLimits.DEFAULT_PRIORITY))
+            .setBackupsEnabled(requireNonNullElse(job.backups(), true));
+    for (String uri : requireField("inputUris", job.inputUris())) {
+      request.addInputUris(requireAbsoluteUri("an element of inputUris", uri));
+    }
+    if (job.reducerCount() != null) {
+      request.setReducerCount(
+          requireRange("reducerCount", job.reducerCount(), 0, Integer.MAX_VALUE));
+    }
+    if (job.splitBytes() != null) {
+      request.setSplitBytes(requireRange("splitBytes", job.splitBytes(), 1, 1L << 60));
+    }
+    if (job.maxAttempts() != null) {
+      request.setMaxAttempts(requireRange("maxAttempts", job.maxAttempts(), 1, Integer.MAX_VALUE));
+    }
+    if (job.maxBadRecords() != null) {
+      request.setMaxBadRecords(
+          requireRange("maxBadRecords", job.maxBadRecords(), 0, Long.MAX_VALUE));
+    }
+    if (job.deadlineEpochMillis() != null) {
+      request.setDeadlineEpochMillis(
+          requireRange("deadlineEpochMillis", job.deadlineEpochMillis(), 0, MAX_MILLIS));
+    }
+    if (job.noProgressTimeoutMillis() != null) {
+      request.setNoProgressTimeoutMillis(
+          requireRange("noProgressTimeoutMillis", job.noProgressTimeoutMillis(), 1, MAX_MILLIS));
+    }
+    return request.build();
+  }
+
+  static String requireSha256(@Nullable String text) {
+    String sha256 = requireField("sha256", text);
+    if (!sha256.matches("[0-9a-f]{64}")) {
+      throw new ApiException(ErrorCode.INVALID, "sha256 must be 64 lowercase hexadecimal digits");
+    }
+    return sha256;
+  }
+
+  private static Program decodeProgram(JobSubmission.Program program) {
+    Program.Builder result = Program.newBuilder();
+    if (program.settings() != null) {
+      program
+          .settings()
+          .forEach(
+              (key, value) -> result.putSettings(key, requireField("a setting's value", value)));
+    }
+    if (program.parameters() != null) {
+      program
+          .parameters()
+          .forEach(
+              (key, value) ->
+                  result.putParameters(key, requireField("a parameter's value", value)));
+    }
+    if (program.artifacts() != null) {
+      for (ArtifactReference artifact : program.artifacts()) {
+        requireField("an element of artifacts", artifact);
+        long length = requireField("an artifact's length", artifact.length());
+        result.addArtifacts(
+            Artifact.newBuilder()
+                .setName(requireField("an artifact's name", artifact.name()))
+                .setSha256(requireSha256(artifact.sha256()))
+                .setLength(
+                    requireRange("an artifact's length", length, 0, ApiLimits.MAX_ARTIFACT_BYTES))
+                .setExecutable(artifact.executable()));
+      }
+    }
+    return result.build();
+  }
+
+  /** A relative path would be resolved against the coordinator's working directory. */
+  private static String requireAbsoluteUri(String name, @Nullable String value) {
+    String uri = requireField(name, value);
+    if (!uri.matches("(?s)([A-Za-z][A-Za-z0-9+.-]*:)?/.*")) {
+      throw new ApiException(
+          ErrorCode.INVALID, name + " must be absolute, such as file:///logs or hdfs:///logs");
+    }
+    return uri;
+  }
+}

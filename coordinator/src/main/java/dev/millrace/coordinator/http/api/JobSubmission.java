@@ -1,0 +1,31 @@
+package dev.millrace.coordinator.http.api;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The body of {@code POST /api/v1/jobs}. An absent optional field takes its default. */
+public record JobSubmission(
+    @Nullable String id,
+    @Nullable String name,
+    @Nullable Program program,
+    @Nullable List<String> inputUris,
+    @Nullable String outputUri,
+    @Nullable Integer reducerCount,
+    @Nullable Long splitBytes,
+    @Nullable Integer priority,
+    @Nullable Integer maxAttempts,
+    @Nullable Boolean backups,
+    @Nullable Long deadlineEpochMillis,
+    @Nullable Long maxBadRecords,
+    @Nullable Long noProgressTimeoutMillis) {
+  /** The engine's settings, the user's parameters, and files that were uploaded before. */
+  public record Program(
+      @Nullable Map<String, String> settings,
+      @Nullable Map<String, String> parameters,
+      @Nullable List<ArtifactReference> artifacts) {}
+
+  /** An uploaded file, which tasks see as {@code name}. */
+  public record ArtifactReference(
+      @Nullable String name, @Nullable String sha256, @Nullable Long length, boolean executable) {}
+}

@@ -1,0 +1,7 @@
+/**
+ * The immutable request bodies, errors and JSON mapping that the HTTP server and its clients share.
+ */
+@NullMarked
+package dev.millrace.coordinator.http.api;
+
+import org.jspecify.annotations.NullMarked;
