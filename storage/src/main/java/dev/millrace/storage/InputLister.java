@@ -32,6 +32,11 @@ final class InputLister {
     }
     List<InputFile> files =
         filesByIdentity.values().stream().sorted(Comparator.comparing(InputFile::path)).toList();
+    for (int index = 1; index < files.size(); index++) {
+      if (files.get(index).path().equals(files.get(index - 1).path())) {
+        throw new InputChangedException(files.get(index).path(), "two listings of it differ");
+      }
+    }
     files.forEach(file -> skippedPaths.remove(file.path()));
     skippedPaths.removeAll(visitedDirectories.keySet());
     return new InputManifest(files, List.copyOf(skippedPaths), blocks);
@@ -150,7 +155,7 @@ final class InputLister {
     InputFile file =
         new InputFile(path, status.fileId(), status.length(), status.modificationTimeNanos());
     filesByIdentity.merge(
-        storage.identifyNamespace(path) + path.path(),
+        identifyFile(file),
         file,
         (first, second) -> first.path().compareTo(second.path()) <= 0 ? first : second);
     if (filesByIdentity.size() > InputManifest.MAX_FILE_COUNT) {
@@ -160,6 +165,19 @@ final class InputLister {
     if (!entry.blocks().isEmpty()) {
       blocks.put(path, entry.blocks());
     }
+  }
+
+  /** Leaves out the authority, because one HDFS namespace can have several names and addresses. */
+  private static String identifyFile(InputFile file) {
+    return file.path().isLocal()
+        ? file.path().path()
+        : file.fileId()
+            + " "
+            + file.length()
+            + " "
+            + file.modificationTimeNanos()
+            + " "
+            + file.path().path();
   }
 
   private static boolean isHidden(String name) {

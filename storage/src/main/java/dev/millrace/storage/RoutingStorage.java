@@ -1,13 +1,27 @@
 package dev.millrace.storage;
 
 import dev.millrace.storage.file.FileStorage;
+import dev.millrace.storage.hdfs.HdfsStorage;
 import java.io.InputStream;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Passes each call to the storage system that its path names. A process needs one instance. */
 public final class RoutingStorage implements Storage {
   private final Storage local = new FileStorage();
+  private final Map<String, Storage> hdfsByAuthority = new HashMap<>();
+  private final Map<String, String> environment;
+
+  public RoutingStorage() {
+    this(System.getenv());
+  }
+
+  /** Takes {@code HADOOP_CONF_DIR} and the Kerberos variables from {@code environment}. */
+  public RoutingStorage(Map<String, String> environment) {
+    this.environment = environment;
+  }
 
   @Override
   public Optional<FileStatus> findStatus(StoragePath path) throws StorageException {
@@ -27,11 +41,6 @@ public final class RoutingStorage implements Storage {
   @Override
   public StoragePath resolveCanonicalPath(StoragePath path) throws StorageException {
     return selectStorage(path).resolveCanonicalPath(path);
-  }
-
-  @Override
-  public String identifyNamespace(StoragePath path) throws StorageException {
-    return selectStorage(path).identifyNamespace(path);
   }
 
   @Override
@@ -79,10 +88,21 @@ public final class RoutingStorage implements Storage {
     selectStorage(path).deleteRecursively(path);
   }
 
+  @Override
+  public synchronized void close() {
+    hdfsByAuthority.values().forEach(Storage::close);
+  }
+
   private Storage selectStorage(StoragePath path) throws StorageException {
-    if (!path.isLocal()) {
-      throw new StorageException("Unsupported storage system: " + path);
+    return path.isLocal() ? local : connectHdfs(path);
+  }
+
+  private synchronized Storage connectHdfs(StoragePath path) throws StorageException {
+    Storage storage = hdfsByAuthority.get(path.authority());
+    if (storage == null) {
+      storage = HdfsStorage.connect(path, environment);
+      hdfsByAuthority.put(path.authority(), storage);
     }
-    return local;
+    return storage;
   }
 }

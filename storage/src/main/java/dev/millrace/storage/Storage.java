@@ -33,13 +33,6 @@ public interface Storage extends AutoCloseable {
   /** Resolves symbolic links and the default authority in {@code path}, which need not exist. */
   StoragePath resolveCanonicalPath(StoragePath path) throws StorageException;
 
-  /**
-   * Returns a value that is equal for all authorities that name the storage system of {@code path}.
-   */
-  default String identifyNamespace(StoragePath path) throws StorageException {
-    return path.scheme();
-  }
-
   /** Opens an unbuffered stream from byte {@code offset} to the end of {@code file}. */
   InputStream openFile(StoragePath file, long offset) throws StorageException;
 

@@ -189,6 +189,12 @@ final class Leader implements AutoCloseable {
     connections.values().forEach(MessageConnection::close);
     messagePermits.release(Integer.MAX_VALUE / 2);
     replies.values().forEach(reply -> reply.completeExceptionally(new NotLeaderException(null)));
+    try {
+      // A process that stops right after a job would otherwise leave its staging directory behind.
+      storageThreads.awaitTermination(1, TimeUnit.SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private void requireLeading() {

@@ -1,0 +1,101 @@
+package dev.millrace.storage.hdfs;
+
+import static java.util.Map.entry;
+
+import dev.millrace.storage.StorageException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.security.SecurityUtil;
+import org.apache.hadoop.security.UserGroupInformation;
+
+/** Builds the Hadoop client's configuration from the environment, and logs in. */
+final class HadoopConfigurations {
+  /**
+   * Applied where the site's files are silent. Hadoop's own values wait a minute for a dead peer.
+   */
+  private static final Map<String, String> DEFAULTS =
+      Map.ofEntries(
+          entry("dfs.client.socket-timeout", "6000"),
+          entry("dfs.datanode.socket.write.timeout", "10000"),
+          entry("dfs.client.retry.window.base", "200"),
+          // close() polls the NameNode: from 2 ms instead of 400 ms, for about 20 s in all.
+          entry("dfs.client.block.write.locateFollowingBlock.initial.delay.ms", "2"),
+          entry("dfs.client.block.write.locateFollowingBlock.max.delay.ms", "500"),
+          entry("dfs.client.block.write.locateFollowingBlock.retries", "48"),
+          // A write continues on two DataNodes if no third is available.
+          entry("dfs.client.block.write.replace-datanode-on-failure.min-replication", "2"),
+          entry("ipc.client.connect.timeout", "3000"),
+          entry("ipc.client.connect.max.retries", "1"),
+          entry("ipc.client.connect.max.retries.on.timeouts", "1"),
+          entry("ipc.client.connect.retry.interval", "100"),
+          entry("ipc.client.rpc-timeout.ms", "30000"),
+          entry("ipc.client.connection.maxidletime", "60000"),
+          entry("dfs.client.failover.sleep.base.millis", "100"),
+          entry("dfs.client.failover.sleep.max.millis", "1000"));
+
+  /**
+   * Reads local block files directly, with checksums and without a native library. The client
+   * reverts to TCP if the DataNode does not list the user in {@code
+   * dfs.block.local-path-access.user}.
+   */
+  private static final Map<String, String> SHORT_CIRCUIT_DEFAULTS =
+      Map.of(
+          "dfs.client.read.shortcircuit", "true",
+          "dfs.client.use.legacy.blockreader.local", "true",
+          "dfs.client.read.shortcircuit.buffer.size", "131072");
+
+  private static boolean loggedIn;
+
+  private HadoopConfigurations() {}
+
+  /** Reads only the site's own settings, from {@code HADOOP_CONF_DIR}. */
+  static Configuration loadSiteConfiguration(Map<String, String> environment)
+      throws StorageException {
+    Configuration site = new Configuration(false);
+    String directory = environment.getOrDefault("HADOOP_CONF_DIR", "");
+    if (!directory.isEmpty()) {
+      if (!Files.isDirectory(Path.of(directory))) {
+        throw new StorageException("HADOOP_CONF_DIR is not a directory: " + directory);
+      }
+      for (String name : List.of("core-site.xml", "hdfs-site.xml")) {
+        site.addResource(new org.apache.hadoop.fs.Path(Path.of(directory, name).toUri()));
+      }
+    }
+    return site;
+  }
+
+  static Configuration createClientConfiguration(Configuration site) {
+    Configuration configuration = new Configuration();
+    // The context class loader may be a job's, which this long-lived object must not retain.
+    configuration.setClassLoader(HadoopConfigurations.class.getClassLoader());
+    DEFAULTS.forEach(configuration::set);
+    if (site.get("dfs.client.read.shortcircuit") == null) {
+      SHORT_CIRCUIT_DEFAULTS.forEach(configuration::set);
+    }
+    site.forEach(setting -> configuration.set(setting.getKey(), setting.getValue()));
+    return configuration;
+  }
+
+  /** Logs in once for the process. Hadoop's RPC client renews a keytab login when it expires. */
+  static synchronized void logIn(Configuration configuration, Map<String, String> environment)
+      throws IOException {
+    if (loggedIn) {
+      return;
+    }
+    UserGroupInformation.setConfiguration(configuration);
+    String principal = environment.get("MILLRACE_KERBEROS_PRINCIPAL");
+    String keytab = environment.get("MILLRACE_KERBEROS_KEYTAB");
+    if (principal != null && keytab != null) {
+      UserGroupInformation.loginUserFromKeytab(
+          SecurityUtil.getServerPrincipal(principal, ""), keytab);
+    } else if (principal != null || keytab != null) {
+      throw new StorageException(
+          "Set both MILLRACE_KERBEROS_PRINCIPAL and MILLRACE_KERBEROS_KEYTAB, or neither");
+    }
+    loggedIn = true;
+  }
+}

@@ -1,0 +1,64 @@
+package dev.millrace.storage.hdfs;
+
+import dev.millrace.storage.PathExistsException;
+import dev.millrace.storage.PathNotFoundException;
+import dev.millrace.storage.StorageException;
+import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.StorageUnavailableException;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.net.UnknownHostException;
+import java.util.Objects;
+import org.apache.hadoop.fs.FileAlreadyExistsException;
+import org.apache.hadoop.fs.ParentNotDirectoryException;
+import org.apache.hadoop.ipc.RemoteException;
+import org.apache.hadoop.security.AccessControlException;
+
+/** Classifies the Hadoop client's exceptions. An unknown failure is transient. */
+final class HdfsErrors {
+  /** A call of the Hadoop client. */
+  @FunctionalInterface
+  interface HadoopCall<T> {
+    T call() throws IOException;
+  }
+
+  private HdfsErrors() {}
+
+  static <T> T callHadoop(StoragePath path, HadoopCall<T> call) throws StorageException {
+    try {
+      return call.call();
+    } catch (IOException | IllegalArgumentException e) {
+      throw translateException(path, e);
+    }
+  }
+
+  static StorageException translateException(StoragePath path, Exception thrown) {
+    Exception cause =
+        thrown instanceof RemoteException remote ? remote.unwrapRemoteException() : thrown;
+    // The message of a remote exception continues with the server's stack trace.
+    String reason =
+        Objects.requireNonNullElse(cause.getMessage(), cause.toString())
+            .lines()
+            .findFirst()
+            .orElse("");
+    String message = "Cannot access " + path + ": " + reason;
+    return switch (cause) {
+      case StorageException translated -> translated;
+      // A local block file that was moved or deleted is not the HDFS file itself.
+      case FileNotFoundException _ when !reason.contains("/blk_") ->
+          new PathNotFoundException(path);
+      case FileAlreadyExistsException _ -> new PathExistsException(path);
+      // Renaming a directory onto a file fails with a plain IOException.
+      case IOException _ when reason.endsWith("must both be directories") ->
+          new PathExistsException(path);
+      case AccessControlException _ when !reason.contains("cannot authenticate") ->
+          new StorageException(message, cause);
+      case ParentNotDirectoryException _ -> new StorageException(message, cause);
+      case RemoteException remote when remote.getClassName().contains("FSLimitException") ->
+          new StorageException(message, cause);
+      case IllegalArgumentException _ when !(cause.getCause() instanceof UnknownHostException) ->
+          new StorageException(message, cause);
+      default -> new StorageUnavailableException(message, cause);
+    };
+  }
+}

@@ -1,0 +1,281 @@
+package dev.millrace.storage.hdfs;
+
+import static dev.millrace.storage.hdfs.HdfsErrors.callHadoop;
+import static dev.millrace.storage.hdfs.HdfsErrors.translateException;
+import static java.util.Objects.requireNonNull;
+
+import dev.millrace.storage.FileStatus;
+import dev.millrace.storage.LocatedStatus;
+import dev.millrace.storage.PathExistsException;
+import dev.millrace.storage.Storage;
+import dev.millrace.storage.StorageException;
+import dev.millrace.storage.StorageOutput;
+import dev.millrace.storage.StoragePath;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.CreateFlag;
+import org.apache.hadoop.fs.FSDataInputStream;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.FsServerDefaults;
+import org.apache.hadoop.fs.LocatedFileStatus;
+import org.apache.hadoop.fs.Options;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.RemoteIterator;
+import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.protocol.HdfsConstants;
+import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
+import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
+
+/** Storage on one HDFS name service. The NameNode makes each metadata change durable by itself. */
+public final class HdfsStorage implements Storage {
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  private final DistributedFileSystem fileSystem;
+  private final Configuration site;
+
+  private HdfsStorage(DistributedFileSystem fileSystem, Configuration site) {
+    this.fileSystem = fileSystem;
+    this.site = site;
+  }
+
+  /**
+   * Creates a client for the authority of {@code path}, or for {@code fs.defaultFS} if it has none.
+   */
+  public static Storage connect(StoragePath path, Map<String, String> environment)
+      throws StorageException {
+    Configuration site = HadoopConfigurations.loadSiteConfiguration(environment);
+    return callHadoop(
+        path,
+        () -> {
+          Configuration configuration = HadoopConfigurations.createClientConfiguration(site);
+          URI uri =
+              path.authority().isEmpty()
+                  ? FileSystem.getDefaultUri(configuration)
+                  : URI.create("hdfs://" + path.authority());
+          if (!StoragePath.HDFS_SCHEME.equals(uri.getScheme()) || uri.getHost() == null) {
+            throw new StorageException(
+                path
+                    + " names no valid NameNode; write hdfs://HOST:PORT/path, or set HADOOP_CONF_DIR");
+          }
+          // An observer NameNode must not answer from before another process's write.
+          configuration.set("dfs.client.failover.observer.auto-msync-period." + uri.getHost(), "0");
+          HadoopConfigurations.logIn(configuration, environment);
+          DistributedFileSystem fileSystem = new DistributedFileSystem();
+          fileSystem.initialize(uri, configuration);
+          return new HdfsStorage(fileSystem, site);
+        });
+  }
+
+  @Override
+  public Optional<FileStatus> findStatus(StoragePath path) throws StorageException {
+    return callHadoop(
+        path,
+        () ->
+            Optional.ofNullable(fileSystem.getClient().getFileInfo(validatePath(path)))
+                .map(status -> convertStatus(path, status)));
+  }
+
+  @Override
+  public List<FileStatus> listDirectory(StoragePath directory) throws StorageException {
+    return Arrays.stream(
+            callHadoop(directory, () -> fileSystem.listStatus(toHadoopPath(directory))))
+        .map(entry -> convertEntry(directory, (HdfsFileStatus) entry))
+        .toList();
+  }
+
+  /** Makes one NameNode call for each page of entries, not one for each file. */
+  @Override
+  public List<LocatedStatus> listLocated(StoragePath path) throws StorageException {
+    return callHadoop(
+        path,
+        () -> {
+          List<LocatedStatus> entries = readLocatedListing(path);
+          if (entries.stream()
+              .flatMap(entry -> entry.blocks().stream())
+              .noneMatch(block -> block.hosts().isEmpty())) {
+            return entries;
+          }
+          // A restarted NameNode lists intact blocks without locations until it leaves safe mode.
+          if (fileSystem.getClient().setSafeMode(HdfsConstants.SafeModeAction.SAFEMODE_GET, true)) {
+            throw new IOException("the NameNode is in safe mode");
+          }
+          return readLocatedListing(path);
+        });
+  }
+
+  @Override
+  public StoragePath resolveCanonicalPath(StoragePath path) {
+    return new StoragePath(
+        path.scheme(), requireNonNull(fileSystem.getUri().getAuthority()), path.path());
+  }
+
+  @Override
+  public InputStream openFile(StoragePath file, long offset) throws StorageException {
+    return callHadoop(
+        file,
+        () -> {
+          FSDataInputStream stream = fileSystem.open(toHadoopPath(file));
+          stream.seek(Math.min(offset, ((HdfsDataInputStream) stream).getVisibleLength()));
+          return new HdfsInput(file, stream);
+        });
+  }
+
+  @Override
+  public StorageOutput createFile(StoragePath file) throws StorageException {
+    return callHadoop(
+        file,
+        () -> {
+          FsServerDefaults defaults = fileSystem.getServerDefaults();
+          short replication = (short) site.getInt("dfs.replication", defaults.getReplication());
+          // SHOULD_REPLICATE overrides erasure coding, whose streams cannot be synced.
+          EnumSet<CreateFlag> flags =
+              EnumSet.of(CreateFlag.CREATE, CreateFlag.SYNC_BLOCK, CreateFlag.SHOULD_REPLICATE);
+          OutputStream stream =
+              fileSystem.createNonRecursive(
+                  toHadoopPath(file),
+                  FsPermission.getFileDefault(),
+                  flags,
+                  BUFFER_BYTES,
+                  replication,
+                  site.getLongBytes("dfs.blocksize", defaults.getBlockSize()),
+                  null);
+          return new HdfsOutput(fileSystem.getClient(), file, stream, replication);
+        });
+  }
+
+  @Override
+  public void createDirectory(StoragePath directory) throws StorageException {
+    callHadoop(
+        directory, () -> fileSystem.mkdir(toHadoopPath(directory), FsPermission.getDirDefault()));
+  }
+
+  @Override
+  public void createDirectories(StoragePath directory) throws StorageException {
+    callHadoop(directory, () -> fileSystem.mkdirs(toHadoopPath(directory)));
+  }
+
+  @Override
+  public void restrictToOwner(StoragePath directory) throws StorageException {
+    try {
+      fileSystem.setPermission(toHadoopPath(directory), new FsPermission("700"));
+    } catch (IOException e) {
+      throw translateException(directory, e);
+    }
+  }
+
+  @Override
+  public void publishFile(StoragePath file, byte[] content) throws StorageException {
+    StoragePath temporary = HedgedFileWriter.writeTemporaryFile(this, file.getParent(), content);
+    try {
+      publishIfAbsent(temporary, file);
+    } catch (PathExistsException e) {
+      deleteRecursively(temporary);
+      throw e;
+    }
+  }
+
+  @Override
+  public void publishIfAbsent(StoragePath source, StoragePath target) throws StorageException {
+    try {
+      // The two-argument rename would move the source into an existing directory.
+      fileSystem.rename(toHadoopPath(source), toHadoopPath(target), Options.Rename.NONE);
+    } catch (IOException e) {
+      throw translateException(e instanceof FileNotFoundException ? source : target, e);
+    }
+  }
+
+  @Override
+  public void moveFile(StoragePath source, StoragePath target) throws StorageException {
+    publishIfAbsent(source, target);
+  }
+
+  @Override
+  public void syncDirectory(StoragePath directory) {}
+
+  @Override
+  public void deleteRecursively(StoragePath path) throws StorageException {
+    callHadoop(path, () -> fileSystem.delete(toHadoopPath(path), true));
+  }
+
+  @Override
+  public void close() {
+    try {
+      fileSystem.close();
+    } catch (IOException _) {
+      // Only abandoned files were still open.
+    }
+  }
+
+  private List<LocatedStatus> readLocatedListing(StoragePath path) throws IOException {
+    List<LocatedStatus> entries = new ArrayList<>();
+    for (RemoteIterator<LocatedFileStatus> iterator =
+            fileSystem.listLocatedStatus(toHadoopPath(path));
+        iterator.hasNext(); ) {
+      HdfsLocatedFileStatus entry = (HdfsLocatedFileStatus) iterator.next();
+      LocatedBlocks blocks = entry.getLocatedBlocks();
+      entries.add(
+          new LocatedStatus(
+              convertEntry(path, entry),
+              blocks == null
+                  ? List.of()
+                  : blocks.getLocatedBlocks().stream().map(HdfsStorage::convertBlock).toList(),
+              blocks != null && blocks.isUnderConstruction()));
+    }
+    return entries;
+  }
+
+  private static LocatedStatus.Block convertBlock(LocatedBlock block) {
+    Set<String> hosts = new LinkedHashSet<>();
+    if (!block.isCorrupt()) {
+      for (DatanodeInfo node : block.getLocations()) {
+        hosts.add(node.getHostName().intern());
+        hosts.add(node.getIpAddr().intern());
+      }
+    }
+    return new LocatedStatus.Block(
+        block.getStartOffset(), block.getBlockSize(), List.copyOf(hosts));
+  }
+
+  private static FileStatus convertEntry(StoragePath listed, HdfsFileStatus entry) {
+    return convertStatus(listed.withPath(requireNonNull(entry.getPath().toUri().getPath())), entry);
+  }
+
+  private static FileStatus convertStatus(StoragePath path, HdfsFileStatus status) {
+    FileStatus.Kind kind = status.isDirectory() ? FileStatus.Kind.DIRECTORY : FileStatus.Kind.FILE;
+    return new FileStatus(
+        path,
+        status.isSymlink() ? FileStatus.Kind.OTHER : kind,
+        Long.toString(status.getFileId()),
+        status.getLen(),
+        TimeUnit.MILLISECONDS.toNanos(status.getModificationTime()));
+  }
+
+  private static Path toHadoopPath(StoragePath path) throws StorageException {
+    return new Path(null, null, validatePath(path));
+  }
+
+  private static String validatePath(StoragePath path) throws StorageException {
+    if (path.path().contains(":")) {
+      throw new StorageException("HDFS allows no colon in a path: " + path);
+    }
+    return path.path();
+  }
+}

@@ -1,0 +1,111 @@
+package dev.millrace.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+
+/** HDFS daemons on loopback, run from the class path of the local-hdfs module. */
+final class HdfsProcesses implements AutoCloseable {
+  private final Path directory;
+  private final List<String> jvmOptions;
+  private final List<String> arguments = new ArrayList<>();
+  private final Map<String, Process> processes = new HashMap<>();
+  final int nameNodePort;
+
+  HdfsProcesses(Path directory, List<String> jvmOptions, Map<String, String> settings)
+      throws IOException {
+    this.directory = directory;
+    this.jvmOptions = jvmOptions;
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      nameNodePort = socket.getLocalPort();
+    }
+    arguments.addAll(List.of("--namenode", "127.0.0.1:" + nameNodePort, "--block-size", "1m"));
+    settings.forEach((key, value) -> arguments.add("--set=" + key + "=" + value));
+  }
+
+  StoragePath getRoot() {
+    return StoragePath.parse("hdfs://127.0.0.1:" + nameNodePort);
+  }
+
+  /** Starts daemons named {@code namenode} or {@code datanodeN}, and waits until they serve. */
+  void startDaemons(String... names) throws Exception {
+    for (String name : names) {
+      Files.deleteIfExists(directory.resolve(name).resolve("ready"));
+      List<String> command = createJavaCommand("../local-hdfs/target/lib/*", jvmOptions);
+      command.addAll(
+          List.of(
+              "dev.millrace.localhdfs.HdfsDaemon",
+              name.replaceAll("[0-9]", ""),
+              "--dir=" + directory.resolve(name)));
+      command.addAll(arguments);
+      processes.put(
+          name,
+          new ProcessBuilder(command)
+              .redirectErrorStream(true)
+              .redirectOutput(directory.resolve(name + ".log").toFile())
+              .start());
+    }
+    for (String name : names) {
+      while (!Files.exists(directory.resolve(name).resolve("ready"))) {
+        assertThat(processes.get(name).waitFor(50, TimeUnit.MILLISECONDS))
+            .as(Files.readString(directory.resolve(name + ".log")))
+            .isFalse();
+      }
+    }
+  }
+
+  void killDaemon(String name) {
+    processes.remove(name).destroyForcibly().onExit().join();
+  }
+
+  /** Waits until a file can be written. Only transient failures may precede that. */
+  static void awaitWritable(Storage storage, StoragePath root) throws Exception {
+    while (true) {
+      try {
+        storage.publishFile(root.resolve("probe-" + UUID.randomUUID()), new byte[1]);
+        return;
+      } catch (StorageUnavailableException e) {
+        Thread.sleep(100);
+      }
+    }
+  }
+
+  static List<String> createJavaCommand(String classPath, List<String> jvmOptions) {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                System.getProperty("java.home") + "/bin/java",
+                "-Xmx256m",
+                "-XX:+UseSerialGC",
+                "-XX:TieredStopAtLevel=1",
+                "-cp",
+                classPath));
+    command.addAll(jvmOptions);
+    return command;
+  }
+
+  static void writeSiteFile(Path configurationDirectory, Map<String, String> settings)
+      throws IOException {
+    StringBuilder xml = new StringBuilder("<configuration>");
+    settings.forEach(
+        (key, value) ->
+            xml.append(
+                "<property><name>%s</name><value>%s</value></property>".formatted(key, value)));
+    Files.writeString(configurationDirectory.resolve("core-site.xml"), xml + "</configuration>");
+  }
+
+  @Override
+  public void close() {
+    List.copyOf(processes.keySet()).forEach(this::killDaemon);
+  }
+}

@@ -1,0 +1,119 @@
+package dev.millrace.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(180)
+class HdfsStorageTest extends StorageContract {
+  private static HdfsProcesses hdfs;
+  private static Storage sharedStorage;
+
+  @BeforeAll
+  @Timeout(180)
+  static void startHdfs(@TempDir Path directory) throws Exception {
+    hdfs = new HdfsProcesses(directory, List.of(), Map.of());
+    sharedStorage = new RoutingStorage(Map.of());
+    hdfs.startDaemons("namenode", "datanode0", "datanode1");
+    HdfsProcesses.awaitWritable(sharedStorage, hdfs.getRoot());
+  }
+
+  @AfterAll
+  static void stopHdfs() {
+    sharedStorage.close();
+    hdfs.close();
+  }
+
+  @BeforeEach
+  void createRoot() throws IOException {
+    storage = sharedStorage;
+    root = hdfs.getRoot().resolve(UUID.randomUUID().toString());
+    storage.createDirectory(root);
+  }
+
+  @Test
+  void refusesAFileThatIsStillOpen() throws IOException {
+    try (StorageOutput output = storage.createFile(root.resolve("open"))) {
+      output.write(1);
+      assertThatThrownBy(() -> pinNames(root)).hasMessageContaining("still open");
+      output.finish();
+    }
+    assertThat(pinNames(root)).containsExactly("open");
+  }
+
+  @Test
+  void locatesEverySplit() throws IOException {
+    writeFile("large", "x".repeat(2_500_000));
+    InputManifest manifest = InputManifest.pinInputs(storage, List.of(root));
+    assertThat(SplitPlanner.planSplits(manifest.files(), 1 << 20))
+        .hasSize(3)
+        .allSatisfy(split -> assertThat(manifest.findHosts(split)).containsExactly("127.0.0.1"));
+  }
+
+  @Test
+  void readsAFileOnceUnderTwoNamesOfItsNameNode() throws IOException {
+    writeFile("a", "x");
+    assertThat(
+            pinNames(
+                root, StoragePath.parse("hdfs://localhost:" + hdfs.nameNodePort + root.path())))
+        .containsExactly("a");
+  }
+
+  @Test
+  void resolvesANameServiceAndFailsOver(@TempDir Path configuration) throws IOException {
+    StoragePath file = writeFile("a", "x");
+    try (Socket deadNameNode = new Socket();
+        Storage client = new RoutingStorage(Map.of("HADOOP_CONF_DIR", configuration.toString()))) {
+      deadNameNode.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      HdfsProcesses.writeSiteFile(
+          configuration,
+          Map.of(
+              "fs.defaultFS", "hdfs://billing",
+              "dfs.nameservices", "billing",
+              "dfs.ha.namenodes.billing", "first,second",
+              "dfs.namenode.rpc-address.billing.first", "127.0.0.1:" + deadNameNode.getLocalPort(),
+              "dfs.namenode.rpc-address.billing.second", root.authority(),
+              "dfs.client.failover.random.order", "false",
+              "dfs.client.failover.proxy.provider.billing",
+                  "org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider"));
+      StoragePath canonical =
+          client.resolveCanonicalPath(StoragePath.parse("hdfs://" + file.path()));
+      assertThat(canonical).hasToString("hdfs://billing" + file.path());
+      assertThat(client.readFile(canonical)).asString(UTF_8).isEqualTo("x");
+      assertThat(InputManifest.pinInputs(client, List.of(canonical, file)).files()).hasSize(1);
+    }
+  }
+
+  @Test
+  void outagesAreTransientAndNeverLookLikeLostData() throws Exception {
+    StoragePath file = writeFile("a", "x");
+    hdfs.killDaemon("datanode0");
+    assertThatThrownBy(() -> writeFile("one-replica", "x"))
+        .isInstanceOf(StorageUnavailableException.class);
+    hdfs.close();
+    assertThatThrownBy(() -> storage.findStatus(file))
+        .isInstanceOf(StorageUnavailableException.class);
+    hdfs.startDaemons("namenode");
+    assertThatThrownBy(() -> storage.listLocated(file))
+        .isInstanceOf(StorageUnavailableException.class)
+        .hasMessageContaining("safe mode");
+    hdfs.startDaemons("datanode0", "datanode1");
+    HdfsProcesses.awaitWritable(storage, root);
+    assertThat(storage.readFile(file)).asString(UTF_8).isEqualTo("x");
+  }
+}

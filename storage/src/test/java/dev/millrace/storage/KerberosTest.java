@@ -1,0 +1,108 @@
+package dev.millrace.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.hadoop.minikdc.MiniKdc;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the client in its own process, because a Hadoop login is global to a JVM. */
+@Timeout(180)
+class KerberosTest {
+  private static final String PRINCIPAL = "millrace/localhost@EXAMPLE.COM";
+
+  @TempDir Path directory;
+
+  @Test
+  void keytabLoginIsNecessaryAndSufficient() throws Exception {
+    MiniKdc kdc = new MiniKdc(MiniKdc.createConf(), directory.toFile());
+    kdc.start();
+    try {
+      Path keytab = directory.resolve("millrace.keytab");
+      kdc.createPrincipal(keytab.toFile(), "millrace/localhost");
+      Map<String, String> settings =
+          Map.of(
+              "hadoop.security.authentication",
+              "kerberos",
+              "dfs.namenode.kerberos.principal",
+              PRINCIPAL,
+              "dfs.namenode.keytab.file",
+              keytab.toString(),
+              "dfs.datanode.kerberos.principal",
+              PRINCIPAL,
+              "dfs.datanode.keytab.file",
+              keytab.toString(),
+              "dfs.web.authentication.kerberos.principal",
+              PRINCIPAL,
+              "dfs.block.access.token.enable",
+              "true",
+              "dfs.data.transfer.protection",
+              "authentication",
+              "ignore.secure.ports.for.testing",
+              "true",
+              "dfs.replication",
+              "1");
+      HdfsProcesses.writeSiteFile(directory, settings);
+      List<String> jvmOptions = List.of("-Djava.security.krb5.conf=" + kdc.getKrb5conf());
+      try (HdfsProcesses hdfs = new HdfsProcesses(directory, jvmOptions, settings)) {
+        hdfs.startDaemons("namenode", "datanode0");
+        assertThat(runClient(hdfs, jvmOptions, Map.of()))
+            .contains("cannot authenticate")
+            .doesNotContain("read: ");
+        assertThat(
+                runClient(
+                    hdfs,
+                    jvmOptions,
+                    Map.of(
+                        "MILLRACE_KERBEROS_PRINCIPAL",
+                        PRINCIPAL,
+                        "MILLRACE_KERBEROS_KEYTAB",
+                        keytab.toString())))
+            .contains("read: payload");
+      }
+    } finally {
+      kdc.stop();
+    }
+  }
+
+  private String runClient(
+      HdfsProcesses hdfs, List<String> jvmOptions, Map<String, String> environment)
+      throws Exception {
+    List<String> command =
+        HdfsProcesses.createJavaCommand(System.getProperty("java.class.path"), jvmOptions);
+    command.addAll(List.of(Client.class.getName(), hdfs.getRoot().toString()));
+    Path log = directory.resolve("client.log");
+    ProcessBuilder builder =
+        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile());
+    builder.environment().clear();
+    builder.environment().putAll(environment);
+    builder.environment().put("HADOOP_CONF_DIR", directory.toString());
+    Process process = builder.start();
+    try {
+      process.waitFor();
+    } finally {
+      process.destroyForcibly();
+    }
+    return Files.readString(log);
+  }
+
+  static final class Client {
+    private Client() {}
+
+    public static void main(String[] arguments) throws Exception {
+      try (Storage storage = new RoutingStorage()) {
+        StoragePath root = StoragePath.parse(arguments[0]).resolve("data");
+        storage.createDirectory(root);
+        HdfsProcesses.awaitWritable(storage, root);
+        storage.publishFile(root.resolve("file"), "payload".getBytes(UTF_8));
+        System.out.println("read: " + new String(storage.readFile(root.resolve("file")), UTF_8));
+      }
+    }
+  }
+}

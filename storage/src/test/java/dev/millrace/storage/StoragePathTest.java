@@ -1,0 +1,30 @@
+package dev.millrace.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+
+class StoragePathTest {
+  @Test
+  void normalizesWithoutDecoding() {
+    assertThat(StoragePath.parse("file:/a//b/./c/../100%20 #?/"))
+        .hasToString("file:///a/b/100%20 #?");
+    assertThat(StoragePath.parse("HDFS://billing")).hasToString("hdfs://billing/");
+    assertThat(StoragePath.parse("logs/12:00")).isEqualTo(StoragePath.of(Path.of("logs/12:00")));
+  }
+
+  @Test
+  void refusesOtherSchemesAndFileHosts() {
+    assertThatThrownBy(() -> StoragePath.parse("s3a://bucket/a")).hasMessageContaining("s3a");
+    assertThatThrownBy(() -> StoragePath.parse("file://data/a"))
+        .hasMessageContaining("names a host");
+  }
+
+  @Test
+  void prefixesAreWholeComponents() {
+    assertThat(StoragePath.parse("/a/b").startsWith(StoragePath.parse("/a"))).isTrue();
+    assertThat(StoragePath.parse("/ab").startsWith(StoragePath.parse("/a"))).isFalse();
+  }
+}
