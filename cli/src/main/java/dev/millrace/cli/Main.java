@@ -15,6 +15,7 @@ import dev.millrace.cli.jobs.VerifyCommand;
 import dev.millrace.cli.jobs.WaitCommand;
 import dev.millrace.cli.node.CoordinatorCommand;
 import dev.millrace.cli.node.KeysCommand;
+import dev.millrace.cli.run.RunCommand;
 import dev.millrace.cli.support.Distribution;
 import dev.millrace.cli.support.ErrorPrinter;
 import picocli.CommandLine;
@@ -33,6 +34,7 @@ import picocli.CommandLine.ScopeType;
     sortOptions = false,
     usageHelpWidth = 100,
     subcommands = {
+      RunCommand.class,
       JobsCommand.class,
       StatusCommand.class,
       WaitCommand.class,

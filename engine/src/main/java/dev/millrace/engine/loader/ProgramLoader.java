@@ -4,8 +4,11 @@ import dev.millrace.engine.javajob.JavaProgramLoader;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.engine.streaming.StreamingProgram;
+import dev.millrace.engine.streaming.StreamingSettings;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Optional;
 
 /** Loads programs. A process keeps one loader, so that a repeated job reuses JIT-compiled code. */
 public final class ProgramLoader {
@@ -19,7 +22,11 @@ public final class ProgramLoader {
    */
   public JobProgram loadProgram(
       JobSettings settings, Map<String, String> parameters, Path artifactDirectory) {
-    String className = settings.getJobClassName().orElse("");
-    return javaLoader.loadProgram(className, parameters, artifactDirectory);
+    Optional<String> className = settings.getJobClassName();
+    if (className.isPresent()) {
+      return javaLoader.loadProgram(className.get(), parameters, artifactDirectory);
+    }
+    return new StreamingProgram(
+        StreamingSettings.fromSettings(settings), parameters, artifactDirectory);
   }
 }

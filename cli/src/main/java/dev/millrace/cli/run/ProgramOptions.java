@@ -1,0 +1,108 @@
+package dev.millrace.cli.run;
+
+import dev.millrace.cli.compile.CompiledJob;
+import dev.millrace.cli.compile.JobCompileException;
+import dev.millrace.cli.compile.JobCompiler;
+import dev.millrace.cli.submit.DataOptions;
+import dev.millrace.cli.submit.JobDefinition;
+import dev.millrace.cli.submit.PreparedProgram;
+import dev.millrace.cli.support.CommandException;
+import dev.millrace.cli.support.ExitCode;
+import dev.millrace.engine.output.OutputCompression;
+import dev.millrace.engine.program.JobSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The options that define a job's program: its code, files, parameters and formats. */
+final class ProgramOptions {
+  @Parameters(arity = "0..1", paramLabel = "JOB", description = "A .java, .jar or .py file.")
+  private @Nullable Path jobFile;
+
+  @Option(
+      names = "--class",
+      paramLabel = "NAME",
+      description = "The job's class, if the file holds several.")
+  private @Nullable String className;
+
+  @Option(
+      names = "--param",
+      paramLabel = "NAME=VALUE",
+      description = "A job parameter; an environment variable for a streaming job.")
+  private Map<String, String> parameters = new TreeMap<>();
+
+  @Option(
+      names = "--file",
+      paramLabel = "FILE",
+      description = "A script or side file to ship to the workers.")
+  private List<Path> sideFiles = new ArrayList<>();
+
+  @Option(names = "--header", description = "The first line of each input file holds column names.")
+  private boolean hasHeader;
+
+  @Option(
+      names = "--output-compression",
+      paramLabel = "FORMAT",
+      description = "none, gzip, zstd or bzip2. Default: none.")
+  private OutputCompression outputCompression = OutputCompression.NONE;
+
+  @ArgGroup(exclusive = false, validate = false, heading = "%nStreaming jobs, instead of JOB:%n")
+  private @Nullable CommandOptions commands;
+
+  /** Compiles the program into {@code workDirectory} and combines it with {@code data}. */
+  JobDefinition defineJob(DataOptions data, Path workDirectory) throws IOException {
+    var files = new ShippedFiles();
+    sideFiles.forEach(files::addFile);
+    if (jobFile == null && commands != null && className == null) {
+      return data.defineJob(
+          createProgram("streaming", commands.createSettings().toSettings(), files));
+    }
+    if (jobFile == null || commands != null) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "name either a job file, before --input, or the --mapper and --reducer of a streaming job");
+    }
+    return defineJavaJob(jobFile, data, files, workDirectory);
+  }
+
+  private JobDefinition defineJavaJob(
+      Path source, DataOptions data, ShippedFiles files, Path workDirectory) throws IOException {
+    CompiledJob compiled;
+    try {
+      compiled = JobCompiler.compileJob(source, className);
+    } catch (JobCompileException e) {
+      throw new CommandException(ExitCode.USAGE, e.getMessage(), e);
+    }
+    compiled.warnings().forEach(warning -> System.err.println("Warning: " + warning));
+    files.addFile(
+        Files.write(workDirectory.resolve(JobSettings.JAR_ARTIFACT_NAME), compiled.jar()));
+    String name = compiled.className().substring(compiled.className().lastIndexOf('.') + 1);
+    JobDefinition job =
+        data.defineJob(createProgram(name, JobSettings.forJavaJob(compiled.className()), files));
+    return compiled.isMapOnly() && job.reducerCount() == null
+        ? new JobDefinition(
+            job.program(),
+            job.inputUris(),
+            job.outputUri(),
+            0,
+            job.splitBytes(),
+            job.maxBadRecords())
+        : job;
+  }
+
+  private PreparedProgram createProgram(String name, JobSettings settings, ShippedFiles files) {
+    return new PreparedProgram(
+        name,
+        outputCompression.addToSettings(settings.withHeader(hasHeader)).values(),
+        parameters,
+        files.toArtifacts(commands != null));
+  }
+}

@@ -1,0 +1,26 @@
+package dev.millrace.cli.run;
+
+import dev.millrace.cli.sequential.SequentialOptions;
+import dev.millrace.cli.submit.DataOptions;
+import dev.millrace.cli.submit.SubmitOptions;
+import dev.millrace.cli.support.TemporaryDirectory;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** {@code millrace run}. */
+@Command(name = "run", description = "Run a job and commit its output.")
+public final class RunCommand implements Callable<Integer> {
+  @Mixin private final ProgramOptions program = new ProgramOptions();
+  @Mixin private final DataOptions data = new DataOptions();
+  @Mixin private final SequentialOptions sequential = new SequentialOptions();
+  @Mixin private final SubmitOptions submission = new SubmitOptions();
+
+  @Override
+  public Integer call() throws Exception {
+    try (var workDirectory = TemporaryDirectory.create()) {
+      return sequential.runOrSubmitJob(
+          () -> program.defineJob(data, workDirectory.getPath()), submission);
+    }
+  }
+}

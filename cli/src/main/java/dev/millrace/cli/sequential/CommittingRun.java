@@ -1,0 +1,125 @@
+package dev.millrace.cli.sequential;
+
+import dev.millrace.cli.support.CommandException;
+import dev.millrace.cli.support.ExitCode;
+import dev.millrace.engine.input.SplitReader;
+import dev.millrace.engine.output.BadRecordWriter;
+import dev.millrace.engine.output.OutputCompression;
+import dev.millrace.engine.output.OutputWriter;
+import dev.millrace.engine.program.JobSettings;
+import dev.millrace.storage.StagingLayout;
+import dev.millrace.storage.Storage;
+import dev.millrace.storage.StorageException;
+import dev.millrace.storage.StoragePath;
+import java.io.IOException;
+import java.util.UUID;
+
+/** Runs a whole job sequentially into a staging directory, and publishes that with one rename. */
+final class CommittingRun {
+  private final LocalJob job;
+  private final Storage storage;
+  private final StagingLayout layout;
+  private final OutputCompression compression;
+  private final int reducerCount;
+  private boolean stagingDeleted;
+
+  CommittingRun(LocalJob job) throws StorageException {
+    this.job = job;
+    storage = job.storage;
+    String outputUri = job.definition.outputUri();
+    if (outputUri == null) {
+      throw new CommandException(ExitCode.USAGE, "--output is required");
+    }
+    StoragePath output = storage.resolveCanonicalPath(StoragePath.parse(outputUri));
+    if (storage.exists(output)) {
+      throw new CommandException(ExitCode.USAGE, "output " + output + " already exists");
+    }
+    layout = new StagingLayout(output, UUID.randomUUID());
+    compression =
+        OutputCompression.fromSettings(new JobSettings(job.definition.program().settings()));
+    reducerCount = job.getReducerCount();
+  }
+
+  LocalResult runAndCommit() throws IOException {
+    Runtime.getRuntime().addShutdownHook(new Thread(this::deleteStaging));
+    try (SequentialRunner runner = job.createRunner(reducerCount)) {
+      storage.createDirectories(getPartDirectory());
+      storage.createDirectory(getBadRecordDirectory());
+      for (int splitIndex = 0; splitIndex < job.splits.size(); splitIndex++) {
+        mapSplit(runner, splitIndex);
+      }
+      for (int partitionIndex = 0; partitionIndex < reducerCount; partitionIndex++) {
+        try (OutputWriter part = createPart(partitionIndex)) {
+          runner.reducePartition(partitionIndex, part);
+          part.finish();
+        }
+      }
+      return publishOutput(runner);
+    } catch (StorageException e) {
+      return LocalResult.createFailed(job.definition, String.valueOf(e.getMessage()));
+    } finally {
+      deleteStaging();
+    }
+  }
+
+  private void mapSplit(SequentialRunner runner, int splitIndex) throws IOException {
+    StoragePath badRecordFile =
+        getBadRecordDirectory().resolve(StagingLayout.formatPartName(splitIndex));
+    try (SplitReader input = job.openSplit(splitIndex);
+        var badRecords = new BadRecordWriter(storage, badRecordFile)) {
+      if (reducerCount > 0) {
+        runner.mapSplit(splitIndex, input, badRecords);
+      } else {
+        try (OutputWriter part = createPart(splitIndex)) {
+          runner.mapSplitToRows(splitIndex, input, badRecords, part);
+          part.finish();
+        }
+      }
+      badRecords.finish();
+    }
+  }
+
+  private OutputWriter createPart(int index) {
+    String name = StagingLayout.formatPartName(index) + compression.getFileSuffix();
+    return new OutputWriter(storage, getPartDirectory().resolve(name), compression);
+  }
+
+  /** Excludes the shutdown hook, which could otherwise delete parts just before the rename. */
+  private synchronized LocalResult publishOutput(SequentialRunner runner) throws StorageException {
+    if (stagingDeleted) {
+      throw new StorageException("The run was interrupted");
+    }
+    String badRecordsUri = null;
+    if (runner.getTotals().badRecords() > 0) {
+      storage.publishIfAbsent(getBadRecordDirectory(), layout.getBadRecordDirectory());
+      badRecordsUri = layout.getBadRecordDirectory().toString();
+    }
+    storage.publishIfAbsent(getPartDirectory(), layout.outputDirectory());
+    var summary =
+        new LocalResult.Summary(
+            job.definition.program().name(),
+            LocalResult.State.COMMITTED,
+            layout.outputDirectory().toString(),
+            null);
+    return new LocalResult(summary, runner.getTotals(), runner.getCounters(), badRecordsUri, null);
+  }
+
+  private synchronized void deleteStaging() {
+    if (!stagingDeleted) {
+      stagingDeleted = true;
+      try {
+        storage.deleteRecursively(layout.getRoot());
+      } catch (StorageException e) {
+        System.err.println("Warning: " + e.getMessage());
+      }
+    }
+  }
+
+  private StoragePath getPartDirectory() {
+    return layout.getRoot().resolve("output");
+  }
+
+  private StoragePath getBadRecordDirectory() {
+    return layout.getRoot().resolve("bad-records");
+  }
+}

@@ -1,0 +1,120 @@
+package dev.millrace.cli.sequential;
+
+import dev.millrace.cli.submit.JobDefinition;
+import dev.millrace.cli.submit.LocalArtifact;
+import dev.millrace.cli.support.CommandException;
+import dev.millrace.cli.support.ExitCode;
+import dev.millrace.cli.support.Formats;
+import dev.millrace.cli.support.TemporaryDirectory;
+import dev.millrace.engine.input.SplitReader;
+import dev.millrace.engine.loader.ProgramLoader;
+import dev.millrace.engine.program.JobProgram;
+import dev.millrace.engine.program.JobSettings;
+import dev.millrace.storage.InputManifest;
+import dev.millrace.storage.InputSplit;
+import dev.millrace.storage.RoutingStorage;
+import dev.millrace.storage.SplitPlanner;
+import dev.millrace.storage.Storage;
+import dev.millrace.storage.StorageException;
+import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.StorageUnavailableException;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.TimeZone;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A job's pinned input, splits and program in this process. While it is open, user code sees an
+ * executor's time zone and locale, and what it prints goes to stderr.
+ */
+final class LocalJob implements AutoCloseable {
+  final JobDefinition definition;
+  final Storage storage = new RoutingStorage();
+  final InputManifest manifest;
+  final List<InputSplit> splits;
+  final PrintStream standardOutput = System.out;
+
+  private final TimeZone userTimeZone = TimeZone.getDefault();
+  private final Locale userLocale = Locale.getDefault();
+  private final JobSettings settings;
+  private final TemporaryDirectory directory;
+  private @Nullable JobProgram program;
+
+  LocalJob(JobDefinition definition) throws IOException {
+    this.definition = definition;
+    settings = new JobSettings(definition.program().settings());
+    try {
+      manifest =
+          InputManifest.pinInputs(
+              storage, definition.inputUris().stream().map(StoragePath::parse).toList());
+      long defaultSplitBytes = SplitPlanner.computeDefaultSplitBytes(manifest.files());
+      splits =
+          SplitPlanner.planSplits(
+              manifest.files(),
+              Objects.requireNonNullElse(definition.splitBytes(), defaultSplitBytes));
+    } catch (StorageException | IllegalArgumentException e) {
+      ExitCode exitCode =
+          e instanceof StorageUnavailableException ? ExitCode.FAILED : ExitCode.USAGE;
+      throw new CommandException(exitCode, e.getMessage(), e);
+    }
+    reportSkippedPaths(manifest.skippedPaths());
+    directory = TemporaryDirectory.create();
+    TimeZone.setDefault(TimeZone.getTimeZone(ZoneOffset.UTC));
+    Locale.setDefault(Locale.ROOT);
+    System.setOut(System.err);
+  }
+
+  int getReducerCount() {
+    return Objects.requireNonNullElse(
+        definition.reducerCount(), SplitPlanner.computeDefaultReducerCount(manifest.files()));
+  }
+
+  SplitReader openSplit(int splitIndex) {
+    return new SplitReader(storage, splits.get(splitIndex), settings.hasHeader());
+  }
+
+  /** Loads the program from copies of its files, which the user may edit during the run. */
+  SequentialRunner createRunner(int reducerCount) throws IOException {
+    Path artifactDirectory = Files.createDirectory(directory.getPath().resolve("artifacts"));
+    for (LocalArtifact artifact : definition.program().artifacts()) {
+      Files.setPosixFilePermissions(
+          Files.copy(artifact.path(), artifactDirectory.resolve(artifact.name())),
+          PosixFilePermissions.fromString(artifact.executable() ? "r-x------" : "r--------"));
+    }
+    program =
+        new ProgramLoader()
+            .loadProgram(settings, definition.program().parameters(), artifactDirectory);
+    return new SequentialRunner(
+        program, reducerCount, definition.maxBadRecords(), directory.getPath());
+  }
+
+  @Override
+  public void close() {
+    System.setOut(standardOutput);
+    Locale.setDefault(userLocale);
+    TimeZone.setDefault(userTimeZone);
+    if (program != null) {
+      program.close();
+    }
+    directory.close();
+    storage.close();
+  }
+
+  private static void reportSkippedPaths(List<StoragePath> paths) {
+    if (!paths.isEmpty()) {
+      System.err.println(
+          Formats.escapeControlCharacters(
+              "Warning: skipped "
+                  + Formats.formatCount(paths.size(), "input path")
+                  + " starting with _ or ., such as "
+                  + paths.getFirst()));
+    }
+  }
+}

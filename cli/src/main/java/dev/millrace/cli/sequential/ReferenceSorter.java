@@ -1,0 +1,166 @@
+package dev.millrace.cli.sequential;
+
+import dev.millrace.engine.program.RecordBatch;
+import dev.millrace.engine.program.RecordSink;
+import dev.millrace.engine.program.TaskFailure;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
+
+/** A plain external merge sort by partition, then key, then emission order. */
+final class ReferenceSorter implements RecordSink, Closeable {
+  private static final int ENTRY_OVERHEAD_BYTES = 96;
+  private static final int FILE_BUFFER_BYTES = 64 << 10;
+
+  @SuppressWarnings("ArrayRecordComponent") // Entries are ordered, but never tested for equality.
+  record Entry(int partition, byte[] key, long emissionIndex, byte[] value)
+      implements Comparable<Entry> {
+    @Override
+    public int compareTo(Entry other) {
+      if (partition != other.partition) {
+        return Integer.compare(partition, other.partition);
+      }
+      int keyOrder = Arrays.compareUnsigned(key, other.key);
+      return keyOrder != 0 ? keyOrder : Long.compare(emissionIndex, other.emissionIndex);
+    }
+  }
+
+  private record Run(Entry first, Iterator<Entry> rest) {}
+
+  private final Path scratchDirectory;
+  private final long memoryBytes;
+  private final List<Entry> buffered = new ArrayList<>();
+  private final List<RunFile> runFiles = new ArrayList<>();
+  private final PriorityQueue<Run> runs = new PriorityQueue<>(Comparator.comparing(Run::first));
+  private long bufferedBytes;
+  private long entryCount;
+
+  ReferenceSorter(Path scratchDirectory, long memoryBytes) {
+    this.scratchDirectory = scratchDirectory;
+    this.memoryBytes = memoryBytes;
+  }
+
+  @Override
+  public void writeBatch(RecordBatch batch) {
+    for (int index = 0; index < batch.getRecordCount(); index++) {
+      var entry =
+          new Entry(
+              batch.getPartition(index),
+              batch.copyKey(index),
+              entryCount++,
+              batch.copyValue(index));
+      buffered.add(entry);
+      bufferedBytes += ENTRY_OVERHEAD_BYTES + entry.key().length + entry.value().length;
+      if (bufferedBytes >= memoryBytes) {
+        spillRun();
+      }
+    }
+  }
+
+  /** Ends the input and returns the sorted records. */
+  ReferenceRecords sortRecords() {
+    buffered.sort(null);
+    addRun(buffered.iterator());
+    runFiles.forEach(this::addRun);
+    return new ReferenceRecords(this);
+  }
+
+  /** Removes and returns the least entry, or null when none remains. */
+  @Nullable Entry pollEntry() {
+    Run run = runs.poll();
+    if (run == null) {
+      return null;
+    }
+    addRun(run.rest());
+    return run.first();
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (RunFile runFile : runFiles) {
+      runFile.input.close();
+    }
+  }
+
+  private void addRun(Iterator<Entry> entries) {
+    if (entries.hasNext()) {
+      runs.add(new Run(entries.next(), entries));
+    }
+  }
+
+  private void spillRun() {
+    buffered.sort(null);
+    try {
+      runFiles.add(new RunFile(buffered));
+    } catch (IOException e) {
+      throw createScratchFailure(e);
+    }
+    buffered.clear();
+    bufferedBytes = 0;
+  }
+
+  private TaskFailure createScratchFailure(IOException cause) {
+    return new TaskFailure(
+        TaskFailure.Kind.WORKER_FAULT, "Cannot sort in " + scratchDirectory + ": " + cause, cause);
+  }
+
+  /** Sorted entries in an unlinked file, whose space is freed however the process ends. */
+  private final class RunFile implements Iterator<Entry> {
+    private final DataInputStream input;
+    private int remainingCount;
+
+    RunFile(List<Entry> entries) throws IOException {
+      Path path = Files.createTempFile(scratchDirectory, "run-", "");
+      try (var output =
+          new DataOutputStream(
+              new BufferedOutputStream(Files.newOutputStream(path), FILE_BUFFER_BYTES))) {
+        for (Entry entry : entries) {
+          output.writeInt(entry.partition());
+          output.writeInt(entry.key().length);
+          output.write(entry.key());
+          output.writeLong(entry.emissionIndex());
+          output.writeInt(entry.value().length);
+          output.write(entry.value());
+        }
+      }
+      input =
+          new DataInputStream(
+              new BufferedInputStream(Files.newInputStream(path), FILE_BUFFER_BYTES));
+      remainingCount = entries.size();
+      Files.delete(path);
+    }
+
+    @Override
+    public boolean hasNext() {
+      return remainingCount > 0;
+    }
+
+    @Override
+    public Entry next() {
+      remainingCount--;
+      try {
+        return new Entry(input.readInt(), readByteArray(), input.readLong(), readByteArray());
+      } catch (IOException e) {
+        throw createScratchFailure(e);
+      }
+    }
+
+    private byte[] readByteArray() throws IOException {
+      byte[] bytes = new byte[input.readInt()];
+      input.readFully(bytes);
+      return bytes;
+    }
+  }
+}

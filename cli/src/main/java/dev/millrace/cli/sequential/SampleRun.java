@@ -1,0 +1,77 @@
+package dev.millrace.cli.sequential;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.millrace.cli.support.Formats;
+import dev.millrace.engine.input.LineCursor;
+import dev.millrace.engine.input.SplitReader;
+import dev.millrace.engine.program.BadRecordSink;
+import dev.millrace.engine.program.InputChunk;
+import dev.millrace.engine.program.InputSource;
+import dev.millrace.engine.program.RowSink;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a job on the first records of its input and prints the rows. */
+final class SampleRun {
+  static final BadRecordSink PRINT_BAD_RECORD =
+      (path, offset, _, reason) ->
+          System.err.println(
+              Formats.escapeControlCharacters(
+                  "Skipped the record in " + path + " at offset " + offset + ": " + reason));
+
+  private long remainingRecordCount;
+
+  private SampleRun(long recordCount) {
+    remainingRecordCount = recordCount;
+  }
+
+  /** Prints the rows, or returns them in the result if {@code json} is set. */
+  static LocalResult runSample(LocalJob job, long recordCount, boolean json) throws IOException {
+    var sample = new SampleRun(recordCount);
+    var collectedRows = new ByteArrayOutputStream();
+    PrintStream destination =
+        json ? new PrintStream(collectedRows, false, UTF_8) : job.standardOutput;
+    RowSink output = (bytes, offset, length, _) -> destination.write(bytes, offset, length);
+    int reducerCount = Objects.requireNonNullElse(job.definition.reducerCount(), 1);
+    try (SequentialRunner runner = job.createRunner(reducerCount)) {
+      for (int index = 0; index < job.splits.size() && sample.remainingRecordCount > 0; index++) {
+        try (SplitReader split = job.openSplit(index)) {
+          InputSource input = () -> sample.readChunk(split);
+          if (reducerCount > 0) {
+            runner.mapSplit(index, input, PRINT_BAD_RECORD);
+          } else {
+            runner.mapSplitToRows(index, input, PRINT_BAD_RECORD, output);
+          }
+        }
+      }
+      for (int index = 0; index < reducerCount; index++) {
+        runner.reducePartition(index, output);
+      }
+      destination.flush();
+      return LocalResult.createFinished(
+          job.definition, runner, json ? collectedRows.toString(UTF_8).lines().toList() : null);
+    }
+  }
+
+  private @Nullable InputChunk readChunk(InputSource split) {
+    InputChunk chunk = remainingRecordCount > 0 ? split.readChunk() : null;
+    if (chunk == null) {
+      return null;
+    }
+    var lines = new LineCursor(chunk);
+    while (remainingRecordCount > 0 && lines.advance()) {
+      remainingRecordCount--;
+    }
+    return new InputChunk(
+        chunk.bytes(),
+        chunk.start(),
+        lines.getNextStart(),
+        chunk.path(),
+        chunk.fileOffset(),
+        chunk.header());
+  }
+}

@@ -1,0 +1,80 @@
+package dev.millrace.cli.sequential;
+
+import dev.millrace.cli.submit.JobDefinition;
+import dev.millrace.cli.submit.SubmitOptions;
+import dev.millrace.cli.support.CommandException;
+import dev.millrace.cli.support.ExitCode;
+import dev.millrace.cli.support.Formats;
+import dev.millrace.cli.support.JsonOption;
+import dev.millrace.cli.support.OptionChecks;
+import dev.millrace.engine.program.TaskFailure;
+import java.io.IOException;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** The options that run a job in this process instead of on a cluster. */
+public final class SequentialOptions {
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec command = CommandSpec.create();
+
+  @Option(
+      names = "--sequential",
+      description = "The reference run: one thread and no cluster, with the same output.")
+  private boolean sequential;
+
+  @Option(
+      names = "--sample",
+      paramLabel = "N",
+      description = "Run locally on the first N records, print the result and commit nothing.")
+  private @Nullable Long sampleRecordCount;
+
+  @Option(
+      names = "--replay",
+      paramLabel = "FILE:OFFSET",
+      description = "Locally map the split that holds this record, and commit nothing.")
+  private @Nullable String replayLocation;
+
+  /** Runs the job locally if an option asks for that, or else submits it. Returns the exit code. */
+  public int runOrSubmitJob(Callable<JobDefinition> definer, SubmitOptions submission)
+      throws Exception {
+    OptionChecks.requireAtLeast("--sample", sampleRecordCount, 1);
+    if (!sequential && sampleRecordCount == null && replayLocation == null) {
+      return submission.runJob(definer);
+    }
+    LocalResult result = runLocally(definer.call(), submission.isJson());
+    String failure = result.summary().failure();
+    if (submission.isJson()) {
+      JsonOption.printJson(result);
+    } else if (failure == null) {
+      // The stdout of a sample holds nothing but rows.
+      (sampleRecordCount == null ? System.out : System.err)
+          .print(Formats.escapeControlCharacters(result.formatText()));
+    }
+    if (failure != null) {
+      throw new CommandException(
+          ExitCode.FAILED,
+          Formats.escapeControlCharacters(
+              ReplayHint.appendHint(
+                  failure, command.root().commandLine().getParseResult().originalArgs())));
+    }
+    return ExitCode.SUCCESS.getValue();
+  }
+
+  private LocalResult runLocally(JobDefinition definition, boolean json) throws IOException {
+    try (var job = new LocalJob(definition)) {
+      try {
+        if (replayLocation != null) {
+          return SplitReplay.replaySplit(job, replayLocation);
+        }
+        return sampleRecordCount != null
+            ? SampleRun.runSample(job, sampleRecordCount, json)
+            : new CommittingRun(job).runAndCommit();
+      } catch (TaskFailure e) {
+        return LocalResult.createFailed(definition, e.getMessage());
+      }
+    }
+  }
+}

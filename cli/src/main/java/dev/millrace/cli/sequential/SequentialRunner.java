@@ -1,0 +1,108 @@
+package dev.millrace.cli.sequential;
+
+import dev.millrace.engine.program.BadRecordSink;
+import dev.millrace.engine.program.InputSource;
+import dev.millrace.engine.program.JobProgram;
+import dev.millrace.engine.program.RowSink;
+import dev.millrace.engine.program.TaskContext;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.commons.io.FileUtils;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The definition of a job's result: map each split in order, sort all records by partition, key and
+ * emission, and reduce each partition in order.
+ */
+final class SequentialRunner implements Closeable {
+  private static final long SORT_MEMORY_BYTES =
+      Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 8);
+
+  private final JobProgram program;
+  private final int reducerCount;
+  private final long maxBadRecords;
+  private final Path scratchDirectory;
+  private final ReferenceSorter sorter;
+  private final Map<String, Long> counters = new TreeMap<>();
+  private @Nullable ReferenceRecords sortedRecords;
+  private long inputRecordCount;
+  private long outputRecordCount;
+  private long badRecordCount;
+
+  SequentialRunner(
+      JobProgram program, int reducerCount, long maxBadRecords, Path scratchDirectory) {
+    this.program = program;
+    this.reducerCount = reducerCount;
+    this.maxBadRecords = maxBadRecords;
+    this.scratchDirectory = scratchDirectory;
+    sorter = new ReferenceSorter(scratchDirectory, SORT_MEMORY_BYTES);
+  }
+
+  void mapSplit(int splitIndex, InputSource input, BadRecordSink badRecords) throws IOException {
+    TaskContext context = startTask(splitIndex, badRecords);
+    if (program.hasCombiner()) {
+      try (var splitSorter = new ReferenceSorter(scratchDirectory, SORT_MEMORY_BYTES)) {
+        program.map(context, input, splitSorter);
+        program.combine(context, splitSorter.sortRecords(), sorter);
+      }
+    } else {
+      program.map(context, input, sorter);
+    }
+    finishTask(context);
+  }
+
+  /** Maps one split of a map-only job. */
+  void mapSplitToRows(int splitIndex, InputSource input, BadRecordSink badRecords, RowSink output)
+      throws IOException {
+    TaskContext context = startTask(splitIndex, badRecords);
+    program.mapToRows(context, input, countRows(output));
+    finishTask(context);
+  }
+
+  void reducePartition(int partitionIndex, RowSink output) throws IOException {
+    if (sortedRecords == null) {
+      sortedRecords = sorter.sortRecords();
+    }
+    sortedRecords.selectPartition(partitionIndex);
+    TaskContext context = startTask(partitionIndex, (_, _, _, _) -> {});
+    program.reduce(context, sortedRecords, countRows(output));
+    finishTask(context);
+  }
+
+  LocalResult.Totals getTotals() {
+    return new LocalResult.Totals(inputRecordCount, outputRecordCount, badRecordCount);
+  }
+
+  Map<String, Long> getCounters() {
+    return counters;
+  }
+
+  @Override
+  public void close() throws IOException {
+    sorter.close();
+  }
+
+  private TaskContext startTask(int taskIndex, BadRecordSink badRecords) throws IOException {
+    Path taskDirectory = Files.createDirectory(scratchDirectory.resolve("task"));
+    return new TaskContext(
+        taskIndex, reducerCount, taskDirectory, maxBadRecords - badRecordCount, badRecords);
+  }
+
+  private void finishTask(TaskContext context) throws IOException {
+    context.getCounters().forEach((name, value) -> counters.merge(name, value, Long::sum));
+    inputRecordCount += context.getInputRecordCount();
+    badRecordCount += context.getBadRecordCount();
+    FileUtils.deleteDirectory(context.getScratchDirectory().toFile());
+  }
+
+  private RowSink countRows(RowSink output) {
+    return (bytes, offset, length, rowCount) -> {
+      output.writeRows(bytes, offset, length, rowCount);
+      outputRecordCount += rowCount;
+    };
+  }
+}

@@ -1,0 +1,58 @@
+package dev.millrace.cli.sequential;
+
+import dev.millrace.cli.submit.DataOptions;
+import dev.millrace.cli.support.CommandException;
+import dev.millrace.cli.support.ExitCode;
+import dev.millrace.engine.input.SplitReader;
+import dev.millrace.storage.Compression;
+import dev.millrace.storage.InputSplit;
+import dev.millrace.storage.StoragePath;
+import java.io.IOException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Maps the one split that holds a given record, and discards the output. */
+final class SplitReplay {
+  private static final Pattern LOCATION = Pattern.compile("(.+):(\\d{1,18})", Pattern.DOTALL);
+
+  private SplitReplay() {}
+
+  static LocalResult replaySplit(LocalJob job, String location) throws IOException {
+    int splitIndex = findSplitIndex(job, location);
+    int reducerCount = job.getReducerCount();
+    try (SequentialRunner runner = job.createRunner(reducerCount);
+        SplitReader input = job.openSplit(splitIndex)) {
+      if (reducerCount > 0) {
+        runner.mapSplit(splitIndex, input, SampleRun.PRINT_BAD_RECORD);
+      } else {
+        runner.mapSplitToRows(splitIndex, input, SampleRun.PRINT_BAD_RECORD, (_, _, _, _) -> {});
+      }
+      return LocalResult.createFinished(job.definition, runner, null);
+    }
+  }
+
+  private static int findSplitIndex(LocalJob job, String location) throws IOException {
+    Matcher matcher = LOCATION.matcher(location);
+    if (!matcher.matches()) {
+      throw new CommandException(ExitCode.USAGE, "--replay needs FILE:OFFSET, not " + location);
+    }
+    StoragePath path =
+        job.storage.resolveCanonicalPath(
+            StoragePath.parse(DataOptions.resolveUri("--replay", matcher.group(1))));
+    long offset = Long.parseLong(matcher.group(2));
+    for (int index = 0; index < job.splits.size(); index++) {
+      for (InputSplit.Range range : job.splits.get(index).ranges()) {
+        if (range.file().path().equals(path) && ownsOffset(range, offset)) {
+          return index;
+        }
+      }
+    }
+    throw new CommandException(
+        ExitCode.USAGE, "--replay " + location + " is not in the job's input");
+  }
+
+  private static boolean ownsOffset(InputSplit.Range range, long offset) {
+    return range.file().getCompression() != Compression.NONE
+        || (offset >= range.offset() && offset < range.offset() + range.length());
+  }
+}

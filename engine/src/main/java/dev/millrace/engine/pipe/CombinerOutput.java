@@ -1,0 +1,110 @@
+package dev.millrace.engine.pipe;
+
+import dev.millrace.engine.program.RecordBatch;
+import dev.millrace.engine.program.RecordSink;
+import dev.millrace.engine.program.SortedRecords;
+import dev.millrace.engine.program.TaskContext;
+import dev.millrace.engine.program.TaskFailure;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.function.Function;
+
+/**
+ * Accepts from a combiner only the keys that it was sent, in that order, and restores their
+ * partitions. The keys wait in a file, because a combiner may read everything before it writes.
+ */
+public final class CombinerOutput implements RecordSink, AutoCloseable {
+  private final RecordSink sink;
+  private final Function<byte[], String> keyFormatter;
+  private final RecordBatch accepted;
+  private final DataOutputStream keyWriter;
+  private final DataInputStream keyReader;
+  private long pendingKeyCount;
+  private byte[] currentKey = {};
+  private int currentPartition = -1;
+
+  public CombinerOutput(
+      TaskContext context, RecordSink sink, Function<byte[], String> keyFormatter) {
+    this.sink = sink;
+    this.keyFormatter = keyFormatter;
+    accepted = new RecordBatch(context.getPartitionCount(), 0);
+    try {
+      Path file = Files.createTempFile(context.getScratchDirectory(), "combiner-keys-", "");
+      keyWriter = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file)));
+      keyReader = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)));
+    } catch (IOException e) {
+      throw createScratchFailure(e);
+    }
+  }
+
+  /** Records that the current key of {@code input} is being sent to the combiner. */
+  public void addSentKey(SortedRecords input) {
+    try {
+      keyWriter.writeInt(input.getPartition());
+      keyWriter.writeInt(input.getKeyLength());
+      keyWriter.write(input.getKeyBytes(), input.getKeyOffset(), input.getKeyLength());
+      pendingKeyCount++;
+    } catch (IOException e) {
+      throw createScratchFailure(e);
+    }
+  }
+
+  @Override
+  public void writeBatch(RecordBatch batch) {
+    byte[] bytes = batch.getBytes();
+    try {
+      keyWriter.flush();
+      for (int index = 0; index < batch.getRecordCount(); index++) {
+        advanceToKey(batch.copyKey(index));
+        accepted.addRecord(
+            currentKey,
+            0,
+            currentKey.length,
+            bytes,
+            batch.getValueOffset(index),
+            batch.getValueLength(index));
+        accepted.setLastPartition(currentPartition);
+      }
+    } catch (IOException e) {
+      throw createScratchFailure(e);
+    }
+    accepted.flushTo(sink);
+  }
+
+  @Override
+  public void close() {
+    try (keyReader) {
+      keyWriter.close();
+    } catch (IOException e) {
+      throw createScratchFailure(e);
+    }
+  }
+
+  private void advanceToKey(byte[] key) throws IOException {
+    while (currentPartition < 0 || !Arrays.equals(currentKey, key)) {
+      if (pendingKeyCount == 0) {
+        throw new TaskFailure(
+            TaskFailure.Kind.USER_CODE,
+            "The combiner wrote key \""
+                + keyFormatter.apply(key)
+                + "\", which is out of order or not in its input."
+                + " A combiner must keep its keys and their order.");
+      }
+      pendingKeyCount--;
+      currentPartition = keyReader.readInt();
+      currentKey = new byte[keyReader.readInt()];
+      keyReader.readFully(currentKey);
+    }
+  }
+
+  private static TaskFailure createScratchFailure(IOException cause) {
+    return new TaskFailure(
+        TaskFailure.Kind.WORKER_FAULT, "Cannot store the combiner's keys: " + cause, cause);
+  }
+}

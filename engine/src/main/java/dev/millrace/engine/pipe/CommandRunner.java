@@ -1,0 +1,116 @@
+package dev.millrace.engine.pipe;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.millrace.engine.program.TaskContext;
+import dev.millrace.engine.program.TaskFailure;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Runs a task's commands in a private working directory that links to the job's shipped files. */
+public final class CommandRunner {
+  private static final String SUPERVISOR_SCRIPT = readScript(CommandRunner.class, "supervisor.sh");
+
+  /** Removes the differences between machines and runs that would otherwise reach the output. */
+  private static final Map<String, String> PINNED_ENVIRONMENT =
+      Map.of(
+          "TZ",
+          "UTC",
+          "LC_ALL",
+          "C.UTF-8",
+          "PYTHONHASHSEED",
+          "0",
+          "PYTHONUTF8",
+          "1",
+          "PYTHONDONTWRITEBYTECODE",
+          "1",
+          "PERL_HASH_SEED",
+          "0");
+
+  private final TaskContext context;
+  private final Path workingDirectory;
+
+  public CommandRunner(TaskContext context, Path artifactDirectory) {
+    this.context = context;
+    try {
+      Path scratchDirectory = Files.createDirectories(context.getScratchDirectory());
+      workingDirectory = Files.createTempDirectory(scratchDirectory, "work-").toAbsolutePath();
+      linkArtifacts(artifactDirectory);
+    } catch (IOException e) {
+      throw new TaskFailure(
+          TaskFailure.Kind.WORKER_FAULT, "Cannot create a working directory: " + e, e);
+    }
+  }
+
+  /** Returns the text of a script that is packaged beside {@code owner}. */
+  public static String readScript(Class<?> owner, String name) {
+    try (InputStream script = Objects.requireNonNull(owner.getResourceAsStream(name), name)) {
+      return new String(script.readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Runs a shell command to completion. All of its processes have been killed when this returns.
+   *
+   * @param description starts error messages, such as "The mapper 'cat'"
+   * @throws TaskFailure unless the command read its input, closed its output and exited with 0
+   */
+  public void runCommand(
+      String description,
+      String command,
+      Map<String, String> environment,
+      PipeProtocol.Producer producer,
+      PipeProtocol.Consumer consumer) {
+    var arguments =
+        List.of(
+            "bash", "-c", SUPERVISOR_SCRIPT, "millrace", command, ErrorStreamReader.EXIT_MARKER);
+    Process supervisor;
+    try {
+      supervisor = createProcessBuilder(arguments, environment).start();
+    } catch (IOException e) {
+      throw new TaskFailure(
+          TaskFailure.Kind.USER_CODE, description + " cannot be started: " + e.getMessage(), e);
+    }
+    try (var process = new PipedProcess(supervisor, description, context)) {
+      process.exchangeBytes(producer, consumer);
+    }
+  }
+
+  /** Describes a process with the task's working directory and environment. */
+  public ProcessBuilder createProcessBuilder(
+      List<String> arguments, Map<String, String> environment) {
+    var builder = new ProcessBuilder(arguments).directory(workingDirectory.toFile());
+    Map<String, String> variables = builder.environment();
+    variables.putAll(PINNED_ENVIRONMENT);
+    variables.remove("PYTHONUNBUFFERED"); // It would cost a system call for each record.
+    variables.put("TMPDIR", workingDirectory.toString());
+    try {
+      variables.putAll(environment);
+    } catch (IllegalArgumentException e) {
+      throw new TaskFailure(
+          TaskFailure.Kind.INVALID_JOB, "Cannot set the environment: " + e.getMessage(), e);
+    }
+    for (String searchPath : List.of("PATH", "PYTHONPATH")) {
+      variables.merge(searchPath, workingDirectory.toString(), (rest, first) -> first + ":" + rest);
+    }
+    return builder;
+  }
+
+  private void linkArtifacts(Path artifactDirectory) throws IOException {
+    try (DirectoryStream<Path> artifacts = Files.newDirectoryStream(artifactDirectory)) {
+      for (Path artifact : artifacts) {
+        Files.createSymbolicLink(
+            workingDirectory.resolve(artifact.getFileName()), artifact.toAbsolutePath());
+      }
+    }
+  }
+}

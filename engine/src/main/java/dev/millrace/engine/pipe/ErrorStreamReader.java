@@ -1,0 +1,96 @@
+package dev.millrace.engine.pipe;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.millrace.engine.input.ByteSearch;
+import dev.millrace.engine.program.TaskContext;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.IntConsumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Separates a command's stderr into counters, status messages, its exit status and log text. */
+final class ErrorStreamReader {
+  /** Precedes the exit status that supervisor.sh reports. */
+  static final String EXIT_MARKER = "reporter:millrace-exit-status:";
+
+  private static final Pattern EXIT = Pattern.compile(EXIT_MARKER + "(\\d{1,3})");
+  private static final Pattern COUNTER =
+      Pattern.compile("reporter:counter:\\s*([^,]*),([^,]*),\\s*([-+]?\\d{1,18})\\s*");
+  private static final String REPORTER_PREFIX = "reporter:";
+  private static final int MAX_TAIL_LINES = 20;
+  private static final int MAX_TAIL_LINE_LENGTH = 300;
+
+  private final TaskContext context;
+  private final IntConsumer exitListener;
+  private final Deque<String> tail = new ArrayDeque<>();
+  private final StringBuilder logText = new StringBuilder();
+
+  ErrorStreamReader(TaskContext context, IntConsumer exitListener) {
+    this.context = context;
+    this.exitListener = exitListener;
+  }
+
+  /** Reads {@code stream} to its end. A line longer than the buffer is handled in pieces. */
+  void readLines(InputStream stream) throws IOException {
+    byte[] buffer = new byte[ByteBlock.TARGET_BYTES];
+    int limit = 0;
+    for (int count; (count = stream.read(buffer, limit, buffer.length - limit)) >= 0; ) {
+      limit += count;
+      int start = 0;
+      for (int end; (end = ByteSearch.findFirst(buffer, start, limit, (byte) '\n')) >= 0; ) {
+        handleLine(new String(buffer, start, end - start, UTF_8));
+        start = end + 1;
+      }
+      if (limit - start == buffer.length) {
+        handleLine(new String(buffer, UTF_8));
+        start = limit;
+      }
+      limit -= start;
+      System.arraycopy(buffer, start, buffer, 0, limit);
+      flushLog();
+    }
+  }
+
+  /** Returns the last log lines, each indented after a line break. */
+  synchronized String formatTail() {
+    return tail.isEmpty() ? "" : "\n  " + String.join("\n  ", tail);
+  }
+
+  private void handleLine(String line) {
+    if (line.startsWith(REPORTER_PREFIX)) {
+      context.reportProgress();
+      Matcher counter = COUNTER.matcher(line);
+      if (counter.matches()) {
+        context.addToCounter(
+            counter.group(1) + "." + counter.group(2), Long.parseLong(counter.group(3)));
+        return;
+      }
+      Matcher exit = EXIT.matcher(line);
+      if (exit.matches()) {
+        flushLog();
+        exitListener.accept(Integer.parseInt(exit.group(1)));
+        return;
+      }
+    }
+    if (!line.isEmpty()) {
+      logText.append(line).append('\n');
+      addToTail(line);
+    }
+  }
+
+  private synchronized void addToTail(String line) {
+    if (tail.size() == MAX_TAIL_LINES) {
+      tail.removeFirst();
+    }
+    tail.addLast(line.substring(0, Math.min(line.length(), MAX_TAIL_LINE_LENGTH)));
+  }
+
+  private void flushLog() {
+    System.err.print(logText);
+    logText.setLength(0);
+  }
+}

@@ -1,0 +1,222 @@
+package dev.millrace.engine.pipe;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.millrace.engine.program.TaskContext;
+import dev.millrace.engine.program.TaskFailure;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+
+/**
+ * One running command. Helper threads block on its pipes and post events, and the task's thread
+ * handles the events, so no combination of full pipes can block the task or its cancellation.
+ */
+final class PipedProcess implements AutoCloseable {
+  /** One block is in the pipe while the task's thread works on the other. */
+  private static final int BLOCKS_PER_PIPE = 2;
+
+  private static final int POLL_MILLIS = 100;
+  private static final int OUTPUT_CLOSE_TIMEOUT_SECONDS = 5;
+  private static final int NOT_EXITED = -1;
+
+  private sealed interface Event {}
+
+  private record InputBlockFree(ByteBlock block) implements Event {}
+
+  private record InputClosed(boolean broken) implements Event {}
+
+  @SuppressWarnings("ArrayRecordComponent") // Events are never compared.
+  private record OutputRead(byte[] bytes, int length) implements Event {}
+
+  private record Exited(int status) implements Event {}
+
+  private record HelperFailed(Throwable cause) implements Event {}
+
+  private interface PipeLoop {
+    void run() throws IOException, InterruptedException;
+  }
+
+  private final Process supervisor;
+  private final String description;
+  private final TaskContext context;
+  private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
+  private final BlockingQueue<ByteBlock> filledInputBlocks = new LinkedBlockingQueue<>();
+  private final BlockingQueue<byte[]> freeOutputBuffers = new LinkedBlockingQueue<>();
+  private final ErrorStreamReader errors;
+  private final List<Thread> helpers;
+  private long inputBytes;
+  private boolean inputEnded;
+  private boolean inputClosed;
+  private boolean inputBroken;
+  private boolean outputClosed;
+  private int exitStatus = NOT_EXITED;
+
+  PipedProcess(Process supervisor, String description, TaskContext context) {
+    this.supervisor = supervisor;
+    this.description = description;
+    this.context = context;
+    errors = new ErrorStreamReader(context, status -> events.add(new Exited(status)));
+    helpers =
+        List.of(
+            createHelper("stdin", this::writeInput),
+            createHelper("stdout", this::readOutput),
+            createHelper("stderr", this::readErrors));
+  }
+
+  /** Returns when the command has succeeded and its input and output are complete. */
+  void exchangeBytes(PipeProtocol.Producer producer, PipeProtocol.Consumer consumer) {
+    for (int index = 0; index < BLOCKS_PER_PIPE; index++) {
+      events.add(new InputBlockFree(new ByteBlock()));
+      freeOutputBuffers.add(new byte[ByteBlock.TARGET_BYTES]);
+    }
+    helpers.forEach(Thread::start);
+    while (exitStatus == NOT_EXITED || !inputClosed || !outputClosed) {
+      handleEvent(takeEvent(), producer, consumer);
+    }
+    // Whether input that fits in the pipe was read cannot be known, so timing must not decide it.
+    if (inputBroken && inputBytes >= ByteBlock.TARGET_BYTES) {
+      throw createFailure(
+          "exited before it had read all of its input; if that is intended, end the command with"
+              + " '&& cat >/dev/null'");
+    }
+    consumer.finishOutput();
+  }
+
+  @Override
+  public void close() {
+    // Unlike Process.destroy, this does not wait for the lock of a blocked write.
+    supervisor.toHandle().destroy();
+    helpers.forEach(Thread::interrupt);
+    boolean interrupted = Thread.interrupted();
+    try {
+      if (!supervisor.waitFor(OUTPUT_CLOSE_TIMEOUT_SECONDS, SECONDS)) {
+        supervisor.toHandle().destroyForcibly();
+      }
+      for (Thread helper : helpers) {
+        helper.join(SECONDS.toMillis(1));
+      }
+    } catch (InterruptedException _) {
+      interrupted = true;
+    }
+    if (interrupted) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private void handleEvent(
+      Event event, PipeProtocol.Producer producer, PipeProtocol.Consumer consumer) {
+    switch (event) {
+      case InputBlockFree(ByteBlock block) -> sendBlock(producer, block);
+      case InputClosed(boolean broken) -> {
+        inputClosed = true;
+        inputBroken = broken;
+      }
+      case OutputRead(byte[] bytes, int length) -> {
+        consumer.consumeBytes(bytes, length);
+        outputClosed = length < bytes.length;
+        freeOutputBuffers.add(bytes);
+      }
+      case Exited(int status) -> {
+        exitStatus = status;
+        if (status != 0) {
+          throw createFailure("exited with status " + status);
+        }
+      }
+      case HelperFailed(TaskFailure failure) -> throw failure;
+      case HelperFailed(Error error) -> throw error;
+      case HelperFailed(Throwable cause) -> throw createFailure("broke its pipes: " + cause);
+    }
+  }
+
+  private void sendBlock(PipeProtocol.Producer producer, ByteBlock block) {
+    if (!inputEnded) {
+      block.clear();
+      producer.fillBlock(block);
+      inputBytes += block.getLength();
+      inputEnded = block.getLength() == 0;
+      filledInputBlocks.add(block);
+      context.reportProgress();
+    }
+  }
+
+  /** Counts idle polls instead of reading a clock, so that a paused process does not time out. */
+  private Event takeEvent() {
+    for (int idleMillis = 0; idleMillis < OUTPUT_CLOSE_TIMEOUT_SECONDS * 1000; ) {
+      context.checkCancelled();
+      try {
+        Event event = events.poll(POLL_MILLIS, MILLISECONDS);
+        if (event != null) {
+          return event;
+        }
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new TaskFailure(TaskFailure.Kind.CANCELLED, "the attempt was interrupted", e);
+      }
+      idleMillis += exitStatus == NOT_EXITED ? 0 : POLL_MILLIS;
+    }
+    throw createFailure(
+        "exited, but left a background process that still holds its stdin or stdout after "
+            + OUTPUT_CLOSE_TIMEOUT_SECONDS
+            + " s; wait for that process, or redirect its streams");
+  }
+
+  private void writeInput() throws InterruptedException {
+    boolean broken = false;
+    try (OutputStream input = supervisor.getOutputStream()) {
+      for (ByteBlock block = filledInputBlocks.take(); block.getLength() > 0; block = filledInputBlocks.take()) {
+        input.write(block.getBytes(), 0, block.getLength());
+        events.add(new InputBlockFree(block));
+      }
+    } catch (IOException _) {
+      broken = true;
+    }
+    events.add(new InputClosed(broken));
+  }
+
+  /** Posts full buffers, and one that is not full at the end of the stream. */
+  private void readOutput() throws IOException, InterruptedException {
+    try (InputStream output = supervisor.getInputStream()) {
+      for (int count = 0; count >= 0; ) {
+        byte[] buffer = freeOutputBuffers.take();
+        int length = 0;
+        while (length < buffer.length
+            && (count = output.read(buffer, length, buffer.length - length)) >= 0) {
+          length += count;
+          context.reportProgress();
+        }
+        events.add(new OutputRead(buffer, length));
+      }
+    }
+  }
+
+  private void readErrors() throws IOException {
+    try (InputStream stream = supervisor.getErrorStream()) {
+      errors.readLines(stream);
+    }
+    throw createFailure("was killed");
+  }
+
+  private Thread createHelper(String streamName, PipeLoop loop) {
+    return Thread.ofPlatform()
+        .name("pipe-" + streamName)
+        .daemon()
+        .unstarted(
+            () -> {
+              try {
+                loop.run();
+              } catch (Throwable e) {
+                events.add(new HelperFailed(e));
+              }
+            });
+  }
+
+  private TaskFailure createFailure(String problem) {
+    return new TaskFailure(
+        TaskFailure.Kind.USER_CODE, description + " " + problem + errors.formatTail());
+  }
+}

@@ -1,0 +1,8 @@
+/**
+ * Runs a Python file that defines map and reduce, through {@code runner.py} in a child process.
+ * Everything runs on the task's thread.
+ */
+@NullMarked
+package dev.millrace.engine.python;
+
+import org.jspecify.annotations.NullMarked;

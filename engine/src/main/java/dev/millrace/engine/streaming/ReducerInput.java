@@ -1,0 +1,49 @@
+package dev.millrace.engine.streaming;
+
+import dev.millrace.engine.pipe.ByteBlock;
+import dev.millrace.engine.pipe.PipeProtocol;
+import dev.millrace.engine.program.SortedRecords;
+import java.util.function.Consumer;
+
+/** Supplies sorted records as lines of key, tab and value. */
+final class ReducerInput implements PipeProtocol.Producer {
+  private final SortedRecords input;
+  private final Consumer<SortedRecords> keyListener;
+  private final ByteBlock linePrefix = new ByteBlock();
+  private boolean hasKey;
+
+  ReducerInput(SortedRecords input, Consumer<SortedRecords> keyListener) {
+    this.input = input;
+    this.keyListener = keyListener;
+    advanceKey();
+  }
+
+  boolean hasRecords() {
+    return hasKey;
+  }
+
+  @Override
+  public void fillBlock(ByteBlock block) {
+    while (hasKey && !block.isFull()) {
+      if (input.nextValue()) {
+        int start = input.getValueOffset();
+        block.appendBytes(linePrefix.getBytes(), 0, linePrefix.getLength());
+        block.appendBytes(input.getValueBytes(), start, start + input.getValueLength());
+        block.appendByte('\n');
+      } else {
+        advanceKey();
+      }
+    }
+  }
+
+  private void advanceKey() {
+    hasKey = input.nextKey();
+    if (hasKey) {
+      keyListener.accept(input);
+      int start = input.getKeyOffset();
+      linePrefix.clear();
+      linePrefix.appendBytes(input.getKeyBytes(), start, start + input.getKeyLength());
+      linePrefix.appendByte('\t');
+    }
+  }
+}

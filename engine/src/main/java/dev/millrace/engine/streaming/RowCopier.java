@@ -1,0 +1,68 @@
+package dev.millrace.engine.streaming;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.millrace.engine.pipe.ByteBlock;
+import dev.millrace.engine.program.RowSink;
+import dev.millrace.engine.program.TaskFailure;
+import org.jspecify.annotations.Nullable;
+
+/** Copies a command's output lines to the job's output, checking the order of their keys. */
+final class RowCopier extends LineConsumer {
+  private final KeyFields key;
+  private final byte @Nullable [] separator;
+  private final boolean sorted;
+  private final RowSink sink;
+  private final ByteBlock previousKey = new ByteBlock();
+  private final ByteBlock rows = new ByteBlock();
+  private int rowCount;
+
+  RowCopier(StreamingSettings settings, boolean sorted, RowSink sink) {
+    String outputSeparator = settings.outputSeparator();
+    this.key = settings.outputKey();
+    this.separator = outputSeparator == null ? null : outputSeparator.getBytes(UTF_8);
+    this.sorted = sorted;
+    this.sink = sink;
+  }
+
+  @Override
+  void consumeLine(byte[] bytes, int start, int end) {
+    int keyEnd = key.findKeyEnd(bytes, start, end);
+    if (sorted) {
+      checkOrder(bytes, start, keyEnd);
+    }
+    if (separator == null) {
+      rows.appendBytes(bytes, start, end);
+    } else {
+      rows.appendBytes(bytes, start, keyEnd);
+      rows.appendBytes(separator, 0, separator.length);
+      rows.appendBytes(bytes, Math.min(keyEnd + 1, end), end);
+    }
+    rows.appendByte('\n');
+    rowCount++;
+    if (rows.isFull()) {
+      flushLines();
+    }
+  }
+
+  @Override
+  void flushLines() {
+    sink.writeRows(rows.getBytes(), 0, rows.getLength(), rowCount);
+    rows.clear();
+    rowCount = 0;
+  }
+
+  private void checkOrder(byte[] bytes, int start, int end) {
+    if (previousKey.compareBytes(bytes, start, end) > 0) {
+      throw new TaskFailure(
+          TaskFailure.Kind.USER_CODE,
+          "The reducer's output is not sorted: key \""
+              + StreamingProgram.formatKey(bytes, start, end)
+              + "\" is out of order after \""
+              + StreamingProgram.formatKey(previousKey.getBytes(), 0, previousKey.getLength())
+              + "\". If that is intended, pass --unsorted-output.");
+    }
+    previousKey.clear();
+    previousKey.appendBytes(bytes, start, end);
+  }
+}

@@ -1,0 +1,160 @@
+package dev.millrace.engine.streaming;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.millrace.engine.pipe.CombinerOutput;
+import dev.millrace.engine.pipe.CommandRunner;
+import dev.millrace.engine.program.InputChunk;
+import dev.millrace.engine.program.InputSource;
+import dev.millrace.engine.program.JobProgram;
+import dev.millrace.engine.program.RecordSink;
+import dev.millrace.engine.program.RowSink;
+import dev.millrace.engine.program.SortedRecords;
+import dev.millrace.engine.program.TaskContext;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/**
+ * Runs commands that read and write lines, as Hadoop Streaming does. A command is not started for a
+ * file or partition without records.
+ */
+public final class StreamingProgram implements JobProgram {
+  private static final int MAX_DISPLAYED_KEY_BYTES = 200;
+
+  private final StreamingSettings settings;
+  private final Map<String, String> parameters;
+  private final Path artifactDirectory;
+
+  /** Creates a program whose commands receive {@code parameters} as environment variables. */
+  public StreamingProgram(
+      StreamingSettings settings, Map<String, String> parameters, Path artifactDirectory) {
+    this.settings = settings;
+    this.parameters = new TreeMap<>(parameters);
+    this.artifactDirectory = artifactDirectory;
+  }
+
+  @Override
+  public void map(TaskContext context, InputSource input, RecordSink output) {
+    runMapper(
+        context,
+        input,
+        new RecordParser(
+            settings.mapKey(),
+            settings.partitionFieldCount(),
+            context.getPartitionCount(),
+            output));
+  }
+
+  @Override
+  public void mapToRows(TaskContext context, InputSource input, RowSink output) {
+    runMapper(context, input, new RowCopier(settings, false, output));
+  }
+
+  @Override
+  public boolean hasCombiner() {
+    return settings.combiner() != null;
+  }
+
+  @Override
+  public void combine(TaskContext context, SortedRecords input, RecordSink output) {
+    // A combiner writes what it reads: a tab after the key, whatever separated the mapper's fields.
+    KeyFields key =
+        settings.mapKey().separator() == '\t' ? settings.mapKey() : KeyFields.FIRST_FIELD;
+    try (var checkedOutput = new CombinerOutput(context, output, this::describeKey)) {
+      runOnSortedRecords(
+          context,
+          "combiner",
+          Objects.requireNonNull(settings.combiner()),
+          new ReducerInput(input, checkedOutput::addSentKey),
+          new RecordParser(key, key.count(), context.getPartitionCount(), checkedOutput));
+    }
+  }
+
+  @Override
+  public void reduce(TaskContext context, SortedRecords input, RowSink output) {
+    runOnSortedRecords(
+        context,
+        "reducer",
+        settings.reducer(),
+        new ReducerInput(input, _ -> {}),
+        new RowCopier(settings, !settings.unsortedOutput(), output));
+  }
+
+  @Override
+  public int getSumWidth() {
+    return 0;
+  }
+
+  @Override
+  public String describeKey(byte[] key) {
+    return formatKey(key, 0, key.length);
+  }
+
+  @Override
+  public void close() {}
+
+  static String formatKey(byte[] bytes, int start, int end) {
+    return new String(bytes, start, Math.min(end - start, MAX_DISPLAYED_KEY_BYTES), UTF_8);
+  }
+
+  /**
+   * Starts one process for each file, because scripts read the file's name from the environment.
+   */
+  private void runMapper(TaskContext context, InputSource input, LineConsumer output) {
+    var runner = new CommandRunner(context, artifactDirectory);
+    var lines = new MapperInput(context, input);
+    for (InputChunk first = lines.startFile(); first != null; first = lines.startFile()) {
+      Map<String, String> environment = createEnvironment(context, true);
+      putVariable(environment, "mapreduce_map_input_file", "map_input_file", first.path());
+      putVariable(environment, "mapreduce_map_input_start", "map_input_start", first.fileOffset());
+      byte[] header = first.header();
+      if (header != null) {
+        environment.put("millrace_input_header", new String(header, UTF_8));
+      }
+      String description =
+          "The mapper '%s', reading %s from offset %d,"
+              .formatted(settings.mapper(), first.path(), first.fileOffset());
+      runner.runCommand(description, settings.mapper(), environment, lines, output);
+    }
+  }
+
+  private void runOnSortedRecords(
+      TaskContext context, String role, String command, ReducerInput input, LineConsumer output) {
+    if (input.hasRecords()) {
+      new CommandRunner(context, artifactDirectory)
+          .runCommand(
+              "The " + role + " '" + command + "'",
+              command,
+              createEnvironment(context, !role.equals("reducer")),
+              input,
+              output);
+    }
+  }
+
+  /** No variable identifies the attempt, so every attempt of a task sees the same values. */
+  private Map<String, String> createEnvironment(TaskContext context, boolean isMapTask) {
+    Map<String, String> environment = new HashMap<>();
+    parameters.forEach(
+        (name, value) -> environment.put(name.replaceAll("[^0-9A-Za-z]", "_"), value));
+    String taskId = "0_0000_%s_%06d".formatted(isMapTask ? "m" : "r", context.getTaskIndex());
+    putVariable(environment, "mapreduce_task_id", "mapred_tip_id", "task_" + taskId);
+    putVariable(
+        environment, "mapreduce_task_attempt_id", "mapred_task_id", "attempt_" + taskId + "_0");
+    putVariable(environment, "mapreduce_job_id", "mapred_job_id", "job_0_0000");
+    putVariable(environment, "mapreduce_task_ismap", "mapred_task_is_map", isMapTask);
+    putVariable(
+        environment, "mapreduce_task_partition", "mapred_task_partition", context.getTaskIndex());
+    putVariable(
+        environment, "mapreduce_job_reduces", "mapred_reduce_tasks", context.getPartitionCount());
+    return environment;
+  }
+
+  private static void putVariable(
+      Map<String, String> environment, String name, String hadoop1Name, Object value) {
+    environment.put(name, value.toString());
+    environment.put(hadoop1Name, value.toString());
+  }
+}

@@ -1,0 +1,85 @@
+package dev.millrace.engine.streaming;
+
+import dev.millrace.engine.program.JobSettings;
+import dev.millrace.engine.program.TaskFailure;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The definition of a streaming job. Commands are run by {@code sh -c}.
+ *
+ * @param mapKey the key of a mapper's or combiner's output line
+ * @param partitionFieldCount how many leading fields of {@code mapKey} choose the partition
+ * @param outputKey the key of a line of the job's output
+ * @param outputSeparator if set, it follows the key of every output row, as in Hadoop; if null,
+ *     rows are written as the command printed them
+ * @param unsortedOutput whether the reducer may write keys out of order
+ */
+public record StreamingSettings(
+    String mapper,
+    @Nullable String combiner,
+    String reducer,
+    KeyFields mapKey,
+    int partitionFieldCount,
+    KeyFields outputKey,
+    @Nullable String outputSeparator,
+    boolean unsortedOutput) {
+  /** The mapper or reducer of a job that names none. */
+  public static final String IDENTITY_COMMAND = "cat";
+
+  private static final String MAPPER = "streaming.mapper";
+  private static final String COMBINER = "streaming.combiner";
+  private static final String REDUCER = "streaming.reducer";
+  private static final String MAP_KEY = "streaming.mapKey";
+  private static final String PARTITION_FIELD_COUNT = "streaming.partitionFieldCount";
+  private static final String OUTPUT_KEY = "streaming.outputKey";
+  private static final String OUTPUT_SEPARATOR = "streaming.outputSeparator";
+  private static final String UNSORTED_OUTPUT = "streaming.unsortedOutput";
+
+  public static StreamingSettings fromSettings(JobSettings settings) {
+    try {
+      KeyFields mapKey = parseKeyFields(settings, MAP_KEY);
+      return new StreamingSettings(
+          settings
+              .getValue(MAPPER)
+              .orElseThrow(() -> new IllegalArgumentException(MAPPER + " is missing")),
+          settings.getValue(COMBINER).orElse(null),
+          settings.getValue(REDUCER).orElse(IDENTITY_COMMAND),
+          mapKey,
+          settings.getValue(PARTITION_FIELD_COUNT).map(Integer::parseInt).orElse(mapKey.count()),
+          parseKeyFields(settings, OUTPUT_KEY),
+          settings.getValue(OUTPUT_SEPARATOR).orElse(null),
+          settings.isEnabled(UNSORTED_OUTPUT));
+    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+      throw new TaskFailure(
+          TaskFailure.Kind.INVALID_JOB, "Invalid streaming settings: " + e.getMessage(), e);
+    }
+  }
+
+  public JobSettings toSettings() {
+    Map<String, String> values = new HashMap<>();
+    values.put(MAPPER, mapper);
+    values.put(REDUCER, reducer);
+    values.put(MAP_KEY, mapKey.formatSetting());
+    values.put(PARTITION_FIELD_COUNT, Integer.toString(partitionFieldCount));
+    values.put(OUTPUT_KEY, outputKey.formatSetting());
+    values.put(UNSORTED_OUTPUT, Boolean.toString(unsortedOutput));
+    if (combiner != null) {
+      values.put(COMBINER, combiner);
+    }
+    if (outputSeparator != null) {
+      values.put(OUTPUT_SEPARATOR, outputSeparator);
+    }
+    return new JobSettings(values);
+  }
+
+  private static KeyFields parseKeyFields(JobSettings settings, String name) {
+    KeyFields fields =
+        settings.getValue(name).map(KeyFields::parseSetting).orElse(KeyFields.FIRST_FIELD);
+    if (fields.count() < 1) {
+      throw new IllegalArgumentException(name + " has no fields");
+    }
+    return fields;
+  }
+}
