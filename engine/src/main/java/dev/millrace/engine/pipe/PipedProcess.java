@@ -168,7 +168,9 @@ final class PipedProcess implements AutoCloseable {
   private void writeInput() throws InterruptedException {
     boolean broken = false;
     try (OutputStream input = supervisor.getOutputStream()) {
-      for (ByteBlock block = filledInputBlocks.take(); block.getLength() > 0; block = filledInputBlocks.take()) {
+      for (ByteBlock block = filledInputBlocks.take();
+          block.getLength() > 0;
+          block = filledInputBlocks.take()) {
         input.write(block.getBytes(), 0, block.getLength());
         events.add(new InputBlockFree(block));
       }
