@@ -25,14 +25,17 @@ final class Attempt {
   /** It was found in a registration, so it began before {@link #startMillis}. */
   boolean adopted;
 
-  /**
-   * It pays a cost that most peers do not: a map on an executor that has not run the job, or a
-   * reduce that could fetch nothing in advance.
-   */
+  /** Its executor has not run a task of this stage, so it pays for JIT compilation. */
   boolean cold;
 
   /** A new attempt is expected to finish sooner. */
   boolean straggling;
+
+  /** The phase in which it was last found to be slow. */
+  @Nullable AttemptPhase slowPhase;
+
+  /** The part of its age that belongs to earlier steps, or to waiting for other tasks. */
+  long excludedMillis;
 
   /** Present from the first heartbeat that names the attempt until it ends. */
   @Nullable ProgressMeter progress;

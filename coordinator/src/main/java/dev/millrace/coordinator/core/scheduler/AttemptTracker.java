@@ -88,7 +88,7 @@ final class AttemptTracker {
       attempt.cold = attempt.participant.finishedMapCount < worker.slotCount;
     } else {
       job.locations.sendChanges(outbox, attempt.participant);
-      attempt.cold = job.countAwaitedMaps() == 0;
+      attempt.cold = attempt.participant.finishedReduceCount < worker.slotCount;
     }
     outbox.sendMessage(worker.connectionId, CoordinatorMessage.newBuilder().setStartAttempt(start));
     countStart(attempt);

@@ -36,6 +36,7 @@ final class Job {
   /** Workers that have finished one of this job's attempts and may be idle, latest first. */
   final SequencedSet<Worker> warmWorkers = new LinkedHashSet<>();
 
+  final DurationModel fetchDurations = new DurationModel();
   final LocationList locations;
   final Timeline timeline;
   final AttemptTally tally = new AttemptTally();
@@ -113,6 +114,10 @@ final class Job {
       return maps;
     }
     return reduces.pending.isEmpty() ? null : reduces;
+  }
+
+  boolean hasBackupsEnabled() {
+    return ledger.getRequest().getBackupsEnabled();
   }
 
   int countRunningAttempts() {

@@ -78,6 +78,7 @@ final class JobExplainer {
               * job.maps.tasks.size()
               / job.reduces.tasks.size();
     }
+    reduceMillis += (double) job.fetchDurations.getTypicalMillis();
     int slotCount = Math.max(1, job.countRunningAttempts());
     int unfinishedMapCount =
         job.maps.feedsReducers ? job.countAwaitedMaps() : countUnfinishedTasks(job.maps);
@@ -170,13 +171,13 @@ final class JobExplainer {
         && attempt.progress != null
         && PartitionSkew.isSkewed(
             attempt.progress.getSizeBytes(),
-            job.ledger.getShuffleBytes(),
+            job.ledger.getStoredShuffleBytes(),
             job.reduces.tasks.size())) {
       return description
           + ", whose partition is skewed: it has "
           + attempt.progress.getSizeBytes()
           + " of the job's "
-          + job.ledger.getShuffleBytes()
+          + job.ledger.getStoredShuffleBytes()
           + " shuffled bytes";
     }
     return description;

@@ -22,6 +22,7 @@ final class Participant {
   boolean sentFetchEagerly;
   int fetchingReducerCount;
   int finishedMapCount;
+  int finishedReduceCount;
 
   /** The job's attempts that failed here since the last one that succeeded. */
   int consecutiveFailureCount;

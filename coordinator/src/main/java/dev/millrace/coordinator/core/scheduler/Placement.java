@@ -2,7 +2,6 @@ package dev.millrace.coordinator.core.scheduler;
 
 import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.protocol.message.ShuffleSource;
-import dev.millrace.protocol.message.TaskKind;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -31,7 +30,7 @@ final class Placement {
   private static final long MIN_PREFERRED_WORKER_WAIT_MILLIS = 5_000;
   private static final int PREFERENCE_WAIT_TASK_DURATIONS = 3;
 
-  /** A suspect worker gets a map only while a backup of it would not delay the job. */
+  /** A suspect worker gets a task only while a backup of it would not delay the job. */
   private static final int PROBE_BACKLOG_WAVES = 3;
 
   final Stage stage;
@@ -56,9 +55,7 @@ final class Placement {
         workers.getHealthyCount() == 0
             || blockedMillis > Math.max(MIN_HEALTHY_WORKER_WAIT_MILLIS, preferenceMillis);
     allowAvoided = blockedMillis > Math.max(MIN_PREFERRED_WORKER_WAIT_MILLIS, preferenceMillis);
-    allowProbe =
-        stage.kind == TaskKind.MAP
-            && stage.pending.size() > PROBE_BACKLOG_WAVES * workers.getSlotCount();
+    allowProbe = stage.pending.size() > PROBE_BACKLOG_WAVES * workers.getSlotCount();
     allowRemote = isRemoteReadFaster(stage, nowMillis);
   }
 

@@ -14,17 +14,24 @@ final class ProgressMeter {
   private long lastAdvanceMillis;
   private long windowStartMillis;
   private double windowStartFraction;
-  private double phaseMillis = Double.NaN;
+  private double phaseMillis;
+  private long lastReportMillis;
 
   ProgressMeter(long startMillis) {
+    lastReportMillis = startMillis;
     lastAdvanceMillis = startMillis;
     windowStartMillis = startMillis;
   }
 
   /** Applies a heartbeat, and returns whether it completed a measurement of the speed. */
   boolean recordProgress(AttemptProgress report, int mapCount, long windowMillis, long nowMillis) {
+    lastReportMillis = nowMillis;
     fetchedMapCount = report.getFetchedMapCount();
-    sizeBytes = Math.max(sizeBytes, Math.max(report.getTotalBytes(), report.getProcessedBytes()));
+    if (report.getPhase() == AttemptPhase.FETCHING && fetchedMapCount > 0) {
+      sizeBytes = (long) (report.getProcessedBytes() / divide(fetchedMapCount, mapCount));
+    } else if (report.getTotalBytes() > 0) {
+      sizeBytes = report.getTotalBytes();
+    }
     double reported =
         report.getPhase() == AttemptPhase.FETCHING
             ? divide(fetchedMapCount, mapCount)
@@ -54,7 +61,7 @@ final class ProgressMeter {
     lastAdvanceMillis = nowMillis;
     windowStartMillis = nowMillis;
     windowStartFraction = fraction;
-    phaseMillis = Double.NaN;
+    phaseMillis = 0;
   }
 
   AttemptPhase getPhase() {
@@ -65,7 +72,7 @@ final class ProgressMeter {
     return fetchedMapCount;
   }
 
-  /** Returns the largest byte count that any phase has reported. */
+  /** Returns the length of the attempt's input, extrapolated while it is being fetched. */
   long getSizeBytes() {
     return sizeBytes;
   }
@@ -75,11 +82,16 @@ final class ProgressMeter {
     return fraction;
   }
 
-  long getLastAdvanceMillis() {
-    return lastAdvanceMillis;
+  long getLastReportMillis() {
+    return lastReportMillis;
   }
 
-  /** Returns how long the whole phase takes at the latest measured speed, or NaN. */
+  /** Returns the time left in the phase. A stalled attempt is expected to stall as long again. */
+  double estimateRemainingMillis(long nowMillis) {
+    return Math.max((1 - fraction) * phaseMillis, (double) (nowMillis - lastAdvanceMillis));
+  }
+
+  /** Returns how long the whole phase takes at the latest measured speed, or 0. */
   double getPhaseMillis() {
     return phaseMillis;
   }

@@ -12,7 +12,6 @@ import dev.millrace.coordinator.core.view.AttemptState;
 import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.coordinator.core.view.WorkerView;
 import dev.millrace.protocol.message.AttemptEnded;
-import dev.millrace.protocol.message.AttemptPhase;
 import dev.millrace.protocol.message.AttemptProgress;
 import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.Heartbeat;
@@ -268,10 +267,6 @@ public final class Scheduler {
     for (AttemptProgress report : heartbeat.getAttemptsList()) {
       Attempt attempt = worker.findAttempt(report.getAttempt());
       if (attempt != null && attempt.isRunning()) {
-        if (report.getPhase() == AttemptPhase.REDUCING
-            || report.getPhase() == AttemptPhase.FINISHING) {
-          attempts.finishFetching(attempt);
-        }
         speculator.onProgress(attempt, report);
       }
     }

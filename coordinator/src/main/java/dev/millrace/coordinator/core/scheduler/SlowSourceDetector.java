@@ -1,7 +1,6 @@
 package dev.millrace.coordinator.core.scheduler;
 
 import dev.millrace.coordinator.core.state.LogicalClock;
-import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.protocol.message.AttemptProgress;
 import dev.millrace.protocol.message.SourceWait;
 
@@ -9,6 +8,15 @@ import dev.millrace.protocol.message.SourceWait;
 final class SlowSourceDetector {
   private static final long MIN_WAIT_MILLIS = 750;
   private static final int QUORUM = 2;
+  private static final int MAX_RELOCATIONS = 2;
+
+  /** A reducer that lacks more than this part of the available outputs has work of its own. */
+  private static final double BACKLOG_FRACTION = 0.2;
+
+  /**
+   * A request this much slower than all of its reducer's requests together is the source's fault.
+   */
+  private static final double OUTLIER_RATE_FACTOR = 50;
 
   /** At most this part of a job's maps is recomputed at a time, but always one worker's. */
   private static final double MAX_RELOCATING_FRACTION = 0.2;
@@ -23,63 +31,75 @@ final class SlowSourceDetector {
     this.outputs = outputs;
   }
 
-  /** Returns whether the reducer waits on a source that other reducers also find slow. */
-  boolean judgeSources(Attempt reducer, AttemptProgress report) {
+  /**
+   * Judges the sources in a heartbeat of a reducer that has been fetching for {@code fetchMillis}.
+   * Returns whether it waits only for unfinished maps, or for sources that others also find slow.
+   */
+  boolean judgeFetch(Attempt reducer, AttemptProgress report, long fetchMillis) {
     Job job = reducer.job;
-    // A reducer that has fetched little so far may be the slow party, or the network may be full.
-    if (reducer.worker.problem != null
-        || 2 * report.getFetchedMapCount() < job.availableOutputCount) {
-      return false;
+    int backlog = job.availableOutputCount - job.relocatingCount - report.getFetchedMapCount();
+    boolean hasBacklog = backlog > BACKLOG_FRACTION * job.availableOutputCount;
+    boolean blocked = !hasBacklog && job.countAwaitedMaps() > 0;
+    if (!job.hasBackupsEnabled() || reducer.worker.problem != null) {
+      return blocked;
     }
-    boolean blamed = false;
+    double totalRate = (double) report.getProcessedBytes() / (double) Math.max(1, fetchMillis);
     for (SourceWait wait : report.getSourceWaitsList()) {
       Worker source = workers.findById(wait.getWorkerId());
       Participant holder = source == null ? null : job.participants.get(source);
       if (holder == null || holder.outputs.isEmpty() || wait.getElapsedMillis() < MIN_WAIT_MILLIS) {
         continue;
       }
-      int reporterCount =
-          holder.worker.slowFetchReporters.addReport(reducer.worker, clock.getActiveMillis());
-      if (reporterCount >= Math.min(QUORUM, job.reduces.tasks.size())
-          || holder.worker.isSuspect()) {
-        blamed = true;
-        if (estimateRemainingMillis(holder, wait) > estimateRerunMillis(holder)
-            && relocateOutputs(holder)) {
-          workers.reportProblem(holder.worker, Worker.Problem.SLOW_SOURCE);
-        }
+      boolean isLast = !hasBacklog || backlog < 2 * holder.outputs.size();
+      boolean isOutlier =
+          OUTLIER_RATE_FACTOR * (double) wait.getReceivedBytes() / wait.getElapsedMillis()
+              < totalRate;
+      if ((isLast || isOutlier) && blameSource(reducer, holder, wait)) {
+        blocked |= isLast;
       }
     }
-    return blamed;
+    return blocked;
   }
 
-  /** Starts to recompute a worker's outputs elsewhere, and returns whether it started any. */
-  boolean relocateOutputs(Participant holder) {
+  /** Starts to recompute a worker's outputs elsewhere. */
+  void relocateOutputs(Participant holder) {
     Job job = holder.job;
-    int otherHealthyCount = workers.getHealthyCount() - (holder.worker.isHealthy() ? 1 : 0);
-    if (otherHealthyCount == 0
+    if (workers.getHealthyCount() == 0
         || job.ledger.hasNondeterministicMaps()
         || holder.worker.equals(job.anchor)
         || job.relocatingCount > MAX_RELOCATING_FRACTION * job.maps.tasks.size()) {
-      return false;
+      return;
     }
-    boolean started = false;
     for (Attempt output : holder.outputs) {
-      // An output that is slow to fetch in its second location too would be slow in any.
-      if (!output.task.relocating
-          && (output.reason != AttemptReason.SLOW_SOURCE || holder.worker.silent)) {
+      // The limit ends the search for an output that is slow to fetch wherever it is.
+      if (!output.task.relocating && output.task.relocationCount < MAX_RELOCATIONS) {
+        output.task.relocationCount++;
         output.task.avoidWorker(holder.worker);
         outputs.startRelocation(output.task);
-        started = true;
       }
     }
-    return started;
+  }
+
+  /** Counts a complaint, and returns whether other evidence supports it. */
+  private boolean blameSource(Attempt reducer, Participant holder, SourceWait wait) {
+    int reporterCount =
+        holder.worker.slowFetchReporters.addReport(reducer.worker, clock.getActiveMillis());
+    if (reporterCount < Math.min(QUORUM, reducer.job.reduces.tasks.size())
+        && !holder.worker.isSuspect()) {
+      return false;
+    }
+    if (estimateRemainingMillis(holder, wait) > estimateRerunMillis(holder)
+        && workers.reportSlowness(holder.worker, Worker.Problem.SLOW_SHUFFLE)) {
+      relocateOutputs(holder);
+    }
+    return true;
   }
 
   private static double estimateRemainingMillis(Participant holder, SourceWait wait) {
-    double expectedBytes = (double) holder.storedBytes / holder.job.reduces.tasks.size();
     if (wait.getReceivedBytes() == 0) {
       return wait.getElapsedMillis();
     }
+    double expectedBytes = (double) holder.storedBytes / holder.job.reduces.tasks.size();
     return wait.getElapsedMillis() * (expectedBytes / (double) wait.getReceivedBytes() - 1);
   }
 

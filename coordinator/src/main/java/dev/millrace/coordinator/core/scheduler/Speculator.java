@@ -1,33 +1,34 @@
 package dev.millrace.coordinator.core.scheduler;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptPhase;
 import dev.millrace.protocol.message.AttemptProgress;
+import dev.millrace.protocol.message.AttemptResult;
 import dev.millrace.protocol.message.TaskKind;
 import java.util.Set;
 
 /**
  * Starts backup attempts by cause and time left.
  *
- * <p>An attempt is compared with its peers at equal size, so a task that is merely large gets no
- * backup. A slow attempt gets one only if a new attempt would finish sooner.
+ * <p>An attempt's current step (map, fetch or reduce) is compared with its peers' at equal size, so
+ * a task that is merely large gets no backup, and neither does a reducer that waits for others. A
+ * slow attempt gets a backup only if a new attempt would finish sooner.
  */
 final class Speculator {
   private static final double SLOW_FACTOR = 3;
-  private static final double RECOVERED_FACTOR = 2;
+  private static final double PERSISTENT_SLOW_FACTOR = 1.8;
+  private static final double RECOVERED_FACTOR = 1.5;
 
   /** A delay below this is scheduling noise, however short the tasks are. */
   private static final long MIN_DELAY_MILLIS = 750;
 
   private static final int MIN_BACKUP_BUDGET = 2;
   private static final double BACKUP_SLOT_FRACTION = 0.15;
-  private static final double MAX_SUSPECT_FRACTION = 0.2;
   private static final int MAX_CONCURRENT_ATTEMPTS = 3;
   private static final int SPEED_WINDOWS_PER_TASK = 8;
+  private static final long NANOS_PER_MILLI = 1_000_000;
 
   private final LogicalClock clock;
   private final WorkerPool workers;
@@ -42,118 +43,156 @@ final class Speculator {
     slowSources = new SlowSourceDetector(clock, workers, outputs);
   }
 
-  /** Judges a running attempt by a heartbeat. */
+  /** Records a running attempt's heartbeat, and judges the attempt by it. */
   void onProgress(Attempt attempt, AttemptProgress report) {
     Job job = attempt.job;
-    DurationModel durations = attempt.task.stage.durations;
     long nowMillis = clock.getActiveMillis();
     if (attempt.progress == null) {
       attempt.progress = new ProgressMeter(attempt.startMillis);
     }
     ProgressMeter meter = attempt.progress;
+    long intervalMillis = nowMillis - meter.getLastReportMillis();
     boolean measured =
         meter.recordProgress(
             report,
             job.maps.tasks.size(),
-            durations.getTypicalMillis() / SPEED_WINDOWS_PER_TASK,
+            getStepModel(attempt).getTypicalMillis() / SPEED_WINDOWS_PER_TASK,
             nowMillis);
-    if (job.fetchingReducers.contains(attempt)) {
-      boolean sourceIsSlow = isEnabled(job) && slowSources.judgeSources(attempt, report);
-      if (sourceIsSlow || job.countAwaitedMaps() > 0) {
-        meter.restartMeasurement(nowMillis);
-        return;
-      }
+    if (isFetching(attempt)
+        && (report.getPhase() == AttemptPhase.REDUCING
+            || report.getPhase() == AttemptPhase.FINISHING)) {
+      finishFetchStep(attempt, meter.getSizeBytes(), nowMillis);
     }
-    if (measured && attempt.worker.problem == null) {
-      durations.addProjection(
-          Math.max(
-              meter.getPhaseMillis(),
-              (double) computeBusyMillis(attempt)
-                  + (1 - meter.getFraction()) * meter.getPhaseMillis()),
-          getSizeBytes(attempt));
+    if (isFetching(attempt)
+        && slowSources.judgeFetch(attempt, report, computeStepMillis(attempt, nowMillis))) {
+      attempt.excludedMillis += intervalMillis;
+      meter.restartMeasurement(nowMillis);
+      return;
     }
-    if (isEnabled(job)) {
-      judgeAttempt(attempt, meter);
+    if (measured && attempt.worker.problem == null && !attempt.straggling) {
+      getStepModel(attempt)
+          .addProjection(
+              Math.max(
+                  meter.getPhaseMillis(),
+                  (double) computeStepMillis(attempt, nowMillis)
+                      + meter.estimateRemainingMillis(nowMillis)),
+              getSizeBytes(attempt, meter));
+    }
+    if (job.hasBackupsEnabled()) {
+      judgeAttempt(attempt, meter, nowMillis);
     }
   }
 
   /** Learns from a running attempt that has just reported success. */
   void onSuccess(Attempt attempt, AttemptEnded ended) {
-    if (attempt.adopted && attempt.task.stage.kind == TaskKind.REDUCE) {
-      return; // It is unknown how long it waited for maps.
+    long nowMillis = clock.getActiveMillis();
+    boolean isMap = attempt.task.stage.kind == TaskKind.MAP;
+    long sizeBytes = attempt.task.inputBytes;
+    long durationMillis =
+        attempt.adopted ? ended.getElapsedMillis() : computeStepMillis(attempt, nowMillis);
+    if (!isMap) {
+      AttemptResult result = ended.getResult();
+      sizeBytes =
+          attempt.job.ledger.estimateStoredBytes(result.getReduce().getConsumed().getByteCount());
+      durationMillis =
+          ended.getElapsedMillis()
+              - (result.getPhaseNanosOrDefault("startup", 0)
+                      + result.getPhaseNanosOrDefault("fetch", 0))
+                  / NANOS_PER_MILLI;
+      if (isFetching(attempt)) {
+        finishFetchStep(attempt, sizeBytes, nowMillis - durationMillis);
+      }
     }
     DurationModel durations = attempt.task.stage.durations;
-    boolean isMap = attempt.task.stage.kind == TaskKind.MAP;
-    long sizeBytes =
-        isMap
-            ? attempt.task.inputBytes
-            : ended.getResult().getReduce().getConsumed().getByteCount();
-    long durationMillis = attempt.adopted ? ended.getElapsedMillis() : computeBusyMillis(attempt);
     double expectedMillis = durations.estimateMillis(sizeBytes, attempt.cold);
-    double slowdown = (double) durationMillis / expectedMillis;
-    if (slowdown > SLOW_FACTOR && durationMillis > expectedMillis + MIN_DELAY_MILLIS) {
-      if (isMap && !attempt.cold && isEnabled(attempt.job)) {
-        markSlow(attempt.worker, slowdown);
+    double slowdown =
+        expectedMillis == 0 ? RECOVERED_FACTOR : (double) durationMillis / expectedMillis;
+    if (slowdown < RECOVERED_FACTOR) {
+      clearSlowness(attempt, slowdown);
+    } else if (durationMillis > expectedMillis + MIN_DELAY_MILLIS
+        && !attempt.cold
+        && attempt.job.hasBackupsEnabled()) {
+      // A slow disk lengthens only part of an attempt, so a smaller factor counts if it repeats.
+      if (slowdown > SLOW_FACTOR
+          || Math.min(slowdown, attempt.worker.slowdown) > PERSISTENT_SLOW_FACTOR) {
+        markSlow(attempt, slowdown);
       }
-    } else if (slowdown < RECOVERED_FACTOR) {
-      attempt.worker.slowdown = Math.max(slowdown, 1);
-      workers.clearProblem(attempt.worker, Worker.Problem.SLOW);
+      attempt.worker.slowdown = slowdown;
     }
     if (attempt.worker.problem == null) {
-      durations.addFinishedAttempt(durationMillis, sizeBytes, attempt.cold);
+      durations.addFinishedStep(durationMillis, sizeBytes, attempt.cold);
     }
   }
 
   /** Races the attempts of a worker that has stopped answering, and recomputes its outputs. */
   void onSilence(Worker worker) {
     for (Attempt attempt : worker.attempts) {
-      if (attempt.isRunning() && isEnabled(attempt.job)) {
+      if (attempt.isRunning() && attempt.job.hasBackupsEnabled()) {
         requestBackup(attempt.task);
       }
     }
     for (Participant holder : worker.participants) {
       // While maps are queued anyway, waiting for the worker's return or timeout costs nothing.
-      if (isEnabled(holder.job) && holder.job.maps.pending.size() < workers.getSlotCount()) {
+      if (holder.job.hasBackupsEnabled()
+          && holder.job.maps.pending.size() < workers.getSlotCount()) {
         slowSources.relocateOutputs(holder);
       }
     }
   }
 
-  private void judgeAttempt(Attempt attempt, ProgressMeter meter) {
-    DurationModel durations = attempt.task.stage.durations;
-    double expectedMillis = durations.estimateMillis(getSizeBytes(attempt), attempt.cold);
-    double busyMillis = (double) computeBusyMillis(attempt);
-    if (Double.isNaN(expectedMillis)
-        || busyMillis < MIN_DELAY_MILLIS + meter.getFraction() * expectedMillis) {
+  private void finishFetchStep(Attempt reducer, long sizeBytes, long endMillis) {
+    if (!reducer.adopted && reducer.worker.problem == null) {
+      reducer.job.fetchDurations.addFinishedStep(
+          computeStepMillis(reducer, endMillis), sizeBytes, false);
+    }
+    reducer.excludedMillis = endMillis - reducer.startMillis;
+    attempts.finishFetching(reducer);
+  }
+
+  private void judgeAttempt(Attempt attempt, ProgressMeter meter, long nowMillis) {
+    long sizeBytes = getSizeBytes(attempt, meter);
+    double expectedMillis = getStepModel(attempt).estimateMillis(sizeBytes, attempt.cold);
+    if (expectedMillis == 0) {
       return;
     }
-    double phaseMillis = Double.isNaN(meter.getPhaseMillis()) ? 0 : meter.getPhaseMillis();
-    // An attempt that reports no progress is expected to stay stalled for as long again.
-    double stalledMillis = (double) (clock.getActiveMillis() - meter.getLastAdvanceMillis());
-    double remainingMillis = Math.max((1 - meter.getFraction()) * phaseMillis, stalledMillis);
-    double slowdown = Math.max(phaseMillis, busyMillis + remainingMillis) / expectedMillis;
-    if (slowdown < SLOW_FACTOR) {
+    double stepMillis = (double) computeStepMillis(attempt, nowMillis);
+    double remainingMillis = meter.estimateRemainingMillis(nowMillis);
+    double slowdown =
+        Math.max(meter.getPhaseMillis(), stepMillis + remainingMillis) / expectedMillis;
+    if (slowdown < RECOVERED_FACTOR && meter.getPhase() == attempt.slowPhase) {
+      clearSlowness(attempt, slowdown);
+    }
+    if (slowdown < SLOW_FACTOR
+        || stepMillis < MIN_DELAY_MILLIS + meter.getFraction() * expectedMillis) {
       return;
     }
     if (meter.getPhase() != AttemptPhase.STARTING) {
-      markSlow(attempt.worker, slowdown);
+      attempt.slowPhase = meter.getPhase();
+      markSlow(attempt, slowdown);
     }
-    if (remainingMillis
-        > durations.estimateMillis(
-            getSizeBytes(attempt), attempt.task.stage.kind == TaskKind.REDUCE)) {
+    // A backup must repeat the steps up to this one; the later steps cost both attempts the same.
+    double backupMillis = getStepModel(attempt).estimateMillis(sizeBytes, false);
+    if (attempt.task.stage.kind == TaskKind.REDUCE && !isFetching(attempt)) {
+      backupMillis += attempt.job.fetchDurations.estimateMillis(sizeBytes, false);
+    }
+    if (remainingMillis > backupMillis) {
       attempt.straggling = true;
       requestBackup(attempt.task);
     }
   }
 
-  private void markSlow(Worker worker, double slowdown) {
-    worker.slowdown = slowdown;
-    boolean withinLimit =
-        workers.getSuspectCount() < MAX_SUSPECT_FRACTION * workers.getWorkerCount()
-            && workers.getHealthyCount() > 1;
-    if (worker.problem == Worker.Problem.SLOW || (worker.problem == null && withinLimit)) {
-      workers.reportProblem(worker, Worker.Problem.SLOW);
-    }
+  private void markSlow(Attempt attempt, double slowdown) {
+    attempt.worker.slowdown = slowdown;
+    workers.reportSlowness(attempt.worker, getProblem(attempt));
+  }
+
+  private static Worker.Problem getProblem(Attempt attempt) {
+    return isFetching(attempt) ? Worker.Problem.SLOW_SHUFFLE : Worker.Problem.SLOW;
+  }
+
+  private void clearSlowness(Attempt attempt, double slowdown) {
+    attempt.worker.slowdown = Math.max(slowdown, 1);
+    workers.clearProblem(attempt.worker, getProblem(attempt));
   }
 
   private void requestBackup(Task task) {
@@ -173,22 +212,19 @@ final class Speculator {
     }
   }
 
-  /** Returns the attempt's age, without the time for which a reducer had to wait for maps. */
-  private long computeBusyMillis(Attempt attempt) {
-    long startMillis =
-        attempt.task.stage.kind == TaskKind.MAP
-            ? attempt.startMillis
-            : Math.max(attempt.startMillis, attempt.job.lastOutputMillis);
-    return clock.getActiveMillis() - startMillis;
+  private static long computeStepMillis(Attempt attempt, long endMillis) {
+    return endMillis - attempt.startMillis - attempt.excludedMillis;
   }
 
-  private static long getSizeBytes(Attempt attempt) {
-    return attempt.task.stage.kind == TaskKind.MAP
-        ? attempt.task.inputBytes
-        : requireNonNull(attempt.progress).getSizeBytes();
+  private static DurationModel getStepModel(Attempt attempt) {
+    return isFetching(attempt) ? attempt.job.fetchDurations : attempt.task.stage.durations;
   }
 
-  private static boolean isEnabled(Job job) {
-    return job.ledger.getRequest().getBackupsEnabled();
+  private static long getSizeBytes(Attempt attempt, ProgressMeter meter) {
+    return attempt.task.stage.kind == TaskKind.MAP ? attempt.task.inputBytes : meter.getSizeBytes();
+  }
+
+  private static boolean isFetching(Attempt attempt) {
+    return attempt.job.fetchingReducers.contains(attempt);
   }
 }

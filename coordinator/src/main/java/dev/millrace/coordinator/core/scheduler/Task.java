@@ -39,6 +39,8 @@ final class Task {
   /** The map is being rerun because the holder of {@link #output} is slow. */
   boolean relocating;
 
+  int relocationCount;
+
   /** How often a stuck fetch has moved this reduce, or has discarded this map's output. */
   int fetchEscalationCount;
 

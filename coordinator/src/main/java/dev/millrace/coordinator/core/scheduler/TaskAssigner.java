@@ -44,6 +44,8 @@ final class TaskAssigner {
     if (attempt.task.stage.kind == TaskKind.MAP) {
       attempt.participant.finishedMapCount++;
       queueCandidates.add(attempt.worker);
+    } else {
+      attempt.participant.finishedReduceCount++;
     }
   }
 

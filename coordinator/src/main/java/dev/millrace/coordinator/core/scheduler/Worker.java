@@ -14,7 +14,7 @@ final class Worker {
   /** Why a connected worker is avoided. */
   enum Problem {
     SLOW("its attempts run several times slower than their peers"),
-    SLOW_SOURCE("it serves map output slowly"),
+    SLOW_SHUFFLE("it serves or fetches map output slowly"),
     UNREACHABLE("reducers cannot fetch from it"),
     CANNOT_FETCH("its reducers cannot fetch map output"),
     FAULTY("its disk or executor failed");

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** The connected workers, indexed by connection, host, health and free slots. */
 final class WorkerPool {
   private static final long PROBLEM_DURATION_MILLIS = 60_000;
+  private static final double MAX_SLOW_FRACTION = 0.2;
 
   /** Healthy workers with a free slot. */
   final HostIndex<Worker> idle = new HostIndex<>();
@@ -96,6 +97,19 @@ final class WorkerPool {
     worker.problemExpiryMillis = clock.getActiveMillis() + PROBLEM_DURATION_MILLIS;
     withProblem.addLast(worker);
     reindexHealth(worker);
+  }
+
+  /**
+   * Reports a kind of slowness, which is relative and so cannot affect much of the cluster. Returns
+   * whether the worker is avoided now.
+   */
+  boolean reportSlowness(Worker worker, Worker.Problem problem) {
+    boolean withinLimit =
+        withProblem.size() < MAX_SLOW_FRACTION * getWorkerCount() && healthy.size() > 1;
+    if (worker.problem == problem || (worker.problem == null && withinLimit)) {
+      reportProblem(worker, problem);
+    }
+    return worker.isSuspect();
   }
 
   /** Clears {@code problem} if it is the one that the worker has. */

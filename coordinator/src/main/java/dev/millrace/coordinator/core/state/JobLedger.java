@@ -121,14 +121,22 @@ public final class JobLedger {
         : Optional.empty();
   }
 
-  /** Returns the bytes that the finished maps have produced for reducers. */
-  public long getShuffleBytes() {
-    return totals.getShuffleBytes();
+  /** Returns the total length of the finished maps' output files. */
+  public long getStoredShuffleBytes() {
+    return totals.getStoredShuffleBytes();
+  }
+
+  /** Converts the length of shuffled records to their length in map output files. */
+  public long estimateStoredBytes(long recordBytes) {
+    return (long)
+        ((double) recordBytes
+            * (double) getStoredShuffleBytes()
+            / (double) Math.max(1, totals.getShuffleBytes()));
   }
 
   /** Returns the shuffled bytes for each input byte of the finished maps. */
   public double getShuffleRatio() {
-    return (double) getShuffleBytes() / (double) Math.max(1, totals.getInputBytes());
+    return (double) totals.getShuffleBytes() / (double) Math.max(1, totals.getInputBytes());
   }
 
   public int getCommitRound() {

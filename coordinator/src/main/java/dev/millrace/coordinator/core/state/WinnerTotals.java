@@ -44,6 +44,10 @@ final class WinnerTotals {
     return totals.getProducedOrBuilder().getByteCount();
   }
 
+  long getStoredShuffleBytes() {
+    return totals.getStoredShuffleBytes();
+  }
+
   int getCounterCount() {
     return counters.size();
   }

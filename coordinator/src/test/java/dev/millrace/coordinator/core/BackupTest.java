@@ -1,0 +1,108 @@
+package dev.millrace.coordinator.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.coordinator.core.event.Request;
+import dev.millrace.coordinator.core.model.ModelCluster;
+import dev.millrace.coordinator.core.model.ModelJob;
+import dev.millrace.coordinator.core.model.ModelWorker;
+import dev.millrace.coordinator.core.view.AttemptReason;
+import dev.millrace.coordinator.core.view.AttemptState;
+import dev.millrace.coordinator.core.view.AttemptView;
+import dev.millrace.coordinator.core.view.WorkerView;
+import dev.millrace.protocol.message.TaskKind;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class BackupTest {
+  private final ModelCluster cluster = ModelCluster.withWorkers(10);
+  private final ModelWorker victim = cluster.workers.getFirst();
+  private final ModelJob job = new ModelJob("job", 50, 10);
+
+  @Test
+  void aSlowWorkersMapIsBackedUpAndItGetsNoReducer() {
+    victim.cpuSlowdown = 10;
+
+    assertThat(cluster.runJob(job).attempts().backupsWon()).isPositive();
+    assertThat(cluster.getTimeline(job))
+        .noneMatch(
+            attempt -> attempt.kind() == TaskKind.REDUCE && attempt.workerId().equals(victim.id));
+    assertThat(cluster.sendRequest(new Request.ListWorkers()).getFirst().state())
+        .isEqualTo(WorkerView.State.SUSPECT);
+  }
+
+  @Test
+  void aSlowReducerGetsABackupReducer() {
+    job.reduceCpuMillis = 4_000;
+    cluster.scheduleAction(5_500, () -> victim.cpuSlowdown = 10);
+
+    assertThat(cluster.runJob(job).summary().elapsedMillis()).isLessThan(14_000);
+    assertThat(listSpeculativeAttempts())
+        .singleElement()
+        .extracting(AttemptView::kind, AttemptView::state)
+        .containsExactly(TaskKind.REDUCE, AttemptState.SUCCEEDED);
+  }
+
+  @Test
+  void aSlowSourcesMapsAreRerun() {
+    job.segmentBytes = 1 << 20;
+    cluster.scheduleAction(5_150, () -> victim.diskSlowdown = 100);
+
+    assertThat(cluster.runJob(job).summary().elapsedMillis()).isLessThan(12_000);
+    assertThat(listSpeculativeAttempts())
+        .filteredOn(attempt -> attempt.kind() == TaskKind.MAP)
+        .hasSize(5)
+        .allMatch(attempt -> attempt.reason() == AttemptReason.SLOW_SOURCE);
+  }
+
+  @Test
+  void aFrozenWorkerIsRacedLongBeforeItsTimeout() {
+    cluster.scheduleAction(4_500, () -> victim.paused = true);
+
+    assertThat(cluster.runJob(job).summary().elapsedMillis()).isLessThan(10_000);
+  }
+
+  @Test
+  void aLargePartitionGetsNoBackupAndIsReported() {
+    job.skew = 20;
+    cluster.submitJob(job);
+    cluster.runFor(12_000);
+
+    assertThat(cluster.getStatus(job).summary().waitingFor()).contains("reduce 0", "skewed");
+    assertThat(cluster.awaitCommit(job).skewedPartition().heaviestKey()).isEqualTo("key-0");
+    assertThat(listSpeculativeAttempts()).isEmpty();
+  }
+
+  @Test
+  void noisyHealthyWorkersGetNoBackups() {
+    job.noise = 0.25;
+    job.warmUpMillis = 3_000;
+
+    assertThat(cluster.runJob(job).attempts().backups()).isZero();
+  }
+
+  @Test
+  void aClusterWideSlowdownSetsOffNoStorm() {
+    cluster.scheduleAction(2_300, () -> cluster.workers.forEach(worker -> worker.cpuSlowdown = 10));
+
+    assertThat(cluster.runJob(job).attempts().backups()).isLessThanOrEqualTo(2);
+    assertThat(cluster.sendRequest(new Request.GetMetrics()).suspectWorkers()).isZero();
+  }
+
+  @Test
+  void backupsCanBeTurnedOff() {
+    job.request.setBackupsEnabled(false);
+    victim.cpuSlowdown = 10;
+
+    assertThat(cluster.runJob(job).attempts().started()).isEqualTo(60);
+  }
+
+  private List<AttemptView> listSpeculativeAttempts() {
+    return cluster.getTimeline(job).stream()
+        .filter(
+            attempt ->
+                attempt.reason() == AttemptReason.BACKUP
+                    || attempt.reason() == AttemptReason.SLOW_SOURCE)
+        .toList();
+  }
+}

@@ -1,0 +1,175 @@
+package dev.millrace.coordinator.core;
+
+import static dev.millrace.coordinator.core.model.ModelCluster.ADMINISTRATOR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.coordinator.core.event.RejectionReason;
+import dev.millrace.coordinator.core.event.Request;
+import dev.millrace.coordinator.core.event.StorageOperation;
+import dev.millrace.coordinator.core.event.StorageOperation.AssembleOutput;
+import dev.millrace.coordinator.core.event.StorageOperation.PublishOutput;
+import dev.millrace.coordinator.core.event.StorageOperation.TombstoneOutput;
+import dev.millrace.coordinator.core.event.StorageResult;
+import dev.millrace.coordinator.core.model.ModelCluster;
+import dev.millrace.coordinator.core.model.ModelJob;
+import dev.millrace.coordinator.core.model.ModelWorker;
+import dev.millrace.coordinator.core.view.JobState;
+import dev.millrace.coordinator.core.view.JobSummary;
+import dev.millrace.protocol.message.TaskKind;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CommitTest {
+  private final ModelCluster cluster = ModelCluster.withWorkers(3);
+  private final ModelJob job = new ModelJob("job", 6, 3);
+
+  @Test
+  void runsTheStepsInOrderAndCleansUp() {
+    cluster.runJob(job);
+    cluster.runFor(100);
+
+    assertThat(cluster.storageOperations)
+        .extracting(operation -> operation.getClass().getSimpleName())
+        .containsExactly(
+            "PlanJob", "CreateStaging", "AssembleOutput", "PublishOutput", "DeleteStaging");
+    assertThat(cluster.workers).noneMatch(ModelWorker::hasJobState);
+  }
+
+  @Test
+  void commitsMapOnlyJobsAndJobsWithoutMaps() {
+    cluster.runJob(new ModelJob("map-only", 5, 0));
+    cluster.runJob(new ModelJob("no-maps", 0, 2));
+    cluster.runJob(new ModelJob("no-tasks", 0, 0));
+
+    assertThat(listOperations(AssembleOutput.class))
+        .extracting(operation -> operation.parts().size())
+        .containsExactly(5, 2, 0);
+  }
+
+  @Test
+  void eachStepWaitsForTheLog() {
+    cluster.submitJob(job);
+    stallLogFor(10_000);
+    assertThat(cluster.getStatus(job).summary().reduces().finished()).isZero();
+    assertThat(cluster.getStatus(job).summary().waitingFor()).contains("log");
+    assertThat(listOperations(AssembleOutput.class)).isEmpty();
+
+    resumeLogUntil(AssembleOutput.class);
+    stallLogFor(1_000);
+    assertThat(listOperations(PublishOutput.class)).isEmpty();
+
+    resumeLogUntil(PublishOutput.class);
+    stallLogFor(1_000);
+    assertThat(cluster.sendRequest(new Request.ListJobs()))
+        .extracting(JobSummary::state)
+        .containsExactly(JobState.COMMITTING);
+    assertThat(listOperations(StorageOperation.DeleteStaging.class)).isEmpty();
+
+    cluster.restartCoordinator();
+    cluster.logStalled = false;
+    cluster.awaitCommit(job);
+    assertThat(listOperations(PublishOutput.class)).hasSize(2);
+    assertThat(listOperations(AssembleOutput.class)).hasSize(1);
+  }
+
+  @Test
+  void aReconciliationMismatchNeverCommits() {
+    job.outcomeEditor =
+        (_, ended) -> {
+          if (ended.getAttempt().getKind() == TaskKind.REDUCE) {
+            ended.getResultBuilder().getReduceBuilder().getConsumedBuilder().setChecksum(1);
+          }
+        };
+    cluster.submitJob(job);
+
+    assertThat(cluster.awaitEnd(job).summary().failure()).contains("Reconciliation failed");
+    assertThat(listOperations(AssembleOutput.class)).isEmpty();
+  }
+
+  @Test
+  void rerunsALostFileInANewRound() {
+    cluster.storageOverride =
+        operation ->
+            operation instanceof AssembleOutput assemble && assemble.round() == 0
+                ? new StorageResult.FilesLost(List.of(1))
+                : null;
+    cluster.submitJob(job);
+    resumeLogUntil(AssembleOutput.class);
+    cluster.runFor(100);
+    cluster.compactLog();
+    cluster.restartCoordinator();
+    cluster.awaitCommit(job);
+
+    assertThat(listOperations(AssembleOutput.class).getLast().parts())
+        .extracting(StorageOperation.WinnerFile::firstRound)
+        .containsExactly(0, 1, 0);
+    assertThat(listOperations(PublishOutput.class))
+        .extracting(PublishOutput::round)
+        .containsExactly(1);
+  }
+
+  @Test
+  void afterTheDecisionCancelIsRefusedAndFailureNeedsTheTombstone() {
+    cluster.storageOverride =
+        operation ->
+            switch (operation) {
+              case PublishOutput _ -> new StorageResult.OutputExists();
+              case TombstoneOutput _ -> new StorageResult.Unavailable("safe mode");
+              default -> null;
+            };
+    cluster.submitJob(job);
+    cluster.runFor(20_000);
+
+    assertThat(cluster.expectRejection(new Request.CancelJob(ADMINISTRATOR, "job")))
+        .isEqualTo(RejectionReason.CONFLICT);
+    assertThat(cluster.getStatus(job).summary().waitingFor()).contains("safe mode");
+    cluster.storageOverride = _ -> null;
+    assertThat(cluster.awaitEnd(job).summary().failure()).contains("already exists");
+  }
+
+  @Test
+  void commitsIfAPredecessorPublishedBeforeTheTombstone() {
+    cluster.storageOverride =
+        operation ->
+            switch (operation) {
+              case PublishOutput _ -> new StorageResult.OutputExists();
+              case TombstoneOutput _ -> new StorageResult.Published();
+              default -> null;
+            };
+
+    assertThat(cluster.runJob(job).summary().failure()).isNull();
+  }
+
+  @Test
+  void theBadRecordLimitAppliesToTheWholeJob() {
+    ModelJob within = new ModelJob("within", 6, 1);
+    job.outcomeEditor =
+        (_, ended) -> {
+          if (ended.getAttempt().getKind() == TaskKind.MAP) {
+            ended.getResultBuilder().getMapBuilder().getBadRecordsBuilder().setRecordCount(1);
+          }
+        };
+    within.outcomeEditor = job.outcomeEditor;
+    job.request.setMaxBadRecords(5);
+    within.request.setMaxBadRecords(6);
+    cluster.submitJob(job);
+
+    assertThat(cluster.awaitEnd(job).summary().failure()).contains("6 bad records");
+    assertThat(cluster.runJob(within).totals().badRecords()).isEqualTo(6);
+    assertThat(listOperations(AssembleOutput.class).getLast().badRecordFiles()).hasSize(6);
+  }
+
+  private void stallLogFor(long durationMillis) {
+    cluster.logStalled = true;
+    cluster.runFor(durationMillis);
+  }
+
+  private void resumeLogUntil(Class<? extends StorageOperation> type) {
+    cluster.logStalled = false;
+    cluster.runUntil(() -> !listOperations(type).isEmpty());
+  }
+
+  private <T> List<T> listOperations(Class<T> type) {
+    return cluster.storageOperations.stream().filter(type::isInstance).map(type::cast).toList();
+  }
+}

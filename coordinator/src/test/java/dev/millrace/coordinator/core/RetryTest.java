@@ -1,0 +1,111 @@
+package dev.millrace.coordinator.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.coordinator.core.event.StorageOperation;
+import dev.millrace.coordinator.core.event.StorageResult;
+import dev.millrace.coordinator.core.model.ModelCluster;
+import dev.millrace.coordinator.core.model.ModelJob;
+import dev.millrace.coordinator.core.view.AttemptView;
+import dev.millrace.protocol.message.AttemptFailure;
+import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.FailureCause;
+import java.util.function.BiPredicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class RetryTest {
+  private final ModelCluster cluster = ModelCluster.withWorkers(4);
+  private final ModelJob job = new ModelJob("job", 40, 2);
+
+  @ParameterizedTest
+  @EnumSource(
+      names = {"USER_CODE", "EXECUTOR_EXIT", "MEMORY_LIMIT", "SCRATCH_LIMIT", "NO_PROGRESS"})
+  void aTasksOwnFailureSpendsItsLimitOnDifferentMachines(FailureCause cause) {
+    failAttempts(cause, (_, id) -> id.getTaskIndex() == 3);
+
+    assertThat(cluster.awaitEnd(job).summary().failure())
+        .startsWith("Map 3 failed 4 times")
+        .endsWith("injected");
+    assertThat(cluster.getTimeline(job))
+        .filteredOn(attempt -> attempt.taskIndex() == 3)
+        .extracting(AttemptView::workerId)
+        .hasSize(4)
+        .doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"STORAGE_UNAVAILABLE", "WORKER_FAULT", "EXECUTOR_KILLED"})
+  void anInfrastructureFailureSpendsNothing(FailureCause cause) {
+    job.request.setMaxAttempts(1);
+    failAttempts(cause, (_, id) -> id.getTaskIndex() == 3 && id.getNumber() < 6);
+
+    assertThat(cluster.awaitCommit(job).attempts().failed()).isEqualTo(6);
+  }
+
+  @Test
+  void aTaskThatKeepsKillingItsExecutorFails() {
+    failAttempts(FailureCause.EXECUTOR_KILLED, (_, id) -> id.getTaskIndex() == 3);
+
+    assertThat(cluster.awaitEnd(job).summary().failure()).startsWith("Map 3 failed");
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      names = {
+        "USER_CODE",
+        "STORAGE_UNAVAILABLE",
+        "WORKER_FAULT",
+        "PATH_NOT_SHARED",
+        "INPUT_CHANGED"
+      })
+  void oneBrokenWorkerDoesNotFailTheJob(FailureCause cause) {
+    job.request.setMaxAttempts(2);
+    failAttempts(cause, (workerId, _) -> workerId.equals("worker-0"));
+
+    assertThat(cluster.awaitCommit(job).summary().elapsedMillis()).isLessThan(20_000);
+  }
+
+  @Test
+  void failsIfNoWorkerSharesThePaths() {
+    failAttempts(FailureCause.PATH_NOT_SHARED, (_, _) -> true);
+
+    assertThat(cluster.awaitEnd(job).summary().failure()).startsWith("No worker shares");
+    assertThat(cluster.startedAttempts).hasSize(4);
+  }
+
+  @Test
+  void failsIfTheCoordinatorConfirmsAChangedInput() {
+    cluster.storageOverride =
+        operation ->
+            operation instanceof StorageOperation.VerifyInput
+                ? new StorageResult.Failed("changed")
+                : null;
+    failAttempts(FailureCause.INPUT_CHANGED, (_, _) -> true);
+
+    assertThat(cluster.awaitEnd(job).summary().failure()).isEqualTo("changed");
+  }
+
+  @Test
+  void waitsAndSaysSoWhileStorageIsUnavailable() {
+    long outageEndMillis = cluster.getNowMillis() + 30_000;
+    failAttempts(
+        FailureCause.STORAGE_UNAVAILABLE, (_, _) -> cluster.getNowMillis() < outageEndMillis);
+    cluster.runFor(20_000);
+
+    assertThat(cluster.getStatus(job).summary().waitingFor())
+        .isEqualTo("storage, which is unavailable: injected");
+    cluster.awaitCommit(job);
+  }
+
+  private void failAttempts(FailureCause cause, BiPredicate<String, AttemptId> selector) {
+    job.outcomeEditor =
+        (workerId, ended) -> {
+          if (selector.test(workerId, ended.getAttempt())) {
+            ended.setFailure(AttemptFailure.newBuilder().setCause(cause).setMessage("injected"));
+          }
+        };
+    cluster.submitJob(job);
+  }
+}

@@ -1,0 +1,147 @@
+package dev.millrace.coordinator.core;
+
+import static dev.millrace.coordinator.core.model.ModelCluster.ADMINISTRATOR;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.millrace.coordinator.core.event.Request;
+import dev.millrace.coordinator.core.model.ModelCluster;
+import dev.millrace.coordinator.core.model.ModelJob;
+import dev.millrace.coordinator.core.view.JobSummary;
+import dev.millrace.coordinator.core.view.WorkerView;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SchedulingTest {
+  private final ModelCluster cluster = ModelCluster.withWorkers(12);
+
+  @Test
+  void aHigherPriorityPreemptsWithoutSpendingAttempts() {
+    ModelJob low = submitLongJob("low", "bob");
+    ModelJob high = new ModelJob("high", 24, 12);
+    high.request.setPriority(8);
+
+    assertThat(cluster.runJob(high).summary().elapsedMillis()).isLessThan(3_300);
+    assertThat(cluster.awaitCommit(low).attempts().preempted()).isGreaterThanOrEqualTo(12);
+  }
+
+  @Test
+  void aPriorityChangeTakesEffectAtOnce() {
+    submitLongJob("first", "bob");
+    ModelJob second = submitLongJob("second", "bob");
+    cluster.sendRequest(new Request.SetPriority(ADMINISTRATOR, "second", 9));
+
+    assertThat(countRunningMaps(second)).isEqualTo(12);
+  }
+
+  @Test
+  void usersShareEquallyWhateverTheirJobCounts() {
+    List<ModelJob> jobs =
+        IntStream.range(0, 4).mapToObj(index -> new ModelJob("job-" + index, 200, 1)).toList();
+    jobs.getLast().request.setUser("bob");
+    jobs.forEach(cluster::submitJob);
+    cluster.runFor(3_500);
+
+    assertThat(jobs).extracting(this::countRunningMaps).containsExactly(2, 2, 2, 6);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"alice", "bob"})
+  void aSmallJobDoesNotQueueBehindLongTasks(String largeJobUser) {
+    submitLongJob("large", largeJobUser);
+
+    assertThat(cluster.runJob(new ModelJob("small", 2, 1)).summary().elapsedMillis())
+        .isLessThan(2_500);
+  }
+
+  @Test
+  void mapsRunWhereTheirBlocksAre() {
+    ModelJob job = new ModelJob("job", 240, 1);
+    SplittableRandom random = new SplittableRandom(1);
+    job.splitHosts =
+        _ -> random.ints(0, 12).distinct().limit(2).mapToObj(index -> "host-" + index).toList();
+    job.noise = 0.1;
+
+    assertThat(cluster.runJob(job).attempts().localInputBytes())
+        .isGreaterThanOrEqualTo(228 * ModelJob.SPLIT_BYTES);
+  }
+
+  @Test
+  void inputOnOneHostDoesNotIdleTheOthers() {
+    ModelJob job = new ModelJob("job", 120, 0);
+    job.splitHosts = _ -> List.of("host-0");
+
+    assertThat(cluster.runJob(job).summary().elapsedMillis()).isLessThan(12_500);
+  }
+
+  @Test
+  void shortMapsAreQueuedAtTheWorker() {
+    ModelJob job = new ModelJob("job", 1_200, 0);
+    job.mapCpuMillis = 10;
+    job.mapDiskMillis = 0;
+
+    // A round trip after each of a worker's 100 maps would make it 1,500 ms.
+    assertThat(cluster.runJob(job).summary().elapsedMillis()).isLessThan(1_150);
+  }
+
+  @Test
+  void waitingReducersYieldToOtherJobs() {
+    ModelJob waiting = new ModelJob("waiting", 1, 12);
+    waiting.mapCpuMillis = 100_000;
+    waiting.request.setPriority(8);
+    cluster.submitJob(waiting);
+    ModelJob low = submitLongJob("low", "bob");
+    assertThat(cluster.getStatus(waiting).summary().reduces().running()).isEqualTo(10);
+
+    cluster.runFor(16_000);
+    assertThat(countRunningMaps(low)).isEqualTo(11);
+  }
+
+  @Test
+  void aDrainedWorkerGetsNoAttemptsEvenAfterAFailover() {
+    ModelJob job = new ModelJob("job", 36, 2);
+    cluster.submitJob(job);
+    cluster.runFor(500);
+    assertThat(
+            cluster.sendRequest(new Request.DrainWorker(ADMINISTRATOR, "worker-0", true)).state())
+        .isEqualTo(WorkerView.State.DRAINING);
+    cluster.restartCoordinator();
+    cluster.awaitCommit(job);
+
+    assertThat(cluster.getTimeline(job))
+        .filteredOn(attempt -> attempt.workerId().equals("worker-0"))
+        .hasSize(1);
+    assertThat(cluster.sendRequest(new Request.ListWorkers()).getFirst().state())
+        .isEqualTo(WorkerView.State.DRAINED);
+  }
+
+  @Test
+  void estimatesTheEndAndFlagsADeadlineAtRisk() {
+    ModelJob job = new ModelJob("job", 240, 2);
+    job.request.setDeadlineEpochMillis(cluster.getNowMillis() + 15_000);
+    assertThat(cluster.submitJob(job).summary().atRisk()).isFalse();
+    cluster.runFor(3_500);
+    JobSummary early = cluster.getStatus(job).summary();
+
+    assertThat(early.atRisk()).isTrue();
+    assertThat(early.estimatedEndEpochMillis())
+        .isCloseTo(cluster.awaitCommit(job).summary().endEpochMillis(), within(2_000L));
+  }
+
+  private ModelJob submitLongJob(String id, String user) {
+    ModelJob job = new ModelJob(id, 24, 1);
+    job.mapCpuMillis = 30_000;
+    job.request.setUser(user).setMaxAttempts(1);
+    cluster.submitJob(job);
+    cluster.runFor(500);
+    return job;
+  }
+
+  private int countRunningMaps(ModelJob job) {
+    return cluster.getStatus(job).summary().maps().running();
+  }
+}

@@ -1,0 +1,123 @@
+package dev.millrace.coordinator.core;
+
+import static dev.millrace.coordinator.core.model.ModelCluster.ADMINISTRATOR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.coordinator.core.event.Caller;
+import dev.millrace.coordinator.core.event.RejectionReason;
+import dev.millrace.coordinator.core.event.Request;
+import dev.millrace.coordinator.core.model.ModelCluster;
+import dev.millrace.coordinator.core.model.ModelJob;
+import dev.millrace.coordinator.core.view.JobState;
+import dev.millrace.coordinator.core.view.JobSummary;
+import dev.millrace.coordinator.core.view.PartitionView;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SubmissionTest {
+  private final ModelCluster cluster = ModelCluster.withWorkers(2);
+  private final ModelJob job = new ModelJob("job", 4, 2);
+
+  @Test
+  void reattachesToTheSameJobAndRefusesADifferentOne() {
+    cluster.submitJob(job);
+    job.request.setDeadlineEpochMillis(5);
+    cluster.runJob(job);
+
+    assertThat(cluster.submitJob(job).summary().state()).isEqualTo(JobState.COMMITTED);
+    assertThat(cluster.startedAttempts).hasSize(6);
+    assertThat(cluster.expectRejection(cluster.buildSubmission(new ModelJob("job", 4, 3))))
+        .isEqualTo(RejectionReason.CONFLICT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"file:/output/job", "file:/output/job/nested", "file:/output"})
+  void reservesOverlappingOutputPathsUntilTheJobEnds(String outputUri) {
+    cluster.submitJob(job);
+    ModelJob other = new ModelJob("other", 1, 1);
+    other.request.setOutputUri(outputUri);
+
+    assertThat(cluster.expectRejection(cluster.buildSubmission(other)))
+        .isEqualTo(RejectionReason.CONFLICT);
+    cluster.sendRequest(new Request.CancelJob(ADMINISTRATOR, "job"));
+    cluster.runJob(other);
+  }
+
+  @Test
+  void acceptsAnOutputPathWithACommonNamePrefix() {
+    cluster.submitJob(job);
+
+    assertThat(cluster.submitJob(new ModelJob("job2", 1, 1)).summary().outputUri())
+        .isEqualTo("file:/output/job2");
+  }
+
+  @Test
+  void enforcesLimits() {
+    ModelCluster limited = new ModelCluster(new CoreConfig(200, 10_000, 1, 10, 10, 10), 1);
+
+    for (ModelJob invalid :
+        List.of(
+            new ModelJob("maps", 11, 1),
+            new ModelJob("reducers", 1, 11),
+            new ModelJob("../id", 1, 1))) {
+      assertThat(limited.expectRejection(limited.buildSubmission(invalid)))
+          .isEqualTo(RejectionReason.INVALID);
+    }
+    limited.submitJob(job);
+    assertThat(limited.expectRejection(limited.buildSubmission(new ModelJob("second", 1, 1))))
+        .isEqualTo(RejectionReason.QUEUE_FULL);
+    assertThat(limited.getStatus(job).summary().waitingFor()).contains("none is connected");
+  }
+
+  @Test
+  void enforcesOwnershipAndThePriorityRight() {
+    cluster.submitJob(job);
+    Caller bob = new Caller("bob", false, 9);
+
+    for (Request<?> request :
+        List.of(
+            new Request.CancelJob(bob, "job"),
+            new Request.SetPriority(bob, "job", 1),
+            new Request.SetPriority(new Caller("alice", false, 5), "job", 6),
+            new Request.DrainWorker(bob, "worker-0", true),
+            new Request.IssueToken(bob, "id", "hash", bob))) {
+      assertThat(cluster.expectRejection(request)).isEqualTo(RejectionReason.FORBIDDEN);
+    }
+  }
+
+  @Test
+  void tokensSurviveASnapshotAndRevocationSurvivesARestart() {
+    Caller bob = new Caller("bob", false, 5);
+    cluster.sendRequest(new Request.IssueToken(ADMINISTRATOR, "id", "hash", bob));
+    cluster.compactLog();
+    cluster.restartCoordinator();
+    assertThat(cluster.sendRequest(new Request.Authenticate("hash"))).contains(bob);
+
+    cluster.sendRequest(new Request.RevokeToken(ADMINISTRATOR, "id"));
+    cluster.restartCoordinator();
+    assertThat(cluster.sendRequest(new Request.Authenticate("hash"))).isEmpty();
+  }
+
+  @Test
+  void boundsTheHistoryAndTheSnapshot() {
+    ModelCluster limited = new ModelCluster(new CoreConfig(200, 10_000, 10, 10, 10, 3), 1);
+    limited.addWorkers(1, 1);
+    for (int index = 0; index < 10; index++) {
+      limited.runJob(new ModelJob("job-" + index, 1, 1));
+    }
+    limited.runFor(100);
+
+    assertThat(limited.compactLog()).isEqualTo(1 + 3 * 2);
+    limited.restartCoordinator();
+    assertThat(limited.sendRequest(new Request.ListJobs()))
+        .extracting(JobSummary::id)
+        .containsExactly("job-9", "job-8", "job-7");
+    assertThat(limited.sendRequest(new Request.GetReport("job-9")).partitions())
+        .extracting(PartitionView::fileName)
+        .containsExactly("part-00000");
+    assertThat(limited.expectRejection(new Request.GetJob("job-0")))
+        .isEqualTo(RejectionReason.NOT_FOUND);
+  }
+}

@@ -1,0 +1,140 @@
+package dev.millrace.coordinator.core.model;
+
+import dev.millrace.coordinator.core.CoreConfig;
+import dev.millrace.coordinator.core.view.AttemptView;
+import dev.millrace.coordinator.core.view.JobStatus;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Prints the submit-to-commit times of a 100-worker job under seeded faults, in virtual time. Run
+ * it before and after a change to a scheduling policy. With the arguments WORKLOAD FAULTS SEED it
+ * prints one run's attempts.
+ */
+public final class FaultExperiment {
+  private static final int WORKER_COUNT = 100;
+  private static final int SEED_COUNT = 20;
+  private static final int SLOWDOWN = 10;
+  private static final long RESTART_DELAY_MILLIS = 10_000;
+
+  private enum Workload {
+    ROLLUP,
+    FULL_SHUFFLE
+  }
+
+  private enum Faults {
+    NONE,
+    SLOW,
+    SLOW_WITHOUT_BACKUPS,
+    SLOW_AND_KILLED,
+    SLOW_AND_FROZEN
+  }
+
+  private FaultExperiment() {}
+
+  public static void main(String[] arguments) {
+    if (arguments.length == 3) {
+      runJob(
+          Workload.valueOf(arguments[0]),
+          Faults.valueOf(arguments[1]),
+          Integer.parseInt(arguments[2]),
+          System.out::println);
+      return;
+    }
+    for (Workload workload : Workload.values()) {
+      double healthyMillis = 0;
+      for (Faults faults : Faults.values()) {
+        List<JobStatus> runs =
+            IntStream.range(0, SEED_COUNT)
+                .parallel()
+                .mapToObj(seed -> runJob(workload, faults, seed, _ -> {}))
+                .sorted(Comparator.comparingLong(run -> run.summary().elapsedMillis()))
+                .toList();
+        double medianMillis = (double) runs.get(SEED_COUNT / 2).summary().elapsedMillis();
+        double worstMillis = (double) runs.getLast().summary().elapsedMillis();
+        healthyMillis = faults == Faults.NONE ? medianMillis : healthyMillis;
+        System.out.printf(
+            Locale.ROOT,
+            "%-12s %-20s median %5.1f s (%.2fx), worst %5.1f s (%.2fx, %s), backup work %.1f%%%n",
+            workload,
+            faults,
+            medianMillis / 1000,
+            medianMillis / healthyMillis,
+            worstMillis / 1000,
+            worstMillis / healthyMillis,
+            runs.getLast().summary().id(),
+            runs.stream()
+                .mapToDouble(
+                    run ->
+                        100.0
+                            * (double) run.attempts().backupSlotMillis()
+                            / (double) run.attempts().slotMillis())
+                .average()
+                .orElseThrow());
+      }
+    }
+  }
+
+  private static JobStatus runJob(
+      Workload workload, Faults faults, int seed, Consumer<AttemptView> timelineConsumer) {
+    ModelCluster cluster = new ModelCluster(CoreConfig.DEFAULT, seed);
+    cluster.linkBytesPerMilli = 10_000;
+    cluster.addWorkers(WORKER_COUNT, 1);
+    ModelJob background = new ModelJob("background", 50 * WORKER_COUNT, 1);
+    background.request.setPriority(1);
+    cluster.submitJob(background);
+    cluster.runFor(1_500);
+
+    ModelJob job = new ModelJob("seed-" + seed, 10 * WORKER_COUNT, WORKER_COUNT);
+    job.request.setBackupsEnabled(faults != Faults.SLOW_WITHOUT_BACKUPS);
+    job.noise = 0.1;
+    job.warmUpMillis = 1_500;
+    boolean rollup = workload == Workload.ROLLUP;
+    job.mapCpuMillis = rollup ? 2_500 : 1_700;
+    job.mapDiskMillis = rollup ? 100 : 300;
+    job.reduceCpuMillis = rollup ? 800 : 4_000;
+    job.reduceDiskMillis = rollup ? 50 : 500;
+    job.segmentBytes = rollup ? 5_000 : 30_000;
+    if (faults != Faults.NONE) {
+      scheduleFaults(cluster, faults, new SplittableRandom(seed));
+    }
+    JobStatus status = cluster.runJob(job);
+    cluster.getTimeline(job).forEach(timelineConsumer);
+    return status;
+  }
+
+  private static void scheduleFaults(ModelCluster cluster, Faults faults, SplittableRandom random) {
+    List<ModelWorker> victims = new ArrayList<>(cluster.workers);
+    Collections.shuffle(victims, random);
+    for (int count = 0; count < WORKER_COUNT / 20; count++) {
+      ModelWorker worker = victims.removeLast();
+      List<Runnable> kinds =
+          List.of(
+              () -> worker.cpuSlowdown = SLOWDOWN,
+              () -> worker.diskSlowdown = SLOWDOWN,
+              () -> worker.linkSlowdown = SLOWDOWN);
+      cluster.scheduleAction(random.nextLong(30_000), kinds.get(random.nextInt(kinds.size())));
+    }
+    if (faults == Faults.SLOW_AND_KILLED || faults == Faults.SLOW_AND_FROZEN) {
+      for (ModelWorker worker : victims.subList(0, WORKER_COUNT / 10)) {
+        long delayMillis = random.nextLong(30_000);
+        // A frozen worker closes no connection, like a machine that loses power.
+        cluster.scheduleAction(
+            delayMillis,
+            faults == Faults.SLOW_AND_KILLED ? worker::killProcess : () -> worker.paused = true);
+        cluster.scheduleAction(
+            delayMillis + RESTART_DELAY_MILLIS,
+            () -> {
+              worker.killProcess();
+              worker.restartProcess(false);
+            });
+      }
+    }
+  }
+}

@@ -1,0 +1,234 @@
+package dev.millrace.coordinator.core.model;
+
+import dev.millrace.protocol.MapFingerprint;
+import dev.millrace.protocol.message.AttemptEnded;
+import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.AttemptPhase;
+import dev.millrace.protocol.message.AttemptProgress;
+import dev.millrace.protocol.message.AttemptResult;
+import dev.millrace.protocol.message.FetchFailed;
+import dev.millrace.protocol.message.MapResult;
+import dev.millrace.protocol.message.ReduceResult;
+import dev.millrace.protocol.message.ShuffleTotals;
+import dev.millrace.protocol.message.SourceWait;
+import dev.millrace.protocol.message.StagedFile;
+import dev.millrace.protocol.message.TaskKind;
+import dev.millrace.protocol.message.WorkerMessage;
+import java.util.ArrayDeque;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** An attempt on a {@link ModelWorker}: it fetches if it is a reduce, computes, then writes. */
+final class ModelAttempt {
+  private static final int FETCH_CONCURRENCY = 8;
+  private static final int MAX_REPORTED_WAITS = 4;
+  private static final long FAILURE_REPORT_INTERVAL_MILLIS = 1_000;
+  private static final long STALLED_FETCH_MILLIS = 400;
+
+  /** One request to one source. */
+  private static final class Fetch {
+    final Deque<AttemptId> maps = new ArrayDeque<>();
+    long elapsedMillis;
+    double receivedBytes;
+    double segmentOffsetBytes;
+  }
+
+  final AttemptId id;
+  private final ModelCluster cluster;
+  private final ModelWorker worker;
+  private final ModelJob job;
+  private final BitSet fetchedMaps = new BitSet();
+  private final Map<ModelWorker, Fetch> fetches = new LinkedHashMap<>();
+  private final Map<ModelWorker, Fetch> queuedFetches = new LinkedHashMap<>();
+  private final double cpuMillis;
+  private AttemptPhase phase;
+  private double phaseWorkMillis;
+  private int seenEntryCount;
+  private long fingerprint;
+  private long fetchMillis;
+  private long elapsedMillis;
+
+  ModelAttempt(ModelCluster cluster, ModelWorker worker, AttemptId id, boolean cold) {
+    this.cluster = cluster;
+    this.worker = worker;
+    this.id = id;
+    job = cluster.getJob(id.getJob());
+    phase = isMap() ? AttemptPhase.MAPPING : AttemptPhase.FETCHING;
+    double baseMillis =
+        isMap()
+            ? job.mapCpuMillis + (cold ? job.warmUpMillis : 0)
+            : job.reduceCpuMillis * (id.getTaskIndex() == 0 ? job.skew : 1);
+    cpuMillis = baseMillis * Math.exp(job.noise * cluster.random.nextGaussian());
+  }
+
+  /** Advances by one step, and returns whether the attempt has finished. */
+  boolean advanceTime(int stepMillis) {
+    elapsedMillis += stepMillis;
+    if (phase == AttemptPhase.FETCHING) {
+      fetchMillis = elapsedMillis;
+      advanceFetches(stepMillis);
+      phase = fetchedMaps.cardinality() == job.mapCount ? AttemptPhase.REDUCING : phase;
+    } else if (phase != AttemptPhase.FINISHING) {
+      phaseWorkMillis += stepMillis / worker.cpuSlowdown;
+      if (phaseWorkMillis >= cpuMillis) {
+        phase = AttemptPhase.FINISHING;
+        phaseWorkMillis = 0;
+      }
+    } else {
+      phaseWorkMillis += stepMillis / worker.diskSlowdown;
+    }
+    return phase == AttemptPhase.FINISHING
+        && phaseWorkMillis >= (isMap() ? job.mapDiskMillis : job.reduceDiskMillis);
+  }
+
+  /** The worker has discarded its location list. */
+  void restartFetches() {
+    seenEntryCount = 0;
+    fetches.clear();
+    queuedFetches.clear();
+  }
+
+  AttemptProgress buildProgress() {
+    long totalBytes =
+        isMap()
+            ? job.splitBytes
+            : fetchedMaps.cardinality() * job.getSegmentBytes(id.getTaskIndex());
+    AttemptProgress.Builder progress =
+        AttemptProgress.newBuilder()
+            .setAttempt(id)
+            .setPhase(phase)
+            .setFetchedMapCount(fetchedMaps.cardinality());
+    if (phase == AttemptPhase.FETCHING) {
+      progress.setProcessedBytes(totalBytes);
+    } else {
+      progress
+          .setTotalBytes(totalBytes)
+          .setProcessedBytes(
+              phase == AttemptPhase.FINISHING
+                  ? totalBytes
+                  : (long) ((double) totalBytes * phaseWorkMillis / cpuMillis));
+    }
+    fetches.entrySet().stream()
+        .limit(MAX_REPORTED_WAITS)
+        .forEach(
+            entry ->
+                progress.addSourceWaits(
+                    SourceWait.newBuilder()
+                        .setWorkerId(entry.getKey().id)
+                        .setElapsedMillis((int) entry.getValue().elapsedMillis)
+                        .setReceivedBytes((long) entry.getValue().receivedBytes)));
+    return progress.build();
+  }
+
+  AttemptEnded buildOutcome() {
+    AttemptResult.Builder result =
+        AttemptResult.newBuilder()
+            .putCounters(isMap() ? "maps" : "reduces", 1)
+            .putPhaseNanos("fetch", fetchMillis * 1_000_000);
+    if (isMap()) {
+      long bytes = job.reducerCount == 0 ? 0 : job.segmentBytes * (job.reducerCount - 1 + job.skew);
+      result.setMap(
+          MapResult.newBuilder()
+              .setDigest(job.deterministic ? id.getTaskIndex() : cluster.random.nextLong())
+              .setInputBytes(job.splitBytes)
+              .setStoredBytes(bytes)
+              .setProduced(ShuffleTotals.newBuilder().setByteCount(bytes)));
+    } else {
+      result.setReduce(
+          ReduceResult.newBuilder()
+              .setMapFingerprint(fingerprint)
+              .setHeaviestKey("key-" + id.getTaskIndex())
+              .setConsumed(
+                  ShuffleTotals.newBuilder()
+                      .setByteCount(job.mapCount * job.getSegmentBytes(id.getTaskIndex()))));
+    }
+    if (!isMap() || job.reducerCount == 0) {
+      result.setOutput(
+          StagedFile.newBuilder()
+              .setName(id.getTaskIndex() + "-" + id.getEpoch() + "-" + id.getNumber())
+              .setCrc32C((int) fingerprint));
+    }
+    AttemptEnded.Builder ended =
+        AttemptEnded.newBuilder().setAttempt(id).setResult(result).setElapsedMillis(elapsedMillis);
+    job.outcomeEditor.accept(worker.id, ended);
+    return ended.build();
+  }
+
+  private boolean isMap() {
+    return id.getKind() == TaskKind.MAP;
+  }
+
+  private void advanceFetches(int stepMillis) {
+    ModelWorker.Locations locations = worker.getLocations(id.getJob());
+    for (; seenEntryCount < locations.entries.size(); seenEntryCount++) {
+      ModelWorker.Location location = locations.entries.get(seenEntryCount);
+      queuedFetches
+          .computeIfAbsent(location.source(), _ -> new Fetch())
+          .maps
+          .add(location.attempt());
+    }
+    long stalledCount =
+        fetches.values().stream()
+            .filter(fetch -> fetch.receivedBytes == 0 && fetch.elapsedMillis > STALLED_FETCH_MILLIS)
+            .count();
+    while (fetches.size() < FETCH_CONCURRENCY + stalledCount) {
+      List<ModelWorker> ready =
+          queuedFetches.keySet().stream().filter(source -> !fetches.containsKey(source)).toList();
+      if (ready.isEmpty()) {
+        break;
+      }
+      ModelWorker source = ready.get(cluster.random.nextInt(ready.size()));
+      fetches.put(source, queuedFetches.remove(source));
+    }
+    double inboundShare = worker.getLinkBytesPerMilli() / Math.max(1, fetches.size());
+    fetches
+        .entrySet()
+        .removeIf(
+            entry ->
+                advanceFetch(
+                    entry.getKey(), entry.getValue(), locations, inboundShare, stepMillis));
+  }
+
+  private boolean advanceFetch(
+      ModelWorker source,
+      Fetch fetch,
+      ModelWorker.Locations locations,
+      double inboundShare,
+      int stepMillis) {
+    fetch.maps.removeIf(map -> fetchedMaps.get(map.getTaskIndex()) || !locations.isCurrent(map));
+    if (fetch.maps.isEmpty()) {
+      return true;
+    }
+    if (!source.isServing()
+        || cluster.isFetchBlocked.test(worker, source)
+        || source.findOutput(fetch.maps.getFirst()) == null) {
+      if (fetch.elapsedMillis % FAILURE_REPORT_INTERVAL_MILLIS == 0) {
+        worker.sendMessage(
+            WorkerMessage.newBuilder()
+                .setFetchFailed(
+                    FetchFailed.newBuilder().setReporter(id).setSourceWorkerId(source.id)));
+      }
+    } else {
+      double bytes = stepMillis * Math.min(inboundShare, source.claimOutboundShare());
+      fetch.receivedBytes += bytes;
+      fetch.segmentOffsetBytes += bytes;
+      while (!fetch.maps.isEmpty()
+          && fetch.segmentOffsetBytes >= job.getSegmentBytes(id.getTaskIndex())
+          && source.findOutput(fetch.maps.getFirst()) != null) {
+        AttemptId map = fetch.maps.removeFirst();
+        fetch.segmentOffsetBytes -= (double) job.getSegmentBytes(id.getTaskIndex());
+        if (!fetchedMaps.get(map.getTaskIndex())) {
+          fetchedMaps.set(map.getTaskIndex());
+          fingerprint +=
+              MapFingerprint.computeTerm(
+                  map.getTaskIndex(), source.findOutput(map).getResult().getMap().getDigest());
+        }
+      }
+    }
+    fetch.elapsedMillis += stepMillis;
+    return fetch.maps.isEmpty();
+  }
+}

@@ -1,0 +1,78 @@
+package dev.millrace.coordinator.core.model;
+
+import dev.millrace.protocol.log.JobPlan;
+import dev.millrace.protocol.log.PlannedSplit;
+import dev.millrace.protocol.message.AttemptEnded;
+import dev.millrace.protocol.message.InputRange;
+import dev.millrace.protocol.message.JobRequest;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.IntFunction;
+
+/** A job's request, and the cost and behavior of its tasks. Tests set the fields directly. */
+public final class ModelJob {
+  public static final long SPLIT_BYTES = 64 << 20;
+
+  public final JobRequest.Builder request;
+  public final int mapCount;
+  public final int reducerCount;
+  public long splitBytes = SPLIT_BYTES;
+  public long segmentBytes = 1_000;
+  public double mapCpuMillis = 1_000;
+  public double mapDiskMillis = 20;
+  public double reduceCpuMillis = 1_000;
+  public double reduceDiskMillis = 20;
+
+  /** The extra CPU time of the first map on each worker. */
+  public double warmUpMillis;
+
+  /** The standard deviation of the logarithm of each attempt's CPU time. */
+  public double noise;
+
+  /** The size of partition 0 relative to the others. */
+  public int skew = 1;
+
+  public boolean deterministic = true;
+  public IntFunction<List<String>> splitHosts = _ -> List.of();
+
+  /** Replaces an attempt's outcome; the first argument is the worker's ID. */
+  public BiConsumer<String, AttemptEnded.Builder> outcomeEditor = (_, _) -> {};
+
+  public ModelJob(String id, int mapCount, int reducerCount) {
+    this.mapCount = mapCount;
+    this.reducerCount = reducerCount;
+    request =
+        JobRequest.newBuilder()
+            .setJobId(id)
+            .setUser("alice")
+            .addInputUris("file:/input")
+            .setOutputUri("file:/output/" + id)
+            .setReducerCount(reducerCount)
+            .setPriority(4)
+            .setBackupsEnabled(true);
+  }
+
+  public String getId() {
+    return request.getJobId();
+  }
+
+  long getSegmentBytes(int partition) {
+    return partition == 0 ? skew * segmentBytes : segmentBytes;
+  }
+
+  JobPlan buildPlan() {
+    JobPlan.Builder plan =
+        JobPlan.newBuilder().setReducerCount(reducerCount).setOutputUri(request.getOutputUri());
+    for (int index = 0; index < mapCount; index++) {
+      plan.addSplits(
+          PlannedSplit.newBuilder()
+              .addAllHosts(splitHosts.apply(index))
+              .addRanges(
+                  InputRange.newBuilder()
+                      .setUri("file:/input/" + index)
+                      .setFileLength(splitBytes)
+                      .setLength(splitBytes)));
+    }
+    return plan.build();
+  }
+}

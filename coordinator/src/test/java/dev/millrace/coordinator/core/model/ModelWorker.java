@@ -1,0 +1,264 @@
+package dev.millrace.coordinator.core.model;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.coordinator.core.event.Event;
+import dev.millrace.protocol.message.AttemptEnded;
+import dev.millrace.protocol.message.AttemptFailure;
+import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.CoordinatorMessage;
+import dev.millrace.protocol.message.FailureCause;
+import dev.millrace.protocol.message.Heartbeat;
+import dev.millrace.protocol.message.JobKey;
+import dev.millrace.protocol.message.LocationDelta;
+import dev.millrace.protocol.message.OutputLost;
+import dev.millrace.protocol.message.Register;
+import dev.millrace.protocol.message.WorkerMessage;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A worker that follows the control protocol and spends virtual time on its attempts. */
+public final class ModelWorker {
+  record Location(AttemptId attempt, ModelWorker source) {}
+
+  /** The worker's copy of a job's location list. */
+  static final class Locations {
+    final List<Location> entries = new ArrayList<>();
+    private final List<ModelWorker> sources = new ArrayList<>();
+    private final Map<Integer, AttemptId> currentAttempts = new HashMap<>();
+    private int receivedEntryCount;
+
+    boolean isCurrent(AttemptId attempt) {
+      return attempt.equals(currentAttempts.get(attempt.getTaskIndex()));
+    }
+  }
+
+  public final String id;
+  public final String host;
+  public double cpuSlowdown = 1;
+  public double diskSlowdown = 1;
+  public double linkSlowdown = 1;
+
+  /** A paused worker keeps its connection open, and neither works nor sends. */
+  public boolean paused;
+
+  private final ModelCluster cluster;
+  private final int slotCount;
+  private final List<ModelAttempt> attempts = new ArrayList<>();
+  private final Map<AttemptId, AttemptEnded> finished = new LinkedHashMap<>();
+  private final Set<JobKey> jobs = new LinkedHashSet<>();
+  private final Set<JobKey> warmJobs = new HashSet<>();
+  private final Map<JobKey, Locations> locations = new HashMap<>();
+  private final Queue<CoordinatorMessage> inbox = new ArrayDeque<>();
+  private boolean alive = true;
+  private long incarnation;
+  private long connectionId = -1;
+  private int heartbeatIntervalMillis = 200;
+  private long nextHeartbeatMillis;
+  private int outboundCount;
+  private int previousOutboundCount;
+
+  ModelWorker(ModelCluster cluster, String id, String host, int slotCount) {
+    this.cluster = cluster;
+    this.id = id;
+    this.host = host;
+    this.slotCount = slotCount;
+  }
+
+  public void killProcess() {
+    closeConnection();
+    alive = false;
+    attempts.clear();
+    warmJobs.clear();
+  }
+
+  public void restartProcess(boolean keepDisk) {
+    alive = true;
+    paused = false;
+    incarnation++;
+    if (!keepDisk) {
+      finished.clear();
+      jobs.clear();
+    }
+  }
+
+  /** Closes the control connection; a live worker opens another in its next step. */
+  public void closeConnection() {
+    cluster.closeConnection(connectionId);
+    connectionId = -1;
+    inbox.clear();
+  }
+
+  /** Deletes one map output and reports it as corrupt. */
+  public void corruptOutput() {
+    AttemptId lost = finished.keySet().iterator().next();
+    finished.remove(lost);
+    sendMessage(WorkerMessage.newBuilder().setOutputLost(OutputLost.newBuilder().setAttempt(lost)));
+  }
+
+  public boolean hasJobState() {
+    return !jobs.isEmpty() || !finished.isEmpty() || !attempts.isEmpty();
+  }
+
+  void deliverMessage(CoordinatorMessage message) {
+    inbox.add(message);
+  }
+
+  void sendMessage(WorkerMessage.Builder message) {
+    cluster.postEvent(new Event.MessageReceived(connectionId, message.build()));
+  }
+
+  boolean isServing() {
+    return alive && !paused;
+  }
+
+  @Nullable AttemptEnded findOutput(AttemptId attempt) {
+    return finished.get(attempt);
+  }
+
+  Locations getLocations(JobKey job) {
+    return locations.computeIfAbsent(job, _ -> new Locations());
+  }
+
+  double getLinkBytesPerMilli() {
+    return cluster.linkBytesPerMilli / linkSlowdown;
+  }
+
+  /** Returns one request's share of the outbound bandwidth in this step. */
+  double claimOutboundShare() {
+    outboundCount++;
+    return cluster.linkBytesPerMilli
+        / Math.max(linkSlowdown, diskSlowdown / 2)
+        / Math.max(1, previousOutboundCount);
+  }
+
+  void advanceTime(int stepMillis) {
+    previousOutboundCount = outboundCount;
+    outboundCount = 0;
+    if (!isServing()) {
+      return;
+    }
+    if (connectionId < 0) {
+      openConnection();
+    }
+    for (ModelAttempt attempt : listRunningAttempts()) {
+      if (attempt.advanceTime(stepMillis)) {
+        endAttempt(attempt, attempt.buildOutcome());
+      }
+    }
+    while (!inbox.isEmpty()) {
+      handleMessage(inbox.remove());
+    }
+    if (cluster.getNowMillis() >= nextHeartbeatMillis) {
+      nextHeartbeatMillis = cluster.getNowMillis() + heartbeatIntervalMillis;
+      sendMessage(
+          WorkerMessage.newBuilder()
+              .setHeartbeat(
+                  Heartbeat.newBuilder()
+                      .addAllAttempts(
+                          listRunningAttempts().stream()
+                              .map(ModelAttempt::buildProgress)
+                              .toList())));
+    }
+  }
+
+  private List<ModelAttempt> listRunningAttempts() {
+    return List.copyOf(attempts.subList(0, Math.min(slotCount, attempts.size())));
+  }
+
+  private void openConnection() {
+    connectionId = cluster.openConnection(this);
+    nextHeartbeatMillis = cluster.getNowMillis() + cluster.random.nextInt(heartbeatIntervalMillis);
+    locations.clear();
+    attempts.forEach(ModelAttempt::restartFetches);
+    sendMessage(
+        WorkerMessage.newBuilder()
+            .setRegister(
+                Register.newBuilder()
+                    .setWorkerId(id)
+                    .setIncarnation(incarnation)
+                    .setHost(host)
+                    .setSlotCount(slotCount)
+                    .addAllRunning(attempts.stream().map(attempt -> attempt.id).toList())
+                    .addAllFinished(finished.values())
+                    .addAllJobs(jobs)));
+  }
+
+  private void handleMessage(CoordinatorMessage message) {
+    switch (message.getBodyCase()) {
+      case PING -> heartbeatIntervalMillis = message.getPing().getHeartbeatIntervalMillis();
+      case DEFINE_JOB -> jobs.add(message.getDefineJob().getJob());
+      case START_ATTEMPT -> {
+        AttemptId attempt = message.getStartAttempt().getAttempt();
+        assertThat(jobs).contains(attempt.getJob());
+        attempts.add(new ModelAttempt(cluster, this, attempt, warmJobs.add(attempt.getJob())));
+      }
+      case CANCEL_ATTEMPT -> cancelAttempts(message.getCancelAttempt().getAttempt()::equals);
+      case LOCATION_DELTA -> applyDelta(message.getLocationDelta());
+      case REMOVE_JOB -> {
+        JobKey job = message.getRemoveJob().getJob();
+        cancelAttempts(attempt -> attempt.getJob().equals(job));
+        jobs.remove(job);
+        locations.remove(job);
+      }
+      default -> {}
+    }
+  }
+
+  private void applyDelta(LocationDelta delta) {
+    Locations list = getLocations(delta.getJob());
+    assertThat(delta.getFirstSourceIndex()).isEqualTo(list.sources.size());
+    assertThat(delta.getFirstEntryIndex()).isEqualTo(list.receivedEntryCount);
+    delta
+        .getSourcesList()
+        .forEach(source -> list.sources.add(cluster.getWorker(source.getWorkerId())));
+    list.receivedEntryCount += delta.getMapIndexesCount();
+    for (int row = 0; row < delta.getMapIndexesCount(); row++) {
+      int mapIndex = delta.getMapIndexes(row);
+      list.currentAttempts.remove(mapIndex);
+      if (delta.getSourceIndexes(row) >= 0) {
+        AttemptId attempt =
+            AttemptId.newBuilder()
+                .setJob(delta.getJob())
+                .setTaskIndex(mapIndex)
+                .setEpoch(delta.getAttemptEpochs(row))
+                .setNumber(delta.getAttemptNumbers(row))
+                .build();
+        list.currentAttempts.put(mapIndex, attempt);
+        list.entries.add(new Location(attempt, list.sources.get(delta.getSourceIndexes(row))));
+      }
+    }
+  }
+
+  private void cancelAttempts(Predicate<AttemptId> selector) {
+    finished.keySet().removeIf(selector);
+    for (ModelAttempt attempt : List.copyOf(attempts)) {
+      if (selector.test(attempt.id)) {
+        endAttempt(
+            attempt,
+            AttemptEnded.newBuilder()
+                .setAttempt(attempt.id)
+                .setFailure(AttemptFailure.newBuilder().setCause(FailureCause.CANCELLED))
+                .build());
+      }
+    }
+  }
+
+  private void endAttempt(ModelAttempt attempt, AttemptEnded ended) {
+    attempts.remove(attempt);
+    if (ended.hasResult()) {
+      finished.put(attempt.id, ended);
+    }
+    sendMessage(WorkerMessage.newBuilder().setAttemptEnded(ended));
+  }
+}
