@@ -27,29 +27,20 @@ import org.slf4j.LoggerFactory;
  * closes the connection, so the receiver observes every failure.
  */
 public final class MessageConnection<I, O extends MessageLite> implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(MessageConnection.class);
-  private static final long MAX_QUEUED_BYTES = 2L * Frames.MAX_FRAME_BYTES;
   private static final int BUFFER_BYTES = 4096;
 
   // The TCP socket, even under TLS: closing a TLS socket writes to the peer, which can block.
   private final Socket socket;
   private final DataInputStream input;
-  private final DataOutputStream output;
   private final Parser<I> parser;
-  private final Queue<O> sendQueue = new ConcurrentLinkedQueue<>();
-  private final AtomicLong queuedBytes = new AtomicLong();
-  private final Thread sender;
-  private volatile boolean closing;
+  private final MessageSender<O> sender;
 
   MessageConnection(Socket socket, Socket transport, Parser<I> parser) throws IOException {
     this.socket = socket;
     this.parser = parser;
-    input = new DataInputStream(new BufferedInputStream(transport.getInputStream(), BUFFER_BYTES));
-    output =
-        new DataOutputStream(new BufferedOutputStream(transport.getOutputStream(), BUFFER_BYTES));
     socket.setSoTimeout(0);
-    sender = Thread.ofVirtual().name("message-sender").unstarted(this::sendQueuedMessages);
-    sender.start();
+    input = new DataInputStream(new BufferedInputStream(transport.getInputStream(), BUFFER_BYTES));
+    sender = MessageSender.start(transport.getOutputStream(), socket);
   }
 
   /**
@@ -87,17 +78,7 @@ public final class MessageConnection<I, O extends MessageLite> implements AutoCl
 
   /** Queues {@code message}. A closed connection discards it. */
   public void send(O message) {
-    if (closing) {
-      return;
-    }
-    if (queuedBytes.addAndGet(message.getSerializedSize()) > MAX_QUEUED_BYTES) {
-      LOG.warn(
-          "Disconnecting {}: more than {} bytes are unsent", getRemoteAddress(), MAX_QUEUED_BYTES);
-      close();
-      return;
-    }
-    sendQueue.add(message);
-    LockSupport.unpark(sender);
+    sender.send(message);
   }
 
   public InetSocketAddress getRemoteAddress() {
@@ -106,40 +87,12 @@ public final class MessageConnection<I, O extends MessageLite> implements AutoCl
 
   /** Closes the connection once the queued messages have been sent. */
   public void closeAfterSending() {
-    closing = true;
-    LockSupport.unpark(sender);
+    sender.closeAfterSending();
   }
 
   /** Closes the connection and discards the queued messages. */
   @Override
   public void close() {
-    Closeables.closeQuietly(socket);
-    closeAfterSending();
-  }
-
-  private void sendQueuedMessages() {
-    try (socket) {
-      while (true) {
-        boolean isLastBatch = closing;
-        for (O message = sendQueue.poll(); message != null; message = sendQueue.poll()) {
-          Frames.writeFrame(output, message);
-          queuedBytes.addAndGet(-message.getSerializedSize());
-        }
-        output.flush();
-        if (isLastBatch) {
-          return;
-        }
-        while (sendQueue.isEmpty() && !closing) {
-          LockSupport.park(this);
-        }
-      }
-    } catch (ProtocolException e) {
-      LOG.error("Cannot send to {}: {}", getRemoteAddress(), e.getMessage());
-    } catch (IOException e) {
-      LOG.debug("Cannot send to {}", getRemoteAddress(), e);
-    } finally {
-      closing = true;
-      sendQueue.clear();
-    }
+    sender.close();
   }
 }

@@ -1,0 +1,99 @@
+package dev.millrace.protocol.transport;
+
+import com.google.protobuf.MessageLite;
+import java.io.BufferedOutputStream;
+import java.io.Closeable;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.ProtocolException;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Writes frames on its own thread, so that a slow peer blocks no caller. Thread-safe. */
+public final class MessageSender<O extends MessageLite> implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(MessageSender.class);
+  private static final long MAX_QUEUED_BYTES = 2L * Frames.MAX_FRAME_BYTES;
+
+  private final DataOutputStream output;
+  private final Closeable socket;
+  private final Queue<O> queue = new ConcurrentLinkedQueue<>();
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private final Thread thread;
+  private volatile boolean closing;
+
+  private MessageSender(OutputStream output, Closeable socket) {
+    this.output = new DataOutputStream(new BufferedOutputStream(output));
+    this.socket = socket;
+    Thread.Builder builder =
+        Thread.currentThread().isVirtual() ? Thread.ofVirtual() : Thread.ofPlatform().daemon();
+    thread = builder.name("message-sender").unstarted(this::sendQueuedMessages);
+  }
+
+  /**
+   * Starts a sender that closes {@code socket} when it stops or fails. Its thread is virtual only if
+   * the caller's is: a platform thread keeps sending while file I/O blocks every carrier thread.
+   */
+  public static <O extends MessageLite> MessageSender<O> start(OutputStream output, Closeable socket) {
+    MessageSender<O> sender = new MessageSender<>(output, socket);
+    sender.thread.start();
+    return sender;
+  }
+
+  /** Queues {@code message}. A closed sender discards it. */
+  public void send(O message) {
+    if (closing) {
+      return;
+    }
+    if (queuedBytes.addAndGet(message.getSerializedSize()) > MAX_QUEUED_BYTES) {
+      LOG.warn("Closing {}: more than {} bytes are unsent", socket, MAX_QUEUED_BYTES);
+      close();
+      return;
+    }
+    queue.add(message);
+    LockSupport.unpark(thread);
+  }
+
+  /** Closes the socket once the queued messages have been sent. */
+  public void closeAfterSending() {
+    closing = true;
+    LockSupport.unpark(thread);
+  }
+
+  /** Closes the socket and discards the queued messages. */
+  @Override
+  public void close() {
+    Closeables.closeQuietly(socket);
+    closeAfterSending();
+  }
+
+  private void sendQueuedMessages() {
+    try (socket) {
+      while (true) {
+        boolean isLastBatch = closing;
+        for (O message = queue.poll(); message != null; message = queue.poll()) {
+          Frames.writeFrame(output, message);
+          queuedBytes.addAndGet(-message.getSerializedSize());
+        }
+        output.flush();
+        if (isLastBatch) {
+          return;
+        }
+        while (queue.isEmpty() && !closing) {
+          LockSupport.park(this);
+        }
+      }
+    } catch (ProtocolException e) {
+      LOG.error("Cannot send to {}: {}", socket, e.getMessage());
+    } catch (IOException e) {
+      LOG.debug("Cannot send to {}", socket, e);
+    } finally {
+      closing = true;
+      queue.clear();
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package dev.millrace.worker;
+
+import dev.millrace.protocol.config.ByteSizes;
+import dev.millrace.protocol.security.ClusterKeys;
+import dev.millrace.protocol.config.ConfigException;
+import dev.millrace.worker.disk.DataDirectory;
+import dev.millrace.worker.process.ExecutorLauncher;
+import dev.millrace.protocol.message.ExecutorSettings;
+import dev.millrace.protocol.config.HostPort;
+import java.io.IOException;
+import java.net.InetAddress;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import dev.millrace.protocol.message.Register;
+import java.security.SecureRandom;
+import dev.millrace.worker.shuffle.server.ShuffleServer;
+import java.net.UnknownHostException;
+import dev.millrace.worker.daemon.WorkerDaemon;
+
+/** One worker: a data directory, a shuffle server, executors and a link to the coordinators. */
+public final class WorkerServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(WorkerServer.class);
+  private static final long READ_AHEAD_BYTES_PER_SLOT = 32 << 20;
+
+  private final DataDirectory disk;
+  private final ShuffleServer shuffleServer;
+  private final WorkerDaemon daemon;
+
+  private WorkerServer(DataDirectory disk, ShuffleServer shuffleServer, WorkerDaemon daemon) {
+    this.disk = disk;
+    this.shuffleServer = shuffleServer;
+    this.daemon = daemon;
+  }
+
+  /** Recovers the data directory, starts the executors, and starts looking for the leader. */
+  public static WorkerServer start(WorkerOptions options) throws IOException {
+    boolean isOffLoopback = isOffLoopback(options);
+    ClusterKeys keys = ClusterKeys.load(options.keyDirectory());
+    DataDirectory disk = DataDirectory.open(options.dataDirectory());
+    ShuffleServer shuffleServer;
+    try {
+      long cacheBytes = Math.min(READ_AHEAD_BYTES_PER_SLOT * options.slotCount(), Runtime.getRuntime().maxMemory() / 3);
+      shuffleServer = ShuffleServer.bind(options.bindAddress(), options.workerId(), cacheBytes);
+    } catch (IOException e) {
+      disk.close();
+      throw e;
+    }
+    ExecutorSettings settings =
+        ExecutorSettings.newBuilder()
+            .setDataDirectory(options.dataDirectory().toString())
+            .setTaskMemoryBytes(options.taskMemoryBytes())
+            .setScratchLimitBytes(options.scratchLimitBytes().orElseGet(disk::computeDefaultScratchLimit))
+            .setOffLoopback(isOffLoopback)
+            .build();
+    Register identity =
+        Register.newBuilder()
+            .setWorkerId(options.workerId())
+            .setIncarnation(new SecureRandom().nextLong())
+            .setHost(options.advertisedHost())
+            .setShufflePort(options.advertisedPort() != 0 ? options.advertisedPort() : shuffleServer.getPort())
+            .setSlotCount(options.slotCount())
+            .setTaskMemoryBytes(options.taskMemoryBytes())
+            .build();
+    WorkerDaemon daemon =
+        new WorkerDaemon(identity, disk, shuffleServer, new ExecutorLauncher(settings, options.executorOptions()));
+    daemon.start(options.coordinators(), keys);
+    LOG.info(
+        "Worker {} listens on {} with {} slots of {}",
+        options.workerId(),
+        new HostPort(options.bindAddress().host(), shuffleServer.getPort()),
+        options.slotCount(),
+        ByteSizes.formatBytes(options.taskMemoryBytes()));
+    return new WorkerServer(disk, shuffleServer, daemon);
+  }
+
+  /**
+   * Sends heartbeats on the calling thread until {@link #close}.
+   *
+   * @throws IOException if this worker can never join the cluster
+   */
+  public void runUntilClosed() throws IOException {
+    daemon.sendHeartbeats();
+  }
+
+  /** Kills the executors and releases the port and the data directory. Map outputs stay on disk. */
+  @Override
+  public void close() {
+    daemon.close();
+    shuffleServer.close();
+    disk.close();
+  }
+
+  private static boolean isOffLoopback(WorkerOptions options) {
+    if (!isLoopback(options.bindAddress().host()) || !isLoopback(options.advertisedHost())) {
+      return true;
+    }
+    for (HostPort coordinator : options.coordinators()) {
+      if (!isLoopback(coordinator.host())) {
+        throw new ConfigException(
+            "coordinator " + coordinator + " is not on loopback, so other machines must be able to reach this worker;"
+                + " set bind-host, which is " + options.bindAddress().host());
+      }
+    }
+    return false;
+  }
+
+  private static boolean isLoopback(String host) {
+    try {
+      return InetAddress.getByName(host).isLoopbackAddress();
+    } catch (UnknownHostException e) {
+      return false;
+    }
+  }
+}

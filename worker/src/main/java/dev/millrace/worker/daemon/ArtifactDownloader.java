@@ -1,0 +1,83 @@
+package dev.millrace.worker.daemon;
+
+import dev.millrace.protocol.message.Artifact;
+import dev.millrace.worker.disk.ArtifactCache;
+import dev.millrace.protocol.message.ArtifactChunk;
+import dev.millrace.protocol.message.ArtifactRequest;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import java.io.OutputStream;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import dev.millrace.protocol.message.WorkerMessage;
+
+/** Downloads artifacts from the leader, one chunk at a time. Thread-safe without the lock. */
+final class ArtifactDownloader implements ArtifactCache.Source {
+  private static final Logger LOG = LoggerFactory.getLogger(ArtifactDownloader.class);
+  private static final Duration ERROR_RETRY_DELAY = Duration.ofSeconds(1);
+  private static final long REPLY_TIMEOUT_SECONDS = 60;
+
+  private final CoordinatorLink link;
+  private final Map<CompletableFuture<ArtifactChunk>, ArtifactRequest> requests = new ConcurrentHashMap<>();
+
+  ArtifactDownloader(CoordinatorLink link) {
+    this.link = link;
+  }
+
+  /** Waits through failovers and storage outages, until the thread is interrupted. */
+  @Override
+  public void downloadArtifact(Artifact artifact, OutputStream output) throws IOException {
+    try {
+      for (long offset = 0; offset < artifact.getLength(); ) {
+        ArtifactChunk chunk =
+            requestChunk(ArtifactRequest.newBuilder().setSha256(artifact.getSha256()).setOffset(offset).build());
+        if (chunk.getData().isEmpty()) {
+          LOG.warn("Cannot download {}: {}", artifact.getName(), chunk.getError());
+          Thread.sleep(ERROR_RETRY_DELAY);
+        }
+        chunk.getData().writeTo(output);
+        offset += chunk.getData().size();
+      }
+    } catch (InterruptedException e) {
+      throw new InterruptedIOException("the job has ended");
+    }
+  }
+
+  void acceptChunk(ArtifactChunk chunk) {
+    requests.forEach(
+        (reply, request) -> {
+          if (request.getSha256().equals(chunk.getSha256()) && request.getOffset() == chunk.getOffset()) {
+            reply.complete(chunk);
+          }
+        });
+  }
+
+  /** Repeats the requests that an earlier connection may have lost. */
+  void resendRequests() {
+    requests.values().forEach(this::sendRequest);
+  }
+
+  private ArtifactChunk requestChunk(ArtifactRequest request) throws InterruptedException {
+    CompletableFuture<ArtifactChunk> reply = new CompletableFuture<>();
+    requests.put(reply, request);
+    try {
+      sendRequest(request);
+      return reply.get(REPLY_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    } catch (TimeoutException | ExecutionException e) {
+      return ArtifactChunk.newBuilder().setError("no coordinator replied").build();
+    } finally {
+      requests.remove(reply);
+    }
+  }
+
+  private void sendRequest(ArtifactRequest request) {
+    link.send(WorkerMessage.newBuilder().setArtifactRequest(request));
+  }
+}

@@ -1,0 +1,127 @@
+package dev.millrace.worker.daemon;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import dev.millrace.protocol.message.AttemptEnded;
+import dev.millrace.protocol.message.AttemptFailure;
+import dev.millrace.protocol.message.AttemptId;
+import java.util.function.Consumer;
+import java.util.Deque;
+import java.util.function.Function;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import dev.millrace.protocol.message.StartAttempt;
+
+/** Assigns attempts to slots in arrival order. */
+final class AttemptQueue {
+  private final JobTable jobs;
+  private final List<Slot> slots = new ArrayList<>();
+  private final Deque<LocalAttempt> queuedAttempts = new ArrayDeque<>();
+
+  AttemptQueue(JobTable jobs, int slotCount, Function<Slot.Listener, Slot> slotFactory) {
+    this.jobs = jobs;
+    for (int i = 0; i < slotCount; i++) {
+      slots.add(slotFactory.apply(this::handleEndedAttempt));
+    }
+  }
+
+  List<Slot> getSlots() {
+    return slots;
+  }
+
+  /** Returns the queued attempts, and then those that occupy slots. */
+  List<LocalAttempt> listAttempts() {
+    List<LocalAttempt> attempts = new ArrayList<>(queuedAttempts);
+    for (Slot slot : slots) {
+      LocalAttempt attempt = slot.getAttempt();
+      if (attempt != null) {
+        attempts.add(attempt);
+      }
+    }
+    return attempts;
+  }
+
+  void startAttempt(LocalJob job, StartAttempt start) {
+    if (!job.finishedAttempts.containsKey(start.getAttempt()) && findAttempt(start.getAttempt()) == null) {
+      job.activeAttemptCount++;
+      queuedAttempts.add(new LocalAttempt(job, start));
+      prepareJob(job);
+      assignAttempts();
+    }
+  }
+
+  void cancelAttempt(AttemptId id) {
+    LocalAttempt attempt = findAttempt(id);
+    if (attempt == null) {
+      jobs.discardFinishedAttempt(id);
+    } else {
+      stopAttempt(attempt, Failures.CANCELLED, Slot::cancelAttempt);
+    }
+  }
+
+  void removeJob(LocalJob job) {
+    for (LocalAttempt attempt : listAttempts()) {
+      if (attempt.job.equals(job)) {
+        cancelAttempt(attempt.getId());
+      }
+    }
+    slots.forEach(slot -> slot.removeJob(job));
+    jobs.removeJob(job);
+  }
+
+  private @Nullable LocalAttempt findAttempt(AttemptId id) {
+    for (LocalAttempt attempt : listAttempts()) {
+      if (attempt.getId().equals(id)) {
+        return attempt;
+      }
+    }
+    return null;
+  }
+
+  /** Ends {@code attempt} with {@code failure} if it is queued, and otherwise through its slot. */
+  private void stopAttempt(LocalAttempt attempt, AttemptFailure failure, Consumer<Slot> slotAction) {
+    if (queuedAttempts.remove(attempt)) {
+      jobs.recordEndedAttempt(attempt.job, AttemptEnded.newBuilder().setAttempt(attempt.getId()).setFailure(failure).build());
+    } else {
+      slots.stream().filter(slot -> attempt.equals(slot.getAttempt())).findAny().ifPresent(slotAction);
+    }
+  }
+
+  private void prepareJob(LocalJob job) {
+    jobs.prepareJob(
+        job,
+        failure -> failure.ifPresentOrElse(cause -> failUnsentAttempts(job, cause), () -> slots.forEach(Slot::runAttemptIfReady)));
+  }
+
+  private void failUnsentAttempts(LocalJob job, AttemptFailure failure) {
+    for (LocalAttempt attempt : listAttempts()) {
+      if (attempt.job.equals(job) && !attempt.isSent) {
+        stopAttempt(attempt, failure, slot -> slot.failAttempt(failure));
+      }
+    }
+  }
+
+  private void handleEndedAttempt(LocalAttempt attempt, AttemptEnded ended) {
+    assignAttempts(); // First, because the executor is idle until it gets the next attempt.
+    jobs.recordEndedAttempt(attempt.job, ended);
+    if (attempt.job.activeAttemptCount > 0 && !attempt.job.isRemoved) {
+      prepareJob(attempt.job);
+    }
+  }
+
+  private void assignAttempts() {
+    while (!queuedAttempts.isEmpty()) {
+      LocalJob job = queuedAttempts.element().job;
+      Slot best = null;
+      for (Slot slot : slots) {
+        if (slot.getAttempt() == null && (best == null || slot.rateReadiness(job) > best.rateReadiness(job))) {
+          best = slot;
+        }
+      }
+      if (best == null) {
+        return;
+      }
+      best.assignAttempt(queuedAttempts.remove());
+    }
+  }
+}

@@ -1,0 +1,214 @@
+package dev.millrace.worker.daemon;
+
+import dev.millrace.protocol.message.Artifact;
+import dev.millrace.worker.disk.ArtifactCache;
+import dev.millrace.protocol.message.AttemptEnded;
+import dev.millrace.protocol.message.AttemptFailure;
+import dev.millrace.protocol.message.AttemptId;
+import com.google.protobuf.ByteString;
+import java.util.function.Consumer;
+import dev.millrace.worker.disk.DataDirectory;
+import dev.millrace.protocol.message.DefineJob;
+import java.util.concurrent.Executor;
+import dev.millrace.protocol.message.FailureCause;
+import java.nio.file.Files;
+import java.io.IOException;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.millrace.worker.disk.InventoryFile;
+import dev.millrace.protocol.message.JobKey;
+import dev.millrace.worker.disk.JobPaths;
+import java.util.LinkedHashMap;
+import dev.millrace.worker.disk.LocalFiles;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import dev.millrace.protocol.message.OutputLost;
+import dev.millrace.protocol.message.Register;
+import dev.millrace.worker.shuffle.ShuffleKeys;
+import dev.millrace.worker.shuffle.server.ShuffleServer;
+import java.io.UncheckedIOException;
+import dev.millrace.protocol.message.WorkerMessage;
+
+/** The jobs on this worker, and the life cycle of their files. */
+final class JobTable {
+  private static final Logger LOG = LoggerFactory.getLogger(JobTable.class);
+
+  private final Object lock;
+  private final DataDirectory disk;
+  private final ArtifactCache artifactCache;
+  private final ArtifactCache.Source artifactSource;
+  private final ShuffleServer shuffleServer;
+  private final CoordinatorLink link;
+  private final boolean isOffLoopback;
+  private final Map<JobKey, LocalJob> jobs = new LinkedHashMap<>();
+
+  /** Runs inventory writes and deletions in order. */
+  private final Executor diskThread;
+
+  JobTable(Object lock, DataDirectory disk, Executor diskThread, ArtifactCache.Source artifactSource, ShuffleServer shuffleServer, CoordinatorLink link, boolean isOffLoopback) {
+    this.lock = lock;
+    this.disk = disk;
+    this.diskThread = diskThread;
+    this.artifactSource = artifactSource;
+    this.shuffleServer = shuffleServer;
+    this.link = link;
+    this.isOffLoopback = isOffLoopback;
+    artifactCache = disk.createArtifactCache();
+  }
+
+  @Nullable LocalJob findJob(JobKey key) {
+    return jobs.get(key);
+  }
+
+  LocalJob defineJob(DefineJob definition) {
+    return jobs.computeIfAbsent(
+        definition.getJob(),
+        key -> {
+          ShuffleKeys keys = new ShuffleKeys(definition, isOffLoopback);
+          return new LocalJob(definition, disk.getJobPaths(key), shuffleServer.addJob(definition, keys, this::reportLostOutput));
+        });
+  }
+
+  void restoreJob(InventoryFile.RecoveredJob recovered) {
+    LocalJob job = defineJob(recovered.definition());
+    recovered.mapAttempts().forEach(ended -> addFinishedAttempt(job, ended));
+  }
+
+  void addInventory(Register.Builder registration) {
+    for (LocalJob job : jobs.values()) {
+      registration.addJobs(job.getKey());
+      for (ByteString ended : job.finishedAttempts.values()) {
+        try {
+          registration.addFinished(AttemptEnded.parseFrom(ended));
+        } catch (InvalidProtocolBufferException e) {
+          throw new IllegalStateException(e);
+        }
+      }
+    }
+  }
+
+  void clearLocations() {
+    jobs.values().forEach(job -> job.locations.clear());
+  }
+
+  /**
+   * Starts installing the job's files, unless that is done or in progress.
+   *
+   * @param callback called under the lock with the failure, if any
+   */
+  void prepareJob(LocalJob job, Consumer<Optional<AttemptFailure>> callback) {
+    if (job.isPrepared || job.preparation != null) {
+      return;
+    }
+    Runnable preparation =
+        () -> {
+          Optional<AttemptFailure> failure = installFiles(job);
+          synchronized (lock) {
+            job.preparation = null;
+            job.isPrepared = failure.isEmpty();
+            deleteIfUnused(job);
+            callback.accept(failure);
+          }
+        };
+    job.preparation = Thread.ofPlatform().daemon().name("job-preparation").start(preparation);
+  }
+
+  /** Keeps a successful attempt's output, deletes all other files of the attempt, and reports it. */
+  void recordEndedAttempt(LocalJob job, AttemptEnded ended) {
+    AttemptId attempt = ended.getAttempt();
+    ByteString record = ended.hasResult() ? addFinishedAttempt(job, ended) : null;
+    link.send(WorkerMessage.newBuilder().setAttemptEnded(ended));
+    diskThread.execute(
+        () -> {
+          if (record == null) {
+            LocalFiles.deleteRecursively(job.paths.getMapOutputFile(attempt));
+          } else if (job.hasMapOutput(attempt)) {
+            appendToInventory(job, record);
+          }
+          LocalFiles.deleteRecursively(job.paths.getScratchDirectory(attempt));
+        });
+    if (ended.getFailure().getCause() == FailureCause.WORKER_FAULT) {
+      job.isPrepared = false; // The fault may have damaged the job's files.
+    }
+    job.activeAttemptCount--;
+    deleteIfUnused(job);
+  }
+
+  void discardFinishedAttempt(AttemptId attempt) {
+    LocalJob job = jobs.get(attempt.getJob());
+    if (job != null && job.finishedAttempts.remove(attempt) != null && job.hasMapOutput(attempt)) {
+      diskThread.execute(
+          () -> {
+            job.outputs.removeOutput(attempt);
+            LocalFiles.deleteRecursively(job.paths.getMapOutputFile(attempt));
+          });
+    }
+  }
+
+  /** Forgets {@code job}. Its files are deleted once no thread or attempt can write to them. */
+  void removeJob(LocalJob job) {
+    jobs.remove(job.getKey());
+    job.isRemoved = true;
+    if (job.preparation != null) {
+      job.preparation.interrupt();
+    }
+    deleteIfUnused(job);
+  }
+
+  private ByteString addFinishedAttempt(LocalJob job, AttemptEnded ended) {
+    AttemptId attempt = ended.getAttempt();
+    ByteString record = ended.toByteString();
+    job.finishedAttempts.put(attempt, record);
+    if (job.hasMapOutput(attempt)) {
+      job.outputs.addOutput(attempt, job.paths.getMapOutputFile(attempt), ended.getResult().getMap().getStoredBytes());
+    }
+    return record;
+  }
+
+  private static void appendToInventory(LocalJob job, ByteString record) {
+    try {
+      InventoryFile.appendAttempt(job.paths, record);
+    } catch (IOException e) {
+      LOG.warn("A map output in {} will not survive a restart: {}", job.paths.directory(), e.toString());
+    }
+  }
+
+  private Optional<AttemptFailure> installFiles(LocalJob job) {
+    try {
+      InventoryFile.createIfAbsent(job.paths, job.definition);
+      Files.createDirectories(job.paths.getArtifactDirectory());
+      for (Artifact artifact : job.definition.getProgram().getArtifactsList()) {
+        artifactCache.installArtifact(artifact, job.paths, artifactSource);
+      }
+      return Optional.empty();
+    } catch (IOException | UncheckedIOException e) {
+      return Optional.of(Failures.create(FailureCause.WORKER_FAULT, "cannot store the job's files: " + e));
+    } catch (IllegalArgumentException e) {
+      return Optional.of(Failures.create(FailureCause.INVALID_JOB, String.valueOf(e.getMessage())));
+    }
+  }
+
+  private void deleteIfUnused(LocalJob job) {
+    if (job.isRemoved && job.activeAttemptCount == 0 && job.preparation == null) {
+      diskThread.execute(
+          () -> {
+            shuffleServer.removeJob(job.getKey());
+            LocalFiles.deleteRecursively(job.paths.directory());
+          });
+    }
+  }
+
+  /** Runs on a virtual thread, which must not take the lock: a stalled disk can block its carrier. */
+  private void reportLostOutput(OutputLost lost) {
+    link.send(WorkerMessage.newBuilder().setOutputLost(lost));
+    diskThread.execute(
+        () -> {
+          LOG.warn("Lost the output of {}: {}", JobPaths.formatAttemptName(lost.getAttempt()), lost.getMessage());
+          synchronized (lock) {
+            discardFinishedAttempt(lost.getAttempt());
+          }
+        });
+  }
+}

@@ -1,0 +1,42 @@
+package dev.millrace.worker.daemon;
+
+import dev.millrace.protocol.message.AttemptFailure;
+import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.AttemptProgress;
+import org.jspecify.annotations.Nullable;
+import dev.millrace.protocol.message.StartAttempt;
+
+/** An attempt that is queued on this worker or occupies a slot. */
+final class LocalAttempt {
+  final LocalJob job;
+  final StartAttempt start;
+  AttemptProgress progress;
+
+  /** When it got a slot. */
+  long assignedNanos;
+
+  /** When it was sent to an executor. */
+  long sentNanos;
+
+  boolean isSent;
+  boolean isCancelled;
+
+  /** How long it has kept running since it was cancelled. */
+  long cancelledMillis;
+
+  /** Whether it is being run a second time, because other jobs may have exhausted the heap. */
+  boolean isRepeated;
+
+  /** The outcome to report once its executor, which is being killed, has exited. */
+  @Nullable AttemptFailure pendingFailure;
+
+  LocalAttempt(LocalJob job, StartAttempt start) {
+    this.job = job;
+    this.start = start;
+    progress = AttemptProgress.newBuilder().setAttempt(start.getAttempt()).build();
+  }
+
+  AttemptId getId() {
+    return start.getAttempt();
+  }
+}

@@ -1,0 +1,46 @@
+package dev.millrace.worker.daemon;
+
+import dev.millrace.protocol.message.AttemptId;
+import com.google.protobuf.ByteString;
+import dev.millrace.protocol.message.DefineJob;
+import dev.millrace.protocol.message.JobKey;
+import dev.millrace.worker.shuffle.server.JobOutputs;
+import dev.millrace.worker.disk.JobPaths;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import dev.millrace.protocol.message.TaskKind;
+
+/** What this worker holds for one job. */
+final class LocalJob {
+  final DefineJob definition;
+  final JobPaths paths;
+  final JobOutputs outputs;
+  final LocationList locations = new LocationList();
+
+  /** Each successful attempt's {@code AttemptEnded}, which is far smaller serialized than parsed. */
+  final Map<AttemptId, ByteString> finishedAttempts = new LinkedHashMap<>();
+
+  /** The thread that is installing the job's files, if any. */
+  @Nullable Thread preparation;
+
+  boolean isPrepared;
+  boolean isRemoved;
+
+  /** The number of attempts that are queued or in a slot. */
+  int activeAttemptCount;
+
+  LocalJob(DefineJob definition, JobPaths paths, JobOutputs outputs) {
+    this.definition = definition;
+    this.paths = paths;
+    this.outputs = outputs;
+  }
+
+  JobKey getKey() {
+    return definition.getJob();
+  }
+
+  boolean hasMapOutput(AttemptId attempt) {
+    return attempt.getKind() == TaskKind.MAP && definition.getReducerCount() > 0;
+  }
+}

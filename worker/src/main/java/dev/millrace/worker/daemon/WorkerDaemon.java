@@ -1,0 +1,170 @@
+package dev.millrace.worker.daemon;
+
+import java.util.concurrent.ThreadPoolExecutor;
+import dev.millrace.protocol.message.AttemptEnded;
+import dev.millrace.protocol.message.AttemptFailure;
+import dev.millrace.protocol.security.ClusterKeys;
+import dev.millrace.protocol.message.CoordinatorMessage;
+import dev.millrace.worker.disk.DataDirectory;
+import dev.millrace.worker.process.ExecutorLauncher;
+import java.util.concurrent.ExecutorService;
+import dev.millrace.protocol.message.FailureCause;
+import dev.millrace.protocol.message.Heartbeat;
+import dev.millrace.protocol.config.HostPort;
+import java.io.IOException;
+import dev.millrace.protocol.message.JobKey;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.List;
+import dev.millrace.protocol.message.LocationDelta;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import dev.millrace.protocol.message.Register;
+import dev.millrace.protocol.message.Registered;
+import dev.millrace.worker.shuffle.server.ShuffleServer;
+import dev.millrace.protocol.message.StartAttempt;
+import java.util.concurrent.TimeUnit;
+import dev.millrace.protocol.message.WorkerMessage;
+
+/** Carries out the leader's commands, and reports this worker's state to it. Thread-safe. */
+public final class WorkerDaemon implements AutoCloseable {
+  private static final int DEFAULT_HEARTBEAT_INTERVAL_MILLIS = 200;
+  private static final int HEARTBEATS_PER_MAINTENANCE = 5;
+
+  private final Register identity;
+  private final DataDirectory disk;
+  private final ShuffleServer shuffleServer;
+  private final CoordinatorLink link = new CoordinatorLink(this, new LinkHandler());
+  private final ArtifactDownloader downloader = new ArtifactDownloader(link);
+  private final ExecutorService diskThread =
+      new ThreadPoolExecutor(1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), Thread.ofPlatform().daemon().name("disk").factory(), new ThreadPoolExecutor.DiscardPolicy());
+  private final JobTable jobs;
+  private final AttemptQueue attempts;
+  private volatile int heartbeatIntervalMillis = DEFAULT_HEARTBEAT_INTERVAL_MILLIS;
+  private volatile long freeDiskBytes;
+  private volatile @Nullable IOException fatalFailure;
+  private volatile boolean closed;
+
+  /** Creates a daemon. {@code identity} holds the fields of a registration that never change. */
+  public WorkerDaemon(Register identity, DataDirectory disk, ShuffleServer shuffleServer, ExecutorLauncher launcher) {
+    this.identity = identity;
+    this.disk = disk;
+    this.shuffleServer = shuffleServer;
+    jobs = new JobTable(this, disk, diskThread, downloader, shuffleServer, link, launcher.getSettings().getOffLoopback());
+    attempts = new AttemptQueue(jobs, identity.getSlotCount(), listener -> new Slot(this, launcher, link, listener));
+  }
+
+  public synchronized void start(List<HostPort> coordinators, ClusterKeys keys) {
+    attempts.getSlots().forEach(Slot::startExecutor);
+    disk.recoverJobs().forEach(jobs::restoreJob);
+    freeDiskBytes = disk.getFreeBytes();
+    shuffleServer.startAccepting();
+    link.start(coordinators, keys);
+  }
+
+  /** Runs until {@link #close}, or throws if the data directory belongs to another cluster. */
+  public void sendHeartbeats() throws IOException {
+    for (long count = 1; !closed; count++) {
+      int intervalMillis = heartbeatIntervalMillis;
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(intervalMillis));
+      IOException failure = fatalFailure;
+      if (failure != null) {
+        throw failure;
+      }
+      sendHeartbeat(intervalMillis);
+      if (count % HEARTBEATS_PER_MAINTENANCE == 0) {
+        diskThread.execute(
+            () -> {
+              freeDiskBytes = disk.getFreeBytes();
+              shuffleServer.closeIdleConnections();
+            });
+      }
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    link.close();
+    attempts.getSlots().forEach(Slot::close);
+    diskThread.shutdown();
+  }
+
+  private synchronized void sendHeartbeat(int elapsedMillis) {
+    Heartbeat.Builder heartbeat = Heartbeat.newBuilder().setFreeDiskBytes(freeDiskBytes);
+    for (Slot slot : attempts.getSlots()) {
+      slot.advanceTime(elapsedMillis);
+      LocalAttempt attempt = slot.getAttempt();
+      if (attempt != null) {
+        heartbeat.addAttempts(attempt.progress);
+      }
+    }
+    link.sendHeartbeat(heartbeat.build());
+  }
+
+  private void startAttempt(StartAttempt start) {
+    LocalJob job = jobs.findJob(start.getAttempt().getJob());
+    if (job != null) {
+      attempts.startAttempt(job, start);
+    } else {
+      AttemptFailure failure = Failures.create(FailureCause.WORKER_FAULT, "the job is not defined on this worker");
+      link.send(WorkerMessage.newBuilder().setAttemptEnded(AttemptEnded.newBuilder().setAttempt(start.getAttempt()).setFailure(failure)));
+    }
+  }
+
+  private void applyLocationDelta(LocationDelta delta) {
+    LocalJob job = jobs.findJob(delta.getJob());
+    if (job != null) {
+      job.locations.appendDelta(delta).ifPresent(request -> link.send(WorkerMessage.newBuilder().setLocationRequest(request)));
+      attempts.getSlots().forEach(Slot::forwardLocations);
+    }
+  }
+
+  private void removeJob(JobKey key) {
+    LocalJob job = jobs.findJob(key);
+    if (job != null) {
+      attempts.removeJob(job);
+    }
+  }
+
+  private void startSession(Registered registered) {
+    heartbeatIntervalMillis = Math.max(10, registered.getHeartbeatIntervalMillis());
+    jobs.clearLocations();
+    attempts.getSlots().forEach(Slot::resetLocations);
+    downloader.resendRequests();
+  }
+
+  private final class LinkHandler implements CoordinatorLink.Handler {
+    @Override
+    public Register createRegistration() {
+      Register.Builder registration = identity.toBuilder().setClusterId(disk.getClusterId());
+      attempts.listAttempts().forEach(attempt -> registration.addRunning(attempt.getId()));
+      jobs.addInventory(registration);
+      return registration.build();
+    }
+
+    @Override
+    public boolean joinCluster(String clusterId) {
+      try {
+        disk.joinCluster(clusterId);
+        return true;
+      } catch (IOException e) {
+        fatalFailure = e;
+        return false;
+      }
+    }
+
+    @Override
+    public void handleMessage(CoordinatorMessage message) {
+      switch (message.getBodyCase()) {
+        case REGISTERED -> startSession(message.getRegistered());
+        case DEFINE_JOB -> jobs.defineJob(message.getDefineJob());
+        case START_ATTEMPT -> startAttempt(message.getStartAttempt());
+        case CANCEL_ATTEMPT -> attempts.cancelAttempt(message.getCancelAttempt());
+        case LOCATION_DELTA -> applyLocationDelta(message.getLocationDelta());
+        case REMOVE_JOB -> removeJob(message.getRemoveJob());
+        case ARTIFACT_CHUNK -> downloader.acceptChunk(message.getArtifactChunk());
+        case PING, REFUSED, BODY_NOT_SET -> {}
+      }
+    }
+  }
+}

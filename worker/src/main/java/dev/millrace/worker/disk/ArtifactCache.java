@@ -1,0 +1,109 @@
+package dev.millrace.worker.disk;
+
+import java.util.ArrayList;
+import dev.millrace.protocol.message.Artifact;
+import java.util.Comparator;
+import java.security.DigestOutputStream;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.Files;
+import java.util.HexFormat;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import dev.millrace.protocol.security.PrivateFiles;
+import java.nio.file.StandardCopyOption;
+
+/**
+ * Keeps recently used artifacts under their SHA-256. A job gets its own copies, verified as they are
+ * made, so neither a task nor a disk fault can damage a later job's files. Thread-safe.
+ */
+public final class ArtifactCache {
+  private static final Logger LOG = LoggerFactory.getLogger(ArtifactCache.class);
+  static final int MAX_FILE_COUNT = 64;
+  private static final long MAX_TOTAL_BYTES = 1L << 30;
+
+  /** Downloads an artifact that is not in the cache. */
+  @FunctionalInterface
+  public interface Source {
+    void downloadArtifact(Artifact artifact, OutputStream output) throws IOException;
+  }
+
+  private final Path directory;
+
+  ArtifactCache(Path directory) {
+    this.directory = directory;
+  }
+
+  /** Creates or atomically replaces the job's copy of {@code artifact}. */
+  public void installArtifact(Artifact artifact, JobPaths job, Source source) throws IOException {
+    String name = artifact.getName();
+    if (!name.matches("(?!\\.\\.?$)[^/\\x00]+") || !artifact.getSha256().matches("[0-9a-f]{64}")) {
+      throw new IllegalArgumentException("the artifact '" + name + "' has an invalid name or SHA-256");
+    }
+    Path cachedFile = directory.resolve(artifact.getSha256());
+    Path temporaryFile = job.directory().resolve("artifact.new");
+    if (!copyFromCache(artifact, cachedFile, temporaryFile)) {
+      if (!writeVerified(artifact, source, temporaryFile)) {
+        throw new IOException("the download of " + name + " does not match its SHA-256");
+      }
+      addToCache(temporaryFile, cachedFile);
+    }
+    Files.setPosixFilePermissions(
+        temporaryFile, PosixFilePermissions.fromString(artifact.getExecutable() ? "r-x------" : "r--------"));
+    Files.move(temporaryFile, job.getArtifactDirectory().resolve(name), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private static boolean copyFromCache(Artifact artifact, Path cachedFile, Path target) {
+    try {
+      Files.setLastModifiedTime(cachedFile, FileTime.from(Instant.now()));
+      return writeVerified(artifact, (_, output) -> Files.copy(cachedFile, output), target);
+    } catch (IOException e) {
+      return false; // Absent, evicted or unreadable.
+    }
+  }
+
+  private static boolean writeVerified(Artifact artifact, Source source, Path target) throws IOException {
+    MessageDigest digest;
+    try {
+      digest = MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
+    Files.deleteIfExists(target);
+    try (OutputStream output = new DigestOutputStream(Files.newOutputStream(target), digest)) {
+      source.downloadArtifact(artifact, output);
+    }
+    return HexFormat.of().formatHex(digest.digest()).equals(artifact.getSha256());
+  }
+
+  /** Adds a file, and evicts the least recently used files beyond the limits. */
+  private synchronized void addToCache(Path file, Path cachedFile) {
+    try {
+      PrivateFiles.createDirectories(directory);
+      Files.copy(file, cachedFile, StandardCopyOption.REPLACE_EXISTING);
+      List<Map.Entry<Path, FileTime>> entries = new ArrayList<>();
+      for (Path entry : LocalFiles.listDirectory(directory)) {
+        entries.add(Map.entry(entry, Files.getLastModifiedTime(entry)));
+      }
+      entries.sort(Map.Entry.comparingByValue(Comparator.reverseOrder()));
+      long totalBytes = 0;
+      for (int i = 0; i < entries.size(); i++) {
+        totalBytes += Files.size(entries.get(i).getKey());
+        if (i >= MAX_FILE_COUNT || totalBytes > MAX_TOTAL_BYTES) {
+          Files.delete(entries.get(i).getKey());
+        }
+      }
+    } catch (IOException e) {
+      LOG.warn("Cannot cache {}: {}", cachedFile, e.toString());
+      LocalFiles.deleteRecursively(cachedFile);
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package dev.millrace.worker.disk;
+
+import java.util.ArrayList;
+import dev.millrace.protocol.transport.Closeables;
+import java.io.File;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.io.IOException;
+import dev.millrace.protocol.message.JobKey;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.nio.file.Path;
+import dev.millrace.protocol.security.PrivateFiles;
+import java.nio.file.StandardOpenOption;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+/**
+ * A worker's exclusive hold on its data directory.
+ *
+ * <pre>
+ * millrace-worker.lock   locked while a worker runs; marks the directory as a worker's
+ * cluster-id             the format version, and the cluster that the directory belongs to
+ * artifacts/             see ArtifactCache
+ * jobs/UUID/             see JobPaths
+ * </pre>
+ */
+public final class DataDirectory implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
+  private static final String FORMAT_PREFIX = "1 ";
+  private static final long MIN_DEFAULT_SCRATCH_LIMIT_BYTES = 4L << 30;
+
+  private final Path root;
+  private final FileChannel lockChannel;
+  private volatile String clusterId = "";
+
+  private DataDirectory(Path root, FileChannel lockChannel) {
+    this.root = root;
+    this.lockChannel = lockChannel;
+  }
+
+  /** Creates {@code root} if necessary, and locks it. */
+  public static DataDirectory open(Path root) throws IOException {
+    PrivateFiles.createDirectories(root);
+    Path lockFile = root.resolve("millrace-worker.lock");
+    for (Path owned : List.of(JobPaths.getJobsDirectory(root), getArtifactDirectory(root))) {
+      if (!Files.exists(lockFile) && Files.exists(owned)) {
+        throw new IOException(root + " is not a worker's data directory, and a worker would delete the content of " + owned + "; choose another directory");
+      }
+    }
+    FileChannel channel = FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    try {
+      if (channel.tryLock() == null) {
+        throw new IOException("another worker is using the data directory " + root);
+      }
+      DataDirectory directory = new DataDirectory(root, channel);
+      directory.readClusterId();
+      return directory;
+    } catch (IOException e) {
+      channel.close();
+      throw e;
+    }
+  }
+
+  /** Returns the ID of the cluster that this directory belongs to, or "" if it is new. */
+  public String getClusterId() {
+    return clusterId;
+  }
+
+  /** Assigns a new directory to {@code expectedId}, and refuses one of another cluster. */
+  public synchronized void joinCluster(String expectedId) throws IOException {
+    if (clusterId.isEmpty()) {
+      clusterId = expectedId;
+      try {
+        Files.writeString(getClusterIdFile(), FORMAT_PREFIX + expectedId + "\n");
+      } catch (IOException e) {
+        // Job keys are never reused, so results do not depend on this file.
+        LOG.warn("Cannot write {}: {}", getClusterIdFile(), e.toString());
+      }
+    } else if (!clusterId.equals(expectedId)) {
+      throw new IOException(
+          "the data directory " + root + " belongs to cluster " + clusterId + ", but the coordinator leads cluster " + expectedId
+              + "; correct the coordinator addresses, or delete the directory");
+    }
+  }
+
+  public JobPaths getJobPaths(JobKey job) {
+    return JobPaths.of(root, job);
+  }
+
+  public ArtifactCache createArtifactCache() {
+    return new ArtifactCache(getArtifactDirectory(root));
+  }
+
+  public long getFreeBytes() {
+    return root.toFile().getUsableSpace();
+  }
+
+  /** Has a minimum, so that a small disk counts as the worker's fault and not as the task's. */
+  public long computeDefaultScratchLimit() {
+    return Math.max(MIN_DEFAULT_SCRATCH_LIMIT_BYTES, root.toFile().getTotalSpace() / 4);
+  }
+
+  /** Returns the jobs that an earlier process left, and deletes whatever is unusable. */
+  public List<InventoryFile.RecoveredJob> recoverJobs() {
+    List<InventoryFile.RecoveredJob> jobs = new ArrayList<>();
+    File[] entries = JobPaths.getJobsDirectory(root).toFile().listFiles();
+    for (File entry : entries == null ? new File[0] : entries) {
+      JobPaths paths = new JobPaths(entry.toPath());
+      try {
+        InventoryFile.RecoveredJob job = InventoryFile.recoverJob(paths);
+        if (!getJobPaths(job.definition().getJob()).equals(paths)) {
+          throw new IOException("its inventory describes another job");
+        }
+        jobs.add(job);
+      } catch (IOException e) {
+        LOG.warn("Deleting {}, which cannot be recovered: {}", entry, e.toString());
+        LocalFiles.deleteRecursively(paths.directory());
+      }
+    }
+    return jobs;
+  }
+
+  @Override
+  public void close() {
+    Closeables.closeQuietly(lockChannel);
+  }
+
+  private static Path getArtifactDirectory(Path root) {
+    return root.resolve("artifacts");
+  }
+
+  private Path getClusterIdFile() {
+    return root.resolve("cluster-id");
+  }
+
+  private void readClusterId() throws IOException {
+    Path file = getClusterIdFile();
+    String text = Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8) : "";
+    if (!text.endsWith("\n")) {
+      return; // Absent, or cut short by a crash.
+    }
+    if (!text.startsWith(FORMAT_PREFIX)) {
+      throw new IOException("the data directory " + root + " has an unknown format version; delete it");
+    }
+    clusterId = text.substring(FORMAT_PREFIX.length()).strip();
+  }
+}

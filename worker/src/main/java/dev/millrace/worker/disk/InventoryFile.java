@@ -1,0 +1,104 @@
+package dev.millrace.worker.disk;
+
+import java.util.ArrayList;
+import dev.millrace.protocol.message.AttemptEnded;
+import java.nio.ByteBuffer;
+import com.google.protobuf.ByteString;
+import java.util.zip.CRC32C;
+import dev.millrace.protocol.message.DefineJob;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.nio.file.Path;
+import dev.millrace.protocol.security.PrivateFiles;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+
+/**
+ * The append-only file from which a restarted worker recovers a job's map outputs: the job's {@code
+ * DefineJob}, then an {@code AttemptEnded} for each output. A record is a length, a CRC32C and a
+ * message. Nothing is synced, because an output that is lost or damaged is only computed again.
+ */
+public final class InventoryFile {
+  private static final int RECORD_HEADER_BYTES = 2 * Integer.BYTES;
+
+  /** A job and those of its map attempts whose output files are present. */
+  public record RecoveredJob(DefineJob definition, List<AttemptEnded> mapAttempts) {}
+
+  private InventoryFile() {}
+
+  /** Creates the job's directory and inventory, unless they exist. */
+  public static void createIfAbsent(JobPaths paths, DefineJob definition) throws IOException {
+    PrivateFiles.createDirectories(paths.directory());
+    if (!Files.exists(paths.getInventoryFile())) {
+      Path temporaryFile = paths.directory().resolve("inventory.new");
+      Files.write(temporaryFile, encodeRecord(definition.toByteString()));
+      Files.move(temporaryFile, paths.getInventoryFile(), StandardCopyOption.ATOMIC_MOVE);
+    }
+  }
+
+  public static void appendAttempt(JobPaths paths, ByteString attemptEnded) throws IOException {
+    Files.write(paths.getInventoryFile(), encodeRecord(attemptEnded), StandardOpenOption.APPEND);
+  }
+
+  /** Reads the inventory, and deletes its damaged tail and every file that it does not list. */
+  static RecoveredJob recoverJob(JobPaths paths) throws IOException {
+    ByteBuffer content = ByteBuffer.wrap(Files.readAllBytes(paths.getInventoryFile()));
+    List<ByteBuffer> records = decodeRecords(content);
+    if (records.isEmpty()) {
+      throw new IOException(paths.getInventoryFile() + " has no valid record");
+    }
+    try (FileChannel channel = FileChannel.open(paths.getInventoryFile(), StandardOpenOption.WRITE)) {
+      channel.truncate(content.position());
+    }
+    Map<Path, AttemptEnded> attemptsByFile = new LinkedHashMap<>();
+    for (ByteBuffer record : records.subList(1, records.size())) {
+      AttemptEnded ended = AttemptEnded.parseFrom(record);
+      Path file = paths.getMapOutputFile(ended.getAttempt());
+      if (file.toFile().length() == ended.getResult().getMap().getStoredBytes()) {
+        attemptsByFile.put(file, ended);
+      }
+    }
+    for (Path entry : LocalFiles.listDirectory(paths.directory())) {
+      if (!attemptsByFile.containsKey(entry) && !entry.equals(paths.getInventoryFile())) {
+        LocalFiles.deleteRecursively(entry);
+      }
+    }
+    return new RecoveredJob(DefineJob.parseFrom(records.getFirst()), List.copyOf(attemptsByFile.values()));
+  }
+
+  private static byte[] encodeRecord(ByteString message) {
+    ByteBuffer record = ByteBuffer.allocate(RECORD_HEADER_BYTES + message.size());
+    record.putInt(message.size()).putInt(computeChecksum(message.asReadOnlyByteBuffer()));
+    message.copyTo(record);
+    return record.array();
+  }
+
+  /** Consumes {@code content} up to its first invalid record. */
+  private static List<ByteBuffer> decodeRecords(ByteBuffer content) {
+    List<ByteBuffer> records = new ArrayList<>();
+    while (content.remaining() >= RECORD_HEADER_BYTES) {
+      int start = content.position();
+      int length = content.getInt(start);
+      if (length <= 0 || length > content.remaining() - RECORD_HEADER_BYTES) {
+        break;
+      }
+      ByteBuffer record = content.slice(start + RECORD_HEADER_BYTES, length);
+      if (computeChecksum(record.duplicate()) != content.getInt(start + Integer.BYTES)) {
+        break;
+      }
+      records.add(record);
+      content.position(start + RECORD_HEADER_BYTES + length);
+    }
+    return records;
+  }
+
+  private static int computeChecksum(ByteBuffer bytes) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes);
+    return (int) checksum.getValue();
+  }
+}

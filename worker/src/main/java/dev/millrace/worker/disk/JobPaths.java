@@ -1,0 +1,39 @@
+package dev.millrace.worker.disk;
+
+import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.JobKey;
+import java.nio.file.Path;
+import dev.millrace.protocol.message.TaskKind;
+import java.util.UUID;
+
+/** The paths of one job's files in a data directory, on which a worker and its executors agree. */
+public record JobPaths(Path directory) {
+  public static JobPaths of(Path dataDirectory, JobKey job) {
+    return new JobPaths(getJobsDirectory(dataDirectory).resolve(new UUID(job.getHigh(), job.getLow()).toString()));
+  }
+
+  static Path getJobsDirectory(Path dataDirectory) {
+    return dataDirectory.resolve("jobs");
+  }
+
+  /** Returns a name that is unique within the job, such as {@code map-3-e2-a0}. */
+  public static String formatAttemptName(AttemptId attempt) {
+    return (attempt.getKind() == TaskKind.MAP ? "map-" : "reduce-") + attempt.getTaskIndex() + "-e" + attempt.getEpoch() + "-a" + attempt.getNumber();
+  }
+
+  public Path getArtifactDirectory() {
+    return directory.resolve("artifacts");
+  }
+
+  public Path getMapOutputFile(AttemptId attempt) {
+    return directory.resolve(formatAttemptName(attempt) + ".out");
+  }
+
+  public Path getScratchDirectory(AttemptId attempt) {
+    return directory.resolve(formatAttemptName(attempt) + ".scratch");
+  }
+
+  Path getInventoryFile() {
+    return directory.resolve("inventory");
+  }
+}

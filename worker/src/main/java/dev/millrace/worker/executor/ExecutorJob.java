@@ -1,0 +1,26 @@
+package dev.millrace.worker.executor;
+
+import dev.millrace.protocol.message.DefineJob;
+import dev.millrace.protocol.message.ExecutorSettings;
+import dev.millrace.worker.disk.JobPaths;
+import dev.millrace.engine.program.JobSettings;
+import dev.millrace.worker.shuffle.client.LocationTable;
+import java.nio.file.Path;
+import dev.millrace.worker.shuffle.ShuffleKeys;
+
+/** What an executor knows of one job. */
+final class ExecutorJob {
+  final DefineJob definition;
+  final JobSettings settings;
+  final JobPaths paths;
+  final ShuffleKeys keys;
+  final LocationTable locations;
+
+  ExecutorJob(DefineJob definition, ExecutorSettings executorSettings) {
+    this.definition = definition;
+    settings = new JobSettings(definition.getProgram().getSettingsMap());
+    paths = JobPaths.of(Path.of(executorSettings.getDataDirectory()), definition.getJob());
+    keys = new ShuffleKeys(definition, executorSettings.getOffLoopback());
+    locations = new LocationTable(definition.getMapCount());
+  }
+}

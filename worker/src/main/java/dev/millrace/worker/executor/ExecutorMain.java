@@ -1,0 +1,71 @@
+package dev.millrace.worker.executor;
+
+import dev.millrace.worker.process.BoundedOutput;
+import java.io.BufferedInputStream;
+import java.nio.channels.Channels;
+import java.io.DataInputStream;
+import dev.millrace.protocol.message.ExecutorCommand;
+import dev.millrace.protocol.message.ExecutorReport;
+import dev.millrace.protocol.message.ExecutorSettings;
+import dev.millrace.protocol.transport.Frames;
+import java.util.function.Function;
+import java.util.HashMap;
+import java.io.IOException;
+import dev.millrace.protocol.message.JobKey;
+import java.util.Map;
+import dev.millrace.protocol.transport.MessageSender;
+import java.util.Objects;
+import java.io.PrintStream;
+import java.net.ProtocolException;
+import dev.millrace.protocol.message.RunAttempt;
+import java.nio.channels.SocketChannel;
+import java.net.UnixDomainSocketAddress;
+
+/** Connects to the worker's socket, whose path is the only argument, and obeys its commands. */
+public final class ExecutorMain {
+  private static final int TASK_OUTPUT_PART_BYTES = 32 << 10;
+
+  private ExecutorMain() {}
+
+  public static void main(String[] arguments) {
+    PrintStream nativeError = System.err;
+    try (SocketChannel channel = SocketChannel.open(UnixDomainSocketAddress.of(arguments[0]))) {
+      BoundedOutput taskOutput = new BoundedOutput(TASK_OUTPUT_PART_BYTES);
+      MessageSender<ExecutorReport> reports = MessageSender.start(Channels.newOutputStream(channel), channel);
+      obeyCommands(new DataInputStream(new BufferedInputStream(Channels.newInputStream(channel))), reports, taskOutput);
+    } catch (IOException | RuntimeException | Error e) {
+      e.printStackTrace(nativeError);
+    } finally {
+      Runtime.getRuntime().halt(1); // Waits for no thread or shutdown hook of user code.
+    }
+  }
+
+  private static void obeyCommands(DataInputStream input, MessageSender<ExecutorReport> reports, BoundedOutput taskOutput)
+      throws IOException {
+    ExecutorSettings settings = readCommand(input).getSettings();
+    TaskThread taskThread = new TaskThread(settings, reports::send, taskOutput);
+    taskThread.start();
+reports.send(ExecutorReport.newBuilder().setReady(true).build());
+    Map<JobKey, ExecutorJob> jobs = new HashMap<>();
+    Function<JobKey, ExecutorJob> getJob = key -> Objects.requireNonNull(jobs.get(key));
+    while (true) {
+      ExecutorCommand command = readCommand(input);
+      switch (command.getBodyCase()) {
+        case DEFINE_JOB -> jobs.put(command.getDefineJob().getJob(), new ExecutorJob(command.getDefineJob(), settings));
+        case RUN_ATTEMPT -> {
+          RunAttempt run = command.getRunAttempt();
+          taskThread.submitAttempt(getJob.apply(run.getStart().getAttempt().getJob()), run);
+        }
+        case CANCEL_ATTEMPT -> taskThread.cancelAttempt(command.getCancelAttempt());
+        case LOCATION_DELTA -> getJob.apply(command.getLocationDelta().getJob()).locations.applyDelta(command.getLocationDelta());
+        case RESET_LOCATIONS -> getJob.apply(command.getResetLocations()).locations.resetList();
+        case REMOVE_JOB -> taskThread.submitRemoval(Objects.requireNonNull(jobs.remove(command.getRemoveJob())));
+        case SETTINGS, BODY_NOT_SET -> throw new ProtocolException("unexpected command " + command.getBodyCase());
+      }
+    }
+  }
+
+  private static ExecutorCommand readCommand(DataInputStream input) throws IOException {
+    return Frames.readFrame(input, ExecutorCommand.parser(), Frames.MAX_FRAME_BYTES);
+  }
+}

@@ -1,0 +1,43 @@
+package dev.millrace.worker.executor;
+
+import java.util.Arrays;
+import dev.millrace.protocol.config.ByteSizes;
+import java.util.Optional;
+
+/** Finds what user code has left in this JVM. Each result is a reason to replace the executor. */
+final class LeakDetector {
+  private static final int MAX_THREAD_COUNT = 48;
+
+  private final ThreadGroup taskThreads;
+
+  /** Creates a detector. Threads that user code starts inherit the group {@code taskThreads}. */
+  LeakDetector(ThreadGroup taskThreads) {
+    this.taskThreads = taskThreads;
+  }
+
+  /** Cheap enough to call after each attempt. Also catches idle threads of a leaked pool. */
+  Optional<String> findExcessThreads() {
+    int threadCount = taskThreads.activeCount();
+    return threadCount > MAX_THREAD_COUNT ? Optional.of("tasks left " + threadCount + " threads running") : Optional.empty();
+  }
+
+  /** Looks for a thread that is inside user code. Storage clients keep threads too, legitimately. */
+  Optional<String> findLeakedThread() {
+    for (Thread thread : ThreadStacks.listThreads(taskThreads)) {
+      if (!thread.equals(Thread.currentThread()) && Arrays.stream(thread.getStackTrace()).anyMatch(ThreadStacks::isUserFrame)) {
+        return Optional.of("a job left a thread running");
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Runs a full collection. Call it only after releasing the engine's buffers. */
+  Optional<String> findLeakedMemory() {
+    Runtime runtime = Runtime.getRuntime();
+    runtime.gc();
+    long usedBytes = runtime.totalMemory() - runtime.freeMemory();
+    return usedBytes > runtime.maxMemory() / 4 + (16 << 20)
+        ? Optional.of("jobs left " + ByteSizes.formatBytes(usedBytes) + " on its heap")
+        : Optional.empty();
+  }
+}

@@ -1,0 +1,48 @@
+package dev.millrace.worker.executor;
+
+import dev.millrace.protocol.message.Artifact;
+import java.nio.file.Files;
+import dev.millrace.engine.program.JobProgram;
+import java.util.LinkedHashMap;
+import java.nio.file.Path;
+import dev.millrace.engine.loader.ProgramLoader;
+import dev.millrace.engine.program.TaskFailure;
+
+/** The loaded programs of the jobs that ran most recently. Used by the task thread only. */
+final class ProgramCache {
+  // Each may hold parsed side files, which reduce the heap that is left for the running task.
+  private static final int MAX_LOADED_PROGRAMS = 4;
+
+  private final ProgramLoader loader = new ProgramLoader();
+  private final LinkedHashMap<ExecutorJob, JobProgram> programs = new LinkedHashMap<>();
+
+  JobProgram getProgram(ExecutorJob job) {
+    JobProgram program = programs.get(job);
+    if (program == null) {
+      if (programs.size() == MAX_LOADED_PROGRAMS) {
+        programs.pollFirstEntry().getValue().close();
+      }
+      program = loadProgram(job);
+    }
+    programs.putLast(job, program);
+    return program;
+  }
+
+  void closeProgram(ExecutorJob job) {
+    JobProgram program = programs.remove(job);
+    if (program != null) {
+      program.close();
+    }
+  }
+
+  private JobProgram loadProgram(ExecutorJob job) {
+    Path directory = job.paths.getArtifactDirectory();
+    for (Artifact artifact : job.definition.getProgram().getArtifactsList()) {
+      Path file = directory.resolve(artifact.getName());
+      if (!Files.isRegularFile(file) || file.toFile().length() != artifact.getLength()) {
+        throw new TaskFailure(TaskFailure.Kind.WORKER_FAULT, file + " was deleted or modified");
+      }
+    }
+    return loader.loadProgram(job.settings, job.definition.getProgram().getParametersMap(), directory);
+  }
+}

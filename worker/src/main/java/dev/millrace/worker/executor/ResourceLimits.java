@@ -1,0 +1,54 @@
+package dev.millrace.worker.executor;
+
+import java.util.Arrays;
+import dev.millrace.protocol.message.AttemptFailure;
+import dev.millrace.protocol.config.ByteSizes;
+import dev.millrace.protocol.message.ExecutorSettings;
+import dev.millrace.protocol.message.FailureCause;
+import java.io.File;
+import java.nio.file.Files;
+import java.util.Optional;
+import java.nio.file.Path;
+import dev.millrace.worker.process.ProcFiles;
+
+/** Checks the memory and disk space that neither the JVM's heap limit nor the engine can see. */
+final class ResourceLimits {
+  /** For the JVM's code, class metadata, thread stacks and native buffers. */
+  private static final long NON_HEAP_ALLOWANCE_BYTES = 768L << 20;
+
+  private final ExecutorSettings settings;
+  private final ChildProcesses children;
+
+  ResourceLimits(ExecutorSettings settings, ChildProcesses children) {
+    this.settings = settings;
+    this.children = children;
+  }
+
+  Optional<AttemptFailure> findBreach(Path scratchDirectory) {
+    long memoryLimitBytes = settings.getTaskMemoryBytes();
+    return checkLimit(FailureCause.MEMORY_LIMIT, "memory in child processes", children.measureMemoryBytes(), memoryLimitBytes)
+        .or(() -> checkLimit(FailureCause.MEMORY_LIMIT, "heap and native memory", ProcFiles.readAnonymousBytes(ProcessHandle.current().pid()), memoryLimitBytes + NON_HEAP_ALLOWANCE_BYTES))
+        .or(() -> checkLimit(FailureCause.SCRATCH_LIMIT, "scratch space", measureFileBytes(scratchDirectory.toFile()), settings.getScratchLimitBytes()));
+  }
+
+  private static Optional<AttemptFailure> checkLimit(FailureCause cause, String resource, long usedBytes, long limitBytes) {
+    if (usedBytes <= limitBytes) {
+      return Optional.empty();
+    }
+    String option = cause == FailureCause.MEMORY_LIMIT ? "--task-memory" : "--scratch-limit";
+    return Optional.of(
+        TaskMessages.createFailure(
+            cause,
+            "the task used %s of %s, and the limit is %s (the workers' %s)"
+                .formatted(ByteSizes.formatBytes(usedBytes), resource, ByteSizes.formatBytes(limitBytes), option)));
+  }
+
+  /** Uses {@link File}, which treats a file that the task deletes meanwhile as empty. */
+  private static long measureFileBytes(File file) {
+    if (Files.isSymbolicLink(file.toPath())) {
+      return 0;
+    }
+    File[] entries = file.listFiles();
+    return entries == null ? file.length() : Arrays.stream(entries).mapToLong(ResourceLimits::measureFileBytes).sum();
+  }
+}

@@ -1,0 +1,96 @@
+package dev.millrace.worker.executor;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.ArrayList;
+import dev.millrace.protocol.message.AttemptFailure;
+import dev.millrace.protocol.message.AttemptResult;
+import dev.millrace.protocol.message.FailureCause;
+import dev.millrace.storage.InputFile;
+import dev.millrace.protocol.message.InputRange;
+import dev.millrace.storage.InputSplit;
+import java.util.List;
+import dev.millrace.protocol.message.MapResult;
+import dev.millrace.protocol.message.ReduceResult;
+import dev.millrace.protocol.message.ShuffleTotals;
+import dev.millrace.protocol.message.StagedFile;
+import dev.millrace.storage.StoragePath;
+import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.engine.task.TaskResult;
+
+/** Converts between the protocol's messages and the engine's types. */
+final class TaskMessages {
+  private static final int MAX_MESSAGE_LENGTH = 16_000;
+
+  private TaskMessages() {}
+
+  static InputSplit toSplit(List<InputRange> ranges) {
+    List<InputSplit.Range> converted = new ArrayList<>();
+    for (InputRange range : ranges) {
+      InputFile file =
+          new InputFile(StoragePath.parse(range.getUri()), range.getFileId(), range.getFileLength(), range.getModificationTimeNanos());
+      converted.add(new InputSplit.Range(file, range.getOffset(), range.getLength()));
+    }
+    return new InputSplit(converted);
+  }
+
+  static AttemptFailure toFailure(Throwable failure) {
+    if (failure instanceof TaskFailure expected) {
+      return createFailure(FailureCause.valueOf(expected.getKind().name()), expected.getMessage());
+    }
+    StringWriter trace = new StringWriter();
+    failure.printStackTrace(new PrintWriter(trace));
+    // Both causes spend the retry limit, so an error that recurs ends the job.
+    return createFailure(
+        failure instanceof OutOfMemoryError ? FailureCause.MEMORY_LIMIT : FailureCause.EXECUTOR_EXIT,
+        "the executor failed: " + trace);
+  }
+
+  static AttemptFailure createFailure(FailureCause cause, String message) {
+    return AttemptFailure.newBuilder()
+        .setCause(cause)
+        .setMessage(message.length() > MAX_MESSAGE_LENGTH ? message.substring(0, MAX_MESSAGE_LENGTH) + "..." : message)
+        .build();
+  }
+
+  static AttemptResult.Builder toResult(TaskResult result) {
+    AttemptResult.Builder message =
+        AttemptResult.newBuilder().putAllCounters(result.counters()).putAllPhaseNanos(result.phaseNanos());
+    if (result.output() != null) {
+      message.setOutput(toStagedFile(result.output()));
+    }
+    return switch (result.summary()) {
+      case TaskResult.MapSummary map -> message.setMap(toMapResult(map));
+      case TaskResult.ReduceSummary reduce ->
+          message.setReduce(
+              ReduceResult.newBuilder()
+                  .setMapFingerprint(reduce.mapFingerprint())
+                  .setConsumed(toTotals(reduce.consumed()))
+                  .setKeyCount(reduce.keyCount())
+                  .setHeaviestKey(reduce.heaviestKey())
+                  .setHeaviestKeyRecords(reduce.heaviestKeyRecords()));
+    };
+  }
+
+  private static MapResult toMapResult(TaskResult.MapSummary map) {
+    MapResult.Builder message =
+        MapResult.newBuilder()
+            .setDigest(map.digest())
+            .setProduced(toTotals(map.produced()))
+            .setInputBytes(map.inputBytes())
+            .setInputRecords(map.inputRecords())
+            .setStoredBytes(map.storedBytes());
+    if (map.badRecords() != null) {
+      message.setBadRecords(toStagedFile(map.badRecords()));
+    }
+    return message.build();
+  }
+
+  private static ShuffleTotals toTotals(dev.millrace.engine.segment.ShuffleTotals totals) {
+    return ShuffleTotals.newBuilder().setRecordCount(totals.recordCount()).setByteCount(totals.byteCount()).setChecksum(totals.checksum()).build();
+  }
+
+  private static StagedFile toStagedFile(TaskResult.StagedFile file) {
+    return StagedFile.newBuilder().setName(file.name()).setLength(file.length()).setCrc32C(file.crc32c()).setRecordCount(file.recordCount()).build();
+  }
+}

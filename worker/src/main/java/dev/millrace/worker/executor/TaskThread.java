@@ -1,0 +1,173 @@
+package dev.millrace.worker.executor;
+
+import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.AttemptResult;
+import java.util.concurrent.BlockingQueue;
+import dev.millrace.worker.process.BoundedOutput;
+import dev.millrace.worker.shuffle.client.ConnectionPool;
+import java.util.function.Consumer;
+import dev.millrace.protocol.message.ExecutorReport;
+import dev.millrace.protocol.message.ExecutorSettings;
+import dev.millrace.worker.disk.JobPaths;
+import dev.millrace.engine.program.JobProgram;
+import java.util.concurrent.LinkedBlockingQueue;
+import dev.millrace.worker.disk.LocalFiles;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import java.io.PrintStream;
+import dev.millrace.storage.RoutingStorage;
+import dev.millrace.protocol.message.RunAttempt;
+import dev.millrace.worker.shuffle.ShuffleLimits;
+import dev.millrace.storage.Storage;
+import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.engine.memory.TaskMemory;
+import dev.millrace.engine.task.TaskResources;
+import java.util.concurrent.TimeUnit;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+/** Runs attempts and unloads ended jobs, in order, on the one thread that calls user code. */
+final class TaskThread {
+  private static final long HEAP_RESERVE_BYTES = 256L << 20;
+
+  private final ExecutorSettings settings;
+  private final Consumer<ExecutorReport> reports;
+  private final BoundedOutput taskOutput;
+  private final BlockingQueue<Runnable> actions = new LinkedBlockingQueue<>();
+  private final ThreadGroup threadGroup = new ThreadGroup("task");
+  private final Thread thread = createThread(threadGroup, "task", this::runActions);
+  private final Storage storage = new RoutingStorage();
+  private final ConnectionPool connections = new ConnectionPool();
+  private final ProgramCache programs = new ProgramCache();
+  private final ChildProcesses children = new ChildProcesses();
+  private final LeakDetector leakDetector = new LeakDetector(threadGroup);
+  private final AttemptMonitor monitor;
+  private TaskMemory memory;
+  private boolean hasRunSinceCleanup;
+  private volatile @Nullable RunningAttempt latestAttempt;
+
+  TaskThread(ExecutorSettings settings, Consumer<ExecutorReport> reports, BoundedOutput taskOutput) {
+    this.settings = settings;
+    this.reports = reports;
+    this.taskOutput = taskOutput;
+    memory = createMemory(settings);
+    monitor = new AttemptMonitor(thread, new ResourceLimits(settings, children));
+  }
+
+  void start() {
+    thread.start();
+    createThread(Thread.currentThread().getThreadGroup(), "monitor", monitor::monitorAttempts).start();
+  }
+
+  void submitAttempt(ExecutorJob job, RunAttempt command) {
+    RunningAttempt attempt = new RunningAttempt(job, command, reports, taskOutput);
+    latestAttempt = attempt;
+    actions.add(() -> runAttempt(attempt));
+  }
+
+  void cancelAttempt(AttemptId id) {
+    RunningAttempt attempt = latestAttempt;
+    if (attempt != null && attempt.getId().equals(id)) {
+      attempt.cancel();
+    }
+  }
+
+  void submitRemoval(ExecutorJob job) {
+    actions.add(
+        () -> {
+          programs.closeProgram(job);
+          children.killAll();
+connections.closeIdleConnections(ShuffleLimits.CLIENT_IDLE_TIMEOUT);
+leakDetector.findLeakedThread().ifPresent(this::waitForReplacement);
+        });
+  }
+
+  /** Returns a thread whose failure ends the process. */
+  private static Thread createThread(ThreadGroup group, String name, Runnable body) {
+    PrintStream nativeError = System.err;
+    return Thread.ofPlatform()
+        .group(group)
+        .name(name)
+        .uncaughtExceptionHandler(
+            (_, failure) -> {
+              failure.printStackTrace(nativeError);
+              Runtime.getRuntime().halt(1);
+            })
+        .unstarted(body);
+  }
+
+  /** Leaves the rest of the heap to user code, large records and the young generation. */
+  private static TaskMemory createMemory(ExecutorSettings settings) {
+    long heapBytes = settings.getTaskMemoryBytes();
+    return new TaskMemory(Math.max(heapBytes * 2 / 5, (heapBytes - HEAP_RESERVE_BYTES) * 4 / 5));
+  }
+
+  private void runActions() {
+    while (true) {
+      try {
+        Runnable action = actions.poll(ShuffleLimits.CLIENT_IDLE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        if (action != null) {
+          action.run();
+        } else if (hasRunSinceCleanup) {
+          releaseIdleResources();
+        }
+      } catch (InterruptedException e) {
+        // The interrupt was meant for an attempt that has ended.
+      }
+    }
+  }
+
+  private void runAttempt(RunningAttempt attempt) {
+    hasRunSinceCleanup = true;
+    thread.setName(JobPaths.formatAttemptName(attempt.getId()));
+    PrintStream stream = new PrintStream(taskOutput, true, UTF_8); // A task may close or replace it.
+    System.setOut(stream);
+    System.setErr(stream);
+    monitor.setAttempt(attempt);
+    ExecutorReport.Builder outcome = ExecutorReport.newBuilder();
+    try {
+      outcome.setResult(computeResult(attempt));
+    } catch (RuntimeException | Error e) {
+      outcome.setFailure(TaskMessages.toFailure(e));
+      if (!(e instanceof TaskFailure)) {
+        outcome.setReplacementReason("it failed with " + e.getClass().getName());
+      }
+    }
+    monitor.setAttempt(null);
+    latestAttempt = null;
+    children.detectUse();
+    if (outcome.hasFailure()) {
+      children.killAll();
+    }
+    leakDetector.findExcessThreads().ifPresent(outcome::setReplacementReason);
+    attempt.reportOutcome(outcome);
+  }
+
+  private AttemptResult.Builder computeResult(RunningAttempt attempt) {
+    long startNanos = System.nanoTime();
+    Path scratchDirectory = attempt.job.paths.getScratchDirectory(attempt.getId());
+    if (attempt.command.getRepeated()) {
+      LocalFiles.deleteRecursively(scratchDirectory);
+      LocalFiles.deleteRecursively(attempt.job.paths.getMapOutputFile(attempt.getId()));
+    }
+    JobProgram program = programs.getProgram(attempt.job);
+    long startupNanos = System.nanoTime() - startNanos;
+    TaskResources resources = new TaskResources(storage, memory, scratchDirectory, settings.getScratchLimitBytes());
+    return TaskMessages.toResult(attempt.runTask(program, resources, connections)).putPhaseNanos("startup", startupNanos);
+  }
+
+  private void releaseIdleResources() {
+    hasRunSinceCleanup = false;
+    connections.close();
+    memory = createMemory(settings);
+    leakDetector.findLeakedMemory().ifPresent(this::waitForReplacement);
+  }
+
+  /** Never returns, so the worker knows that an attempt which it sends meanwhile has not started. */
+  private void waitForReplacement(String reason) {
+    reports.accept(ExecutorReport.newBuilder().setReplacementReason(reason).build());
+    while (true) {
+      LockSupport.park();
+    }
+  }
+}

@@ -1,0 +1,94 @@
+package dev.millrace.worker.process;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.stream.Collectors;
+import dev.millrace.protocol.message.ExecutorSettings;
+import java.io.File;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.nio.file.Path;
+
+/** Builds the command line and environment of executors, and starts them. */
+public final class ExecutorLauncher {
+  /** Names the watchdog, which is in the executor's process group but belongs to no task. */
+  public static final String WATCHDOG_PID_VARIABLE = "MILLRACE_WATCHDOG_PID";
+
+  // Named as text, so that the daemon loads none of the executor's classes.
+  private static final String MAIN_CLASS = "dev.millrace.worker.executor.ExecutorMain";
+
+  /**
+   * Leaves a watchdog that blocks on the pipe from the worker, and then replaces the shell with the
+   * JVM. The pipe closes when the worker or the JVM ends in any way. The watchdog then kills the
+   * process group, which works even if the JVM is suspended or its children are orphaned.
+   */
+  private static final String WATCHDOG_SCRIPT =
+      "exec 3<&0 </dev/null; (read -r line <&3; kill -s KILL -- $$ -$$) >/dev/null 2>&1 & "
+          + "export " + WATCHDOG_PID_VARIABLE + "=$!; exec \"$@\" 3<&-";
+
+  private final ExecutorSettings settings;
+  private final List<String> command = new ArrayList<>();
+
+  /** Creates a launcher. {@code extraOptions} are JVM options that override the defaults. */
+  public ExecutorLauncher(ExecutorSettings settings, List<String> extraOptions) {
+    this.settings = settings;
+    if (Files.isExecutable(Path.of("/usr/bin/setsid"))) {
+      command.add("/usr/bin/setsid");
+    }
+    command.addAll(List.of("/bin/sh", "-c", WATCHDOG_SCRIPT, "millrace-watchdog"));
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(getJvmOptions(settings.getTaskMemoryBytes()));
+    command.addAll(extraOptions);
+    command.addAll(List.of("-cp", getAbsoluteClassPath(), MAIN_CLASS));
+  }
+
+  public ExecutorSettings getSettings() {
+    return settings;
+  }
+
+  Process startProcess(Path socketFile) throws IOException {
+    List<String> arguments = new ArrayList<>(command);
+    arguments.add(socketFile.toString());
+    ProcessBuilder builder = new ProcessBuilder(arguments).redirectErrorStream(true);
+    Map<String, String> environment = builder.environment();
+    environment.keySet().removeIf(name -> name.startsWith("MILLRACE_") && !name.startsWith("MILLRACE_KERBEROS_"));
+    environment.put("LC_ALL", "C.UTF-8"); // The only way to set the JVM's file name encoding.
+    environment.put("TZ", "UTC");
+    environment.putIfAbsent("MALLOC_ARENA_MAX", "2");
+    return builder.start();
+  }
+
+  private static List<String> getJvmOptions(long taskMemoryBytes) {
+    long heapMebibytes = taskMemoryBytes >> 20;
+    return List.of(
+        "-Xmx" + heapMebibytes + "m",
+        "-Xms" + Math.min(heapMebibytes, 256) + "m",
+        "-Xmn" + Math.clamp(heapMebibytes / 16, 8, 256) + "m",
+        "-XX:+UseSerialGC",
+        "-XX:MaxMetaspaceSize=512m",
+        "-XX:+ExitOnOutOfMemoryError",
+        "-XX:-OmitStackTraceInFastThrow",
+        "-XX:-UsePerfData",
+        "-XX:+ErrorFileToStdout",
+        "-XX:-CreateCoredumpOnCrash",
+        "--add-modules=jdk.incubator.vector",
+        "--enable-native-access=ALL-UNNAMED",
+        "--sun-misc-unsafe-memory-access=allow",
+        "-Djdk.virtualThreadScheduler.parallelism=2",
+        "-Djdk.readPollers=1",
+        "-Djdk.writePollers=1",
+        "-Dfile.encoding=UTF-8",
+        "-Duser.timezone=UTC",
+        "-Duser.language=",
+        "-Duser.country=",
+        "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn");
+  }
+
+  private static String getAbsoluteClassPath() {
+    return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator, -1))
+        .map(entry -> Path.of(entry).toAbsolutePath().toString())
+        .collect(Collectors.joining(File.pathSeparator));
+  }
+}

@@ -1,0 +1,133 @@
+package dev.millrace.worker.process;
+
+import java.io.BufferedInputStream;
+import com.google.protobuf.ByteString;
+import java.nio.channels.Channels;
+import dev.millrace.protocol.transport.Closeables;
+import java.io.DataInputStream;
+import java.time.Duration;
+import dev.millrace.protocol.message.ExecutorCommand;
+import dev.millrace.protocol.message.ExecutorReport;
+import dev.millrace.protocol.message.ExecutorSettings;
+import dev.millrace.protocol.transport.Frames;
+import java.io.IOException;
+import java.io.InputStream;
+import org.slf4j.LoggerFactory;
+import dev.millrace.protocol.transport.MessageSender;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.nio.channels.SocketChannel;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+/** One executor JVM, from its start to its exit. Thread-safe; no method blocks. */
+public final class ExecutorProcess {
+  private static final Duration FAILED_START_DELAY = Duration.ofSeconds(1);
+  private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(2);
+
+  /** Called on the executor's reader thread. */
+  public interface Listener {
+    /** The first report is {@code ready}, after which commands may be sent. */
+    void onReport(ExecutorReport report);
+
+    /** Called exactly once, last. {@code exitCode} is -1 if no process could be started. */
+    void onExit(int exitCode);
+  }
+
+  // What the JVM itself, or a child process that inherited its descriptors, prints.
+  private final BoundedOutput nativeOutput = new BoundedOutput(2048);
+  private volatile @Nullable MessageSender<ExecutorCommand> sender;
+  private @Nullable Process process;
+  private boolean killed;
+
+  /** Starts the process in the background. */
+  public void start(ExecutorLauncher launcher, Listener listener) {
+    Thread.ofPlatform().daemon().name("executor-reader").start(() -> listener.onExit(superviseProcess(launcher, listener)));
+  }
+
+  public void send(ExecutorCommand.Builder command) {
+    Objects.requireNonNull(sender).send(command.build());
+  }
+
+  /** Kills the JVM, whose watchdog then kills its child processes. */
+  public synchronized void kill() {
+    killed = true;
+    if (process != null) {
+      process.toHandle().destroyForcibly(); // Process.destroyForcibly would discard unread output.
+    }
+  }
+
+  public synchronized boolean isSuspended() {
+    return process != null && ProcFiles.isSuspended(process.pid());
+  }
+
+  public ByteString takeNativeOutput() {
+    return nativeOutput.takeAll();
+  }
+
+  /** Returns the exit code. */
+  private int superviseProcess(ExecutorLauncher launcher, Listener listener) {
+    Process started = null;
+    Thread outputReader = null;
+    try (ExecutorSocket socket = new ExecutorSocket()) {
+      Process child = launcher.startProcess(socket.getFile());
+      started = child;
+      setProcess(child);
+      outputReader = Thread.ofPlatform().daemon().name("executor-output").start(() -> drainOutput(child, socket));
+      try (SocketChannel channel = socket.acceptExecutor()) {
+        exchangeMessages(channel, launcher.getSettings(), listener);
+      }
+    } catch (IOException e) {
+      // Otherwise the connection ended because the process did.
+      if (started == null) {
+        byte[] message = e.toString().getBytes(UTF_8);
+        nativeOutput.write(message, 0, message.length);
+      }
+    }
+    try {
+      int exitCode = started == null || outputReader == null ? -1 : waitForExit(started, outputReader);
+      if (sender == null) {
+        Thread.sleep(FAILED_START_DELAY);
+      }
+      return exitCode;
+    } catch (InterruptedException e) {
+      throw new IllegalStateException("the executor's reader thread was interrupted", e);
+    }
+  }
+
+  private synchronized void setProcess(Process started) {
+    process = started;
+    if (killed) {
+      kill();
+    }
+  }
+
+  private void exchangeMessages(SocketChannel channel, ExecutorSettings settings, Listener listener) throws IOException {
+    DataInputStream input = new DataInputStream(new BufferedInputStream(Channels.newInputStream(channel)));
+    // A failure to send must not close the channel while reports are still unread.
+    try (MessageSender<ExecutorCommand> commands = MessageSender.start(Channels.newOutputStream(channel), channel::shutdownOutput)) {
+      sender = commands;
+      send(ExecutorCommand.newBuilder().setSettings(settings));
+      while (true) {
+        listener.onReport(Frames.readFrame(input, ExecutorReport.parser(), Frames.MAX_FRAME_BYTES));
+      }
+    }
+  }
+
+  private int waitForExit(Process started, Thread outputReader) throws InterruptedException {
+    if (!started.waitFor(EXIT_TIMEOUT)) {
+      kill();
+    }
+    int exitCode = started.waitFor();
+    Closeables.closeQuietly(started.getOutputStream()); // Triggers the watchdog.
+    outputReader.join(EXIT_TIMEOUT);
+    return exitCode;
+  }
+
+  private void drainOutput(Process started, ExecutorSocket socket) {
+    try (socket; InputStream output = started.getInputStream()) {
+      output.transferTo(nativeOutput);
+    } catch (IOException e) {
+      LoggerFactory.getLogger(ExecutorProcess.class).debug("Cannot read an executor's output", e);
+    }
+  }
+}

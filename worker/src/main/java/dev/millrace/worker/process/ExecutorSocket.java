@@ -1,0 +1,48 @@
+package dev.millrace.worker.process;
+
+import dev.millrace.protocol.transport.Closeables;
+import java.nio.file.Files;
+import java.io.IOException;
+import dev.millrace.worker.disk.LocalFiles;
+import java.nio.file.Path;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.net.StandardProtocolFamily;
+import java.net.UnixDomainSocketAddress;
+
+/**
+ * A Unix domain socket that accepts one executor and is then removed. It is in a private temporary
+ * directory, because the data directory's path can exceed the limit of about 100 bytes.
+ */
+final class ExecutorSocket implements AutoCloseable {
+  private final Path directory = Files.createTempDirectory("millrace-");
+  private final ServerSocketChannel channel = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
+
+  ExecutorSocket() throws IOException {
+    try {
+      channel.bind(UnixDomainSocketAddress.of(getFile()));
+    } catch (IOException e) {
+      close();
+      throw e;
+    }
+  }
+
+  Path getFile() {
+    return directory.resolve("socket");
+  }
+
+  /** Blocks until the executor connects or another thread closes this socket. */
+  SocketChannel acceptExecutor() throws IOException {
+    try {
+      return channel.accept();
+    } finally {
+      close();
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    Closeables.closeQuietly(channel);
+    LocalFiles.deleteRecursively(directory);
+  }
+}

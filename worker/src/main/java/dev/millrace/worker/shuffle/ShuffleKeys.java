@@ -1,0 +1,55 @@
+package dev.millrace.worker.shuffle;
+
+import com.google.protobuf.ByteString;
+import dev.millrace.protocol.message.DefineJob;
+import dev.millrace.protocol.message.FetchRequest;
+import dev.millrace.protocol.message.JobKey;
+import javax.crypto.Mac;
+import java.security.MessageDigest;
+import dev.millrace.protocol.security.Secrets;
+import dev.millrace.engine.segment.SegmentEncoding;
+import dev.millrace.protocol.message.SignedRequest;
+
+/** The keys that one job's shuffle secret yields. Thread-safe. */
+public final class ShuffleKeys {
+  private final JobKey job;
+  private final Mac requestMac;
+  private final SegmentEncoding encoding;
+
+  /** Derives the keys. Segments are compressed and encrypted if {@code isOffLoopback}. */
+  public ShuffleKeys(DefineJob definition, boolean isOffLoopback) {
+    byte[] secret = definition.getShuffleSecret().toByteArray();
+    job = definition.getJob();
+    requestMac = Secrets.createMac(Secrets.deriveKey(secret, "shuffle request"));
+    encoding =
+        isOffLoopback
+            ? SegmentEncoding.forNetwork(Secrets.deriveKey(secret, "shuffle segment"))
+            : SegmentEncoding.LOOPBACK;
+  }
+
+  public SegmentEncoding getEncoding() {
+    return encoding;
+  }
+
+  public boolean isEncrypted() {
+    return encoding.key() != null;
+  }
+
+  public SignedRequest signRequest(FetchRequest request) {
+    ByteString body = request.toByteString();
+    return SignedRequest.newBuilder()
+        .setJob(job)
+        .setBody(body)
+        .setSignature(ByteString.copyFrom(computeSignature(body)))
+        .build();
+  }
+
+  public boolean hasValidSignature(SignedRequest request) {
+    return MessageDigest.isEqual(
+        computeSignature(request.getBody()), request.getSignature().toByteArray());
+  }
+
+  private synchronized byte[] computeSignature(ByteString body) {
+    return requestMac.doFinal(body.toByteArray());
+  }
+}

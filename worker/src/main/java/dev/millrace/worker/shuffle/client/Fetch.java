@@ -1,0 +1,153 @@
+package dev.millrace.worker.shuffle.client;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.BitSet;
+import java.io.ByteArrayOutputStream;
+import dev.millrace.protocol.transport.Closeables;
+import dev.millrace.engine.segment.CorruptSegmentException;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import dev.millrace.protocol.message.FetchRequest;
+import dev.millrace.protocol.transport.Frames;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
+import java.net.ProtocolException;
+import java.net.Proxy;
+import dev.millrace.engine.segment.SegmentSink;
+import dev.millrace.worker.shuffle.ShuffleKeys;
+import dev.millrace.protocol.message.ShuffleSource;
+import java.net.Socket;
+import java.net.SocketException;
+import java.util.concurrent.TimeUnit;
+
+/** One request to one source. One thread runs it; any thread may observe or abort it. */
+final class Fetch {
+  private final ShuffleSource source;
+  private final FetchRequest request;
+  private final int bufferBytes;
+  private final long startNanos = System.nanoTime();
+  private final BitSet acceptedIndexes = new BitSet();
+  private final AtomicInteger acceptedCount = new AtomicInteger();
+  private volatile @Nullable ResponseStream response;
+  private @Nullable Socket socket;
+  private boolean aborted;
+
+  Fetch(ShuffleSource source, FetchRequest request, long expectedBytes) {
+    this.source = source;
+    this.request = request;
+    bufferBytes = Math.clamp(2 * expectedBytes, 2 << 10, 16 << 10);
+  }
+
+  /** Passes each requested segment to {@code sink}, and throws unless it accepted all of them. */
+  void run(ConnectionPool pool, ShuffleKeys keys, SegmentSink sink) throws IOException {
+    ByteArrayOutputStream frame = new ByteArrayOutputStream();
+    Frames.writeFrame(new DataOutputStream(frame), keys.signRequest(request));
+    Socket pooled = pool.takeConnection(source);
+    if (pooled != null) {
+      try {
+        exchangeMessages(pooled, frame, pool, sink);
+        return;
+      } catch (IOException e) {
+        if (getReceivedBytes() > 0) {
+          throw e;
+        }
+        // The source may have closed the idle connection, so only a new one can show a fault.
+      }
+    }
+    exchangeMessages(new Socket(Proxy.NO_PROXY), frame, pool, sink);
+  }
+
+  /** Makes {@link #run} fail promptly. */
+  synchronized void abort() {
+    aborted = true;
+    if (socket != null) {
+      Closeables.closeQuietly(socket);
+    }
+  }
+
+  synchronized boolean isAborted() {
+    return aborted;
+  }
+
+  FetchRequest getRequest() {
+    return request;
+  }
+
+  /** Returns whether the sink has the segment at {@code index} of the request. Call after run. */
+  boolean isAccepted(int index) {
+    return acceptedIndexes.get(index);
+  }
+
+  int getAcceptedCount() {
+    return acceptedCount.get();
+  }
+
+  long getElapsedMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+  }
+
+  long getReceivedBytes() {
+    ResponseStream stream = response;
+    return stream == null ? 0 : stream.getReceivedBytes();
+  }
+
+  /** Returns false while the reducer itself causes the delay, for example by spilling. */
+  boolean isWaitingForSource() {
+    ResponseStream stream = response;
+    return stream == null || stream.isWaiting();
+  }
+
+  private void exchangeMessages(Socket connection, ByteArrayOutputStream frame, ConnectionPool pool, SegmentSink sink)
+      throws IOException {
+    try {
+      setSocket(connection);
+      if (!connection.isConnected()) {
+        connection.setTcpNoDelay(true);
+        // Closing with a reset leaves no TIME_WAIT entry, of which a job would create millions.
+        connection.setSoLinger(true, 0);
+        connection.connect(new InetSocketAddress(source.getHost(), source.getPort()));
+      }
+      frame.writeTo(connection.getOutputStream());
+      ResponseStream stream = new ResponseStream(connection.getInputStream(), bufferBytes);
+      response = stream;
+      readResponse(stream, sink);
+      setSocket(null);
+    } catch (IOException | RuntimeException e) {
+      Closeables.closeQuietly(connection);
+      throw e;
+    }
+    pool.returnConnection(source, connection);
+  }
+
+  private synchronized void setSocket(@Nullable Socket connection) throws IOException {
+    if (aborted) {
+      throw new SocketException("the request was aborted");
+    }
+    socket = connection;
+  }
+
+  private void readResponse(ResponseStream stream, SegmentSink sink) throws IOException {
+    DataInputStream input = new DataInputStream(stream);
+    String refusal = input.readUTF();
+    if (!refusal.isEmpty()) {
+      throw new ProtocolException("the source refused the request: " + refusal.substring(0, Math.min(200, refusal.length())));
+    }
+    int mapCount = request.getMapIndexesCount();
+    int count = 0;
+    for (int i = 0; i < mapCount; i++) {
+      long length = input.readLong();
+      if (length < 0) {
+        throw new CorruptSegmentException("a segment has the length " + length);
+      }
+      if (length > 0) {
+        sink.acceptSegment(request.getMapIndexes(i), length, stream);
+        acceptedIndexes.set(i);
+        acceptedCount.lazySet(++count);
+      }
+    }
+    if (count < mapCount) {
+      throw new ProtocolException("the source lacks " + (mapCount - count) + " requested map outputs");
+    }
+  }
+}

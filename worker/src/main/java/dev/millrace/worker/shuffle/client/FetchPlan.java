@@ -1,0 +1,149 @@
+package dev.millrace.worker.shuffle.client;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import dev.millrace.protocol.message.FetchRequest;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import dev.millrace.worker.shuffle.ShuffleLimits;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Decides which maps one reducer requests next, and from which source. Does no I/O. */
+final class FetchPlan {
+  /** While many maps are unfinished, a source is deferred until it holds about this much. */
+  private static final long MIN_REQUEST_BYTES = 256 << 10;
+
+  private static final long INITIAL_SEGMENT_BYTES = 64;
+
+  private final LocationTable locations;
+  private final FetchRequest requestTemplate;
+  private final List<SourceState> sourcesById = new ArrayList<>();
+  private final List<SourceState> readySources = new ArrayList<>();
+  private final boolean[] isFetched;
+  private final @Nullable SourceState[] requestedSources;
+  private int appliedChangeCount;
+  private int fetchedCount;
+  private long fetchedBytes;
+
+  /** Creates a plan whose requests are copies of {@code requestTemplate} with maps added. */
+  FetchPlan(LocationTable locations, FetchRequest requestTemplate) {
+    this.locations = locations;
+    this.requestTemplate = requestTemplate;
+    isFetched = new boolean[locations.getMapCount()];
+    requestedSources = new SourceState[locations.getMapCount()];
+  }
+
+  int getFetchedCount() {
+    return fetchedCount;
+  }
+
+  long getMeanSegmentBytes() {
+    return fetchedCount == 0 ? INITIAL_SEGMENT_BYTES : fetchedBytes / fetchedCount;
+  }
+
+  /** Queues newly located maps, and aborts each request that names a map which has moved. */
+  void applyLocationChanges() {
+    IntList changedMaps = locations.getChangedMaps();
+    for (; appliedChangeCount < changedMaps.size(); appliedChangeCount++) {
+      int mapIndex = changedMaps.get(appliedChangeCount);
+      SourceState requested = requestedSources[mapIndex];
+      if (requested == null) {
+        queueMap(mapIndex);
+      } else if (requested.fetch != null && requested.id != locations.getSourceId(mapIndex)) {
+        requested.fetch.abort();
+      }
+    }
+  }
+
+  void findReadySources(long tick) {
+    for (SourceState source : sourcesById) {
+      queueSourceIfReady(source, tick);
+    }
+  }
+
+  /** Returns a random ready source, so that reducers do not all start with the same one. */
+  @Nullable SourceState takeReadySource() {
+    while (!readySources.isEmpty()) {
+      int lastIndex = readySources.size() - 1;
+      Collections.swap(readySources, ThreadLocalRandom.current().nextInt(lastIndex + 1), lastIndex);
+      SourceState source = readySources.removeLast();
+      source.isQueued = false;
+      if (isWorthRequesting(source)) {
+        return source;
+      }
+    }
+    return null;
+  }
+
+  /** Returns a request for the maps that are still needed from {@code source}, or null if none. */
+  @Nullable Fetch createFetch(SourceState source) {
+    int[] mapIndexes = new int[Math.min(source.pendingMaps.size(), ShuffleLimits.MAX_MAPS_PER_REQUEST)];
+    int count = 0;
+    while (source.pendingMaps.size() > 0 && count < mapIndexes.length) {
+      int mapIndex = source.pendingMaps.removeLast();
+      if (!isFetched[mapIndex] && requestedSources[mapIndex] == null && locations.getSourceId(mapIndex) == source.id) {
+        requestedSources[mapIndex] = source;
+        mapIndexes[count++] = mapIndex;
+      }
+    }
+    if (count == 0) {
+      return null;
+    }
+    FetchRequest.Builder request =
+        requestTemplate.toBuilder().setSourceWorkerId(source.source.getWorkerId()).setVerify(source.needsVerification);
+    for (int i = count - 1; i >= 0; i--) {
+      request
+          .addMapIndexes(mapIndexes[i])
+          .addAttemptEpochs(locations.getAttemptEpoch(mapIndexes[i]))
+          .addAttemptNumbers(locations.getAttemptNumber(mapIndexes[i]));
+    }
+    source.fetch = new Fetch(source.source, request.build(), count * getMeanSegmentBytes());
+    source.observedBytes = 0;
+    source.silentTicks = 0;
+    return source.fetch;
+  }
+
+  /** Records what {@code fetch} delivered, and queues its other maps at their current sources. */
+  void finishFetch(SourceState source, Fetch fetch, long tick) {
+    source.fetch = null;
+    FetchRequest request = fetch.getRequest();
+    for (int i = 0; i < request.getMapIndexesCount(); i++) {
+      int mapIndex = request.getMapIndexes(i);
+      requestedSources[mapIndex] = null;
+      isFetched[mapIndex] = fetch.isAccepted(i);
+      queueMap(mapIndex);
+    }
+    fetchedCount += fetch.getAcceptedCount();
+    fetchedBytes += fetch.getReceivedBytes();
+    if (fetch.getAcceptedCount() < request.getMapIndexesCount()) {
+      findReadySources(tick);
+    } else {
+      queueSourceIfReady(source, tick);
+    }
+  }
+
+  private void queueMap(int mapIndex) {
+    int sourceId = locations.getSourceId(mapIndex);
+    if (isFetched[mapIndex] || sourceId == LocationTable.NO_SOURCE) {
+      return;
+    }
+    for (int id = sourcesById.size(); id <= sourceId; id++) {
+      sourcesById.add(new SourceState(id, locations.getSource(id)));
+    }
+    sourcesById.get(sourceId).pendingMaps.add(mapIndex);
+  }
+
+  private void queueSourceIfReady(SourceState source, long tick) {
+    if (!source.isQueued && source.fetch == null && tick >= source.retryTick && isWorthRequesting(source)) {
+      source.isQueued = true;
+      readySources.add(source);
+    }
+  }
+
+  /** The first requests are never deferred, because they show how large segments are. */
+  private boolean isWorthRequesting(SourceState source) {
+    int mapCount = source.pendingMaps.size();
+    return mapCount > 0
+        && (locations.shouldFetchEagerly() || fetchedCount == 0 || mapCount * getMeanSegmentBytes() >= MIN_REQUEST_BYTES);
+  }
+}

@@ -1,0 +1,207 @@
+package dev.millrace.worker.shuffle.client;
+
+import dev.millrace.protocol.message.AttemptProgress;
+import dev.millrace.engine.segment.CorruptSegmentException;
+import dev.millrace.protocol.message.FetchRequest;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import dev.millrace.engine.segment.SegmentSink;
+import dev.millrace.worker.shuffle.ShuffleKeys;
+import dev.millrace.protocol.message.SourceWait;
+
+/**
+ * Delivers every map's segment of one partition to a sink. It never gives up: it retries and
+ * reports a failing source until the coordinator moves the maps or cancels the reducer.
+ */
+public final class PartitionFetcher implements AutoCloseable {
+  private static final int TICKS_PER_SECOND = 5;
+  private static final int STALL_TICKS = 2;
+  private static final int SILENCE_REPORT_TICKS = 2 * TICKS_PER_SECOND;
+  private static final int SILENCE_TIMEOUT_TICKS = 8 * TICKS_PER_SECOND;
+
+  // Small requests are bound by round trips. Large ones fill the link, and more would cause incast.
+  private static final int SMALL_REQUEST_CONCURRENCY = 32;
+  private static final int LARGE_REQUEST_CONCURRENCY = 6;
+  private static final long LARGE_SEGMENT_BYTES = 64 << 10;
+
+  /** The limit that includes stalled requests, which do not count toward the other two. */
+  private static final int MAX_CONCURRENCY = 128;
+
+  private static final int MAX_REPORTED_WAITS = 4;
+
+  /** Receives failures, on any thread. */
+  public interface Listener {
+    /** Called at most once a second for each source. */
+    void onSourceFailure(String sourceWorkerId, String message);
+
+    /** The sink failed for a reason that is not the source's fault. */
+    void onSinkFailure(Throwable failure);
+  }
+
+  private final LocationTable locations;
+  private final ConnectionPool pool;
+  private final ShuffleKeys keys;
+  private final SegmentSink sink;
+  private final Listener listener;
+  private final FetchPlan plan;
+  private final Thread timer = Thread.ofVirtual().unstarted(this::runTimer);
+  private final Map<SourceState, Fetch> fetches = new LinkedHashMap<>(); // Oldest first.
+  private int stalledCount;
+  private long tick;
+  private boolean closed;
+
+  public PartitionFetcher(
+      int partition, LocationTable locations, ConnectionPool pool, ShuffleKeys keys, SegmentSink sink, Listener listener) {
+    this.locations = locations;
+    this.pool = pool;
+    this.keys = keys;
+    this.sink = sink;
+    this.listener = listener;
+    plan = new FetchPlan(locations, FetchRequest.newBuilder().setPartition(partition).setEncrypted(keys.isEncrypted()).build());
+  }
+
+  /** Starts fetching in the background. A location table serves one fetcher at a time. */
+  public void start() {
+    synchronized (locations) {
+      if (closed) { return; }
+locations.setChangeListener(this::applyLocationChanges);
+      applyLocationChanges();
+    }
+    timer.start();
+  }
+
+  /** Sets the fetched map count and the oldest requests of {@code progress}. */
+  public void addProgress(AttemptProgress.Builder progress) {
+    synchronized (locations) {
+      int fetchedCount = plan.getFetchedCount();
+      for (Map.Entry<SourceState, Fetch> entry : fetches.entrySet()) {
+        Fetch fetch = entry.getValue();
+        fetchedCount += fetch.getAcceptedCount();
+        if (progress.getSourceWaitsCount() < MAX_REPORTED_WAITS && fetch.isWaitingForSource()) {
+          progress.addSourceWaits(
+              SourceWait.newBuilder()
+                  .setWorkerId(entry.getKey().source.getWorkerId())
+                  .setElapsedMillis((int) fetch.getElapsedMillis())
+                  .setReceivedBytes(fetch.getReceivedBytes()));
+        }
+      }
+      progress.setFetchedMapCount(fetchedCount);
+    }
+  }
+
+  /** Aborts the requests that are incomplete. */
+  @Override
+  public void close() {
+    synchronized (locations) {
+      if (closed) { return; }
+closed = true;
+      locations.setChangeListener(null);
+      fetches.values().forEach(Fetch::abort);
+    }
+    timer.interrupt();
+  }
+
+  private void applyLocationChanges() {
+    plan.applyLocationChanges();
+    plan.findReadySources(tick);
+    startFetches();
+  }
+
+  private void startFetches() {
+    boolean isSmall = plan.getFetchedCount() > 0 && plan.getMeanSegmentBytes() < LARGE_SEGMENT_BYTES;
+    int concurrency = (isSmall ? SMALL_REQUEST_CONCURRENCY : LARGE_REQUEST_CONCURRENCY) + stalledCount;
+    while (!closed && fetches.size() < Math.min(concurrency, MAX_CONCURRENCY)) {
+      SourceState source = plan.takeReadySource();
+      if (source == null) {
+        return;
+      }
+      Fetch fetch = plan.createFetch(source);
+      if (fetch != null) {
+        fetches.put(source, fetch);
+        Thread.startVirtualThread(() -> runFetch(source, fetch));
+      }
+    }
+  }
+
+  private void runFetch(SourceState source, Fetch fetch) {
+    IOException failure = null;
+    try {
+      fetch.run(pool, keys, sink);
+    } catch (IOException e) {
+      failure = e;
+    } catch (RuntimeException | Error e) {
+      listener.onSinkFailure(e);
+      return;
+    }
+    synchronized (locations) {
+      fetches.remove(source);
+      if (source.silentTicks >= STALL_TICKS) {
+        stalledCount--;
+      }
+      if (failure == null) {
+        source.failureCount = 0;
+        source.needsVerification = false;
+      } else if (!fetch.isAborted()) {
+        recordFailure(source, failure);
+      }
+      plan.finishFetch(source, fetch, tick);
+      startFetches();
+    }
+  }
+
+  private void recordFailure(SourceState source, IOException failure) {
+    if (failure instanceof CorruptSegmentException && !source.needsVerification) {
+      source.needsVerification = true; // The immediate retry makes the source check its own copy.
+      return;
+    }
+    source.failureCount++;
+    source.retryTick = tick + Math.min(source.failureCount, TICKS_PER_SECOND);
+    reportSource(source, failure.toString());
+  }
+
+  private void reportSource(SourceState source, String message) {
+    if (tick >= source.nextReportTick) {
+      source.nextReportTick = tick + TICKS_PER_SECOND;
+      listener.onSourceFailure(source.source.getWorkerId(), message);
+    }
+  }
+
+  private void runTimer() {
+    try {
+      while (true) {
+        Thread.sleep(1000 / TICKS_PER_SECOND);
+        synchronized (locations) {
+          if (closed || plan.getFetchedCount() == locations.getMapCount()) {
+            return;
+          }
+          tick++;
+          stalledCount = 0;
+          fetches.forEach(this::checkSilence);
+          plan.findReadySources(tick);
+          startFetches();
+        }
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt(); // The fetcher was closed.
+    }
+  }
+
+  private void checkSilence(SourceState source, Fetch fetch) {
+    long receivedBytes = fetch.getReceivedBytes();
+    boolean isSilent = receivedBytes == source.observedBytes && fetch.isWaitingForSource();
+    source.observedBytes = receivedBytes;
+    source.silentTicks = isSilent ? source.silentTicks + 1 : 0;
+    if (source.silentTicks >= STALL_TICKS) {
+      stalledCount++;
+    }
+    if (source.silentTicks >= (source.failureCount == 0 ? SILENCE_REPORT_TICKS : STALL_TICKS)) {
+      reportSource(source, "no bytes arrived for " + 1000L * source.silentTicks / TICKS_PER_SECOND + " ms");
+    }
+    // A new connection escapes TCP's backoff. The timeout grows so that a slow source can finish.
+    if (source.silentTicks >= SILENCE_TIMEOUT_TICKS * (source.failureCount + 1)) {
+      source.failureCount++;
+      fetch.abort();
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package dev.millrace.worker.shuffle.server;
+
+import java.nio.ByteBuffer;
+import dev.millrace.engine.segment.CorruptSegmentException;
+import java.nio.channels.FileChannel;
+import java.io.IOException;
+
+/** The segments of consecutive partitions of one map output, in memory. Immutable. */
+final class SegmentWindow {
+  private final int firstPartition;
+  private final int[] offsets;
+  private final byte[] data;
+
+  private SegmentWindow(int firstPartition, int[] offsets, byte[] data) {
+    this.firstPartition = firstPartition;
+    this.offsets = offsets;
+    this.data = data;
+  }
+
+  /** Reads the segments whose boundaries in {@code file} are {@code fileOffsets}. */
+  static SegmentWindow read(FileChannel file, int firstPartition, long[] fileOffsets)
+      throws IOException {
+    int[] offsets = new int[fileOffsets.length];
+    for (int i = 0; i < offsets.length; i++) {
+      offsets[i] = (int) (fileOffsets[i] - fileOffsets[0]);
+    }
+    ByteBuffer data = ByteBuffer.allocate(offsets[offsets.length - 1]);
+    while (data.hasRemaining()) {
+      if (file.read(data, fileOffsets[0] + data.position()) < 0) {
+        throw new CorruptSegmentException("the map output was truncated");
+      }
+    }
+    return new SegmentWindow(firstPartition, offsets, data.array());
+  }
+
+  boolean containsPartition(int partition) {
+    return partition >= firstPartition && partition - firstPartition < offsets.length - 1;
+  }
+
+  long getMemoryBytes() {
+    return data.length + (long) offsets.length * Integer.BYTES;
+  }
+
+  void writeSegment(int partition, ResponseWriter response) throws IOException {
+    int start = offsets[partition - firstPartition];
+    response.writeSegment(data, start, offsets[partition - firstPartition + 1] - start);
+  }
+}

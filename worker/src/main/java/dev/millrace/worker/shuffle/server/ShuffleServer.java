@@ -1,0 +1,184 @@
+package dev.millrace.worker.shuffle.server;
+
+import java.util.concurrent.ArrayBlockingQueue;
+import java.io.BufferedInputStream;
+import java.nio.channels.Channels;
+import dev.millrace.protocol.transport.Closeables;
+import java.util.Comparator;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.io.DataInputStream;
+import dev.millrace.protocol.message.DefineJob;
+import java.time.Duration;
+import dev.millrace.protocol.message.FetchRequest;
+import dev.millrace.protocol.transport.Frames;
+import dev.millrace.protocol.config.HostPort;
+import java.io.IOException;
+import dev.millrace.protocol.message.JobKey;
+import java.util.concurrent.locks.LockSupport;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import java.util.Map;
+import java.util.Optional;
+import dev.millrace.protocol.message.OutputLost;
+import java.util.Queue;
+import java.nio.channels.ServerSocketChannel;
+import java.util.Set;
+import dev.millrace.worker.shuffle.ShuffleKeys;
+import dev.millrace.worker.shuffle.ShuffleLimits;
+import dev.millrace.protocol.message.SignedRequest;
+import java.nio.channels.SocketChannel;
+import java.net.StandardSocketOptions;
+
+/** Accepts reducers' connections, authenticates each request and answers it. Thread-safe. */
+public final class ShuffleServer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ShuffleServer.class);
+  private static final int MAX_CONNECTIONS = 2048;
+  private static final int BACKLOG = 4096;
+  private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
+
+  private static final class Connection {
+    final SocketChannel channel;
+    volatile long lastProgressNanos = System.nanoTime();
+
+    Connection(SocketChannel channel) {
+      this.channel = channel;
+    }
+
+    void recordProgress() {
+      lastProgressNanos = System.nanoTime();
+    }
+  }
+
+  private final ServerSocketChannel serverChannel;
+  private final String workerId;
+  private final ReadAheadBudget budget;
+  private final Map<JobKey, JobOutputs> jobs = new ConcurrentHashMap<>();
+  private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
+  private final Queue<byte[]> freeBuffers = new ArrayBlockingQueue<>(16);
+
+  private ShuffleServer(ServerSocketChannel serverChannel, String workerId, long cacheBytes) {
+    this.serverChannel = serverChannel;
+    this.workerId = workerId;
+    budget = new ReadAheadBudget(cacheBytes);
+  }
+
+  /** Binds {@code address}. The server keeps at most {@code cacheBytes} of segments in memory. */
+  public static ShuffleServer bind(HostPort address, String workerId, long cacheBytes) throws IOException {
+    ServerSocketChannel channel = ServerSocketChannel.open();
+    try {
+      channel.setOption(StandardSocketOptions.SO_REUSEADDR, true);
+      channel.socket().bind(address.resolveAddress(), BACKLOG);
+    } catch (IOException e) {
+      Closeables.closeQuietly(channel);
+      throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);
+    }
+    return new ShuffleServer(channel, workerId, cacheBytes);
+  }
+
+  /** Call once recovered outputs have been added: a request for any other reports it as lost. */
+  public void startAccepting() {
+    Thread.ofPlatform().daemon().name("shuffle-acceptor").start(this::acceptConnections);
+  }
+
+  public int getPort() {
+    return serverChannel.socket().getLocalPort();
+  }
+
+  /** Starts serving a job. {@code lossListener} learns of requested outputs that are unusable. */
+  public JobOutputs addJob(DefineJob definition, ShuffleKeys keys, Consumer<OutputLost> lossListener) {
+    return jobs.computeIfAbsent(definition.getJob(), _ -> new JobOutputs(definition, keys, budget, lossListener));
+  }
+
+  /** Stops serving {@code job}. May wait for a read of one of its files. */
+  public void removeJob(JobKey job) {
+    JobOutputs outputs = jobs.remove(job);
+    if (outputs != null) {
+      outputs.removeAllOutputs();
+    }
+  }
+
+  /** Closes the connections of peers that have stopped or vanished. Called periodically. */
+  public void closeIdleConnections() {
+    long cutoffNanos = System.nanoTime() - ShuffleLimits.SERVER_IDLE_TIMEOUT.toNanos();
+    for (Connection connection : connections) {
+      if (connection.lastProgressNanos - cutoffNanos < 0) {
+        closeConnection(connection);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    Closeables.closeQuietly(serverChannel);
+    connections.forEach(this::closeConnection);
+  }
+
+  private void closeConnection(Connection connection) {
+    connections.remove(connection);
+    Closeables.closeQuietly(connection.channel);
+  }
+
+  private void acceptConnections() {
+    while (serverChannel.isOpen()) {
+      try {
+        Connection connection = new Connection(serverChannel.accept());
+        if (connections.size() >= MAX_CONNECTIONS) {
+          connections.stream()
+              .min(Comparator.comparingLong(candidate -> candidate.lastProgressNanos))
+              .ifPresent(this::closeConnection);
+        }
+        connections.add(connection);
+        Thread.startVirtualThread(() -> serveConnection(connection));
+      } catch (IOException e) {
+        if (serverChannel.isOpen()) {
+          LOG.warn("Cannot accept a shuffle connection: {}", e.toString());
+          LockSupport.parkNanos(ACCEPT_RETRY_DELAY.toNanos());
+        }
+      }
+    }
+  }
+
+  private void serveConnection(Connection connection) {
+    try {
+      connection.channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
+      DataInputStream input =
+          new DataInputStream(new BufferedInputStream(Channels.newInputStream(connection.channel), 512));
+      boolean accepted = true;
+      while (accepted && serverChannel.isOpen()) {
+        SignedRequest request = Frames.readFrame(input, SignedRequest.parser(), ShuffleLimits.MAX_REQUEST_BYTES);
+        byte[] buffer = freeBuffers.poll();
+        if (buffer == null) {
+          buffer = new byte[ResponseWriter.BUFFER_BYTES];
+        }
+        ResponseWriter response = new ResponseWriter(connection.channel, buffer, connection::recordProgress);
+        accepted = answerRequest(request, response);
+        response.flush();
+        freeBuffers.offer(buffer);
+      }
+    } catch (IOException e) {
+      LOG.trace("A shuffle connection ended", e); // The reducer reports failures that matter.
+    } finally {
+      closeConnection(connection);
+    }
+  }
+
+  /** Returns whether the request was accepted. */
+  private boolean answerRequest(SignedRequest signed, ResponseWriter response) throws IOException {
+    JobOutputs job = jobs.get(signed.getJob());
+    if (job == null || !job.getKeys().hasValidSignature(signed)) {
+      response.writeHeader("unknown job or invalid credential");
+      return false;
+    }
+    FetchRequest request = FetchRequest.parseFrom(signed.getBody());
+    Optional<String> refusal =
+        request.getSourceWorkerId().equals(workerId)
+            ? job.findRefusal(request)
+            : Optional.of("another worker now listens at this address");
+    response.writeHeader(refusal.orElse(""));
+    if (refusal.isEmpty()) {
+      job.writeSegments(request, response);
+    }
+    return refusal.isEmpty();
+  }
+}

@@ -1,0 +1,5 @@
+/** Serves map output to reducers. A platform thread accepts, and one virtual thread serves each connection. */
+@NullMarked
+package dev.millrace.worker.shuffle.server;
+
+import org.jspecify.annotations.NullMarked;
