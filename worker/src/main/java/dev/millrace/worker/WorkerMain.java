@@ -3,17 +3,19 @@ package dev.millrace.worker;
 import dev.millrace.protocol.config.ConfigException;
 import dev.millrace.protocol.config.ConfigKey;
 import dev.millrace.protocol.config.ConfigKeys;
-import java.nio.file.FileSystemException;
-import java.util.HashMap;
+import dev.millrace.protocol.config.NodeConfig;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import org.slf4j.LoggerFactory;
 import java.util.Map;
-import dev.millrace.protocol.config.NodeConfig;
-import java.nio.file.Path;
+import org.slf4j.LoggerFactory;
 
-/** Runs {@code millrace worker}. It avoids the CLI's libraries, whose memory each worker would pay. */
+/**
+ * Runs {@code millrace worker}. It avoids the CLI's libraries, whose memory each worker would pay.
+ */
 public final class WorkerMain {
   private static final String USAGE =
       """
@@ -69,14 +71,16 @@ public final class WorkerMain {
             Runtime.getRuntime().halt(1);
           }
         });
-    try (WorkerServer server = WorkerServer.start(WorkerOptions.fromConfig(parseArguments(arguments)))) {
+    try (WorkerServer server =
+        WorkerServer.start(WorkerOptions.fromConfig(parseArguments(arguments)))) {
       server.runUntilClosed();
       return 0;
     } catch (ConfigException e) {
       System.err.println("millrace worker: " + e.getMessage() + "\nSee 'millrace worker --help'.");
       return 2;
     } catch (IOException e) {
-      System.err.println("millrace worker: " + (e instanceof FileSystemException ? e.toString() : e.getMessage()));
+      System.err.println(
+          "millrace worker: " + (e instanceof FileSystemException ? e.toString() : e.getMessage()));
       return 1;
     }
   }

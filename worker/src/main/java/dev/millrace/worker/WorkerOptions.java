@@ -1,14 +1,14 @@
 package dev.millrace.worker;
 
-import java.lang.management.ManagementFactory;
 import com.sun.management.OperatingSystemMXBean;
 import dev.millrace.protocol.config.ConfigKeys;
-import java.util.HexFormat;
 import dev.millrace.protocol.config.HostPort;
-import java.util.List;
 import dev.millrace.protocol.config.NodeConfig;
-import java.util.Optional;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
 
 /**
  * The settings of one worker; {@link ConfigKeys} describes each.
@@ -33,22 +33,32 @@ public record WorkerOptions(
     String host = config.getAdvertisedHost();
     long taskMemoryBytes = config.get(ConfigKeys.WORKER_TASK_MEMORY);
     return new WorkerOptions(
-        config.find(ConfigKeys.WORKER_ID).orElseGet(() -> host + "-" + HexFormat.of().toHexDigits(dataDirectory.toString().hashCode())),
+        config
+            .find(ConfigKeys.WORKER_ID)
+            .orElseGet(
+                () -> host + "-" + HexFormat.of().toHexDigits(dataDirectory.toString().hashCode())),
         config.get(ConfigKeys.COORDINATORS),
         config.get(ConfigKeys.KEY_DIRECTORY),
         dataDirectory,
-        config.find(ConfigKeys.WORKER_SLOTS).orElseGet(() -> computeDefaultSlotCount(taskMemoryBytes)),
+        config
+            .find(ConfigKeys.WORKER_SLOTS)
+            .orElseGet(() -> computeDefaultSlotCount(taskMemoryBytes)),
         taskMemoryBytes,
         config.find(ConfigKeys.WORKER_SCRATCH_LIMIT),
         new HostPort(config.get(ConfigKeys.BIND_HOST), config.get(ConfigKeys.WORKER_PORT)),
         host,
         config.find(ConfigKeys.WORKER_ADVERTISED_PORT).orElse(0),
-        config.find(ConfigKeys.WORKER_EXECUTOR_OPTIONS).map(text -> List.of(text.split("\\s+", -1))).orElse(List.of()));
+        config
+            .find(ConfigKeys.WORKER_EXECUTOR_OPTIONS)
+            .map(text -> List.of(text.split("\\s+", -1)))
+            .orElse(List.of()));
   }
 
   /** Returns one slot for each processor, but leaves a quarter of the memory to the system. */
   private static int computeDefaultSlotCount(long taskMemoryBytes) {
-    long memoryBytes = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    return Math.clamp(memoryBytes * 3 / 4 / taskMemoryBytes, 1, Runtime.getRuntime().availableProcessors());
+    long memoryBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return Math.clamp(
+        memoryBytes * 3 / 4 / taskMemoryBytes, 1, Runtime.getRuntime().availableProcessors());
   }
 }

@@ -1,21 +1,21 @@
 package dev.millrace.worker;
 
 import dev.millrace.protocol.config.ByteSizes;
-import dev.millrace.protocol.security.ClusterKeys;
 import dev.millrace.protocol.config.ConfigException;
+import dev.millrace.protocol.config.HostPort;
+import dev.millrace.protocol.message.ExecutorSettings;
+import dev.millrace.protocol.message.Register;
+import dev.millrace.protocol.security.ClusterKeys;
+import dev.millrace.worker.daemon.WorkerDaemon;
 import dev.millrace.worker.disk.DataDirectory;
 import dev.millrace.worker.process.ExecutorLauncher;
-import dev.millrace.protocol.message.ExecutorSettings;
-import dev.millrace.protocol.config.HostPort;
+import dev.millrace.worker.shuffle.server.ShuffleServer;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.security.SecureRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import dev.millrace.protocol.message.Register;
-import java.security.SecureRandom;
-import dev.millrace.worker.shuffle.server.ShuffleServer;
-import java.net.UnknownHostException;
-import dev.millrace.worker.daemon.WorkerDaemon;
 
 /** One worker: a data directory, a shuffle server, executors and a link to the coordinators. */
 public final class WorkerServer implements AutoCloseable {
@@ -39,7 +39,10 @@ public final class WorkerServer implements AutoCloseable {
     DataDirectory disk = DataDirectory.open(options.dataDirectory());
     ShuffleServer shuffleServer;
     try {
-      long cacheBytes = Math.min(READ_AHEAD_BYTES_PER_SLOT * options.slotCount(), Runtime.getRuntime().maxMemory() / 3);
+      long cacheBytes =
+          Math.min(
+              READ_AHEAD_BYTES_PER_SLOT * options.slotCount(),
+              Runtime.getRuntime().maxMemory() / 3);
       shuffleServer = ShuffleServer.bind(options.bindAddress(), options.workerId(), cacheBytes);
     } catch (IOException e) {
       disk.close();
@@ -49,7 +52,8 @@ public final class WorkerServer implements AutoCloseable {
         ExecutorSettings.newBuilder()
             .setDataDirectory(options.dataDirectory().toString())
             .setTaskMemoryBytes(options.taskMemoryBytes())
-            .setScratchLimitBytes(options.scratchLimitBytes().orElseGet(disk::computeDefaultScratchLimit))
+            .setScratchLimitBytes(
+                options.scratchLimitBytes().orElseGet(disk::computeDefaultScratchLimit))
             .setOffLoopback(isOffLoopback)
             .build();
     Register identity =
@@ -57,12 +61,17 @@ public final class WorkerServer implements AutoCloseable {
             .setWorkerId(options.workerId())
             .setIncarnation(new SecureRandom().nextLong())
             .setHost(options.advertisedHost())
-            .setShufflePort(options.advertisedPort() != 0 ? options.advertisedPort() : shuffleServer.getPort())
+            .setShufflePort(
+                options.advertisedPort() != 0 ? options.advertisedPort() : shuffleServer.getPort())
             .setSlotCount(options.slotCount())
             .setTaskMemoryBytes(options.taskMemoryBytes())
             .build();
     WorkerDaemon daemon =
-        new WorkerDaemon(identity, disk, shuffleServer, new ExecutorLauncher(settings, options.executorOptions()));
+        new WorkerDaemon(
+            identity,
+            disk,
+            shuffleServer,
+            new ExecutorLauncher(settings, options.executorOptions()));
     daemon.start(options.coordinators(), keys);
     LOG.info(
         "Worker {} listens on {} with {} slots of {}",
@@ -97,8 +106,11 @@ public final class WorkerServer implements AutoCloseable {
     for (HostPort coordinator : options.coordinators()) {
       if (!isLoopback(coordinator.host())) {
         throw new ConfigException(
-            "coordinator " + coordinator + " is not on loopback, so other machines must be able to reach this worker;"
-                + " set bind-host, which is " + options.bindAddress().host());
+            "coordinator "
+                + coordinator
+                + " is not on loopback, so other machines must be able to reach this worker;"
+                + " set bind-host, which is "
+                + options.bindAddress().host());
       }
     }
     return false;

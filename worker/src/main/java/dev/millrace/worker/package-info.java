@@ -1,4 +1,6 @@
-/** The worker process: its options, and the wiring of its parts. The main thread sends heartbeats. */
+/**
+ * The worker process: its options, and the wiring of its parts. The main thread sends heartbeats.
+ */
 @NullMarked
 package dev.millrace.worker;
 

@@ -35,10 +35,11 @@ public final class MessageSender<O extends MessageLite> implements AutoCloseable
   }
 
   /**
-   * Starts a sender that closes {@code socket} when it stops or fails. Its thread is virtual only if
-   * the caller's is: a platform thread keeps sending while file I/O blocks every carrier thread.
+   * Starts a sender that closes {@code socket} when it stops or fails. Its thread is virtual only
+   * if the caller's is: a platform thread keeps sending while file I/O blocks every carrier thread.
    */
-  public static <O extends MessageLite> MessageSender<O> start(OutputStream output, Closeable socket) {
+  public static <O extends MessageLite> MessageSender<O> start(
+      OutputStream output, Closeable socket) {
     MessageSender<O> sender = new MessageSender<>(output, socket);
     sender.thread.start();
     return sender;

@@ -1,22 +1,22 @@
 package dev.millrace.worker.daemon;
 
 import dev.millrace.protocol.message.Artifact;
-import dev.millrace.worker.disk.ArtifactCache;
 import dev.millrace.protocol.message.ArtifactChunk;
 import dev.millrace.protocol.message.ArtifactRequest;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
-import java.util.concurrent.ExecutionException;
+import dev.millrace.protocol.message.WorkerMessage;
+import dev.millrace.worker.disk.ArtifactCache;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
 import java.io.OutputStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import dev.millrace.protocol.message.WorkerMessage;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Downloads artifacts from the leader, one chunk at a time. Thread-safe without the lock. */
 final class ArtifactDownloader implements ArtifactCache.Source {
@@ -24,8 +24,10 @@ final class ArtifactDownloader implements ArtifactCache.Source {
   private static final Duration ERROR_RETRY_DELAY = Duration.ofSeconds(1);
   private static final long REPLY_TIMEOUT_SECONDS = 60;
 
+  private record PendingRequest(ArtifactRequest request, CompletableFuture<ArtifactChunk> reply) {}
+
   private final CoordinatorLink link;
-  private final Map<CompletableFuture<ArtifactChunk>, ArtifactRequest> requests = new ConcurrentHashMap<>();
+  private final List<PendingRequest> requests = new CopyOnWriteArrayList<>();
 
   ArtifactDownloader(CoordinatorLink link) {
     this.link = link;
@@ -37,7 +39,11 @@ final class ArtifactDownloader implements ArtifactCache.Source {
     try {
       for (long offset = 0; offset < artifact.getLength(); ) {
         ArtifactChunk chunk =
-            requestChunk(ArtifactRequest.newBuilder().setSha256(artifact.getSha256()).setOffset(offset).build());
+            requestChunk(
+                ArtifactRequest.newBuilder()
+                    .setSha256(artifact.getSha256())
+                    .setOffset(offset)
+                    .build());
         if (chunk.getData().isEmpty()) {
           LOG.warn("Cannot download {}: {}", artifact.getName(), chunk.getError());
           Thread.sleep(ERROR_RETRY_DELAY);
@@ -51,29 +57,30 @@ final class ArtifactDownloader implements ArtifactCache.Source {
   }
 
   void acceptChunk(ArtifactChunk chunk) {
-    requests.forEach(
-        (reply, request) -> {
-          if (request.getSha256().equals(chunk.getSha256()) && request.getOffset() == chunk.getOffset()) {
-            reply.complete(chunk);
-          }
-        });
+    for (PendingRequest pending : requests) {
+      ArtifactRequest request = pending.request();
+      if (request.getSha256().equals(chunk.getSha256())
+          && request.getOffset() == chunk.getOffset()) {
+        pending.reply().complete(chunk);
+      }
+    }
   }
 
   /** Repeats the requests that an earlier connection may have lost. */
   void resendRequests() {
-    requests.values().forEach(this::sendRequest);
+    requests.forEach(pending -> sendRequest(pending.request()));
   }
 
   private ArtifactChunk requestChunk(ArtifactRequest request) throws InterruptedException {
-    CompletableFuture<ArtifactChunk> reply = new CompletableFuture<>();
-    requests.put(reply, request);
+    PendingRequest pending = new PendingRequest(request, new CompletableFuture<>());
+    requests.add(pending);
     try {
       sendRequest(request);
-      return reply.get(REPLY_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+      return pending.reply().get(REPLY_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     } catch (TimeoutException | ExecutionException e) {
       return ArtifactChunk.newBuilder().setError("no coordinator replied").build();
     } finally {
-      requests.remove(reply);
+      requests.remove(pending);
     }
   }
 

@@ -1,16 +1,16 @@
 package dev.millrace.worker.daemon;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.AttemptId;
-import java.util.function.Consumer;
-import java.util.Deque;
-import java.util.function.Function;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import dev.millrace.protocol.message.StartAttempt;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Assigns attempts to slots in arrival order. */
 final class AttemptQueue {
@@ -42,7 +42,8 @@ final class AttemptQueue {
   }
 
   void startAttempt(LocalJob job, StartAttempt start) {
-    if (!job.finishedAttempts.containsKey(start.getAttempt()) && findAttempt(start.getAttempt()) == null) {
+    if (!job.finishedAttempts.containsKey(start.getAttempt())
+        && findAttempt(start.getAttempt()) == null) {
       job.activeAttemptCount++;
       queuedAttempts.add(new LocalAttempt(job, start));
       prepareJob(job);
@@ -79,18 +80,27 @@ final class AttemptQueue {
   }
 
   /** Ends {@code attempt} with {@code failure} if it is queued, and otherwise through its slot. */
-  private void stopAttempt(LocalAttempt attempt, AttemptFailure failure, Consumer<Slot> slotAction) {
+  private void stopAttempt(
+      LocalAttempt attempt, AttemptFailure failure, Consumer<Slot> slotAction) {
     if (queuedAttempts.remove(attempt)) {
-      jobs.recordEndedAttempt(attempt.job, AttemptEnded.newBuilder().setAttempt(attempt.getId()).setFailure(failure).build());
+      jobs.recordEndedAttempt(
+          attempt.job,
+          AttemptEnded.newBuilder().setAttempt(attempt.getId()).setFailure(failure).build());
     } else {
-      slots.stream().filter(slot -> attempt.equals(slot.getAttempt())).findAny().ifPresent(slotAction);
+      slots.stream()
+          .filter(slot -> attempt.equals(slot.getAttempt()))
+          .findAny()
+          .ifPresent(slotAction);
     }
   }
 
   private void prepareJob(LocalJob job) {
     jobs.prepareJob(
         job,
-        failure -> failure.ifPresentOrElse(cause -> failUnsentAttempts(job, cause), () -> slots.forEach(Slot::runAttemptIfReady)));
+        failure ->
+            failure.ifPresentOrElse(
+                cause -> failUnsentAttempts(job, cause),
+                () -> slots.forEach(Slot::runAttemptIfReady)));
   }
 
   private void failUnsentAttempts(LocalJob job, AttemptFailure failure) {
@@ -114,7 +124,8 @@ final class AttemptQueue {
       LocalJob job = queuedAttempts.element().job;
       Slot best = null;
       for (Slot slot : slots) {
-        if (slot.getAttempt() == null && (best == null || slot.rateReadiness(job) > best.rateReadiness(job))) {
+        if (slot.getAttempt() == null
+            && (best == null || slot.rateReadiness(job) > best.rateReadiness(job))) {
           best = slot;
         }
       }

@@ -1,23 +1,23 @@
 package dev.millrace.worker.daemon;
 
-import java.util.ArrayList;
-import dev.millrace.protocol.security.ClusterKeys;
-import dev.millrace.protocol.message.CoordinatorMessage;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.time.Duration;
-import dev.millrace.protocol.message.Heartbeat;
 import dev.millrace.protocol.config.HostPort;
+import dev.millrace.protocol.message.CoordinatorMessage;
+import dev.millrace.protocol.message.Heartbeat;
+import dev.millrace.protocol.message.Register;
+import dev.millrace.protocol.message.WorkerMessage;
+import dev.millrace.protocol.security.ClusterKeys;
+import dev.millrace.protocol.transport.MessageConnection;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import dev.millrace.protocol.transport.MessageConnection;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.millrace.protocol.message.Register;
-import java.util.concurrent.TimeUnit;
-import dev.millrace.protocol.message.WorkerMessage;
 
 /**
  * Finds the leading coordinator and stays registered with it. One thread serves each address, so a
@@ -47,8 +47,10 @@ final class CoordinatorLink {
   private final Handler handler;
   private final List<Thread> threads = new ArrayList<>();
 
-  // Every connection that has sent Register gets all later messages, as any may become the leader's.
-  private final List<MessageConnection<CoordinatorMessage, WorkerMessage>> connections = new CopyOnWriteArrayList<>();
+  // Every connection that has sent Register gets all later messages, as any may become the
+  // leader's.
+  private final List<MessageConnection<CoordinatorMessage, WorkerMessage>> connections =
+      new CopyOnWriteArrayList<>();
   private @Nullable MessageConnection<CoordinatorMessage, WorkerMessage> leader;
   private int leaderEpoch;
   private int unansweredHeartbeats;
@@ -61,7 +63,11 @@ final class CoordinatorLink {
 
   void start(List<HostPort> addresses, ClusterKeys keys) {
     for (HostPort address : addresses) {
-      threads.add(Thread.ofPlatform().daemon().name("coordinator-" + address).start(() -> maintainConnection(address, keys)));
+      threads.add(
+          Thread.ofPlatform()
+              .daemon()
+              .name("coordinator-" + address)
+              .start(() -> maintainConnection(address, keys)));
     }
   }
 
@@ -109,7 +115,8 @@ final class CoordinatorLink {
         }
         lastProblem = problem;
       }
-      LockSupport.parkNanos(startNanos + TimeUnit.MILLISECONDS.toNanos(retryMillis) - System.nanoTime());
+      LockSupport.parkNanos(
+          startNanos + TimeUnit.MILLISECONDS.toNanos(retryMillis) - System.nanoTime());
       retryMillis = Math.min(MAX_RETRY_MILLIS, retryMillis + retryMillis / 10);
     }
   }
@@ -127,7 +134,9 @@ final class CoordinatorLink {
     return false;
   }
 
-  private void register(MessageConnection<CoordinatorMessage, WorkerMessage> connection, HostPort address) throws IOException {
+  private void register(
+      MessageConnection<CoordinatorMessage, WorkerMessage> connection, HostPort address)
+      throws IOException {
     connection.setReceiveTimeout(RECEIVE_TIMEOUT);
     synchronized (lock) {
       if (closed) {
@@ -146,9 +155,14 @@ final class CoordinatorLink {
     int epoch = reply.getRegistered().getEpoch();
     synchronized (lock) {
       if (epoch < leaderEpoch || !connections.contains(connection)) {
-        throw new IOException("its epoch is " + epoch + ", and a leader of epoch " + leaderEpoch + " has replaced it");
+        throw new IOException(
+            "its epoch is "
+                + epoch
+                + ", and a leader of epoch "
+                + leaderEpoch
+                + " has replaced it");
       }
-      for (MessageConnection<CoordinatorMessage, WorkerMessage> other : connections) {
+      for (MessageConnection<CoordinatorMessage, WorkerMessage> other : List.copyOf(connections)) {
         if (!other.equals(connection)) {
           other.close();
           connections.remove(other);
@@ -162,7 +176,8 @@ final class CoordinatorLink {
     LOG.info("Registered with coordinator {} in epoch {}", address, epoch);
   }
 
-  private void receiveMessages(MessageConnection<CoordinatorMessage, WorkerMessage> connection) throws IOException {
+  private void receiveMessages(MessageConnection<CoordinatorMessage, WorkerMessage> connection)
+      throws IOException {
     while (true) {
       CoordinatorMessage message = receiveMessage(connection);
       synchronized (lock) {
@@ -175,7 +190,8 @@ final class CoordinatorLink {
     }
   }
 
-  private static CoordinatorMessage receiveMessage(MessageConnection<CoordinatorMessage, WorkerMessage> connection) throws IOException {
+  private static CoordinatorMessage receiveMessage(
+      MessageConnection<CoordinatorMessage, WorkerMessage> connection) throws IOException {
     CoordinatorMessage message = connection.receive();
     if (message.hasRefused()) {
       throw new IOException("it refused this worker: " + message.getRefused().getReason());
@@ -188,7 +204,9 @@ final class CoordinatorLink {
       connections.remove(connection);
       if (connection.equals(leader)) {
         leader = null;
-        threads.stream().filter(thread -> !thread.equals(Thread.currentThread())).forEach(LockSupport::unpark);
+        threads.stream()
+            .filter(thread -> !thread.equals(Thread.currentThread()))
+            .forEach(LockSupport::unpark);
       }
     }
   }

@@ -1,7 +1,7 @@
 package dev.millrace.worker.daemon;
 
-import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.config.ByteSizes;
+import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.FailureCause;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -9,12 +9,15 @@ import java.util.regex.Pattern;
 
 /** Describes the failures that the daemon observes itself. */
 final class Failures {
-  static final AttemptFailure CANCELLED = create(FailureCause.CANCELLED, "the attempt was cancelled");
+  static final AttemptFailure CANCELLED =
+      create(FailureCause.CANCELLED, "the attempt was cancelled");
 
   // What -XX:+ExitOnOutOfMemoryError prints before the JVM exits.
-  private static final Pattern OUT_OF_MEMORY = Pattern.compile("Terminating due to (java.lang.OutOfMemoryError.*)");
+  private static final Pattern OUT_OF_MEMORY =
+      Pattern.compile("Terminating due to (java.lang.OutOfMemoryError.*)");
   private static final int SIGNAL_EXIT_BASE = 128;
-  private static final Map<Integer, String> TERMINATION_SIGNALS = Map.of(1, "SIGHUP", 2, "SIGINT", 9, "SIGKILL", 15, "SIGTERM");
+  private static final Map<Integer, String> TERMINATION_SIGNALS =
+      Map.of(1, "SIGHUP", 2, "SIGINT", 9, "SIGKILL", 15, "SIGTERM");
 
   private Failures() {}
 
@@ -28,15 +31,23 @@ final class Failures {
     if (outOfMemory.find()) {
       return create(
           FailureCause.MEMORY_LIMIT,
-          "the task exceeded its memory limit of " + ByteSizes.formatBytes(taskMemoryBytes) + " (" + outOfMemory.group(1)
+          "the task exceeded its memory limit of "
+              + ByteSizes.formatBytes(taskMemoryBytes)
+              + " ("
+              + outOfMemory.group(1)
               + "); keep less data in memory, or raise the workers' --task-memory");
     }
     String signal = TERMINATION_SIGNALS.get(exitCode - SIGNAL_EXIT_BASE);
     if (signal != null) {
-      return create(FailureCause.EXECUTOR_KILLED, "the executor was killed by " + signal + ", which the worker did not send");
+      return create(
+          FailureCause.EXECUTOR_KILLED,
+          "the executor was killed by " + signal + ", which the worker did not send");
     }
     return create(
         FailureCause.EXECUTOR_EXIT,
-        "the executor exited with code " + exitCode + " during the task" + (output.isBlank() ? "; does the job call System.exit?" : ":\n" + output.strip()));
+        "the executor exited with code "
+            + exitCode
+            + " during the task"
+            + (output.isBlank() ? "; does the job call System.exit?" : ":\n" + output.strip()));
   }
 }

@@ -1,35 +1,35 @@
 package dev.millrace.worker.daemon;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
 import dev.millrace.protocol.message.Artifact;
-import dev.millrace.worker.disk.ArtifactCache;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.AttemptId;
-import com.google.protobuf.ByteString;
-import java.util.function.Consumer;
-import dev.millrace.worker.disk.DataDirectory;
 import dev.millrace.protocol.message.DefineJob;
-import java.util.concurrent.Executor;
 import dev.millrace.protocol.message.FailureCause;
-import java.nio.file.Files;
-import java.io.IOException;
-import com.google.protobuf.InvalidProtocolBufferException;
-import dev.millrace.worker.disk.InventoryFile;
 import dev.millrace.protocol.message.JobKey;
-import dev.millrace.worker.disk.JobPaths;
-import java.util.LinkedHashMap;
-import dev.millrace.worker.disk.LocalFiles;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import dev.millrace.protocol.message.OutputLost;
 import dev.millrace.protocol.message.Register;
+import dev.millrace.protocol.message.WorkerMessage;
+import dev.millrace.worker.disk.ArtifactCache;
+import dev.millrace.worker.disk.DataDirectory;
+import dev.millrace.worker.disk.InventoryFile;
+import dev.millrace.worker.disk.JobPaths;
+import dev.millrace.worker.disk.LocalFiles;
 import dev.millrace.worker.shuffle.ShuffleKeys;
 import dev.millrace.worker.shuffle.server.ShuffleServer;
+import java.io.IOException;
 import java.io.UncheckedIOException;
-import dev.millrace.protocol.message.WorkerMessage;
+import java.nio.file.Files;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The jobs on this worker, and the life cycle of their files. */
 final class JobTable {
@@ -47,7 +47,14 @@ final class JobTable {
   /** Runs inventory writes and deletions in order. */
   private final Executor diskThread;
 
-  JobTable(Object lock, DataDirectory disk, Executor diskThread, ArtifactCache.Source artifactSource, ShuffleServer shuffleServer, CoordinatorLink link, boolean isOffLoopback) {
+  JobTable(
+      Object lock,
+      DataDirectory disk,
+      Executor diskThread,
+      ArtifactCache.Source artifactSource,
+      ShuffleServer shuffleServer,
+      CoordinatorLink link,
+      boolean isOffLoopback) {
     this.lock = lock;
     this.disk = disk;
     this.diskThread = diskThread;
@@ -67,7 +74,10 @@ final class JobTable {
         definition.getJob(),
         key -> {
           ShuffleKeys keys = new ShuffleKeys(definition, isOffLoopback);
-          return new LocalJob(definition, disk.getJobPaths(key), shuffleServer.addJob(definition, keys, this::reportLostOutput));
+          return new LocalJob(
+              definition,
+              disk.getJobPaths(key),
+              shuffleServer.addJob(definition, keys, this::reportLostOutput));
         });
   }
 
@@ -115,7 +125,9 @@ final class JobTable {
     job.preparation = Thread.ofPlatform().daemon().name("job-preparation").start(preparation);
   }
 
-  /** Keeps a successful attempt's output, deletes all other files of the attempt, and reports it. */
+  /**
+   * Keeps a successful attempt's output, deletes all other files of the attempt, and reports it.
+   */
   void recordEndedAttempt(LocalJob job, AttemptEnded ended) {
     AttemptId attempt = ended.getAttempt();
     ByteString record = ended.hasResult() ? addFinishedAttempt(job, ended) : null;
@@ -162,7 +174,10 @@ final class JobTable {
     ByteString record = ended.toByteString();
     job.finishedAttempts.put(attempt, record);
     if (job.hasMapOutput(attempt)) {
-      job.outputs.addOutput(attempt, job.paths.getMapOutputFile(attempt), ended.getResult().getMap().getStoredBytes());
+      job.outputs.addOutput(
+          attempt,
+          job.paths.getMapOutputFile(attempt),
+          ended.getResult().getMap().getStoredBytes());
     }
     return record;
   }
@@ -171,7 +186,8 @@ final class JobTable {
     try {
       InventoryFile.appendAttempt(job.paths, record);
     } catch (IOException e) {
-      LOG.warn("A map output in {} will not survive a restart: {}", job.paths.directory(), e.toString());
+      LOG.warn(
+          "A map output in {} will not survive a restart: {}", job.paths.directory(), e.toString());
     }
   }
 
@@ -184,7 +200,8 @@ final class JobTable {
       }
       return Optional.empty();
     } catch (IOException | UncheckedIOException e) {
-      return Optional.of(Failures.create(FailureCause.WORKER_FAULT, "cannot store the job's files: " + e));
+      return Optional.of(
+          Failures.create(FailureCause.WORKER_FAULT, "cannot store the job's files: " + e));
     } catch (IllegalArgumentException e) {
       return Optional.of(Failures.create(FailureCause.INVALID_JOB, String.valueOf(e.getMessage())));
     }
@@ -200,12 +217,17 @@ final class JobTable {
     }
   }
 
-  /** Runs on a virtual thread, which must not take the lock: a stalled disk can block its carrier. */
+  /**
+   * Runs on a virtual thread, which must not take the lock: a stalled disk can block its carrier.
+   */
   private void reportLostOutput(OutputLost lost) {
     link.send(WorkerMessage.newBuilder().setOutputLost(lost));
     diskThread.execute(
         () -> {
-          LOG.warn("Lost the output of {}: {}", JobPaths.formatAttemptName(lost.getAttempt()), lost.getMessage());
+          LOG.warn(
+              "Lost the output of {}: {}",
+              JobPaths.formatAttemptName(lost.getAttempt()),
+              lost.getMessage());
           synchronized (lock) {
             discardFinishedAttempt(lost.getAttempt());
           }

@@ -3,8 +3,8 @@ package dev.millrace.worker.daemon;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.AttemptProgress;
-import org.jspecify.annotations.Nullable;
 import dev.millrace.protocol.message.StartAttempt;
+import org.jspecify.annotations.Nullable;
 
 /** An attempt that is queued on this worker or occupies a slot. */
 final class LocalAttempt {

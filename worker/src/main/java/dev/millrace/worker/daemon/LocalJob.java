@@ -1,15 +1,15 @@
 package dev.millrace.worker.daemon;
 
-import dev.millrace.protocol.message.AttemptId;
 import com.google.protobuf.ByteString;
+import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.JobKey;
-import dev.millrace.worker.shuffle.server.JobOutputs;
+import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.worker.disk.JobPaths;
+import dev.millrace.worker.shuffle.server.JobOutputs;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import dev.millrace.protocol.message.TaskKind;
 
 /** What this worker holds for one job. */
 final class LocalJob {
@@ -18,7 +18,9 @@ final class LocalJob {
   final JobOutputs outputs;
   final LocationList locations = new LocationList();
 
-  /** Each successful attempt's {@code AttemptEnded}, which is far smaller serialized than parsed. */
+  /**
+   * Each successful attempt's {@code AttemptEnded}, which is far smaller serialized than parsed.
+   */
   final Map<AttemptId, ByteString> finishedAttempts = new LinkedHashMap<>();
 
   /** The thread that is installing the job's files, if any. */

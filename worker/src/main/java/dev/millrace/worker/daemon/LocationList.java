@@ -1,12 +1,14 @@
 package dev.millrace.worker.daemon;
 
-import java.util.ArrayList;
-import java.util.List;
 import dev.millrace.protocol.message.LocationDelta;
 import dev.millrace.protocol.message.LocationRequest;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 
-/** The prefix of a job's location list that this worker has received, as the deltas that built it. */
+/**
+ * The prefix of a job's location list that this worker has received, as the deltas that built it.
+ */
 final class LocationList {
   private final List<LocationDelta> deltas = new ArrayList<>();
   private int sourceCount;
@@ -16,7 +18,11 @@ final class LocationList {
   Optional<LocationRequest> appendDelta(LocationDelta delta) {
     if (delta.getFirstSourceIndex() > sourceCount || delta.getFirstEntryIndex() > entryCount) {
       return Optional.of(
-          LocationRequest.newBuilder().setJob(delta.getJob()).setFirstSourceIndex(sourceCount).setFirstEntryIndex(entryCount).build());
+          LocationRequest.newBuilder()
+              .setJob(delta.getJob())
+              .setFirstSourceIndex(sourceCount)
+              .setFirstEntryIndex(entryCount)
+              .build());
     }
     deltas.add(delta);
     sourceCount = Math.max(sourceCount, delta.getFirstSourceIndex() + delta.getSourcesCount());

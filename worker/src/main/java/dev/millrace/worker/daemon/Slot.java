@@ -1,28 +1,27 @@
 package dev.millrace.worker.daemon;
 
+import com.google.protobuf.ByteString;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.AttemptResult;
-import com.google.protobuf.ByteString;
 import dev.millrace.protocol.message.ExecutorCommand;
-import dev.millrace.worker.process.ExecutorLauncher;
-import dev.millrace.worker.process.ExecutorProcess;
 import dev.millrace.protocol.message.ExecutorReport;
 import dev.millrace.protocol.message.FailureCause;
-import java.util.HashMap;
-import dev.millrace.worker.disk.JobPaths;
-import java.util.List;
 import dev.millrace.protocol.message.LocationDelta;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import dev.millrace.protocol.message.RunAttempt;
 import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.protocol.message.TaskLog;
-import java.util.concurrent.TimeUnit;
 import dev.millrace.protocol.message.WorkerMessage;
+import dev.millrace.worker.process.ExecutorLauncher;
+import dev.millrace.worker.process.ExecutorProcess;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Runs one attempt at a time in an executor, and replaces the executor whenever it exits.
@@ -92,7 +91,10 @@ final class Slot {
               output = executor.takeNativeOutput().toStringUtf8();
               handleExit(exitCode, output);
             }
-            LOG.info("An executor exited with code {}. {}", exitCode, output.replaceAll("\\p{Cntrl}+", " "));
+            LOG.info(
+                "An executor exited with code {}. {}",
+                exitCode,
+                output.replaceAll("\\p{Cntrl}+", " "));
           }
         });
   }
@@ -128,15 +130,20 @@ final class Slot {
     current.sentNanos = System.nanoTime();
     silentMillis = 0;
     forwardLocations();
-    
+
     executor.send(
-        ExecutorCommand.newBuilder().setRunAttempt(RunAttempt.newBuilder().setStart(current.start).setRepeated(current.isRepeated)));
+        ExecutorCommand.newBuilder()
+            .setRunAttempt(
+                RunAttempt.newBuilder().setStart(current.start).setRepeated(current.isRepeated)));
   }
 
   /** Brings a running reducer's location list up to date. */
   void forwardLocations() {
     LocalAttempt current = attempt;
-    if (current != null && current.isSent && !current.isCancelled && current.getId().getKind() == TaskKind.REDUCE) {
+    if (current != null
+        && current.isSent
+        && !current.isCancelled
+        && current.getId().getKind() == TaskKind.REDUCE) {
       List<LocationDelta> deltas = current.job.locations.getDeltas();
       for (int i = sentDeltaCounts.getOrDefault(current.job, 0); i < deltas.size(); i++) {
         executor.send(ExecutorCommand.newBuilder().setLocationDelta(deltas.get(i)));
@@ -172,7 +179,9 @@ final class Slot {
     endAttempt(AttemptEnded.newBuilder().setFailure(failure));
   }
 
-  /** Advances the timeouts. They count heartbeats, so a pause of the whole worker does not count. */
+  /**
+   * Advances the timeouts. They count heartbeats, so a pause of the whole worker does not count.
+   */
   void advanceTime(long elapsedMillis) {
     LocalAttempt current = attempt;
     if (state == State.STARTING) {
@@ -202,8 +211,12 @@ final class Slot {
     if (silentMillis > SUSPENSION_TIMEOUT_MILLIS && executor.isSuspended()) {
       return Failures.create(FailureCause.EXECUTOR_KILLED, "a signal suspended the executor");
     }
-    if (silentMillis > Math.max(MIN_SILENCE_TIMEOUT_MILLIS, current.job.definition.getNoProgressTimeoutMillis())) {
-      return Failures.create(FailureCause.NO_PROGRESS, "the executor did not respond for " + silentMillis / 1000 + " s");
+    if (silentMillis
+        > Math.max(
+            MIN_SILENCE_TIMEOUT_MILLIS, current.job.definition.getNoProgressTimeoutMillis())) {
+      return Failures.create(
+          FailureCause.NO_PROGRESS,
+          "the executor did not respond for " + silentMillis / 1000 + " s");
     }
     return null;
   }
@@ -272,12 +285,19 @@ final class Slot {
 
     LocalAttempt current = attempt;
     if (current != null && !hasStarted) {
-      failAttempt(Failures.create(FailureCause.WORKER_FAULT, "cannot start an executor: " + output.strip()));
+      failAttempt(
+          Failures.create(
+              FailureCause.WORKER_FAULT, "cannot start an executor: " + output.strip()));
     } else if (current != null && current.isSent) {
       AttemptFailure failure =
           Objects.requireNonNullElseGet(
-              current.pendingFailure, () -> Failures.describeExit(exitCode, output, launcher.getSettings().getTaskMemoryBytes()));
-      if (failure.getCause() == FailureCause.MEMORY_LIMIT && hasRunOtherJobs && !current.isCancelled) {
+              current.pendingFailure,
+              () ->
+                  Failures.describeExit(
+                      exitCode, output, launcher.getSettings().getTaskMemoryBytes()));
+      if (failure.getCause() == FailureCause.MEMORY_LIMIT
+          && hasRunOtherJobs
+          && !current.isCancelled) {
         current.isSent = false;
         current.isRepeated = true;
         current.pendingFailure = null;
@@ -296,13 +316,17 @@ final class Slot {
     if (current.isSent && state != State.STARTING) {
       sendTaskLog(current, executor.takeNativeOutput());
     }
-    ended.setAttempt(current.getId()).setElapsedMillis(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - current.assignedNanos));
+    ended
+        .setAttempt(current.getId())
+        .setElapsedMillis(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - current.assignedNanos));
     listener.onAttemptEnded(current, ended.build());
   }
 
   private void sendTaskLog(LocalAttempt current, ByteString text) {
     if (!text.isEmpty()) {
-      link.send(WorkerMessage.newBuilder().setTaskLog(TaskLog.newBuilder().setAttempt(current.getId()).setText(text)));
+      link.send(
+          WorkerMessage.newBuilder()
+              .setTaskLog(TaskLog.newBuilder().setAttempt(current.getId()).setText(text)));
     }
   }
 }

@@ -1,29 +1,29 @@
 package dev.millrace.worker.daemon;
 
-import java.util.concurrent.ThreadPoolExecutor;
+import dev.millrace.protocol.config.HostPort;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptFailure;
-import dev.millrace.protocol.security.ClusterKeys;
 import dev.millrace.protocol.message.CoordinatorMessage;
-import dev.millrace.worker.disk.DataDirectory;
-import dev.millrace.worker.process.ExecutorLauncher;
-import java.util.concurrent.ExecutorService;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.Heartbeat;
-import dev.millrace.protocol.config.HostPort;
-import java.io.IOException;
 import dev.millrace.protocol.message.JobKey;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.List;
 import dev.millrace.protocol.message.LocationDelta;
-import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
 import dev.millrace.protocol.message.Register;
 import dev.millrace.protocol.message.Registered;
-import dev.millrace.worker.shuffle.server.ShuffleServer;
 import dev.millrace.protocol.message.StartAttempt;
-import java.util.concurrent.TimeUnit;
 import dev.millrace.protocol.message.WorkerMessage;
+import dev.millrace.protocol.security.ClusterKeys;
+import dev.millrace.worker.disk.DataDirectory;
+import dev.millrace.worker.process.ExecutorLauncher;
+import dev.millrace.worker.shuffle.server.ShuffleServer;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /** Carries out the leader's commands, and reports this worker's state to it. Thread-safe. */
 public final class WorkerDaemon implements AutoCloseable {
@@ -36,7 +36,14 @@ public final class WorkerDaemon implements AutoCloseable {
   private final CoordinatorLink link = new CoordinatorLink(this, new LinkHandler());
   private final ArtifactDownloader downloader = new ArtifactDownloader(link);
   private final ExecutorService diskThread =
-      new ThreadPoolExecutor(1, 1, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), Thread.ofPlatform().daemon().name("disk").factory(), new ThreadPoolExecutor.DiscardPolicy());
+      new ThreadPoolExecutor(
+          1,
+          1,
+          0,
+          TimeUnit.SECONDS,
+          new LinkedBlockingQueue<>(),
+          Thread.ofPlatform().daemon().name("disk").factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
   private final JobTable jobs;
   private final AttemptQueue attempts;
   private volatile int heartbeatIntervalMillis = DEFAULT_HEARTBEAT_INTERVAL_MILLIS;
@@ -45,12 +52,26 @@ public final class WorkerDaemon implements AutoCloseable {
   private volatile boolean closed;
 
   /** Creates a daemon. {@code identity} holds the fields of a registration that never change. */
-  public WorkerDaemon(Register identity, DataDirectory disk, ShuffleServer shuffleServer, ExecutorLauncher launcher) {
+  public WorkerDaemon(
+      Register identity,
+      DataDirectory disk,
+      ShuffleServer shuffleServer,
+      ExecutorLauncher launcher) {
     this.identity = identity;
     this.disk = disk;
     this.shuffleServer = shuffleServer;
-    jobs = new JobTable(this, disk, diskThread, downloader, shuffleServer, link, launcher.getSettings().getOffLoopback());
-    attempts = new AttemptQueue(jobs, identity.getSlotCount(), listener -> new Slot(this, launcher, link, listener));
+    jobs =
+        new JobTable(
+            this,
+            disk,
+            diskThread,
+            downloader,
+            shuffleServer,
+            link,
+            launcher.getSettings().getOffLoopback());
+    attempts =
+        new AttemptQueue(
+            jobs, identity.getSlotCount(), listener -> new Slot(this, launcher, link, listener));
   }
 
   public synchronized void start(List<HostPort> coordinators, ClusterKeys keys) {
@@ -106,15 +127,21 @@ public final class WorkerDaemon implements AutoCloseable {
     if (job != null) {
       attempts.startAttempt(job, start);
     } else {
-      AttemptFailure failure = Failures.create(FailureCause.WORKER_FAULT, "the job is not defined on this worker");
-      link.send(WorkerMessage.newBuilder().setAttemptEnded(AttemptEnded.newBuilder().setAttempt(start.getAttempt()).setFailure(failure)));
+      AttemptFailure failure =
+          Failures.create(FailureCause.WORKER_FAULT, "the job is not defined on this worker");
+      link.send(
+          WorkerMessage.newBuilder()
+              .setAttemptEnded(
+                  AttemptEnded.newBuilder().setAttempt(start.getAttempt()).setFailure(failure)));
     }
   }
 
   private void applyLocationDelta(LocationDelta delta) {
     LocalJob job = jobs.findJob(delta.getJob());
     if (job != null) {
-      job.locations.appendDelta(delta).ifPresent(request -> link.send(WorkerMessage.newBuilder().setLocationRequest(request)));
+      job.locations
+          .appendDelta(delta)
+          .ifPresent(request -> link.send(WorkerMessage.newBuilder().setLocationRequest(request)));
       attempts.getSlots().forEach(Slot::forwardLocations);
     }
   }
@@ -126,8 +153,14 @@ public final class WorkerDaemon implements AutoCloseable {
     }
   }
 
+  private void setHeartbeatInterval(int intervalMillis) {
+    if (intervalMillis > 0) {
+      heartbeatIntervalMillis = intervalMillis;
+    }
+  }
+
   private void startSession(Registered registered) {
-    heartbeatIntervalMillis = Math.max(10, registered.getHeartbeatIntervalMillis());
+    setHeartbeatInterval(registered.getHeartbeatIntervalMillis());
     jobs.clearLocations();
     attempts.getSlots().forEach(Slot::resetLocations);
     downloader.resendRequests();
@@ -159,11 +192,12 @@ public final class WorkerDaemon implements AutoCloseable {
         case REGISTERED -> startSession(message.getRegistered());
         case DEFINE_JOB -> jobs.defineJob(message.getDefineJob());
         case START_ATTEMPT -> startAttempt(message.getStartAttempt());
-        case CANCEL_ATTEMPT -> attempts.cancelAttempt(message.getCancelAttempt());
+        case CANCEL_ATTEMPT -> attempts.cancelAttempt(message.getCancelAttempt().getAttempt());
         case LOCATION_DELTA -> applyLocationDelta(message.getLocationDelta());
-        case REMOVE_JOB -> removeJob(message.getRemoveJob());
+        case REMOVE_JOB -> removeJob(message.getRemoveJob().getJob());
         case ARTIFACT_CHUNK -> downloader.acceptChunk(message.getArtifactChunk());
-        case PING, REFUSED, BODY_NOT_SET -> {}
+        case PING -> setHeartbeatInterval(message.getPing().getHeartbeatIntervalMillis());
+        case REFUSED, BODY_NOT_SET -> {}
       }
     }
   }

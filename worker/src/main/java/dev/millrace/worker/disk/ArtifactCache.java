@@ -1,29 +1,29 @@
 package dev.millrace.worker.disk;
 
-import java.util.ArrayList;
 import dev.millrace.protocol.message.Artifact;
-import java.util.Comparator;
-import java.security.DigestOutputStream;
-import java.nio.file.attribute.FileTime;
-import java.nio.file.Files;
-import java.util.HexFormat;
+import dev.millrace.protocol.security.PrivateFiles;
 import java.io.IOException;
-import java.time.Instant;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.DigestOutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.io.OutputStream;
-import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
-import dev.millrace.protocol.security.PrivateFiles;
-import java.nio.file.StandardCopyOption;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Keeps recently used artifacts under their SHA-256. A job gets its own copies, verified as they are
- * made, so neither a task nor a disk fault can damage a later job's files. Thread-safe.
+ * Keeps recently used artifacts under their SHA-256. A job gets its own copies, verified as they
+ * are made, so neither a task nor a disk fault can damage a later job's files. Thread-safe.
  */
 public final class ArtifactCache {
   private static final Logger LOG = LoggerFactory.getLogger(ArtifactCache.class);
@@ -46,7 +46,8 @@ public final class ArtifactCache {
   public void installArtifact(Artifact artifact, JobPaths job, Source source) throws IOException {
     String name = artifact.getName();
     if (!name.matches("(?!\\.\\.?$)[^/\\x00]+") || !artifact.getSha256().matches("[0-9a-f]{64}")) {
-      throw new IllegalArgumentException("the artifact '" + name + "' has an invalid name or SHA-256");
+      throw new IllegalArgumentException(
+          "the artifact '" + name + "' has an invalid name or SHA-256");
     }
     Path cachedFile = directory.resolve(artifact.getSha256());
     Path temporaryFile = job.directory().resolve("artifact.new");
@@ -57,8 +58,10 @@ public final class ArtifactCache {
       addToCache(temporaryFile, cachedFile);
     }
     Files.setPosixFilePermissions(
-        temporaryFile, PosixFilePermissions.fromString(artifact.getExecutable() ? "r-x------" : "r--------"));
-    Files.move(temporaryFile, job.getArtifactDirectory().resolve(name), StandardCopyOption.ATOMIC_MOVE);
+        temporaryFile,
+        PosixFilePermissions.fromString(artifact.getExecutable() ? "r-x------" : "r--------"));
+    Files.move(
+        temporaryFile, job.getArtifactDirectory().resolve(name), StandardCopyOption.ATOMIC_MOVE);
   }
 
   private static boolean copyFromCache(Artifact artifact, Path cachedFile, Path target) {
@@ -70,7 +73,8 @@ public final class ArtifactCache {
     }
   }
 
-  private static boolean writeVerified(Artifact artifact, Source source, Path target) throws IOException {
+  private static boolean writeVerified(Artifact artifact, Source source, Path target)
+      throws IOException {
     MessageDigest digest;
     try {
       digest = MessageDigest.getInstance("SHA-256");

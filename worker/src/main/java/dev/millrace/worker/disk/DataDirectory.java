@@ -1,19 +1,20 @@
 package dev.millrace.worker.disk;
 
-import java.util.ArrayList;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.millrace.protocol.message.JobKey;
+import dev.millrace.protocol.security.PrivateFiles;
 import dev.millrace.protocol.transport.Closeables;
 import java.io.File;
+import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.io.IOException;
-import dev.millrace.protocol.message.JobKey;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.nio.file.Path;
-import dev.millrace.protocol.security.PrivateFiles;
-import java.nio.file.StandardOpenOption;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /**
  * A worker's exclusive hold on its data directory.
@@ -45,10 +46,15 @@ public final class DataDirectory implements AutoCloseable {
     Path lockFile = root.resolve("millrace-worker.lock");
     for (Path owned : List.of(JobPaths.getJobsDirectory(root), getArtifactDirectory(root))) {
       if (!Files.exists(lockFile) && Files.exists(owned)) {
-        throw new IOException(root + " is not a worker's data directory, and a worker would delete the content of " + owned + "; choose another directory");
+        throw new IOException(
+            root
+                + " is not a worker's data directory, and a worker would delete the content of "
+                + owned
+                + "; choose another directory");
       }
     }
-    FileChannel channel = FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    FileChannel channel =
+        FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     try {
       if (channel.tryLock() == null) {
         throw new IOException("another worker is using the data directory " + root);
@@ -79,7 +85,12 @@ public final class DataDirectory implements AutoCloseable {
       }
     } else if (!clusterId.equals(expectedId)) {
       throw new IOException(
-          "the data directory " + root + " belongs to cluster " + clusterId + ", but the coordinator leads cluster " + expectedId
+          "the data directory "
+              + root
+              + " belongs to cluster "
+              + clusterId
+              + ", but the coordinator leads cluster "
+              + expectedId
               + "; correct the coordinator addresses, or delete the directory");
     }
   }
@@ -141,7 +152,8 @@ public final class DataDirectory implements AutoCloseable {
       return; // Absent, or cut short by a crash.
     }
     if (!text.startsWith(FORMAT_PREFIX)) {
-      throw new IOException("the data directory " + root + " has an unknown format version; delete it");
+      throw new IOException(
+          "the data directory " + root + " has an unknown format version; delete it");
     }
     clusterId = text.substring(FORMAT_PREFIX.length()).strip();
   }

@@ -1,21 +1,21 @@
 package dev.millrace.worker.disk;
 
-import java.util.ArrayList;
-import dev.millrace.protocol.message.AttemptEnded;
-import java.nio.ByteBuffer;
 import com.google.protobuf.ByteString;
-import java.util.zip.CRC32C;
+import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.DefineJob;
+import dev.millrace.protocol.security.PrivateFiles;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.io.IOException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
-import dev.millrace.protocol.security.PrivateFiles;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
+import java.util.zip.CRC32C;
 
 /**
  * The append-only file from which a restarted worker recovers a job's map outputs: the job's {@code
@@ -51,7 +51,8 @@ public final class InventoryFile {
     if (records.isEmpty()) {
       throw new IOException(paths.getInventoryFile() + " has no valid record");
     }
-    try (FileChannel channel = FileChannel.open(paths.getInventoryFile(), StandardOpenOption.WRITE)) {
+    try (FileChannel channel =
+        FileChannel.open(paths.getInventoryFile(), StandardOpenOption.WRITE)) {
       channel.truncate(content.position());
     }
     Map<Path, AttemptEnded> attemptsByFile = new LinkedHashMap<>();
@@ -67,7 +68,8 @@ public final class InventoryFile {
         LocalFiles.deleteRecursively(entry);
       }
     }
-    return new RecoveredJob(DefineJob.parseFrom(records.getFirst()), List.copyOf(attemptsByFile.values()));
+    return new RecoveredJob(
+        DefineJob.parseFrom(records.getFirst()), List.copyOf(attemptsByFile.values()));
   }
 
   private static byte[] encodeRecord(ByteString message) {

@@ -2,14 +2,15 @@ package dev.millrace.worker.disk;
 
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.JobKey;
-import java.nio.file.Path;
 import dev.millrace.protocol.message.TaskKind;
+import java.nio.file.Path;
 import java.util.UUID;
 
 /** The paths of one job's files in a data directory, on which a worker and its executors agree. */
 public record JobPaths(Path directory) {
   public static JobPaths of(Path dataDirectory, JobKey job) {
-    return new JobPaths(getJobsDirectory(dataDirectory).resolve(new UUID(job.getHigh(), job.getLow()).toString()));
+    return new JobPaths(
+        getJobsDirectory(dataDirectory).resolve(new UUID(job.getHigh(), job.getLow()).toString()));
   }
 
   static Path getJobsDirectory(Path dataDirectory) {
@@ -18,7 +19,12 @@ public record JobPaths(Path directory) {
 
   /** Returns a name that is unique within the job, such as {@code map-3-e2-a0}. */
   public static String formatAttemptName(AttemptId attempt) {
-    return (attempt.getKind() == TaskKind.MAP ? "map-" : "reduce-") + attempt.getTaskIndex() + "-e" + attempt.getEpoch() + "-a" + attempt.getNumber();
+    return (attempt.getKind() == TaskKind.MAP ? "map-" : "reduce-")
+        + attempt.getTaskIndex()
+        + "-e"
+        + attempt.getEpoch()
+        + "-a"
+        + attempt.getNumber();
   }
 
   public Path getArtifactDirectory() {

@@ -1,14 +1,14 @@
 package dev.millrace.worker.disk;
 
-import java.nio.file.Files;
 import java.io.IOException;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import java.util.stream.Stream;
-import java.io.UncheckedIOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Operations on the worker's own directories. */
 public final class LocalFiles {
@@ -23,8 +23,8 @@ public final class LocalFiles {
   }
 
   /**
-   * Deletes as much of {@code path} as it can, including directories that a task made read-only, and
-   * logs the rest. It follows no link.
+   * Deletes as much of {@code path} as it can, including directories that a task made read-only,
+   * and logs the rest. It follows no link.
    */
   public static void deleteRecursively(Path path) {
     try {

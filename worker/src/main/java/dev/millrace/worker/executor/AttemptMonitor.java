@@ -1,11 +1,11 @@
 package dev.millrace.worker.executor;
 
+import dev.millrace.engine.task.TaskProgress;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.ExecutorReport;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
-import dev.millrace.engine.task.TaskProgress;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Reports the running attempt's progress and enforces its limits. Time is counted in ticks of the
@@ -65,7 +65,8 @@ final class AttemptMonitor {
     for (long tick = 0; attempt.equals(currentAttempt); tick++) {
       TaskProgress progress = attempt.getTaskProgress();
       attempt.reportProgress(progress);
-      if (progress != null && (progress.isFetching() || progress.activityCount() != activityCount)) {
+      if (progress != null
+          && (progress.isFetching() || progress.activityCount() != activityCount)) {
         activityCount = progress.activityCount();
         stalledMillis = 0;
       } else if (timeoutMillis > 0 && stalledMillis >= timeoutMillis) {
@@ -74,7 +75,9 @@ final class AttemptMonitor {
       if (tick >= nextCheckTick) {
         nextCheckTick = tick + checkResources(attempt);
       }
-      if (attempt.isCancelled() && cancelledTicks++ > 1 && !ThreadStacks.isInitializingClass(taskThread)) {
+      if (attempt.isCancelled()
+          && cancelledTicks++ > 1
+          && !ThreadStacks.isInitializingClass(taskThread)) {
         attempt.interruptIfRunning(taskThread);
       }
       waitForTick();
@@ -86,14 +89,21 @@ final class AttemptMonitor {
   /** Returns the number of ticks until the next check. */
   private long checkResources(RunningAttempt attempt) {
     long startNanos = System.nanoTime();
-    limits.findBreach(attempt.job.paths.getScratchDirectory(attempt.getId())).ifPresent(failure -> abortAttempt(attempt, failure));
+    limits
+        .findBreach(attempt.job.paths.getScratchDirectory(attempt.getId()))
+        .ifPresent(failure -> abortAttempt(attempt, failure));
     long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
-    return Math.clamp(elapsedMillis * RESOURCE_CHECK_TIME_DIVISOR / TICK_MILLIS, RESOURCE_CHECK_TICKS, 10 * RESOURCE_CHECK_TICKS);
+    return Math.clamp(
+        elapsedMillis * RESOURCE_CHECK_TIME_DIVISOR / TICK_MILLIS,
+        RESOURCE_CHECK_TICKS,
+        10 * RESOURCE_CHECK_TICKS);
   }
 
   private static void abortAttempt(RunningAttempt attempt, AttemptFailure failure) {
     attempt.reportOutcome(
-        ExecutorReport.newBuilder().setFailure(failure).setReplacementReason("its attempt ended with " + failure.getCause()));
+        ExecutorReport.newBuilder()
+            .setFailure(failure)
+            .setReplacementReason("its attempt ended with " + failure.getCause()));
   }
 
   private static void waitForTick() {

@@ -1,13 +1,14 @@
 package dev.millrace.worker.executor;
 
 import dev.millrace.worker.process.ExecutorLauncher;
-import java.util.List;
 import dev.millrace.worker.process.ProcFiles;
+import java.util.List;
 
 /** The processes that tasks have started, orphans included: the rest of this executor's session. */
 final class ChildProcesses {
   private final long executorPid = ProcessHandle.current().pid();
-  private final long watchdogPid = Long.parseLong(System.getenv().getOrDefault(ExecutorLauncher.WATCHDOG_PID_VARIABLE, "0"));
+  private final long watchdogPid =
+      Long.parseLong(System.getenv().getOrDefault(ExecutorLauncher.WATCHDOG_PID_VARIABLE, "0"));
 
   // Listing a session reads all of /proc, which executors that start no process never pay for.
   private volatile boolean isUsed;
@@ -40,6 +41,8 @@ final class ChildProcesses {
     if (!isUsed) {
       return List.of();
     }
-    return ProcFiles.listSession(executorPid).stream().filter(pid -> pid != executorPid && pid != watchdogPid).toList();
+    return ProcFiles.listSession(executorPid).stream()
+        .filter(pid -> pid != executorPid && pid != watchdogPid)
+        .toList();
   }
 }

@@ -1,12 +1,12 @@
 package dev.millrace.worker.executor;
 
+import dev.millrace.engine.program.JobSettings;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.ExecutorSettings;
 import dev.millrace.worker.disk.JobPaths;
-import dev.millrace.engine.program.JobSettings;
+import dev.millrace.worker.shuffle.ShuffleKeys;
 import dev.millrace.worker.shuffle.client.LocationTable;
 import java.nio.file.Path;
-import dev.millrace.worker.shuffle.ShuffleKeys;
 
 /** What an executor knows of one job. */
 final class ExecutorJob {

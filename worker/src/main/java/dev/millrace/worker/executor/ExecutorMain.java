@@ -1,25 +1,25 @@
 package dev.millrace.worker.executor;
 
-import dev.millrace.worker.process.BoundedOutput;
-import java.io.BufferedInputStream;
-import java.nio.channels.Channels;
-import java.io.DataInputStream;
 import dev.millrace.protocol.message.ExecutorCommand;
 import dev.millrace.protocol.message.ExecutorReport;
 import dev.millrace.protocol.message.ExecutorSettings;
-import dev.millrace.protocol.transport.Frames;
-import java.util.function.Function;
-import java.util.HashMap;
-import java.io.IOException;
 import dev.millrace.protocol.message.JobKey;
-import java.util.Map;
+import dev.millrace.protocol.message.RunAttempt;
+import dev.millrace.protocol.transport.Frames;
 import dev.millrace.protocol.transport.MessageSender;
-import java.util.Objects;
+import dev.millrace.worker.process.BoundedOutput;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
 import java.io.PrintStream;
 import java.net.ProtocolException;
-import dev.millrace.protocol.message.RunAttempt;
-import java.nio.channels.SocketChannel;
 import java.net.UnixDomainSocketAddress;
+import java.nio.channels.Channels;
+import java.nio.channels.SocketChannel;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
 
 /** Connects to the worker's socket, whose path is the only argument, and obeys its commands. */
 public final class ExecutorMain {
@@ -31,8 +31,12 @@ public final class ExecutorMain {
     PrintStream nativeError = System.err;
     try (SocketChannel channel = SocketChannel.open(UnixDomainSocketAddress.of(arguments[0]))) {
       BoundedOutput taskOutput = new BoundedOutput(TASK_OUTPUT_PART_BYTES);
-      MessageSender<ExecutorReport> reports = MessageSender.start(Channels.newOutputStream(channel), channel);
-      obeyCommands(new DataInputStream(new BufferedInputStream(Channels.newInputStream(channel))), reports, taskOutput);
+      MessageSender<ExecutorReport> reports =
+          MessageSender.start(Channels.newOutputStream(channel), channel);
+      obeyCommands(
+          new DataInputStream(new BufferedInputStream(Channels.newInputStream(channel))),
+          reports,
+          taskOutput);
     } catch (IOException | RuntimeException | Error e) {
       e.printStackTrace(nativeError);
     } finally {
@@ -40,27 +44,36 @@ public final class ExecutorMain {
     }
   }
 
-  private static void obeyCommands(DataInputStream input, MessageSender<ExecutorReport> reports, BoundedOutput taskOutput)
+  private static void obeyCommands(
+      DataInputStream input, MessageSender<ExecutorReport> reports, BoundedOutput taskOutput)
       throws IOException {
     ExecutorSettings settings = readCommand(input).getSettings();
     TaskThread taskThread = new TaskThread(settings, reports::send, taskOutput);
     taskThread.start();
-reports.send(ExecutorReport.newBuilder().setReady(true).build());
+    reports.send(ExecutorReport.newBuilder().setReady(true).build());
     Map<JobKey, ExecutorJob> jobs = new HashMap<>();
     Function<JobKey, ExecutorJob> getJob = key -> Objects.requireNonNull(jobs.get(key));
     while (true) {
       ExecutorCommand command = readCommand(input);
       switch (command.getBodyCase()) {
-        case DEFINE_JOB -> jobs.put(command.getDefineJob().getJob(), new ExecutorJob(command.getDefineJob(), settings));
+        case DEFINE_JOB ->
+            jobs.put(
+                command.getDefineJob().getJob(), new ExecutorJob(command.getDefineJob(), settings));
         case RUN_ATTEMPT -> {
           RunAttempt run = command.getRunAttempt();
           taskThread.submitAttempt(getJob.apply(run.getStart().getAttempt().getJob()), run);
         }
         case CANCEL_ATTEMPT -> taskThread.cancelAttempt(command.getCancelAttempt());
-        case LOCATION_DELTA -> getJob.apply(command.getLocationDelta().getJob()).locations.applyDelta(command.getLocationDelta());
+        case LOCATION_DELTA ->
+            getJob
+                .apply(command.getLocationDelta().getJob())
+                .locations
+                .applyDelta(command.getLocationDelta());
         case RESET_LOCATIONS -> getJob.apply(command.getResetLocations()).locations.resetList();
-        case REMOVE_JOB -> taskThread.submitRemoval(Objects.requireNonNull(jobs.remove(command.getRemoveJob())));
-        case SETTINGS, BODY_NOT_SET -> throw new ProtocolException("unexpected command " + command.getBodyCase());
+        case REMOVE_JOB ->
+            taskThread.submitRemoval(Objects.requireNonNull(jobs.remove(command.getRemoveJob())));
+        case SETTINGS, BODY_NOT_SET ->
+            throw new ProtocolException("unexpected command " + command.getBodyCase());
       }
     }
   }

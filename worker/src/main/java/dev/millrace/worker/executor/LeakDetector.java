@@ -1,7 +1,7 @@
 package dev.millrace.worker.executor;
 
-import java.util.Arrays;
 import dev.millrace.protocol.config.ByteSizes;
+import java.util.Arrays;
 import java.util.Optional;
 
 /** Finds what user code has left in this JVM. Each result is a reason to replace the executor. */
@@ -18,13 +18,18 @@ final class LeakDetector {
   /** Cheap enough to call after each attempt. Also catches idle threads of a leaked pool. */
   Optional<String> findExcessThreads() {
     int threadCount = taskThreads.activeCount();
-    return threadCount > MAX_THREAD_COUNT ? Optional.of("tasks left " + threadCount + " threads running") : Optional.empty();
+    return threadCount > MAX_THREAD_COUNT
+        ? Optional.of("tasks left " + threadCount + " threads running")
+        : Optional.empty();
   }
 
-  /** Looks for a thread that is inside user code. Storage clients keep threads too, legitimately. */
+  /**
+   * Looks for a thread that is inside user code. Storage clients keep threads too, legitimately.
+   */
   Optional<String> findLeakedThread() {
     for (Thread thread : ThreadStacks.listThreads(taskThreads)) {
-      if (!thread.equals(Thread.currentThread()) && Arrays.stream(thread.getStackTrace()).anyMatch(ThreadStacks::isUserFrame)) {
+      if (!thread.equals(Thread.currentThread())
+          && Arrays.stream(thread.getStackTrace()).anyMatch(ThreadStacks::isUserFrame)) {
         return Optional.of("a job left a thread running");
       }
     }

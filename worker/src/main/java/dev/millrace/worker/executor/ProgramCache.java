@@ -1,12 +1,12 @@
 package dev.millrace.worker.executor;
 
+import dev.millrace.engine.loader.ProgramLoader;
+import dev.millrace.engine.program.JobProgram;
+import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.protocol.message.Artifact;
 import java.nio.file.Files;
-import dev.millrace.engine.program.JobProgram;
-import java.util.LinkedHashMap;
 import java.nio.file.Path;
-import dev.millrace.engine.loader.ProgramLoader;
-import dev.millrace.engine.program.TaskFailure;
+import java.util.LinkedHashMap;
 
 /** The loaded programs of the jobs that ran most recently. Used by the task thread only. */
 final class ProgramCache {
@@ -43,6 +43,7 @@ final class ProgramCache {
         throw new TaskFailure(TaskFailure.Kind.WORKER_FAULT, file + " was deleted or modified");
       }
     }
-    return loader.loadProgram(job.settings, job.definition.getProgram().getParametersMap(), directory);
+    return loader.loadProgram(
+        job.settings, job.definition.getProgram().getParametersMap(), directory);
   }
 }

@@ -1,15 +1,15 @@
 package dev.millrace.worker.executor;
 
-import java.util.Arrays;
-import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.config.ByteSizes;
+import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.ExecutorSettings;
 import dev.millrace.protocol.message.FailureCause;
+import dev.millrace.worker.process.ProcFiles;
 import java.io.File;
 import java.nio.file.Files;
-import java.util.Optional;
 import java.nio.file.Path;
-import dev.millrace.worker.process.ProcFiles;
+import java.util.Arrays;
+import java.util.Optional;
 
 /** Checks the memory and disk space that neither the JVM's heap limit nor the engine can see. */
 final class ResourceLimits {
@@ -26,12 +26,29 @@ final class ResourceLimits {
 
   Optional<AttemptFailure> findBreach(Path scratchDirectory) {
     long memoryLimitBytes = settings.getTaskMemoryBytes();
-    return checkLimit(FailureCause.MEMORY_LIMIT, "memory in child processes", children.measureMemoryBytes(), memoryLimitBytes)
-        .or(() -> checkLimit(FailureCause.MEMORY_LIMIT, "heap and native memory", ProcFiles.readAnonymousBytes(ProcessHandle.current().pid()), memoryLimitBytes + NON_HEAP_ALLOWANCE_BYTES))
-        .or(() -> checkLimit(FailureCause.SCRATCH_LIMIT, "scratch space", measureFileBytes(scratchDirectory.toFile()), settings.getScratchLimitBytes()));
+    return checkLimit(
+            FailureCause.MEMORY_LIMIT,
+            "memory in child processes",
+            children.measureMemoryBytes(),
+            memoryLimitBytes)
+        .or(
+            () ->
+                checkLimit(
+                    FailureCause.MEMORY_LIMIT,
+                    "heap and native memory",
+                    ProcFiles.readAnonymousBytes(ProcessHandle.current().pid()),
+                    memoryLimitBytes + NON_HEAP_ALLOWANCE_BYTES))
+        .or(
+            () ->
+                checkLimit(
+                    FailureCause.SCRATCH_LIMIT,
+                    "scratch space",
+                    measureFileBytes(scratchDirectory.toFile()),
+                    settings.getScratchLimitBytes()));
   }
 
-  private static Optional<AttemptFailure> checkLimit(FailureCause cause, String resource, long usedBytes, long limitBytes) {
+  private static Optional<AttemptFailure> checkLimit(
+      FailureCause cause, String resource, long usedBytes, long limitBytes) {
     if (usedBytes <= limitBytes) {
       return Optional.empty();
     }
@@ -40,7 +57,11 @@ final class ResourceLimits {
         TaskMessages.createFailure(
             cause,
             "the task used %s of %s, and the limit is %s (the workers' %s)"
-                .formatted(ByteSizes.formatBytes(usedBytes), resource, ByteSizes.formatBytes(limitBytes), option)));
+                .formatted(
+                    ByteSizes.formatBytes(usedBytes),
+                    resource,
+                    ByteSizes.formatBytes(limitBytes),
+                    option)));
   }
 
   /** Uses {@link File}, which treats a file that the task deletes meanwhile as empty. */
@@ -49,6 +70,8 @@ final class ResourceLimits {
       return 0;
     }
     File[] entries = file.listFiles();
-    return entries == null ? file.length() : Arrays.stream(entries).mapToLong(ResourceLimits::measureFileBytes).sum();
+    return entries == null
+        ? file.length()
+        : Arrays.stream(entries).mapToLong(ResourceLimits::measureFileBytes).sum();
   }
 }

@@ -1,32 +1,32 @@
 package dev.millrace.worker.executor;
 
-import dev.millrace.worker.disk.JobPaths;
-import dev.millrace.protocol.message.AttemptId;
-import dev.millrace.protocol.message.AttemptPhase;
-import dev.millrace.protocol.message.AttemptProgress;
-import dev.millrace.worker.process.BoundedOutput;
 import com.google.protobuf.ByteString;
-import dev.millrace.worker.shuffle.client.ConnectionPool;
-import java.util.function.Consumer;
-import dev.millrace.protocol.message.DefineJob;
-import dev.millrace.protocol.message.ExecutorReport;
-import dev.millrace.protocol.message.FetchFailed;
-import dev.millrace.storage.InputSplit;
 import dev.millrace.engine.program.JobProgram;
-import dev.millrace.protocol.MapFingerprint;
+import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.task.MapTask;
-import org.jspecify.annotations.Nullable;
-import dev.millrace.worker.shuffle.client.PartitionFetcher;
 import dev.millrace.engine.task.ReduceTask;
-import dev.millrace.protocol.message.RunAttempt;
-import dev.millrace.storage.StoragePath;
 import dev.millrace.engine.task.Task;
 import dev.millrace.engine.task.TaskDefinition;
-import dev.millrace.engine.program.TaskFailure;
-import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.engine.task.TaskProgress;
 import dev.millrace.engine.task.TaskResources;
 import dev.millrace.engine.task.TaskResult;
+import dev.millrace.protocol.MapFingerprint;
+import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.AttemptPhase;
+import dev.millrace.protocol.message.AttemptProgress;
+import dev.millrace.protocol.message.DefineJob;
+import dev.millrace.protocol.message.ExecutorReport;
+import dev.millrace.protocol.message.FetchFailed;
+import dev.millrace.protocol.message.RunAttempt;
+import dev.millrace.protocol.message.TaskKind;
+import dev.millrace.storage.InputSplit;
+import dev.millrace.storage.StoragePath;
+import dev.millrace.worker.disk.JobPaths;
+import dev.millrace.worker.process.BoundedOutput;
+import dev.millrace.worker.shuffle.client.ConnectionPool;
+import dev.millrace.worker.shuffle.client.PartitionFetcher;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One attempt in this executor. It sends nothing after its outcome. Thread-safe. */
 final class RunningAttempt implements PartitionFetcher.Listener {
@@ -40,7 +40,11 @@ final class RunningAttempt implements PartitionFetcher.Listener {
   private volatile boolean cancelled;
   private boolean ended;
 
-  RunningAttempt(ExecutorJob job, RunAttempt command, Consumer<ExecutorReport> reports, BoundedOutput taskOutput) {
+  RunningAttempt(
+      ExecutorJob job,
+      RunAttempt command,
+      Consumer<ExecutorReport> reports,
+      BoundedOutput taskOutput) {
     this.job = job;
     this.command = command;
     this.reports = reports;
@@ -55,16 +59,33 @@ final class RunningAttempt implements PartitionFetcher.Listener {
   TaskResult runTask(JobProgram program, TaskResources resources, ConnectionPool connections) {
     DefineJob definition = job.definition;
     int taskIndex = getId().getTaskIndex();
-    String stagedFileName = JobPaths.formatAttemptName(getId()) + (command.getRepeated() ? "-repeated" : "");
-StoragePath stagedFile = StoragePath.parse(definition.getAttemptDirectoryUri()).resolve(stagedFileName);
+    String stagedFileName =
+        JobPaths.formatAttemptName(getId()) + (command.getRepeated() ? "-repeated" : "");
+    StoragePath stagedFile =
+        StoragePath.parse(definition.getAttemptDirectoryUri()).resolve(stagedFileName);
     TaskDefinition taskDefinition =
-        new TaskDefinition(program, job.settings, job.keys.getEncoding(), taskIndex, definition.getReducerCount(), stagedFile);
+        new TaskDefinition(
+            program,
+            job.settings,
+            job.keys.getEncoding(),
+            taskIndex,
+            definition.getReducerCount(),
+            stagedFile);
     if (getId().getKind() == TaskKind.MAP) {
       InputSplit split = TaskMessages.toSplit(command.getStart().getSplitList());
-      return runCancellably(new MapTask(taskDefinition, resources, split, definition.getMaxBadRecords(), job.paths.getMapOutputFile(getId())));
+      return runCancellably(
+          new MapTask(
+              taskDefinition,
+              resources,
+              split,
+              definition.getMaxBadRecords(),
+              job.paths.getMapOutputFile(getId())));
     }
-    ReduceTask reduce = new ReduceTask(taskDefinition, resources, definition.getMapCount(), MapFingerprint::computeTerm);
-    try (PartitionFetcher started = new PartitionFetcher(taskIndex, job.locations, connections, job.keys, reduce, this)) {
+    ReduceTask reduce =
+        new ReduceTask(
+            taskDefinition, resources, definition.getMapCount(), MapFingerprint::computeTerm);
+    try (PartitionFetcher started =
+        new PartitionFetcher(taskIndex, job.locations, connections, job.keys, reduce, this)) {
       fetcher = started;
       task = reduce;
       started.start();
@@ -74,7 +95,9 @@ StoragePath stagedFile = StoragePath.parse(definition.getAttemptDirectoryUri()).
       if (e.getKind() != TaskFailure.Kind.CANCELLED || cause == null) {
         throw e;
       }
-      throw cause instanceof RuntimeException unchecked ? unchecked : new IllegalStateException(cause);
+      throw cause instanceof RuntimeException unchecked
+          ? unchecked
+          : new IllegalStateException(cause);
     }
   }
 
@@ -135,7 +158,12 @@ StoragePath stagedFile = StoragePath.parse(definition.getAttemptDirectoryUri()).
   @Override
   public void onSourceFailure(String sourceWorkerId, String message) {
     sendReport(
-        ExecutorReport.newBuilder().setFetchFailed(FetchFailed.newBuilder().setReporter(getId()).setSourceWorkerId(sourceWorkerId).setMessage(message)));
+        ExecutorReport.newBuilder()
+            .setFetchFailed(
+                FetchFailed.newBuilder()
+                    .setReporter(getId())
+                    .setSourceWorkerId(sourceWorkerId)
+                    .setMessage(message)));
   }
 
   @Override

@@ -1,22 +1,22 @@
 package dev.millrace.worker.executor;
 
-import java.io.PrintWriter;
-import java.io.StringWriter;
-import java.util.ArrayList;
+import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.engine.task.TaskResult;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.AttemptResult;
 import dev.millrace.protocol.message.FailureCause;
-import dev.millrace.storage.InputFile;
 import dev.millrace.protocol.message.InputRange;
-import dev.millrace.storage.InputSplit;
-import java.util.List;
 import dev.millrace.protocol.message.MapResult;
 import dev.millrace.protocol.message.ReduceResult;
 import dev.millrace.protocol.message.ShuffleTotals;
 import dev.millrace.protocol.message.StagedFile;
+import dev.millrace.storage.InputFile;
+import dev.millrace.storage.InputSplit;
 import dev.millrace.storage.StoragePath;
-import dev.millrace.engine.program.TaskFailure;
-import dev.millrace.engine.task.TaskResult;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Converts between the protocol's messages and the engine's types. */
 final class TaskMessages {
@@ -28,7 +28,11 @@ final class TaskMessages {
     List<InputSplit.Range> converted = new ArrayList<>();
     for (InputRange range : ranges) {
       InputFile file =
-          new InputFile(StoragePath.parse(range.getUri()), range.getFileId(), range.getFileLength(), range.getModificationTimeNanos());
+          new InputFile(
+              StoragePath.parse(range.getUri()),
+              range.getFileId(),
+              range.getFileLength(),
+              range.getModificationTimeNanos());
       converted.add(new InputSplit.Range(file, range.getOffset(), range.getLength()));
     }
     return new InputSplit(converted);
@@ -42,20 +46,27 @@ final class TaskMessages {
     failure.printStackTrace(new PrintWriter(trace));
     // Both causes spend the retry limit, so an error that recurs ends the job.
     return createFailure(
-        failure instanceof OutOfMemoryError ? FailureCause.MEMORY_LIMIT : FailureCause.EXECUTOR_EXIT,
+        failure instanceof OutOfMemoryError
+            ? FailureCause.MEMORY_LIMIT
+            : FailureCause.EXECUTOR_EXIT,
         "the executor failed: " + trace);
   }
 
   static AttemptFailure createFailure(FailureCause cause, String message) {
     return AttemptFailure.newBuilder()
         .setCause(cause)
-        .setMessage(message.length() > MAX_MESSAGE_LENGTH ? message.substring(0, MAX_MESSAGE_LENGTH) + "..." : message)
+        .setMessage(
+            message.length() > MAX_MESSAGE_LENGTH
+                ? message.substring(0, MAX_MESSAGE_LENGTH) + "..."
+                : message)
         .build();
   }
 
   static AttemptResult.Builder toResult(TaskResult result) {
     AttemptResult.Builder message =
-        AttemptResult.newBuilder().putAllCounters(result.counters()).putAllPhaseNanos(result.phaseNanos());
+        AttemptResult.newBuilder()
+            .putAllCounters(result.counters())
+            .putAllPhaseNanos(result.phaseNanos());
     if (result.output() != null) {
       message.setOutput(toStagedFile(result.output()));
     }
@@ -87,10 +98,19 @@ final class TaskMessages {
   }
 
   private static ShuffleTotals toTotals(dev.millrace.engine.segment.ShuffleTotals totals) {
-    return ShuffleTotals.newBuilder().setRecordCount(totals.recordCount()).setByteCount(totals.byteCount()).setChecksum(totals.checksum()).build();
+    return ShuffleTotals.newBuilder()
+        .setRecordCount(totals.recordCount())
+        .setByteCount(totals.byteCount())
+        .setChecksum(totals.checksum())
+        .build();
   }
 
   private static StagedFile toStagedFile(TaskResult.StagedFile file) {
-    return StagedFile.newBuilder().setName(file.name()).setLength(file.length()).setCrc32C(file.crc32c()).setRecordCount(file.recordCount()).build();
+    return StagedFile.newBuilder()
+        .setName(file.name())
+        .setLength(file.length())
+        .setCrc32C(file.crc32c())
+        .setRecordCount(file.recordCount())
+        .build();
   }
 }

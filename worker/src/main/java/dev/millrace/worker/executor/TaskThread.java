@@ -1,30 +1,31 @@
 package dev.millrace.worker.executor;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.millrace.engine.memory.TaskMemory;
+import dev.millrace.engine.program.JobProgram;
+import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.engine.task.TaskResources;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.AttemptResult;
-import java.util.concurrent.BlockingQueue;
-import dev.millrace.worker.process.BoundedOutput;
-import dev.millrace.worker.shuffle.client.ConnectionPool;
-import java.util.function.Consumer;
 import dev.millrace.protocol.message.ExecutorReport;
 import dev.millrace.protocol.message.ExecutorSettings;
-import dev.millrace.worker.disk.JobPaths;
-import dev.millrace.engine.program.JobProgram;
-import java.util.concurrent.LinkedBlockingQueue;
-import dev.millrace.worker.disk.LocalFiles;
-import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import java.io.PrintStream;
-import dev.millrace.storage.RoutingStorage;
 import dev.millrace.protocol.message.RunAttempt;
-import dev.millrace.worker.shuffle.ShuffleLimits;
+import dev.millrace.storage.RoutingStorage;
 import dev.millrace.storage.Storage;
-import dev.millrace.engine.program.TaskFailure;
-import dev.millrace.engine.memory.TaskMemory;
-import dev.millrace.engine.task.TaskResources;
+import dev.millrace.worker.disk.JobPaths;
+import dev.millrace.worker.disk.LocalFiles;
+import dev.millrace.worker.process.BoundedOutput;
+import dev.millrace.worker.shuffle.ShuffleLimits;
+import dev.millrace.worker.shuffle.client.ConnectionPool;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Runs attempts and unloads ended jobs, in order, on the one thread that calls user code. */
 final class TaskThread {
@@ -46,7 +47,8 @@ final class TaskThread {
   private boolean hasRunSinceCleanup;
   private volatile @Nullable RunningAttempt latestAttempt;
 
-  TaskThread(ExecutorSettings settings, Consumer<ExecutorReport> reports, BoundedOutput taskOutput) {
+  TaskThread(
+      ExecutorSettings settings, Consumer<ExecutorReport> reports, BoundedOutput taskOutput) {
     this.settings = settings;
     this.reports = reports;
     this.taskOutput = taskOutput;
@@ -56,7 +58,8 @@ final class TaskThread {
 
   void start() {
     thread.start();
-    createThread(Thread.currentThread().getThreadGroup(), "monitor", monitor::monitorAttempts).start();
+    createThread(Thread.currentThread().getThreadGroup(), "monitor", monitor::monitorAttempts)
+        .start();
   }
 
   void submitAttempt(ExecutorJob job, RunAttempt command) {
@@ -77,8 +80,8 @@ final class TaskThread {
         () -> {
           programs.closeProgram(job);
           children.killAll();
-connections.closeIdleConnections(ShuffleLimits.CLIENT_IDLE_TIMEOUT);
-leakDetector.findLeakedThread().ifPresent(this::waitForReplacement);
+          connections.closeIdleConnections(ShuffleLimits.CLIENT_IDLE_TIMEOUT);
+          leakDetector.findLeakedThread().ifPresent(this::waitForReplacement);
         });
   }
 
@@ -105,7 +108,8 @@ leakDetector.findLeakedThread().ifPresent(this::waitForReplacement);
   private void runActions() {
     while (true) {
       try {
-        Runnable action = actions.poll(ShuffleLimits.CLIENT_IDLE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        Runnable action =
+            actions.poll(ShuffleLimits.CLIENT_IDLE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
         if (action != null) {
           action.run();
         } else if (hasRunSinceCleanup) {
@@ -120,7 +124,8 @@ leakDetector.findLeakedThread().ifPresent(this::waitForReplacement);
   private void runAttempt(RunningAttempt attempt) {
     hasRunSinceCleanup = true;
     thread.setName(JobPaths.formatAttemptName(attempt.getId()));
-    PrintStream stream = new PrintStream(taskOutput, true, UTF_8); // A task may close or replace it.
+    PrintStream stream =
+        new PrintStream(taskOutput, true, UTF_8); // A task may close or replace it.
     System.setOut(stream);
     System.setErr(stream);
     monitor.setAttempt(attempt);
@@ -152,8 +157,10 @@ leakDetector.findLeakedThread().ifPresent(this::waitForReplacement);
     }
     JobProgram program = programs.getProgram(attempt.job);
     long startupNanos = System.nanoTime() - startNanos;
-    TaskResources resources = new TaskResources(storage, memory, scratchDirectory, settings.getScratchLimitBytes());
-    return TaskMessages.toResult(attempt.runTask(program, resources, connections)).putPhaseNanos("startup", startupNanos);
+    TaskResources resources =
+        new TaskResources(storage, memory, scratchDirectory, settings.getScratchLimitBytes());
+    return TaskMessages.toResult(attempt.runTask(program, resources, connections))
+        .putPhaseNanos("startup", startupNanos);
   }
 
   private void releaseIdleResources() {
@@ -163,7 +170,9 @@ leakDetector.findLeakedThread().ifPresent(this::waitForReplacement);
     leakDetector.findLeakedMemory().ifPresent(this::waitForReplacement);
   }
 
-  /** Never returns, so the worker knows that an attempt which it sends meanwhile has not started. */
+  /**
+   * Never returns, so the worker knows that an attempt which it sends meanwhile has not started.
+   */
   private void waitForReplacement(String reason) {
     reports.accept(ExecutorReport.newBuilder().setReplacementReason(reason).build());
     while (true) {

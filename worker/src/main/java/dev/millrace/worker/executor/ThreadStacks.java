@@ -1,10 +1,10 @@
 package dev.millrace.worker.executor;
 
-import java.util.Arrays;
 import dev.millrace.protocol.message.AttemptFailure;
-import java.util.stream.Collectors;
 import dev.millrace.protocol.message.FailureCause;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /** Determines from stack traces what a task's threads are doing. */
 final class ThreadStacks {
@@ -24,7 +24,8 @@ final class ThreadStacks {
 
   /** An interrupt would make such a class unusable for every later attempt. */
   static boolean isInitializingClass(Thread thread) {
-    return Arrays.stream(thread.getStackTrace()).anyMatch(frame -> frame.getMethodName().equals("<clinit>"));
+    return Arrays.stream(thread.getStackTrace())
+        .anyMatch(frame -> frame.getMethodName().equals("<clinit>"));
   }
 
   /** Explains a stall. It is the task's fault unless the engine is waiting for storage or disk. */
@@ -32,17 +33,27 @@ final class ThreadStacks {
     String duration = stalledMillis < 10_000 ? stalledMillis + " ms" : stalledMillis / 1000 + " s";
     for (Thread thread : listThreads(taskThread.getThreadGroup())) {
       StackTraceElement[] stack = thread.getStackTrace();
-      List<String> innerClasses = Arrays.stream(stack).takeWhile(frame -> !isUserFrame(frame)).map(StackTraceElement::getClassName).toList();
+      List<String> innerClasses =
+          Arrays.stream(stack)
+              .takeWhile(frame -> !isUserFrame(frame))
+              .map(StackTraceElement::getClassName)
+              .toList();
       if (innerClasses.stream().anyMatch(name -> name.startsWith("dev.millrace.storage."))) {
-        return TaskMessages.createFailure(FailureCause.STORAGE_UNAVAILABLE, "storage did not respond for " + duration);
+        return TaskMessages.createFailure(
+            FailureCause.STORAGE_UNAVAILABLE, "storage did not respond for " + duration);
       }
       if (innerClasses.stream().anyMatch(name -> name.startsWith("dev.millrace.engine."))
           && innerClasses.getFirst().matches("sun\\.nio\\.(fs\\..*|ch\\..*FileDispatcher.*)")) {
-        return TaskMessages.createFailure(FailureCause.WORKER_FAULT, "the local disk did not respond for " + duration);
+        return TaskMessages.createFailure(
+            FailureCause.WORKER_FAULT, "the local disk did not respond for " + duration);
       }
     }
     String frames =
-        Arrays.stream(taskThread.getStackTrace()).limit(MAX_SHOWN_FRAMES).map(frame -> "\n    at " + frame).collect(Collectors.joining());
-    return TaskMessages.createFailure(FailureCause.NO_PROGRESS, "the task made no progress for " + duration + frames);
+        Arrays.stream(taskThread.getStackTrace())
+            .limit(MAX_SHOWN_FRAMES)
+            .map(frame -> "\n    at " + frame)
+            .collect(Collectors.joining());
+    return TaskMessages.createFailure(
+        FailureCause.NO_PROGRESS, "the task made no progress for " + duration + frames);
   }
 }

@@ -1,7 +1,7 @@
 package dev.millrace.worker.process;
 
-import java.io.ByteArrayOutputStream;
 import com.google.protobuf.ByteString;
+import java.io.ByteArrayOutputStream;
 import java.io.OutputStream;
 
 /** Keeps the start and the end of what is written to it, and omits the middle. Thread-safe. */
@@ -52,7 +52,8 @@ public final class BoundedOutput extends OutputStream {
       return text.concat(ByteString.copyFrom(tailRing, 0, (int) tailBytes));
     }
     int start = (int) (tailBytes % tailRing.length);
-    return text.concat(ByteString.copyFromUtf8("\n[" + (tailBytes - tailRing.length) + " bytes omitted]\n"))
+    return text.concat(
+            ByteString.copyFromUtf8("\n[" + (tailBytes - tailRing.length) + " bytes omitted]\n"))
         .concat(ByteString.copyFrom(tailRing, start, tailRing.length - start))
         .concat(ByteString.copyFrom(tailRing, 0, start));
   }

@@ -1,15 +1,15 @@
 package dev.millrace.worker.process;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.stream.Collectors;
 import dev.millrace.protocol.message.ExecutorSettings;
 import java.io.File;
-import java.nio.file.Files;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.nio.file.Path;
+import java.util.stream.Collectors;
 
 /** Builds the command line and environment of executors, and starts them. */
 public final class ExecutorLauncher {
@@ -26,7 +26,9 @@ public final class ExecutorLauncher {
    */
   private static final String WATCHDOG_SCRIPT =
       "exec 3<&0 </dev/null; (read -r line <&3; kill -s KILL -- $$ -$$) >/dev/null 2>&1 & "
-          + "export " + WATCHDOG_PID_VARIABLE + "=$!; exec \"$@\" 3<&-";
+          + "export "
+          + WATCHDOG_PID_VARIABLE
+          + "=$!; exec \"$@\" 3<&-";
 
   private final ExecutorSettings settings;
   private final List<String> command = new ArrayList<>();
@@ -53,7 +55,9 @@ public final class ExecutorLauncher {
     arguments.add(socketFile.toString());
     ProcessBuilder builder = new ProcessBuilder(arguments).redirectErrorStream(true);
     Map<String, String> environment = builder.environment();
-    environment.keySet().removeIf(name -> name.startsWith("MILLRACE_") && !name.startsWith("MILLRACE_KERBEROS_"));
+    environment
+        .keySet()
+        .removeIf(name -> name.startsWith("MILLRACE_") && !name.startsWith("MILLRACE_KERBEROS_"));
     environment.put("LC_ALL", "C.UTF-8"); // The only way to set the JVM's file name encoding.
     environment.put("TZ", "UTC");
     environment.putIfAbsent("MALLOC_ARENA_MAX", "2");

@@ -1,23 +1,24 @@
 package dev.millrace.worker.process;
 
-import java.io.BufferedInputStream;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
-import java.nio.channels.Channels;
-import dev.millrace.protocol.transport.Closeables;
-import java.io.DataInputStream;
-import java.time.Duration;
 import dev.millrace.protocol.message.ExecutorCommand;
 import dev.millrace.protocol.message.ExecutorReport;
 import dev.millrace.protocol.message.ExecutorSettings;
+import dev.millrace.protocol.transport.Closeables;
 import dev.millrace.protocol.transport.Frames;
+import dev.millrace.protocol.transport.MessageSender;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import org.slf4j.LoggerFactory;
-import dev.millrace.protocol.transport.MessageSender;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
+import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.time.Duration;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** One executor JVM, from its start to its exit. Thread-safe; no method blocks. */
 public final class ExecutorProcess {
@@ -41,7 +42,10 @@ public final class ExecutorProcess {
 
   /** Starts the process in the background. */
   public void start(ExecutorLauncher launcher, Listener listener) {
-    Thread.ofPlatform().daemon().name("executor-reader").start(() -> listener.onExit(superviseProcess(launcher, listener)));
+    Thread.ofPlatform()
+        .daemon()
+        .name("executor-reader")
+        .start(() -> listener.onExit(superviseProcess(launcher, listener)));
   }
 
   public void send(ExecutorCommand.Builder command) {
@@ -72,7 +76,11 @@ public final class ExecutorProcess {
       Process child = launcher.startProcess(socket.getFile());
       started = child;
       setProcess(child);
-      outputReader = Thread.ofPlatform().daemon().name("executor-output").start(() -> drainOutput(child, socket));
+      outputReader =
+          Thread.ofPlatform()
+              .daemon()
+              .name("executor-output")
+              .start(() -> drainOutput(child, socket));
       try (SocketChannel channel = socket.acceptExecutor()) {
         exchangeMessages(channel, launcher.getSettings(), listener);
       }
@@ -84,7 +92,8 @@ public final class ExecutorProcess {
       }
     }
     try {
-      int exitCode = started == null || outputReader == null ? -1 : waitForExit(started, outputReader);
+      int exitCode =
+          started == null || outputReader == null ? -1 : waitForExit(started, outputReader);
       if (sender == null) {
         Thread.sleep(FAILED_START_DELAY);
       }
@@ -101,10 +110,13 @@ public final class ExecutorProcess {
     }
   }
 
-  private void exchangeMessages(SocketChannel channel, ExecutorSettings settings, Listener listener) throws IOException {
-    DataInputStream input = new DataInputStream(new BufferedInputStream(Channels.newInputStream(channel)));
+  private void exchangeMessages(SocketChannel channel, ExecutorSettings settings, Listener listener)
+      throws IOException {
+    DataInputStream input =
+        new DataInputStream(new BufferedInputStream(Channels.newInputStream(channel)));
     // A failure to send must not close the channel while reports are still unread.
-    try (MessageSender<ExecutorCommand> commands = MessageSender.start(Channels.newOutputStream(channel), channel::shutdownOutput)) {
+    try (MessageSender<ExecutorCommand> commands =
+        MessageSender.start(Channels.newOutputStream(channel), channel::shutdownOutput)) {
       sender = commands;
       send(ExecutorCommand.newBuilder().setSettings(settings));
       while (true) {
@@ -124,7 +136,8 @@ public final class ExecutorProcess {
   }
 
   private void drainOutput(Process started, ExecutorSocket socket) {
-    try (socket; InputStream output = started.getInputStream()) {
+    try (socket;
+        InputStream output = started.getInputStream()) {
       output.transferTo(nativeOutput);
     } catch (IOException e) {
       LoggerFactory.getLogger(ExecutorProcess.class).debug("Cannot read an executor's output", e);

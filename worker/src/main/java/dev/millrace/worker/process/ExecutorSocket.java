@@ -1,14 +1,14 @@
 package dev.millrace.worker.process;
 
 import dev.millrace.protocol.transport.Closeables;
-import java.nio.file.Files;
-import java.io.IOException;
 import dev.millrace.worker.disk.LocalFiles;
-import java.nio.file.Path;
-import java.nio.channels.ServerSocketChannel;
-import java.nio.channels.SocketChannel;
+import java.io.IOException;
 import java.net.StandardProtocolFamily;
 import java.net.UnixDomainSocketAddress;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
 
 /**
  * A Unix domain socket that accepts one executor and is then removed. It is in a private temporary

@@ -1,11 +1,12 @@
 package dev.millrace.worker.process;
 
-import java.util.ArrayList;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -15,13 +16,16 @@ public final class ProcFiles {
   // Indexes of the fields of /proc/PID/stat that follow the command name; see proc_pid_stat(5).
   private static final int STATE_INDEX = 0;
   private static final int SESSION_INDEX = 3;
-  private static final Pattern PRIVATE_MEMORY = Pattern.compile("(?:Pss_Anon|Pss_Shmem|SwapPss): +([0-9]+) kB");
+  private static final Pattern PRIVATE_MEMORY =
+      Pattern.compile("(?:Pss_Anon|Pss_Shmem|SwapPss): +([0-9]+) kB");
 
   private ProcFiles() {}
 
   /** Returns whether a signal or a debugger has suspended the process. */
   public static boolean isSuspended(long pid) {
-    return readStatFields(pid).filter(fields -> fields[STATE_INDEX].equalsIgnoreCase("T")).isPresent();
+    return readStatFields(pid)
+        .filter(fields -> fields[STATE_INDEX].equalsIgnoreCase("T"))
+        .isPresent();
   }
 
   /** Returns the live processes of a session. The cost grows with the machine's process count. */
@@ -33,7 +37,8 @@ public final class ProcFiles {
       if (Character.isDigit(name.charAt(0))) {
         long pid = Long.parseLong(name);
         readStatFields(pid)
-            .filter(fields -> fields[SESSION_INDEX].equals(session) && !fields[STATE_INDEX].equals("Z"))
+            .filter(
+                fields -> fields[SESSION_INDEX].equals(session) && !fields[STATE_INDEX].equals("Z"))
             .ifPresent(_ -> pids.add(pid));
       }
     }
@@ -42,13 +47,19 @@ public final class ProcFiles {
 
   /** Returns the memory that no file backs. Pages that forked processes share count once in all. */
   public static long readAnonymousBytes(long pid) {
-    return PRIVATE_MEMORY.matcher(readFile(pid, "smaps_rollup")).results().mapToLong(match -> Long.parseLong(match.group(1)) << 10).sum();
+    return PRIVATE_MEMORY
+        .matcher(readFile(pid, "smaps_rollup"))
+        .results()
+        .mapToLong(match -> Long.parseLong(match.group(1)) << 10)
+        .sum();
   }
 
   private static Optional<String[]> readStatFields(long pid) {
     String text = readFile(pid, "stat");
     int nameEnd = text.lastIndexOf(") ");
-    return nameEnd < 0 ? Optional.empty() : Optional.of(text.substring(nameEnd + 2).split(" ", SESSION_INDEX + 2));
+    return nameEnd < 0
+        ? Optional.empty()
+        : Optional.of(text.substring(nameEnd + 2).split(" ", SESSION_INDEX + 2));
   }
 
   private static String readFile(long pid, String name) {

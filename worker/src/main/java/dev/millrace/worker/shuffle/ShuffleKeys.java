@@ -1,14 +1,14 @@
 package dev.millrace.worker.shuffle;
 
 import com.google.protobuf.ByteString;
+import dev.millrace.engine.segment.SegmentEncoding;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.FetchRequest;
 import dev.millrace.protocol.message.JobKey;
-import javax.crypto.Mac;
-import java.security.MessageDigest;
-import dev.millrace.protocol.security.Secrets;
-import dev.millrace.engine.segment.SegmentEncoding;
 import dev.millrace.protocol.message.SignedRequest;
+import dev.millrace.protocol.security.Secrets;
+import java.security.MessageDigest;
+import javax.crypto.Mac;
 
 /** The keys that one job's shuffle secret yields. Thread-safe. */
 public final class ShuffleKeys {

@@ -1,13 +1,13 @@
 package dev.millrace.worker.shuffle.client;
 
+import dev.millrace.protocol.message.ShuffleSource;
 import dev.millrace.protocol.transport.Closeables;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import dev.millrace.protocol.message.ShuffleSource;
-import java.net.Socket;
 
 /** An executor's idle shuffle connections: at most one for each source. Thread-safe. */
 public final class ConnectionPool implements AutoCloseable {
@@ -33,7 +33,8 @@ public final class ConnectionPool implements AutoCloseable {
   /** Closes the connections that have been idle for at least {@code timeout}. */
   public synchronized void closeIdleConnections(Duration timeout) {
     long nowNanos = System.nanoTime();
-    for (Iterator<IdleConnection> iterator = connections.values().iterator(); iterator.hasNext(); ) {
+    for (Iterator<IdleConnection> iterator = connections.values().iterator();
+        iterator.hasNext(); ) {
       IdleConnection connection = iterator.next();
       if (nowNanos - connection.idleSinceNanos() >= timeout.toNanos()) {
         Closeables.closeQuietly(connection.socket());

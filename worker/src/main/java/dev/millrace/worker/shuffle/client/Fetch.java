@@ -1,25 +1,25 @@
 package dev.millrace.worker.shuffle.client;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.BitSet;
-import java.io.ByteArrayOutputStream;
-import dev.millrace.protocol.transport.Closeables;
 import dev.millrace.engine.segment.CorruptSegmentException;
+import dev.millrace.engine.segment.SegmentSink;
+import dev.millrace.protocol.message.FetchRequest;
+import dev.millrace.protocol.message.ShuffleSource;
+import dev.millrace.protocol.transport.Closeables;
+import dev.millrace.protocol.transport.Frames;
+import dev.millrace.worker.shuffle.ShuffleKeys;
+import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
-import dev.millrace.protocol.message.FetchRequest;
-import dev.millrace.protocol.transport.Frames;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import org.jspecify.annotations.Nullable;
 import java.net.ProtocolException;
 import java.net.Proxy;
-import dev.millrace.engine.segment.SegmentSink;
-import dev.millrace.worker.shuffle.ShuffleKeys;
-import dev.millrace.protocol.message.ShuffleSource;
 import java.net.Socket;
 import java.net.SocketException;
+import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** One request to one source. One thread runs it; any thread may observe or abort it. */
 final class Fetch {
@@ -98,7 +98,8 @@ final class Fetch {
     return stream == null || stream.isWaiting();
   }
 
-  private void exchangeMessages(Socket connection, ByteArrayOutputStream frame, ConnectionPool pool, SegmentSink sink)
+  private void exchangeMessages(
+      Socket connection, ByteArrayOutputStream frame, ConnectionPool pool, SegmentSink sink)
       throws IOException {
     try {
       setSocket(connection);
@@ -131,7 +132,9 @@ final class Fetch {
     DataInputStream input = new DataInputStream(stream);
     String refusal = input.readUTF();
     if (!refusal.isEmpty()) {
-      throw new ProtocolException("the source refused the request: " + refusal.substring(0, Math.min(200, refusal.length())));
+      throw new ProtocolException(
+          "the source refused the request: "
+              + refusal.substring(0, Math.min(200, refusal.length())));
     }
     int mapCount = request.getMapIndexesCount();
     int count = 0;
@@ -147,7 +150,8 @@ final class Fetch {
       }
     }
     if (count < mapCount) {
-      throw new ProtocolException("the source lacks " + (mapCount - count) + " requested map outputs");
+      throw new ProtocolException(
+          "the source lacks " + (mapCount - count) + " requested map outputs");
     }
   }
 }

@@ -1,12 +1,12 @@
 package dev.millrace.worker.shuffle.client;
 
+import dev.millrace.protocol.message.FetchRequest;
+import dev.millrace.worker.shuffle.ShuffleLimits;
 import java.util.ArrayList;
 import java.util.Collections;
-import dev.millrace.protocol.message.FetchRequest;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.millrace.worker.shuffle.ShuffleLimits;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 
 /** Decides which maps one reducer requests next, and from which source. Does no I/O. */
 final class FetchPlan {
@@ -77,11 +77,14 @@ final class FetchPlan {
 
   /** Returns a request for the maps that are still needed from {@code source}, or null if none. */
   @Nullable Fetch createFetch(SourceState source) {
-    int[] mapIndexes = new int[Math.min(source.pendingMaps.size(), ShuffleLimits.MAX_MAPS_PER_REQUEST)];
+    int[] mapIndexes =
+        new int[Math.min(source.pendingMaps.size(), ShuffleLimits.MAX_MAPS_PER_REQUEST)];
     int count = 0;
     while (source.pendingMaps.size() > 0 && count < mapIndexes.length) {
       int mapIndex = source.pendingMaps.removeLast();
-      if (!isFetched[mapIndex] && requestedSources[mapIndex] == null && locations.getSourceId(mapIndex) == source.id) {
+      if (!isFetched[mapIndex]
+          && requestedSources[mapIndex] == null
+          && locations.getSourceId(mapIndex) == source.id) {
         requestedSources[mapIndex] = source;
         mapIndexes[count++] = mapIndex;
       }
@@ -90,7 +93,9 @@ final class FetchPlan {
       return null;
     }
     FetchRequest.Builder request =
-        requestTemplate.toBuilder().setSourceWorkerId(source.source.getWorkerId()).setVerify(source.needsVerification);
+        requestTemplate.toBuilder()
+            .setSourceWorkerId(source.source.getWorkerId())
+            .setVerify(source.needsVerification);
     for (int i = count - 1; i >= 0; i--) {
       request
           .addMapIndexes(mapIndexes[i])
@@ -134,7 +139,10 @@ final class FetchPlan {
   }
 
   private void queueSourceIfReady(SourceState source, long tick) {
-    if (!source.isQueued && source.fetch == null && tick >= source.retryTick && isWorthRequesting(source)) {
+    if (!source.isQueued
+        && source.fetch == null
+        && tick >= source.retryTick
+        && isWorthRequesting(source)) {
       source.isQueued = true;
       readySources.add(source);
     }
@@ -144,6 +152,8 @@ final class FetchPlan {
   private boolean isWorthRequesting(SourceState source) {
     int mapCount = source.pendingMaps.size();
     return mapCount > 0
-        && (locations.shouldFetchEagerly() || fetchedCount == 0 || mapCount * getMeanSegmentBytes() >= MIN_REQUEST_BYTES);
+        && (locations.shouldFetchEagerly()
+            || fetchedCount == 0
+            || mapCount * getMeanSegmentBytes() >= MIN_REQUEST_BYTES);
   }
 }

@@ -1,13 +1,13 @@
 package dev.millrace.worker.shuffle.client;
 
+import dev.millrace.protocol.message.LocationDelta;
+import dev.millrace.protocol.message.ShuffleSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
-import dev.millrace.protocol.message.LocationDelta;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import dev.millrace.protocol.message.ShuffleSource;
 
 /**
  * Where each of a job's map outputs is: the result of applying the coordinator's location list. Its
@@ -38,10 +38,14 @@ public final class LocationTable {
 
   /** Applies the new part of {@code delta}, which may overlap the list but leaves no gap. */
   public synchronized void applyDelta(LocationDelta delta) {
-    for (int i = listedSourceIds.size() - delta.getFirstSourceIndex(); i < delta.getSourcesCount(); i++) {
+    for (int i = listedSourceIds.size() - delta.getFirstSourceIndex();
+        i < delta.getSourcesCount();
+        i++) {
       listedSourceIds.add(idsBySource.computeIfAbsent(delta.getSources(i), this::assignSourceId));
     }
-    for (int i = listedEntryCount - delta.getFirstEntryIndex(); i < delta.getMapIndexesCount(); i++) {
+    for (int i = listedEntryCount - delta.getFirstEntryIndex();
+        i < delta.getMapIndexesCount();
+        i++) {
       int mapIndex = delta.getMapIndexes(i);
       int sourceIndex = delta.getSourceIndexes(i);
       locatedMapCount += (sourceIndex < 0 ? 0 : 1) - (sourceIds[mapIndex] == NO_SOURCE ? 0 : 1);

@@ -1,14 +1,14 @@
 package dev.millrace.worker.shuffle.client;
 
-import dev.millrace.protocol.message.AttemptProgress;
 import dev.millrace.engine.segment.CorruptSegmentException;
+import dev.millrace.engine.segment.SegmentSink;
+import dev.millrace.protocol.message.AttemptProgress;
 import dev.millrace.protocol.message.FetchRequest;
+import dev.millrace.protocol.message.SourceWait;
+import dev.millrace.worker.shuffle.ShuffleKeys;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import dev.millrace.engine.segment.SegmentSink;
-import dev.millrace.worker.shuffle.ShuffleKeys;
-import dev.millrace.protocol.message.SourceWait;
 
 /**
  * Delivers every map's segment of one partition to a sink. It never gives up: it retries and
@@ -52,20 +52,33 @@ public final class PartitionFetcher implements AutoCloseable {
   private boolean closed;
 
   public PartitionFetcher(
-      int partition, LocationTable locations, ConnectionPool pool, ShuffleKeys keys, SegmentSink sink, Listener listener) {
+      int partition,
+      LocationTable locations,
+      ConnectionPool pool,
+      ShuffleKeys keys,
+      SegmentSink sink,
+      Listener listener) {
     this.locations = locations;
     this.pool = pool;
     this.keys = keys;
     this.sink = sink;
     this.listener = listener;
-    plan = new FetchPlan(locations, FetchRequest.newBuilder().setPartition(partition).setEncrypted(keys.isEncrypted()).build());
+    plan =
+        new FetchPlan(
+            locations,
+            FetchRequest.newBuilder()
+                .setPartition(partition)
+                .setEncrypted(keys.isEncrypted())
+                .build());
   }
 
   /** Starts fetching in the background. A location table serves one fetcher at a time. */
   public void start() {
     synchronized (locations) {
-      if (closed) { return; }
-locations.setChangeListener(this::applyLocationChanges);
+      if (closed) {
+        return;
+      }
+      locations.setChangeListener(this::applyLocationChanges);
       applyLocationChanges();
     }
     timer.start();
@@ -94,8 +107,10 @@ locations.setChangeListener(this::applyLocationChanges);
   @Override
   public void close() {
     synchronized (locations) {
-      if (closed) { return; }
-closed = true;
+      if (closed) {
+        return;
+      }
+      closed = true;
       locations.setChangeListener(null);
       fetches.values().forEach(Fetch::abort);
     }
@@ -109,8 +124,10 @@ closed = true;
   }
 
   private void startFetches() {
-    boolean isSmall = plan.getFetchedCount() > 0 && plan.getMeanSegmentBytes() < LARGE_SEGMENT_BYTES;
-    int concurrency = (isSmall ? SMALL_REQUEST_CONCURRENCY : LARGE_REQUEST_CONCURRENCY) + stalledCount;
+    boolean isSmall =
+        plan.getFetchedCount() > 0 && plan.getMeanSegmentBytes() < LARGE_SEGMENT_BYTES;
+    int concurrency =
+        (isSmall ? SMALL_REQUEST_CONCURRENCY : LARGE_REQUEST_CONCURRENCY) + stalledCount;
     while (!closed && fetches.size() < Math.min(concurrency, MAX_CONCURRENCY)) {
       SourceState source = plan.takeReadySource();
       if (source == null) {
@@ -196,7 +213,8 @@ closed = true;
       stalledCount++;
     }
     if (source.silentTicks >= (source.failureCount == 0 ? SILENCE_REPORT_TICKS : STALL_TICKS)) {
-      reportSource(source, "no bytes arrived for " + 1000L * source.silentTicks / TICKS_PER_SECOND + " ms");
+      reportSource(
+          source, "no bytes arrived for " + 1000L * source.silentTicks / TICKS_PER_SECOND + " ms");
     }
     // A new connection escapes TCP's backoff. The timeout grows so that a slow source can finish.
     if (source.silentTicks >= SILENCE_TIMEOUT_TICKS * (source.failureCount + 1)) {

@@ -1,8 +1,8 @@
 package dev.millrace.worker.shuffle.client;
 
-import java.util.concurrent.atomic.AtomicLong;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Buffers a response without locking. One thread reads; any thread may observe how many bytes have

@@ -1,7 +1,7 @@
 package dev.millrace.worker.shuffle.client;
 
-import org.jspecify.annotations.Nullable;
 import dev.millrace.protocol.message.ShuffleSource;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One reducer's dealings with one source. Times are in ticks of the fetcher's timer, which does not

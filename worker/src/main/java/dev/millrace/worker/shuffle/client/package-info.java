@@ -1,4 +1,7 @@
-/** Fetches one partition's segments for a reducer, inside its executor. Each request runs on a virtual thread; decisions are made under the monitor of the job's {@code LocationTable}. */
+/**
+ * Fetches one partition's segments for a reducer, inside its executor. Each request runs on a
+ * virtual thread; decisions are made under the monitor of the job's {@code LocationTable}.
+ */
 @NullMarked
 package dev.millrace.worker.shuffle.client;
 

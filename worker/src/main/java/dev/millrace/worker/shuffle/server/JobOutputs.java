@@ -1,17 +1,17 @@
 package dev.millrace.worker.shuffle.server;
 
+import dev.millrace.engine.segment.SegmentEncoding;
 import dev.millrace.protocol.message.AttemptId;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.FetchRequest;
+import dev.millrace.protocol.message.OutputLost;
+import dev.millrace.worker.shuffle.ShuffleKeys;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
-import dev.millrace.protocol.message.OutputLost;
-import java.nio.file.Path;
-import dev.millrace.engine.segment.SegmentEncoding;
-import dev.millrace.worker.shuffle.ShuffleKeys;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /** The map outputs of one job that this worker serves. Thread-safe. */
 public final class JobOutputs {
@@ -41,7 +41,11 @@ public final class JobOutputs {
   private final Consumer<OutputLost> lossListener;
   private final Map<OutputKey, StoredOutput> outputs = new ConcurrentHashMap<>();
 
-  JobOutputs(DefineJob definition, ShuffleKeys keys, ReadAheadBudget budget, Consumer<OutputLost> lossListener) {
+  JobOutputs(
+      DefineJob definition,
+      ShuffleKeys keys,
+      ReadAheadBudget budget,
+      Consumer<OutputLost> lossListener) {
     this.definition = definition;
     this.keys = keys;
     this.budget = budget;
@@ -73,7 +77,8 @@ public final class JobOutputs {
   /** Returns why an authenticated {@code request} cannot be served, if it cannot. */
   Optional<String> findRefusal(FetchRequest request) {
     int mapCount = request.getMapIndexesCount();
-    if (request.getAttemptEpochsCount() != mapCount || request.getAttemptNumbersCount() != mapCount) {
+    if (request.getAttemptEpochsCount() != mapCount
+        || request.getAttemptNumbersCount() != mapCount) {
       return Optional.of("the request's columns differ in length");
     }
     if (request.getPartition() < 0 || request.getPartition() >= definition.getReducerCount()) {
@@ -89,7 +94,8 @@ public final class JobOutputs {
     SegmentEncoding verifiedEncoding = request.getVerify() ? keys.getEncoding() : null;
     for (int i = 0; i < request.getMapIndexesCount(); i++) {
       OutputKey key =
-          new OutputKey(request.getMapIndexes(i), request.getAttemptEpochs(i), request.getAttemptNumbers(i));
+          new OutputKey(
+              request.getMapIndexes(i), request.getAttemptEpochs(i), request.getAttemptNumbers(i));
       StoredOutput output = outputs.get(key);
       if (output == null) {
         reportLoss(key, "the worker does not have this map output", response);
@@ -103,7 +109,8 @@ public final class JobOutputs {
     }
   }
 
-  private void reportLoss(OutputKey key, String message, ResponseWriter response) throws IOException {
+  private void reportLoss(OutputKey key, String message, ResponseWriter response)
+      throws IOException {
     AttemptId attempt =
         AttemptId.newBuilder()
             .setJob(definition.getJob())

@@ -1,11 +1,12 @@
 package dev.millrace.worker.shuffle.server;
 
-import java.nio.ByteBuffer;
-import java.io.EOFException;
-import java.nio.channels.FileChannel;
-import java.io.IOException;
-import java.nio.channels.SocketChannel;
 import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.SocketChannel;
 
 /** Writes one response in the format of {@code shuffle.proto}, coalescing small segments. */
 final class ResponseWriter {
@@ -46,7 +47,8 @@ final class ResponseWriter {
       long sentBytes = file.transferTo(offset, end - offset, channel);
       if (sentBytes == 0) {
         // On a virtual thread transferTo does not wait for a full socket, but a write does.
-        sentBytes = file.read(ByteBuffer.wrap(buffer, 0, (int) Math.min(4096, end - offset)), offset);
+        sentBytes =
+            file.read(ByteBuffer.wrap(buffer, 0, (int) Math.min(4096, end - offset)), offset);
         if (sentBytes < 0) {
           throw new EOFException("the map output was truncated at offset " + offset);
         }

@@ -1,9 +1,9 @@
 package dev.millrace.worker.shuffle.server;
 
-import java.nio.ByteBuffer;
 import dev.millrace.engine.segment.CorruptSegmentException;
-import java.nio.channels.FileChannel;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 
 /** The segments of consecutive partitions of one map output, in memory. Immutable. */
 final class SegmentWindow {

@@ -1,34 +1,34 @@
 package dev.millrace.worker.shuffle.server;
 
-import java.util.concurrent.ArrayBlockingQueue;
-import java.io.BufferedInputStream;
-import java.nio.channels.Channels;
-import dev.millrace.protocol.transport.Closeables;
-import java.util.Comparator;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
-import java.io.DataInputStream;
-import dev.millrace.protocol.message.DefineJob;
-import java.time.Duration;
-import dev.millrace.protocol.message.FetchRequest;
-import dev.millrace.protocol.transport.Frames;
 import dev.millrace.protocol.config.HostPort;
-import java.io.IOException;
+import dev.millrace.protocol.message.DefineJob;
+import dev.millrace.protocol.message.FetchRequest;
 import dev.millrace.protocol.message.JobKey;
-import java.util.concurrent.locks.LockSupport;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import java.util.Optional;
 import dev.millrace.protocol.message.OutputLost;
-import java.util.Queue;
-import java.nio.channels.ServerSocketChannel;
-import java.util.Set;
+import dev.millrace.protocol.message.SignedRequest;
+import dev.millrace.protocol.transport.Closeables;
+import dev.millrace.protocol.transport.Frames;
 import dev.millrace.worker.shuffle.ShuffleKeys;
 import dev.millrace.worker.shuffle.ShuffleLimits;
-import dev.millrace.protocol.message.SignedRequest;
-import java.nio.channels.SocketChannel;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
 import java.net.StandardSocketOptions;
+import java.nio.channels.Channels;
+import java.nio.channels.ServerSocketChannel;
+import java.nio.channels.SocketChannel;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Accepts reducers' connections, authenticates each request and answers it. Thread-safe. */
 public final class ShuffleServer implements AutoCloseable {
@@ -64,7 +64,8 @@ public final class ShuffleServer implements AutoCloseable {
   }
 
   /** Binds {@code address}. The server keeps at most {@code cacheBytes} of segments in memory. */
-  public static ShuffleServer bind(HostPort address, String workerId, long cacheBytes) throws IOException {
+  public static ShuffleServer bind(HostPort address, String workerId, long cacheBytes)
+      throws IOException {
     ServerSocketChannel channel = ServerSocketChannel.open();
     try {
       channel.setOption(StandardSocketOptions.SO_REUSEADDR, true);
@@ -86,8 +87,10 @@ public final class ShuffleServer implements AutoCloseable {
   }
 
   /** Starts serving a job. {@code lossListener} learns of requested outputs that are unusable. */
-  public JobOutputs addJob(DefineJob definition, ShuffleKeys keys, Consumer<OutputLost> lossListener) {
-    return jobs.computeIfAbsent(definition.getJob(), _ -> new JobOutputs(definition, keys, budget, lossListener));
+  public JobOutputs addJob(
+      DefineJob definition, ShuffleKeys keys, Consumer<OutputLost> lossListener) {
+    return jobs.computeIfAbsent(
+        definition.getJob(), _ -> new JobOutputs(definition, keys, budget, lossListener));
   }
 
   /** Stops serving {@code job}. May wait for a read of one of its files. */
@@ -143,15 +146,18 @@ public final class ShuffleServer implements AutoCloseable {
     try {
       connection.channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
       DataInputStream input =
-          new DataInputStream(new BufferedInputStream(Channels.newInputStream(connection.channel), 512));
+          new DataInputStream(
+              new BufferedInputStream(Channels.newInputStream(connection.channel), 512));
       boolean accepted = true;
       while (accepted && serverChannel.isOpen()) {
-        SignedRequest request = Frames.readFrame(input, SignedRequest.parser(), ShuffleLimits.MAX_REQUEST_BYTES);
+        SignedRequest request =
+            Frames.readFrame(input, SignedRequest.parser(), ShuffleLimits.MAX_REQUEST_BYTES);
         byte[] buffer = freeBuffers.poll();
         if (buffer == null) {
           buffer = new byte[ResponseWriter.BUFFER_BYTES];
         }
-        ResponseWriter response = new ResponseWriter(connection.channel, buffer, connection::recordProgress);
+        ResponseWriter response =
+            new ResponseWriter(connection.channel, buffer, connection::recordProgress);
         accepted = answerRequest(request, response);
         response.flush();
         freeBuffers.offer(buffer);

@@ -1,14 +1,14 @@
 package dev.millrace.worker.shuffle.server;
 
-import java.util.Arrays;
-import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.engine.segment.CorruptSegmentException;
-import java.io.IOException;
 import dev.millrace.engine.segment.MapOutputFile;
-import java.nio.file.NoSuchFileException;
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
 import dev.millrace.engine.segment.SegmentEncoding;
+import dev.millrace.protocol.message.AttemptId;
+import java.io.IOException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One map attempt's output file. It holds no descriptor between requests. Thread-safe.
@@ -23,7 +23,11 @@ final class StoredOutput {
   /** Reading failed before any byte of the segment was added to the response. */
   static final class UnreadableException extends IOException {
     UnreadableException(IOException cause) {
-      super(cause instanceof NoSuchFileException ? cause.getMessage() + " is missing" : cause.getMessage(), cause);
+      super(
+          cause instanceof NoSuchFileException
+              ? cause.getMessage() + " is missing"
+              : cause.getMessage(),
+          cause);
     }
   }
 
@@ -52,7 +56,8 @@ final class StoredOutput {
    *
    * @param verifiedEncoding if not null, the segment is read from disk again and verified first
    */
-  void writeSegment(int partition, @Nullable SegmentEncoding verifiedEncoding, ResponseWriter response)
+  void writeSegment(
+      int partition, @Nullable SegmentEncoding verifiedEncoding, ResponseWriter response)
       throws IOException {
     if (verifiedEncoding != null) {
       verifySegment(partition, verifiedEncoding);
@@ -119,13 +124,16 @@ final class StoredOutput {
         throw new CorruptSegmentException(path + " has no partition " + partition);
       }
       long windowBytes = budget.getWindowBytes();
-      int width = Integer.highestOneBit(Math.clamp(windowBytes * partitionCount / lengthBytes, 1, 4096));
+      int width =
+          Integer.highestOneBit(Math.clamp(windowBytes * partitionCount / lengthBytes, 1, 4096));
       long[] offsets = file.readSegmentOffsets();
       for (; width >= 1; width /= 2) {
         int first = partition & -width;
         int end = Math.min(first + width, partitionCount);
         if (offsets[end] - offsets[first] <= (width > 1 ? windowBytes : MAX_COPIED_BYTES)) {
-          window = SegmentWindow.read(file.getChannel(), first, Arrays.copyOfRange(offsets, first, end + 1));
+          window =
+              SegmentWindow.read(
+                  file.getChannel(), first, Arrays.copyOfRange(offsets, first, end + 1));
           if (width > 1) {
             retainWindow(window);
           }

@@ -1,4 +1,7 @@
-/** Serves map output to reducers. A platform thread accepts, and one virtual thread serves each connection. */
+/**
+ * Serves map output to reducers. A platform thread accepts, and one virtual thread serves each
+ * connection.
+ */
 @NullMarked
 package dev.millrace.worker.shuffle.server;
 
