@@ -20,6 +20,13 @@ public record StagingLayout(StoragePath outputDirectory, UUID submissionId) {
     return "part-" + "0".repeat(Math.max(0, 5 - digits.length())) + digits;
   }
 
+  /** Returns the final name of a staged file, which keeps the extension of its compression. */
+  public static String formatPartName(int partitionIndex, String stagedFileName) {
+    boolean compressed = Compression.fromFileName(stagedFileName) != Compression.NONE;
+    return formatPartName(partitionIndex)
+        + (compressed ? stagedFileName.substring(stagedFileName.lastIndexOf('.')) : "");
+  }
+
   /**
    * Returns whether this machine shares the job's output storage with the coordinator, which
    * created {@code attemptDirectory} under a unique name before it defined the job.

@@ -91,7 +91,7 @@ final class OutputAssembler {
   private void moveWinner(
       WinnerFile winner, StoragePath directory, Function<Round, StoragePath> selectDirectory)
       throws StorageException {
-    String name = StagingLayout.formatPartName(winner.taskIndex());
+    String name = StagingLayout.formatPartName(winner.taskIndex(), winner.file().getName());
     List<StoragePath> sources = new ArrayList<>(List.of(staging.getAttemptFile(winner.file())));
     for (Round round : earlierRounds.tailMap(winner.firstRound()).values()) {
       sources.add(selectDirectory.apply(round).resolve(name));
@@ -114,7 +114,8 @@ final class OutputAssembler {
     }
     List<WinnerFile> missing = new ArrayList<>();
     for (WinnerFile winner : winners) {
-      LocatedStatus entry = entries.get(StagingLayout.formatPartName(winner.taskIndex()));
+      LocatedStatus entry =
+          entries.get(StagingLayout.formatPartName(winner.taskIndex(), winner.file().getName()));
       if (entry == null
           || entry.status().length() != winner.file().getLength()
           || entry.openForWriting()

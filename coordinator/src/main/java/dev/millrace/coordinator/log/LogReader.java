@@ -134,9 +134,9 @@ public final class LogReader {
   }
 
   private void requireGeneration(LogPosition expected) throws StorageException {
-    StoragePath generation = directory.getBatchFile(expected).getParent();
-    if (!storage.exists(generation)) {
-      throw new PathNotFoundException(generation);
+    StoragePath firstBatch = directory.getBatchFile(expected.toBuilder().setIndex(0).build());
+    if (!storage.exists(firstBatch)) {
+      throw new PathNotFoundException(firstBatch);
     }
   }
 }

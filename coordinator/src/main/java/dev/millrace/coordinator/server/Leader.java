@@ -123,18 +123,12 @@ final class Leader implements AutoCloseable {
     long requestId = lastId.incrementAndGet();
     CompletableFuture<Object> reply = new CompletableFuture<>();
     replies.put(requestId, reply);
-    boolean confirmed = false;
     try {
-      confirmed = log.awaitRecentBatch();
+      log.awaitRecentBatch();
       requireLeading();
       events.add(new Event.RequestReceived(requestId, request));
       return (T) reply.get();
     } catch (ExecutionException e) {
-      if (!confirmed && e.getCause() instanceof RequestRejectedException) {
-        // A successor may know the job that this process does not.
-        throw new RequestRejectedException(
-            RejectionReason.UNAVAILABLE, "The coordinator is waiting for the storage of its log");
-      }
       throw (RuntimeException) requireNonNull(e.getCause());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

@@ -23,6 +23,7 @@ final class LogFlusher {
 
   // Guarded by this.
   private long nextBatchMillis;
+  private long stallDeadlineMillis;
   private boolean stopped;
 
   /** A time at which this process is known to have been the leader. */
@@ -59,6 +60,7 @@ final class LogFlusher {
       log.writeBatch();
       synchronized (this) {
         confirmedMillis = startMillis;
+        stallDeadlineMillis = 0;
         notifyAll();
       }
     }
@@ -70,20 +72,22 @@ final class LogFlusher {
   }
 
   /**
-   * Returns whether the last batch is so recent that no standby suspects this leader. If it is not,
-   * as after a pause, waits briefly for the next one.
+   * Waits for the next batch if the last one is so old that a standby may have taken over, as after
+   * a pause. The wait is brief and happens once for each stall, so that a leader whose storage is
+   * down can still say so.
    */
-  synchronized boolean awaitRecentBatch() throws InterruptedException {
+  synchronized void awaitRecentBatch() throws InterruptedException {
     long startMillis = MonotonicClock.getMillis();
-    while (confirmedMillis < startMillis - config.getSuspicionMillis()) {
-      long remainingMillis =
-          startMillis + config.getLogHeartbeatMillis() - MonotonicClock.getMillis();
-      if (stopped || remainingMillis <= 0) {
-        return false;
+    while (!stopped && confirmedMillis < startMillis - config.getSuspicionMillis()) {
+      if (stallDeadlineMillis == 0) {
+        stallDeadlineMillis = startMillis + config.getLogHeartbeatMillis();
+      }
+      long remainingMillis = stallDeadlineMillis - MonotonicClock.getMillis();
+      if (remainingMillis <= 0) {
+        return;
       }
       wait(remainingMillis);
     }
-    return true;
   }
 
   synchronized void stop() {

@@ -1,0 +1,35 @@
+package dev.millrace.coordinator.simulation;
+
+import java.util.function.Supplier;
+
+/** What every run must satisfy. */
+enum Invariant {
+  /** A deterministic job's files hold exactly the expected data of their partitions. */
+  P1_OUTPUT_EQUALS_SEQUENTIAL_RUN,
+  /** An output directory appears at most once, complete, and never for a job reported as failed. */
+  P2_OUTPUT_IS_ALL_OR_NOTHING,
+  /**
+   * No fault, power loss included, undoes an acceptance, commit or failure that a client has seen.
+   */
+  P3_REPORTS_ARE_FINAL,
+  /** An output task with a durable winner runs again only if its file or input version was lost. */
+  P4_COMMITTED_TASKS_ARE_NOT_RERUN,
+  /** Once faults stop, every job ends, and fails only for a reason of its own. */
+  P5_JOBS_FINISH,
+  /** All reducers of a committed job consumed the same version of every map. */
+  S1_MAP_VERSIONS_ARE_NOT_MIXED,
+  /** Counters come from one attempt of each task: the one whose file was committed. */
+  S3_ONE_ATTEMPT_COUNTS,
+  /** Each index is written once, by the latest leader, and a confirmed record is never lost. */
+  LOG_IS_LINEAR,
+  /** A new leader's state equals a replay of every batch ever written, whatever was compacted. */
+  RECOVERY_IS_EXACT,
+  /** An ended job leaves no file in staging or on a connected worker. */
+  FILES_ARE_RECLAIMED;
+
+  void check(boolean condition, Supplier<String> detail) {
+    if (!condition) {
+      throw new AssertionError(this + ": " + detail.get());
+    }
+  }
+}

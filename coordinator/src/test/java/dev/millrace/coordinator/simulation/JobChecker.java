@@ -1,0 +1,147 @@
+package dev.millrace.coordinator.simulation;
+
+import dev.millrace.coordinator.core.view.JobState;
+import dev.millrace.coordinator.core.view.JobStatus;
+import dev.millrace.coordinator.simulation.MemoryFileSystem.Node;
+import dev.millrace.protocol.MapFingerprint;
+import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.storage.StagingLayout;
+import dev.millrace.storage.StoragePath;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Checks one job's attempts, visible output and reports against the promises. */
+final class JobChecker {
+  /**
+   * The content of an output file: its task, the data behind it, and a random mark of its attempt.
+   */
+  record Part(long taskIndex, long data, long stamp) {
+    static final int LENGTH = 3 * Long.BYTES;
+
+    byte[] encode() {
+      return ByteBuffer.allocate(LENGTH).putLong(taskIndex).putLong(data).putLong(stamp).array();
+    }
+
+    static Part decode(byte[] content) {
+      ByteBuffer buffer = ByteBuffer.wrap(content);
+      return new Part(buffer.getLong(), buffer.getLong(), buffer.getLong());
+    }
+  }
+
+  /** Output tasks of which storage has destroyed a file. */
+  final BitSet damagedTasks = new BitSet();
+
+  /** Set when the user cancels the job or occupies its output path. */
+  boolean failureProvoked;
+
+  private final SimulatedJob job;
+  private final Map<Integer, Integer> winnerEpochsByTask = new HashMap<>();
+  private boolean published;
+  private long stampSum;
+  private JobState outcome;
+
+  JobChecker(SimulatedJob job) {
+    this.job = job;
+  }
+
+  /** Returns the terminal state that the client has seen, or null. */
+  JobState getOutcome() {
+    return outcome;
+  }
+
+  void onWinnerDurable(int taskIndex, int epoch) {
+    Integer previous = winnerEpochsByTask.putIfAbsent(taskIndex, epoch);
+    Invariant.S3_ONE_ATTEMPT_COUNTS.check(
+        previous == null || mayRerun(taskIndex),
+        () -> job.id + " task " + taskIndex + " has a second winner");
+  }
+
+  void onAttemptStarted(AttemptId attempt) {
+    int index = attempt.getTaskIndex();
+    Invariant.P4_COMMITTED_TASKS_ARE_NOT_RERUN.check(
+        !job.writesOutput(attempt)
+            || mayRerun(index)
+            || attempt.getEpoch() < winnerEpochsByTask.getOrDefault(index, Integer.MAX_VALUE),
+        () -> job.id + " task " + index + " was started again");
+  }
+
+  /** Returns what to run if power loss undoes the publication. */
+  Runnable onOutputPublished(Node directory) {
+    Invariant.P2_OUTPUT_IS_ALL_OR_NOTHING.check(
+        !published && outcome == null,
+        () -> job.id + " was published twice, or after it was reported " + outcome);
+    Invariant.P2_OUTPUT_IS_ALL_OR_NOTHING.check(
+        directory.children.size() == job.getPartCount(),
+        () -> job.id + " has the files " + directory.children.keySet());
+    published = true;
+    stampSum = 0;
+    long expectedFingerprint =
+        IntStream.range(0, job.mapCount)
+            .mapToLong(index -> MapFingerprint.computeTerm(index, job.computeExpectedDigest(index)))
+            .sum();
+    Set<Long> fingerprints = new HashSet<>();
+    for (int index = 0; index < job.getPartCount(); index++) {
+      String name = StagingLayout.formatPartName(index);
+      Node file = directory.children.get(name);
+      Invariant.P2_OUTPUT_IS_ALL_OR_NOTHING.check(
+          file != null && file.content.length == Part.LENGTH,
+          () -> job.id + "/" + name + " is missing or partial");
+      Part part = Part.decode(file.content);
+      long expectedData =
+          job.reducerCount == 0 ? job.computeExpectedDigest(index) : expectedFingerprint;
+      Invariant.P1_OUTPUT_EQUALS_SEQUENTIAL_RUN.check(
+          part.taskIndex() == index && (job.nondeterministic || part.data() == expectedData),
+          () -> job.id + "/" + name + " holds " + part);
+      fingerprints.add(part.data());
+      stampSum += part.stamp();
+    }
+    Invariant.S1_MAP_VERSIONS_ARE_NOT_MIXED.check(
+        job.reducerCount == 0 || fingerprints.size() == 1,
+        () -> job.id + " mixes " + fingerprints.size() + " sets of map versions");
+    return () -> {
+      published = false;
+      Invariant.P3_REPORTS_ARE_FINAL.check(
+          outcome == null, () -> "power loss removed the committed output of " + job.id);
+    };
+  }
+
+  void onOutcomeReported(JobStatus status, MemoryFileSystem files) {
+    JobState state = status.summary().state();
+    Invariant.P3_REPORTS_ARE_FINAL.check(
+        outcome == null || outcome == state,
+        () -> job.id + " was reported " + outcome + " and then " + state);
+    outcome = state;
+    Invariant.P2_OUTPUT_IS_ALL_OR_NOTHING.check(
+        published == (state == JobState.COMMITTED),
+        () -> job.id + " was reported " + state + ", but published is " + published);
+    if (state == JobState.FAILED) {
+      String failure = status.summary().failure();
+      boolean retriesExhausted =
+          (job.alwaysFailing || job.nondeterministic)
+              && failure.contains("failed " + SimulatedJob.MAX_ATTEMPTS + " times");
+      Invariant.P5_JOBS_FINISH.check(
+          failureProvoked || retriesExhausted, () -> job.id + " failed: " + failure);
+      return;
+    }
+    Map<String, Long> expected =
+        Map.of("tasks", (long) job.mapCount + job.reducerCount, "stamps", stampSum);
+    Invariant.S3_ONE_ATTEMPT_COUNTS.check(
+        status.counters().equals(expected),
+        () -> job.id + " has the counters " + status.counters() + " instead of " + expected);
+    if (job.skipsRecords) {
+      Node saved = files.findNode(StoragePath.parse(status.badRecordsUri()));
+      Invariant.P2_OUTPUT_IS_ALL_OR_NOTHING.check(
+          saved != null && saved.children.size() == job.mapCount,
+          () -> job.id + " did not save all skipped records");
+    }
+  }
+
+  private boolean mayRerun(int taskIndex) {
+    return (job.nondeterministic && job.reducerCount > 0) || damagedTasks.get(taskIndex);
+  }
+}

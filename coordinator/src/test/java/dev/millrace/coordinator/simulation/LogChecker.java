@@ -1,0 +1,69 @@
+package dev.millrace.coordinator.simulation;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.millrace.coordinator.core.CoreConfig;
+import dev.millrace.coordinator.core.StateMachine;
+import dev.millrace.protocol.log.LogBatch;
+import dev.millrace.protocol.log.LogPosition;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+
+/** Keeps every batch that ever entered an active generation, and checks leaders against them. */
+final class LogChecker {
+  private static final int HEADER_BYTES = 12;
+
+  private final List<LogBatch> batches = new ArrayList<>();
+  private final Map<Long, Long> writtenCountsByLeader = new HashMap<>();
+  private final Map<Long, Long> confirmedCountsByLeader = new HashMap<>();
+
+  /** Returns what to run if power loss undoes the write. */
+  Runnable onBatchWritten(byte[] content) {
+    LogBatch batch;
+    try {
+      batch = LogBatch.parser().parseFrom(content, HEADER_BYTES, content.length - HEADER_BYTES);
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+    long leader = batch.getLeader().getNonce();
+    if (!batches.isEmpty()) {
+      LogBatch last = batches.getLast();
+      LogPosition expected =
+          last.hasContinuation()
+              ? last.getContinuation()
+              : last.getPosition().toBuilder().setIndex(last.getPosition().getIndex() + 1).build();
+      Invariant.LOG_IS_LINEAR.check(
+          batch.getPosition().equals(expected), () -> "a batch does not follow the last one");
+      Invariant.LOG_IS_LINEAR.check(
+          last.getLeader().getNonce() == leader || !writtenCountsByLeader.containsKey(leader),
+          () -> "a fenced leader wrote a batch");
+    }
+    batches.add(batch);
+    writtenCountsByLeader.merge(leader, (long) batch.getRecordsCount(), Long::sum);
+    return () -> {
+      batches.removeLast();
+      writtenCountsByLeader.merge(leader, (long) -batch.getRecordsCount(), Long::sum);
+      onRecordsConfirmed(leader, confirmedCountsByLeader.getOrDefault(leader, 0L));
+    };
+  }
+
+  void onRecordsConfirmed(long leader, long recordCount) {
+    confirmedCountsByLeader.put(leader, recordCount);
+    Invariant.LOG_IS_LINEAR.check(
+        writtenCountsByLeader.getOrDefault(leader, 0L) >= recordCount,
+        () -> "confirmed records are not in the log");
+  }
+
+  void onElection(LogPosition fence, StateMachine recovered) {
+    StateMachine expected = new StateMachine(CoreConfig.DEFAULT, new SplittableRandom(0));
+    batches.stream()
+        .takeWhile(batch -> !batch.getPosition().equals(fence))
+        .forEach(batch -> batch.getRecordsList().forEach(expected::replay));
+    Invariant.RECOVERY_IS_EXACT.check(
+        List.copyOf(recovered.createSnapshot()).equals(List.copyOf(expected.createSnapshot())),
+        () -> "the recovered state differs from a full replay");
+  }
+}

@@ -1,0 +1,234 @@
+package dev.millrace.coordinator.simulation;
+
+import dev.millrace.protocol.MapFingerprint;
+import dev.millrace.protocol.message.AttemptEnded;
+import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.AttemptPhase;
+import dev.millrace.protocol.message.AttemptProgress;
+import dev.millrace.protocol.message.AttemptResult;
+import dev.millrace.protocol.message.FailureCause;
+import dev.millrace.protocol.message.FetchFailed;
+import dev.millrace.protocol.message.MapResult;
+import dev.millrace.protocol.message.SourceWait;
+import dev.millrace.protocol.message.StagedFile;
+import dev.millrace.protocol.message.TaskKind;
+import dev.millrace.protocol.message.WorkerMessage;
+import dev.millrace.storage.StorageException;
+import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.StorageUnavailableException;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** A running attempt. A reducer keeps the first version of each map that it fetches. */
+final class SimulatedAttempt {
+  private static final long FETCH_TIMEOUT_MILLIS = 1_000;
+  private static final long SEGMENT_BYTES = 1_000;
+
+  final AttemptId id;
+  private final Simulation simulation;
+  private final EventLoop loop;
+  private final SimulatedWorker worker;
+  private final SimulatedJob job;
+  private final BitSet fetchedMaps = new BitSet();
+  private final Map<String, Long> waitStartMillisBySource = new TreeMap<>();
+  private AttemptPhase phase = AttemptPhase.STARTING;
+  private long fingerprint;
+  private long computeStartMillis;
+  private long computeMillis = 1;
+  private long nextReportMillis;
+  private boolean stopped;
+
+  SimulatedAttempt(Simulation simulation, SimulatedWorker worker, AttemptId id) {
+    this.simulation = simulation;
+    this.worker = worker;
+    this.id = id;
+    loop = simulation.loop;
+    job = simulation.getJob(id.getJob());
+  }
+
+  void startIfQueued() {
+    if (phase != AttemptPhase.STARTING) {
+      return;
+    }
+    simulation.countEvent("attempts");
+    if (id.getKind() == TaskKind.MAP) {
+      startComputing(AttemptPhase.MAPPING);
+    } else {
+      phase = AttemptPhase.FETCHING;
+      scheduleStep(1, this::fetchSegments);
+    }
+  }
+
+  void stop() {
+    stopped = true;
+  }
+
+  AttemptProgress reportProgress() {
+    AttemptProgress.Builder progress =
+        AttemptProgress.newBuilder()
+            .setAttempt(id)
+            .setPhase(phase)
+            .setFetchedMapCount(fetchedMaps.cardinality());
+    if (phase == AttemptPhase.FETCHING) {
+      progress.setProcessedBytes(SEGMENT_BYTES * fetchedMaps.cardinality());
+      waitStartMillisBySource.entrySet().stream()
+          .limit(4)
+          .forEach(
+              wait ->
+                  progress.addSourceWaits(
+                      SourceWait.newBuilder()
+                          .setWorkerId(wait.getKey())
+                          .setElapsedMillis((int) (loop.getMillis() - wait.getValue()))));
+    } else if (phase != AttemptPhase.STARTING) {
+      long totalBytes = SEGMENT_BYTES * (phase == AttemptPhase.MAPPING ? 1 : job.mapCount);
+      progress
+          .setTotalBytes(totalBytes)
+          .setProcessedBytes(
+              Math.min(
+                  totalBytes,
+                  totalBytes * (loop.getMillis() - computeStartMillis) / computeMillis));
+    }
+    return progress.build();
+  }
+
+  private void fetchSegments() {
+    Set<String> failingSources = new TreeSet<>();
+    LocationTable locations = worker.getLocations(id.getJob());
+    for (int index = fetchedMaps.nextClearBit(0);
+        index < job.mapCount;
+        index = fetchedMaps.nextClearBit(index + 1)) {
+      LocationTable.Location location = locations.findLocation(index);
+      if (location == null) {
+        continue;
+      }
+      SimulatedWorker source = simulation.getWorker(location.workerId());
+      MapResult output = worker.canReach(source) ? source.serveOutput(location.attempt()) : null;
+      if (output == null) {
+        failingSources.add(source.id);
+      } else {
+        fetchedMaps.set(index);
+        fingerprint += MapFingerprint.computeTerm(index, output.getDigest());
+      }
+    }
+    reportFailures(failingSources);
+    if (fetchedMaps.cardinality() == job.mapCount) {
+      startComputing(AttemptPhase.REDUCING);
+    } else {
+      scheduleStep(loop.drawMillis(20, 400), this::fetchSegments);
+    }
+  }
+
+  private void reportFailures(Set<String> failingSources) {
+    waitStartMillisBySource.keySet().retainAll(failingSources);
+    boolean reportDue = loop.getMillis() >= nextReportMillis;
+    for (String sourceId : failingSources) {
+      long waitMillis =
+          loop.getMillis()
+              - waitStartMillisBySource.computeIfAbsent(sourceId, _ -> loop.getMillis());
+      if (reportDue
+          && (waitMillis > FETCH_TIMEOUT_MILLIS
+              || !simulation.getWorker(sourceId).process.isAlive())) {
+        nextReportMillis = loop.getMillis() + FETCH_TIMEOUT_MILLIS;
+        worker.sendMessage(
+            WorkerMessage.newBuilder()
+                .setFetchFailed(
+                    FetchFailed.newBuilder().setReporter(id).setSourceWorkerId(sourceId)));
+      }
+    }
+  }
+
+  private void startComputing(AttemptPhase computePhase) {
+    phase = computePhase;
+    computeStartMillis = loop.getMillis();
+    computeMillis = loop.drawMillis(job.taskMillis / 2, job.taskMillis) * worker.slowdown;
+    scheduleStep(computeMillis, this::finish);
+  }
+
+  private void finish() {
+    AttemptEnded.Builder ended =
+        AttemptEnded.newBuilder().setAttempt(id).setElapsedMillis(computeMillis);
+    try {
+      if (job.drawUserFailure(id)) {
+        ended.getFailureBuilder().setCause(FailureCause.USER_CODE);
+      } else if (simulation.faults.drawWorkerFault()) {
+        ended.getFailureBuilder().setCause(FailureCause.WORKER_FAULT);
+      } else {
+        ended.setResult(computeResult());
+      }
+    } catch (StorageException e) {
+      ended
+          .getFailureBuilder()
+          .setCause(FailureCause.STORAGE_UNAVAILABLE)
+          .setMessage(e.getMessage());
+    }
+    worker.endAttempt(ended.build());
+  }
+
+  /** All versions of a map have equal totals, so only their digests tell them apart. */
+  private AttemptResult computeResult() throws StorageException {
+    AttemptResult.Builder result = AttemptResult.newBuilder().putCounters("tasks", 1);
+    long data = fingerprint;
+    if (id.getKind() == TaskKind.MAP) {
+      data = job.drawDigest(id.getTaskIndex());
+      result
+          .getMapBuilder()
+          .setDigest(data)
+          .setInputBytes(1)
+          .setStoredBytes(SEGMENT_BYTES * job.reducerCount)
+          .getProducedBuilder()
+          .setRecordCount(job.reducerCount);
+      if (job.skipsRecords) {
+        result.getMapBuilder().setBadRecords(stageFile("bad", new byte[1]));
+      }
+    } else {
+      result
+          .getReduceBuilder()
+          .setMapFingerprint(fingerprint)
+          .getConsumedBuilder()
+          .setRecordCount(job.mapCount);
+    }
+    if (job.writesOutput(id)) {
+      long stamp = loop.random.nextInt();
+      result
+          .putCounters("stamps", stamp)
+          .setOutput(
+              stageFile("part", new JobChecker.Part(id.getTaskIndex(), data, stamp).encode()));
+      simulation.faults.onOutputStaged(
+          job,
+          id.getTaskIndex(),
+          simulation.getAttemptDirectory(id.getJob()).resolve(result.getOutput().getName()));
+    }
+    return result.build();
+  }
+
+  private StagedFile stageFile(String prefix, byte[] content) throws StorageException {
+    if (simulation.faults.isStorageDown()) {
+      throw new StorageUnavailableException("Storage is unreachable", null);
+    }
+    StoragePath file =
+        simulation
+            .getAttemptDirectory(id.getJob())
+            .resolve(
+                prefix + "-" + id.getTaskIndex() + "-e" + id.getEpoch() + "-a" + id.getNumber());
+    simulation.files.createNode(file, new MemoryFileSystem.Node(content));
+    simulation.files.syncDirectory(file.getParent());
+    return StagedFile.newBuilder()
+        .setName(file.getName())
+        .setLength(content.length)
+        .setRecordCount(1)
+        .build();
+  }
+
+  private void scheduleStep(long delayMillis, Runnable step) {
+    worker.process.scheduleAction(
+        delayMillis,
+        () -> {
+          if (!stopped) {
+            step.run();
+          }
+        });
+  }
+}

@@ -1,0 +1,193 @@
+package dev.millrace.coordinator.simulation;
+
+import dev.millrace.coordinator.commit.ArtifactStore;
+import dev.millrace.coordinator.commit.StorageOperationRunner;
+import dev.millrace.coordinator.core.StateMachine;
+import dev.millrace.coordinator.core.event.Command;
+import dev.millrace.coordinator.core.event.Effects;
+import dev.millrace.coordinator.core.event.Event;
+import dev.millrace.coordinator.core.event.Request;
+import dev.millrace.coordinator.core.event.StorageOperation;
+import dev.millrace.coordinator.core.view.JobStatus;
+import dev.millrace.coordinator.log.GroupCommitLog;
+import dev.millrace.coordinator.log.LeadershipLostException;
+import dev.millrace.coordinator.log.LogWriter;
+import dev.millrace.protocol.log.LogRecord;
+import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.CoordinatorMessage;
+import dev.millrace.storage.Storage;
+import dev.millrace.storage.StoragePath;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Connects the real state machine, log and storage operations, as the server's event loop does. */
+final class SimulatedLeader {
+  private static final long LOG_HEARTBEAT_MILLIS = 500;
+
+  final SimulatedProcess process;
+  private final Simulation simulation;
+  private final EventLoop loop;
+  private final StateMachine machine;
+  private final GroupCommitLog log;
+  private final StorageOperationRunner operations;
+  private final long clockOffsetMillis;
+  private final long nonce;
+  private final Map<Long, Connection> connections = new LinkedHashMap<>();
+  private final Map<Long, Consumer<Command>> replyHandlers = new HashMap<>();
+  private final List<LogRecord> records = new ArrayList<>();
+  private int confirmedCount;
+  private long lastId;
+  private boolean effectsScheduled;
+  private boolean stopped;
+
+  SimulatedLeader(
+      Simulation simulation,
+      SimulatedProcess process,
+      Storage storage,
+      StateMachine machine,
+      LogWriter writer,
+      long nonce) {
+    this.simulation = simulation;
+    this.process = process;
+    this.machine = machine;
+    this.nonce = nonce;
+    loop = simulation.loop;
+    clockOffsetMillis = 1_800_000_000_000L + loop.random.nextLong(120_000);
+    log =
+        new GroupCommitLog(
+            writer, 1 << loop.random.nextInt(1, 7), process::startThread, this::onRecordsConfirmed);
+    StoragePath state = SimulatedCoordinator.STATE_DIRECTORY;
+    operations =
+        new StorageOperationRunner(
+            storage,
+            state,
+            new ArtifactStore(storage, state.resolve("artifacts"), writer.getFirstPosition()),
+            loop.random.split());
+  }
+
+  /** Writes the log on the calling simulated thread until this leader is fenced. */
+  void lead() throws LeadershipLostException {
+    machine.becomeLeader(clockOffsetMillis + loop.getMillis());
+    applyTick();
+    long heartbeatMillis = 0;
+    while (true) {
+      if (records.size() > confirmedCount || loop.getMillis() >= heartbeatMillis) {
+        heartbeatMillis = loop.getMillis() + LOG_HEARTBEAT_MILLIS;
+        log.writeBatch();
+      }
+      process.sleep(1 + loop.random.nextInt(60));
+    }
+  }
+
+  void stop() {
+    stopped = true;
+    connections.values().forEach(Connection::closeFromLeader);
+  }
+
+  long addConnection(Connection connection) {
+    connections.put(++lastId, connection);
+    return lastId;
+  }
+
+  void onConnectionClosed(long connectionId) {
+    if (connections.remove(connectionId) != null) {
+      applyEvent(new Event.ConnectionClosed(connectionId));
+    }
+  }
+
+  void sendRequest(Request<?> request, Consumer<Command> replyHandler) {
+    long requestId = ++lastId;
+    replyHandlers.put(requestId, replyHandler);
+    process.scheduleAction(
+        simulation.faults.drawNetworkDelayMillis(),
+        () -> applyEvent(new Event.RequestReceived(requestId, request)));
+  }
+
+  void applyEvent(Event event) {
+    if (stopped
+        || (event instanceof Event.MessageReceived received
+            && !connections.containsKey(received.connectionId()))) {
+      return;
+    }
+    if (!(event instanceof Event.Tick)) {
+      loop.traceEvent(process.name, "applies", event);
+    }
+    machine.apply(event, clockOffsetMillis + loop.getMillis());
+    if (!effectsScheduled) {
+      effectsScheduled = true;
+      process.scheduleAction(loop.random.nextInt(3), this::executeEffects);
+    }
+  }
+
+  private void applyTick() {
+    if (!stopped) {
+      applyEvent(new Event.Tick());
+      process.scheduleAction(
+          StateMachine.TICK_INTERVAL_MILLIS * loop.random.nextLong(1, 5), this::applyTick);
+    }
+  }
+
+  private void onRecordsConfirmed(long recordCount) {
+    simulation.logChecker.onRecordsConfirmed(nonce, recordCount);
+    for (; confirmedCount < recordCount; confirmedCount++) {
+      LogRecord record = records.get(confirmedCount);
+      if (record.getWinnerChosen().getResult().hasOutput()) {
+        AttemptId attempt = record.getWinnerChosen().getAttempt();
+        simulation
+            .getJob(attempt.getJob())
+            .checker
+            .onWinnerDurable(
+                attempt.getTaskIndex(), records.getFirst().getLeaderElected().getEpoch());
+      }
+    }
+    process.scheduleAction(0, () -> applyEvent(new Event.LogDurable(recordCount)));
+  }
+
+  private void executeEffects() {
+    effectsScheduled = false;
+    if (!stopped) {
+      Effects effects = machine.takeEffects();
+      for (LogRecord record : effects.records()) {
+        loop.traceEvent(process.name, "emits", record);
+        simulation.onRecordEmitted(record);
+      }
+      records.addAll(effects.records());
+      effects.commands().forEach(this::executeCommand);
+      log.submitRecords(effects.records(), machine::createSnapshot);
+    }
+  }
+
+  private void executeCommand(Command command) {
+    loop.traceEvent(
+        process.name,
+        "executes",
+        command instanceof Command.Reply(_, JobStatus status) ? status.summary() : command);
+    switch (command) {
+      case Command.Send(long id, CoordinatorMessage message) -> {
+        if (message.hasStartAttempt()) {
+          AttemptId attempt = message.getStartAttempt().getAttempt();
+          simulation.getJob(attempt.getJob()).checker.onAttemptStarted(attempt);
+        }
+        Optional.ofNullable(connections.get(id))
+            .ifPresent(connection -> connection.sendToWorker(message));
+      }
+      case Command.Disconnect(long id) ->
+          Optional.ofNullable(connections.get(id)).ifPresent(Connection::closeFromLeader);
+      case Command.Reply reply -> replyHandlers.remove(reply.requestId()).accept(reply);
+      case Command.Reject reject -> replyHandlers.remove(reject.requestId()).accept(reject);
+      case Command.RunStorageOperation(long id, StorageOperation operation) ->
+          process.startThread(
+              () -> {
+                Event completed =
+                    new Event.StorageCompleted(id, operations.runOperation(operation));
+                process.scheduleAction(0, () -> applyEvent(completed));
+              });
+      case Command.DeleteTaskLogs _, Command.LogDiagnostic _ -> {}
+    }
+  }
+}

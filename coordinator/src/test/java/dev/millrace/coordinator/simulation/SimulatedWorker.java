@@ -1,0 +1,223 @@
+package dev.millrace.coordinator.simulation;
+
+import dev.millrace.protocol.message.AttemptEnded;
+import dev.millrace.protocol.message.AttemptFailure;
+import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.CoordinatorMessage;
+import dev.millrace.protocol.message.FailureCause;
+import dev.millrace.protocol.message.Heartbeat;
+import dev.millrace.protocol.message.JobKey;
+import dev.millrace.protocol.message.MapResult;
+import dev.millrace.protocol.message.OutputLost;
+import dev.millrace.protocol.message.Register;
+import dev.millrace.protocol.message.WorkerMessage;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** A worker that follows the control protocol, with a disk that outlives its process. */
+final class SimulatedWorker {
+  private static final long LEADER_TIMEOUT_MILLIS = 2_500;
+
+  /** What a restarted worker finds. */
+  record Disk(Map<AttemptId, AttemptEnded> finished, Set<JobKey> jobs) {
+    Disk() {
+      this(new LinkedHashMap<>(), new LinkedHashSet<>());
+    }
+
+    Disk copy() {
+      return new Disk(new LinkedHashMap<>(finished), new LinkedHashSet<>(jobs));
+    }
+  }
+
+  final String id;
+  SimulatedProcess process;
+  Disk disk = new Disk();
+  int slotCount;
+  int slowdown = 1;
+  boolean inboundShuffleBlocked;
+  boolean outboundShuffleBlocked;
+
+  private final Simulation simulation;
+  private final EventLoop loop;
+  private final Map<AttemptId, SimulatedAttempt> attempts = new LinkedHashMap<>();
+  private final Map<JobKey, LocationTable> locations = new HashMap<>();
+  private Connection connection;
+  private long incarnation;
+  private long lastMessageMillis;
+  private int heartbeatIntervalMillis = 200;
+  private int highestEpoch;
+
+  SimulatedWorker(Simulation simulation, String id) {
+    this.simulation = simulation;
+    this.id = id;
+    loop = simulation.loop;
+    slotCount = 1 + loop.random.nextInt(3);
+    startProcess();
+  }
+
+  void startProcess() {
+    process = new SimulatedProcess(loop, id);
+    incarnation = loop.random.nextLong();
+    highestEpoch = 0;
+    process.scheduleAction(loop.random.nextInt(200), this::sendHeartbeat);
+  }
+
+  void killProcess() {
+    process.kill();
+    attempts.clear();
+    if (loop.drawBoolean(0.3)) {
+      connection = null; // The machine is gone, and nothing closes its socket.
+    }
+    disconnect();
+  }
+
+  void disconnect() {
+    if (connection != null) {
+      connection.closeFromWorker();
+      connection = null;
+    }
+  }
+
+  boolean isClean() {
+    return attempts.isEmpty() && disk.finished().isEmpty() && disk.jobs().isEmpty();
+  }
+
+  boolean canReach(SimulatedWorker source) {
+    return source.equals(this)
+        || (source.process.isRunning() && !source.inboundShuffleBlocked && !outboundShuffleBlocked);
+  }
+
+  /** Returns a map's output, or reports it as lost and returns null. */
+  MapResult serveOutput(AttemptId attempt) {
+    AttemptEnded ended = disk.finished().get(attempt);
+    if (ended == null) {
+      sendMessage(
+          WorkerMessage.newBuilder().setOutputLost(OutputLost.newBuilder().setAttempt(attempt)));
+      return null;
+    }
+    return ended.getResult().getMap();
+  }
+
+  LocationTable getLocations(JobKey job) {
+    return locations.computeIfAbsent(job, _ -> new LocationTable());
+  }
+
+  void sendMessage(WorkerMessage.Builder message) {
+    if (connection != null) {
+      connection.sendToLeader(message.build());
+    }
+  }
+
+  void endAttempt(AttemptEnded ended) {
+    attempts.remove(ended.getAttempt()).stop();
+    if (ended.hasResult()) {
+      disk.finished().put(ended.getAttempt(), ended);
+    }
+    sendMessage(WorkerMessage.newBuilder().setAttemptEnded(ended));
+    startQueuedAttempts();
+  }
+
+  void onConnectionClosed(Connection closed) {
+    if (closed.equals(connection)) {
+      disconnect();
+    }
+  }
+
+  void receiveMessage(Connection sender, CoordinatorMessage message) {
+    if (!sender.equals(connection)) {
+      return;
+    }
+    lastMessageMillis = loop.getMillis();
+    switch (message.getBodyCase()) {
+      case REGISTERED -> {
+        if (message.getRegistered().getEpoch() < highestEpoch) {
+          disconnect();
+        } else {
+          highestEpoch = message.getRegistered().getEpoch();
+          locations.clear();
+        }
+      }
+      case REFUSED -> disconnect();
+      case PING -> heartbeatIntervalMillis = message.getPing().getHeartbeatIntervalMillis();
+      case DEFINE_JOB -> disk.jobs().add(message.getDefineJob().getJob());
+      case START_ATTEMPT -> {
+        attempts.computeIfAbsent(
+            message.getStartAttempt().getAttempt(),
+            attempt -> new SimulatedAttempt(simulation, this, attempt));
+        startQueuedAttempts();
+      }
+      case CANCEL_ATTEMPT -> cancelAttempt(message.getCancelAttempt().getAttempt());
+      case LOCATION_DELTA -> {
+        JobKey job = message.getLocationDelta().getJob();
+        if (!getLocations(job).applyDelta(message.getLocationDelta())) {
+          requestLocations(job);
+        }
+      }
+      case REMOVE_JOB -> {
+        JobKey job = message.getRemoveJob().getJob();
+        disk.jobs().remove(job);
+        disk.finished().keySet().removeIf(attempt -> attempt.getJob().equals(job));
+        attempts.keySet().stream()
+            .filter(attempt -> attempt.getJob().equals(job))
+            .toList()
+            .forEach(this::cancelAttempt);
+      }
+      default -> throw new IllegalStateException("Unexpected message " + message);
+    }
+  }
+
+  private void requestLocations(JobKey job) {
+    sendMessage(
+        WorkerMessage.newBuilder().setLocationRequest(getLocations(job).requestRemainder(job)));
+  }
+
+  private void cancelAttempt(AttemptId attempt) {
+    disk.finished().remove(attempt);
+    if (attempts.containsKey(attempt)) {
+      endAttempt(
+          AttemptEnded.newBuilder()
+              .setAttempt(attempt)
+              .setFailure(AttemptFailure.newBuilder().setCause(FailureCause.CANCELLED))
+              .build());
+    }
+  }
+
+  private void startQueuedAttempts() {
+    attempts.values().stream().limit(slotCount).forEach(SimulatedAttempt::startIfQueued);
+  }
+
+  private void sendHeartbeat() {
+    process.scheduleAction(heartbeatIntervalMillis, this::sendHeartbeat);
+    if (connection == null) {
+      connect();
+    } else if (loop.getMillis() - lastMessageMillis > LEADER_TIMEOUT_MILLIS) {
+      disconnect();
+    } else {
+      Heartbeat.Builder heartbeat = Heartbeat.newBuilder().setFreeDiskBytes(1L << 40);
+      attempts.values().forEach(attempt -> heartbeat.addAttempts(attempt.reportProgress()));
+      sendMessage(WorkerMessage.newBuilder().setHeartbeat(heartbeat));
+    }
+  }
+
+  private void connect() {
+    SimulatedLeader leader = simulation.drawLeader();
+    if (leader != null) {
+      connection = new Connection(simulation, this, leader);
+      lastMessageMillis = loop.getMillis();
+      sendMessage(
+          WorkerMessage.newBuilder()
+              .setRegister(
+                  Register.newBuilder()
+                      .setWorkerId(id)
+                      .setIncarnation(incarnation)
+                      .setHost("host-" + id)
+                      .setSlotCount(slotCount)
+                      .addAllRunning(attempts.keySet())
+                      .addAllFinished(disk.finished().values())
+                      .addAllJobs(disk.jobs())));
+    }
+  }
+}

@@ -1,0 +1,159 @@
+package dev.millrace.coordinator.simulation;
+
+import dev.millrace.protocol.log.JobSubmitted;
+import dev.millrace.protocol.log.LogRecord;
+import dev.millrace.protocol.message.JobKey;
+import dev.millrace.storage.StoragePath;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** One run: jobs under faults, and then a fault-free period in which all of them must end. */
+final class Simulation {
+  private static final long LIVENESS_TIMEOUT_MILLIS = 3_600_000;
+
+  final EventLoop loop;
+  final MemoryFileSystem files = new MemoryFileSystem(this::onPathCreated);
+  final LogChecker logChecker = new LogChecker();
+  final FaultInjector faults;
+  final List<SimulatedCoordinator> coordinators = new ArrayList<>();
+  final List<SimulatedWorker> workers = new ArrayList<>();
+
+  /** How often the run reached the situations that it is meant to test. */
+  final Map<String, Long> eventCounts = new HashMap<>();
+
+  private final Map<String, SimulatedWorker> workersById = new HashMap<>();
+  private final Map<String, SimulatedJob> jobsById = new LinkedHashMap<>();
+  private final Map<JobKey, JobSubmitted> submissions = new HashMap<>();
+  private final List<SimulatedClient> clients = new ArrayList<>();
+
+  /** Prepares a run that traces to {@code traceSink}, unless that is null. */
+  Simulation(Scenario scenario, Consumer<String> traceSink) {
+    loop = new EventLoop(scenario.seed(), traceSink);
+    faults = new FaultInjector(this, scenario);
+    files.createUserFile(SimulatedJob.OUTPUT_PARENT, null);
+    int coordinatorCount = scenario.randomFaults() ? 1 + loop.random.nextInt(3) : 2;
+    for (int index = 0; index < coordinatorCount; index++) {
+      coordinators.add(new SimulatedCoordinator(this, "coordinator" + index));
+    }
+    for (int index = 0; index < scenario.workerCount(); index++) {
+      workers.add(new SimulatedWorker(this, "worker" + index));
+      workersById.put(workers.getLast().id, workers.getLast());
+    }
+    int jobCount = scenario.randomFaults() ? 1 + loop.random.nextInt(4) : 1;
+    for (int index = 0; index < jobCount; index++) {
+      SimulatedJob job = new SimulatedJob(this, "job" + index, scenario.workerCount());
+      jobsById.put(job.id, job);
+      clients.add(new SimulatedClient(this, job));
+    }
+  }
+
+  /** Throws an {@link AssertionError} that names the {@link Invariant}, if one is violated. */
+  void run() {
+    loop.runFor(loop.drawMillis(2_000, 25_000));
+    faults.stopFaults();
+    loop.traceEvent("simulation", "stops faults", "");
+    Invariant.P5_JOBS_FINISH.check(
+        runUntil(
+            () -> jobsById.values().stream().allMatch(job -> job.checker.getOutcome() != null)),
+        () ->
+            "jobs did not end: "
+                + clients.stream().map(SimulatedClient::describeLastReply).toList());
+    // Paused leaders resume, and delayed requests arrive, after the jobs have ended.
+    runUntil(() -> coordinators.stream().allMatch(coordinator -> coordinator.process.isRunning()));
+    loop.runFor(loop.drawMillis(500, 8_000));
+    Invariant.FILES_ARE_RECLAIMED.check(
+        runUntil(() -> findLeftovers().isEmpty()), () -> "files remain in " + findLeftovers());
+    jobsById.values().forEach(job -> countEvent("jobs " + job.checker.getOutcome()));
+  }
+
+  SimulatedJob getJob(JobKey key) {
+    return jobsById.get(submissions.get(key).getRequest().getJobId());
+  }
+
+  StoragePath getAttemptDirectory(JobKey key) {
+    return StoragePath.parse(submissions.get(key).getPlan().getAttemptDirectoryUri());
+  }
+
+  SimulatedWorker getWorker(String id) {
+    return workersById.get(id);
+  }
+
+  /** Returns any process that believes that it leads, or null. */
+  SimulatedLeader drawLeader() {
+    List<SimulatedLeader> leaders =
+        coordinators.stream()
+            .map(coordinator -> coordinator.leader)
+            .filter(Objects::nonNull)
+            .toList();
+    return leaders.isEmpty() ? null : loop.drawElement(leaders);
+  }
+
+  /** Durably removes whatever is at a job's output path, as its user may at any time. */
+  void removeOutput(SimulatedJob job) {
+    loop.traceEvent("user", "removes", job.getOutput());
+    files.deleteNode(job.getOutput());
+    files.syncAll();
+  }
+
+  void countEvent(String name) {
+    eventCounts.merge(name, 1L, Long::sum);
+  }
+
+  void onRecordEmitted(LogRecord record) {
+    if (record.hasJobSubmitted()) {
+      submissions.put(record.getJobSubmitted().getJob(), record.getJobSubmitted());
+    } else if (record.hasWinnersRevoked()) {
+      countEvent("revocations");
+    }
+  }
+
+  private Runnable onPathCreated(StoragePath path, MemoryFileSystem.Node node) {
+    if (path.getParent().getName().startsWith("generation-")) {
+      return logChecker.onBatchWritten(node.content);
+    }
+    SimulatedJob job = jobsById.get(path.getName());
+    if (job != null && node.content == null) {
+      if (loop.drawBoolean(0.3)) {
+        loop.scheduleAction(loop.drawMillis(1, 2_000), () -> removeOutput(job));
+      }
+      return job.checker.onOutputPublished(node);
+    }
+    if (path.getName().equals("tombstone")) {
+      countEvent("tombstones");
+    } else if (path.getName().startsWith("retired-")) {
+      countEvent("compactions");
+    }
+    return () -> {};
+  }
+
+  private boolean runUntil(BooleanSupplier condition) {
+    long deadlineMillis = loop.getMillis() + LIVENESS_TIMEOUT_MILLIS;
+    while (!condition.getAsBoolean() && loop.getMillis() < deadlineMillis) {
+      loop.runFor(250);
+    }
+    return condition.getAsBoolean();
+  }
+
+  private List<String> findLeftovers() {
+    List<String> locations = new ArrayList<>();
+    files
+        .findNode(SimulatedJob.OUTPUT_PARENT)
+        .children
+        .forEach(
+            (name, node) -> {
+              if (name.startsWith(".") && node.containsFile()) {
+                locations.add(name);
+              }
+            });
+    workers.stream()
+        .filter(worker -> worker.process.isAlive() && !worker.isClean())
+        .forEach(worker -> locations.add(worker.id));
+    return locations;
+  }
+}

@@ -1,0 +1,75 @@
+package dev.millrace.coordinator.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class SimulationTest {
+  @Test
+  void invariantsHoldUnderRandomFaults() {
+    long seedCount = Long.getLong("simulation.seedCount", 3_000);
+    SeedRunner runner = new SeedRunner();
+    runner.runSeeds(Long.getLong("simulation.firstSeed", 0), seedCount);
+    System.out.println("Simulated " + runner.eventCounts);
+    if (!runner.failuresBySeed.isEmpty()) {
+      throw new AssertionError(
+          "Seeds "
+              + runner.failuresBySeed.keySet()
+              + " failed; trace the first with -Dsimulation.seedCount=1 -Dsimulation.firstSeed="
+              + runner.failuresBySeed.firstKey(),
+          runner.failuresBySeed.firstEntry().getValue());
+    }
+    assertThat(runner.eventCounts).containsEntry("passed seeds", seedCount);
+    if (seedCount >= 1_000) {
+      assertThat(runner.eventCounts)
+          .containsKeys(
+              "jobs COMMITTED",
+              "jobs FAILED",
+              "fenced leaders",
+              "compactions",
+              "tombstones",
+              "revocations",
+              "power losses",
+              "worker crashes");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"CRASH", "PAUSE", "POWER_LOSS"})
+  void invariantsHoldWithAFaultAtEveryStorageStep(Scenario.StepFault fault) {
+    long seed = 1;
+    Simulation faultFree =
+        new Simulation(new Scenario(seed, 2, false, Scenario.StepFault.NONE, -1), null);
+    faultFree.run();
+    assertThat(faultFree.eventCounts).containsKeys("jobs COMMITTED", "compactions");
+    IntStream.range(0, faultFree.faults.getStorageStepCount())
+        .parallel()
+        .forEach(
+            stepIndex -> {
+              Scenario scenario = new Scenario(seed, 2, false, fault, stepIndex);
+              try {
+                new Simulation(scenario, null).run();
+              } catch (RuntimeException | AssertionError e) {
+                throw new AssertionError(scenario + " failed", e);
+              }
+            });
+  }
+
+  @Test
+  void aSeedReplaysExactly() {
+    for (long seed = 1; seed <= 12; seed++) {
+      assertThat(recordTrace(seed)).isNotEmpty().isEqualTo(recordTrace(seed));
+    }
+  }
+
+  private static List<String> recordTrace(long seed) {
+    List<String> trace = new ArrayList<>();
+    new Simulation(Scenario.fromSeed(seed), trace::add).run();
+    return trace;
+  }
+}
