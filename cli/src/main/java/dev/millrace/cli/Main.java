@@ -15,9 +15,12 @@ import dev.millrace.cli.jobs.VerifyCommand;
 import dev.millrace.cli.jobs.WaitCommand;
 import dev.millrace.cli.node.CoordinatorCommand;
 import dev.millrace.cli.node.KeysCommand;
+import dev.millrace.cli.node.LogRotation;
 import dev.millrace.cli.run.RunCommand;
 import dev.millrace.cli.support.Distribution;
 import dev.millrace.cli.support.ErrorPrinter;
+import dev.millrace.worker.WorkerMain;
+import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -56,6 +59,10 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    if (arguments.length > 0 && arguments[0].equals("worker")) {
+      LogRotation.startIfConfigured();
+      System.exit(WorkerMain.runCommand(List.of(arguments).subList(1, arguments.length)));
+    }
     System.exit(createCommandLine().execute(arguments));
   }
 
