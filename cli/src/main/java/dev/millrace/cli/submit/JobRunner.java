@@ -1,6 +1,7 @@
 package dev.millrace.cli.submit;
 
 import dev.millrace.cli.client.ApiClient;
+import dev.millrace.cli.sequential.ReplayHint;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.cli.support.Formats;
@@ -20,7 +21,17 @@ public final class JobRunner {
   private final ApiClient client;
   private final boolean json;
 
+  private final List<String> commandArguments;
+
   public JobRunner(ApiClient client, boolean json) {
+    this(client, json, List.of());
+  }
+
+  /**
+   * Creates a runner that repeats {@code commandArguments} in the replay command of a bad record.
+   */
+  JobRunner(ApiClient client, boolean json, List<String> commandArguments) {
+    this.commandArguments = commandArguments;
     this.client = client;
     this.json = json;
   }
@@ -104,7 +115,8 @@ public final class JobRunner {
       System.out.print(Formats.escapeControlCharacters(JobFormatter.formatOutcome(status)));
     }
     if (!committed) {
-      System.err.println(Formats.escapeControlCharacters(JobFormatter.formatFailure(status)));
+      String failure = ReplayHint.appendHint(JobFormatter.formatFailure(status), commandArguments);
+      System.err.println(Formats.escapeControlCharacters(failure));
     }
     return (committed ? ExitCode.SUCCESS : ExitCode.FAILED).getValue();
   }

@@ -5,9 +5,12 @@ import dev.millrace.cli.cluster.TemporaryCluster;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.cli.support.JsonOption;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** The options of every command that submits a job, and the submission itself. */
 public final class SubmitOptions {
@@ -19,6 +22,9 @@ public final class SubmitOptions {
   @Mixin private final ConnectionOptions connection = new ConnectionOptions();
   @Mixin private final JsonOption json = new JsonOption();
 
+  @Spec(Spec.Target.MIXEE)
+  private CommandSpec command = CommandSpec.create();
+
   public boolean isJson() {
     return json.isEnabled();
   }
@@ -29,9 +35,11 @@ public final class SubmitOptions {
    */
   public int runJob(Callable<JobDefinition> definer) throws Exception {
     scheduling.validateOptions();
+    List<String> arguments = command.commandLine().getParseResult().originalArgs();
     if (connection.isConfigured()) {
       var runner =
-          new JobRunner(connection.createClient(ConnectionOptions.JOB_RETRY_TIMEOUT), isJson());
+          new JobRunner(
+              connection.createClient(ConnectionOptions.JOB_RETRY_TIMEOUT), isJson(), arguments);
       JobDefinition job = definer.call();
       return detach
           ? runner.detachJob(job, scheduling)
@@ -45,7 +53,7 @@ public final class SubmitOptions {
     System.err.println("No cluster is configured; starting a temporary local one.");
     try (var cluster = TemporaryCluster.start()) {
       JobDefinition job = definer.call();
-      return new JobRunner(cluster.getClient(), isJson()).runJob(job, scheduling);
+      return new JobRunner(cluster.getClient(), isJson(), arguments).runJob(job, scheduling);
     }
   }
 }

@@ -78,6 +78,7 @@ public final class HttpApi implements AutoCloseable {
     List<Route> routes = new ArrayList<>(new JobRoutes(service).listRoutes());
     routes.addAll(new AdministrationRoutes(service).listRoutes());
     routes.addAll(new MonitoringRoutes(service).listRoutes());
+    routes.addAll(StaticRoutes.listRoutes());
     return routes;
   }
 

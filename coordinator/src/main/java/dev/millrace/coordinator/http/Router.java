@@ -84,7 +84,7 @@ final class Router implements HttpHandler {
       allowedMethods.add(route.method());
     }
     if (allowedMethods.isEmpty()) {
-      throw new ApiException(ErrorCode.NOT_FOUND, "no such route; see /api/v1/openapi.json");
+      throw new ApiException(ErrorCode.NOT_FOUND, "no such route; see /api/v1/openapi.yaml");
     }
     exchange.getResponseHeaders().set("Allow", String.join(", ", allowedMethods));
     throw new ApiException(ErrorCode.METHOD_NOT_ALLOWED, "this route accepts " + allowedMethods);

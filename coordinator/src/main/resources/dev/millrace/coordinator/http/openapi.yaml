@@ -1,0 +1,504 @@
+openapi: 3.1.0
+info:
+  title: Millrace
+  version: "1"
+  description: >-
+    The coordinator's HTTP API. Every request but issuing a token is idempotent. After a lost
+    connection or status 503, repeat it, at the error's leaderUrl if there is one.
+security:
+  - bearerToken: []
+
+paths:
+  /api/v1/artifacts/{sha256}:
+    parameters: [{name: sha256, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: checkArtifact
+      summary: Check whether a file has been uploaded
+      responses:
+        "204": {description: The file is stored and stays for at least ten minutes}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: uploadArtifact
+      summary: Upload a jar, script or side file of at most 1 GiB
+      requestBody:
+        required: true
+        content: {application/octet-stream: {}}
+      responses:
+        "204": {description: The file is stored and stays for at least ten minutes}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/jobs:
+    get:
+      operationId: listJobs
+      summary: List active and recent jobs, newest first
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/JobSummary"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: submitJob
+      summary: Submit a job, or reattach to the same job with the same ID
+      parameters: [{$ref: "#/components/parameters/waitMillis"}]
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/JobSubmission"}}}
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/JobStatus"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/jobs/{id}:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: getJob
+      summary: Get a job's status
+      parameters: [{$ref: "#/components/parameters/waitMillis"}]
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/JobStatus"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/jobs/{id}/attempts:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: listAttempts
+      summary: List a job's attempts
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/AttemptView"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/jobs/{id}/report:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: getReport
+      summary: Get a job's input files, output files and reconciliation
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/JobReport"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/jobs/{id}/logs:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    get:
+      operationId: readLogs
+      summary: Get what a job's code printed
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/AttemptLog"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/jobs/{id}/cancel:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    post:
+      operationId: cancelJob
+      summary: Cancel a job, as its owner or an administrator
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/JobStatus"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/jobs/{id}/priority:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    put:
+      operationId: setPriority
+      summary: Change a job's priority, as its owner or an administrator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/PriorityChange"}}}
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/JobStatus"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/cluster:
+    get:
+      operationId: getCluster
+      summary: Get the cluster's gauges and counters
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/ClusterMetrics"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/workers:
+    get:
+      operationId: listWorkers
+      summary: List workers
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/WorkerView"}}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/workers/{id}/drain:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    put:
+      operationId: drainWorker
+      summary: Stop or resume assignments to a worker, as an administrator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/DrainChange"}}}
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/WorkerView"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/caller:
+    get:
+      operationId: getCaller
+      summary: Get the token's user and rights
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/Caller"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/tokens:
+    get:
+      operationId: listTokens
+      summary: List tokens, as an administrator
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {type: array, items: {$ref: "#/components/schemas/TokenView"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    post:
+      operationId: issueToken
+      summary: Issue a token, as an administrator
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/TokenRequest"}}}
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/IssuedToken"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/tokens/{id}:
+    parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+    delete:
+      operationId: revokeToken
+      summary: Revoke a token, as an administrator
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/TokenView"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /api/v1/openapi.yaml:
+    get:
+      operationId: getOpenApi
+      summary: Get this description
+      security: []
+      responses:
+        "200":
+          description: Success
+          content: {application/yaml: {}}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Get Prometheus metrics
+      responses:
+        "200":
+          description: Success
+          content: {text/plain: {}}
+        default: {$ref: "#/components/responses/Error"}
+  /health/live:
+    get:
+      operationId: checkLiveness
+      summary: Check that the process serves requests
+      security: []
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {}}
+        default: {$ref: "#/components/responses/Error"}
+  /health/leader:
+    get:
+      operationId: checkLeadership
+      summary: Check that this coordinator leads
+      security: []
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {}}
+        default: {$ref: "#/components/responses/Error"}
+
+components:
+  securitySchemes:
+    bearerToken: {type: http, scheme: bearer}
+  parameters:
+    waitMillis:
+      name: waitMillis
+      in: query
+      description: Hold the reply until the job ends, but no longer than this.
+      schema: {type: integer, minimum: 0, maximum: 60000, default: 0}
+  responses:
+    Error:
+      description: A refusal or a failure
+      content: {application/json: {schema: {$ref: "#/components/schemas/ApiError"}}}
+  # Each schema has the name of its Java type. OpenApiTest compares the two.
+  schemas:
+    ApiError:
+      type: object
+      properties:
+        code: {$ref: "#/components/schemas/ErrorCode"}
+        message: {type: string}
+        leaderUrl: {type: [string, "null"]}
+    ArtifactReference:
+      type: object
+      required: [name, sha256, length]
+      additionalProperties: false
+      properties:
+        name: {type: string}
+        sha256: {type: string}
+        length: {type: integer, format: int64}
+        executable: {type: boolean}
+    AttemptCounts:
+      type: object
+      properties:
+        started: {type: integer, format: int64}
+        failed: {type: integer, format: int64}
+        lost: {type: integer, format: int64}
+        preempted: {type: integer, format: int64}
+        backups: {type: integer, format: int64}
+        backupsWon: {type: integer, format: int64}
+        reruns: {type: integer, format: int64}
+        slotMillis: {type: integer, format: int64}
+        backupSlotMillis: {type: integer, format: int64}
+        localInputBytes: {type: integer, format: int64}
+        remoteInputBytes: {type: integer, format: int64}
+    AttemptLog:
+      type: object
+      properties:
+        kind: {$ref: "#/components/schemas/TaskKind"}
+        taskIndex: {type: integer}
+        epoch: {type: integer}
+        number: {type: integer}
+        text: {type: string}
+    AttemptPhase:
+      type: string
+      enum: [STARTING, MAPPING, FETCHING, REDUCING, FINISHING]
+    AttemptReason:
+      type: string
+      enum: [FIRST, RETRY, RERUN, BACKUP, SLOW_SOURCE]
+    AttemptState:
+      type: string
+      enum: [RUNNING, SUCCEEDED, FAILED, LOST, OUTPUT_LOST, PREEMPTED, CANCELLED]
+    AttemptView:
+      type: object
+      properties:
+        kind: {$ref: "#/components/schemas/TaskKind"}
+        taskIndex: {type: integer}
+        epoch: {type: integer}
+        number: {type: integer}
+        workerId: {type: string}
+        reason: {$ref: "#/components/schemas/AttemptReason"}
+        state: {$ref: "#/components/schemas/AttemptState"}
+        startEpochMillis: {type: integer, format: int64}
+        endEpochMillis: {type: [integer, "null"], format: int64}
+        phase: {oneOf: [{$ref: "#/components/schemas/AttemptPhase"}, {type: "null"}]}
+        fetchedMapCount: {type: integer}
+        message: {type: [string, "null"]}
+    Caller:
+      type: object
+      properties:
+        user: {type: string}
+        administrator: {type: boolean}
+        maxPriority: {type: integer}
+    ClusterMetrics:
+      type: object
+      properties:
+        clusterId: {type: string}
+        epoch: {type: integer}
+        liveWorkers: {type: integer}
+        suspectWorkers: {type: integer}
+        totalSlots: {type: integer}
+        busySlots: {type: integer}
+        queuedJobs: {type: integer}
+        runningJobs: {type: integer}
+        atRiskJobs: {type: integer}
+        pendingTasks: {type: integer, format: int64}
+        logStallMillis: {type: integer, format: int64}
+        submittedJobs: {type: integer, format: int64}
+        committedJobs: {type: integer, format: int64}
+        failedJobs: {type: integer, format: int64}
+        lostWorkers: {type: integer, format: int64}
+        fetchFailures: {type: integer, format: int64}
+        attempts: {$ref: "#/components/schemas/AttemptCounts"}
+    DataTotals:
+      type: object
+      properties:
+        plannedInputBytes: {type: integer, format: int64}
+        inputBytes: {type: integer, format: int64}
+        inputRecords: {type: integer, format: int64}
+        shuffleRecords: {type: integer, format: int64}
+        shuffleBytes: {type: integer, format: int64}
+        storedShuffleBytes: {type: integer, format: int64}
+        outputRecords: {type: integer, format: int64}
+        outputBytes: {type: integer, format: int64}
+        badRecords: {type: integer, format: int64}
+    DrainChange:
+      type: object
+      required: [draining]
+      additionalProperties: false
+      properties:
+        draining: {type: boolean}
+    ErrorCode:
+      type: string
+      enum: [INVALID, UNAUTHENTICATED, FORBIDDEN, NOT_FOUND, METHOD_NOT_ALLOWED, CONFLICT, TOO_LARGE, QUEUE_FULL, INTERNAL, NOT_LEADER, UNAVAILABLE]
+    InputFileView:
+      type: object
+      properties:
+        uri: {type: string}
+        length: {type: integer, format: int64}
+    IssuedToken:
+      type: object
+      properties:
+        id: {type: string}
+        user: {type: string}
+        administrator: {type: boolean}
+        maxPriority: {type: integer}
+        token: {type: string}
+    JobReport:
+      type: object
+      properties:
+        status: {$ref: "#/components/schemas/JobStatus"}
+        inputFiles: {type: array, items: {$ref: "#/components/schemas/InputFileView"}}
+        skippedInputUris: {type: array, items: {type: string}}
+        partitions: {type: array, items: {$ref: "#/components/schemas/PartitionView"}}
+        reconciliation: {$ref: "#/components/schemas/Reconciliation"}
+    JobState:
+      type: string
+      enum: [QUEUED, RUNNING, COMMITTING, COMMITTED, FAILED]
+    JobStatus:
+      type: object
+      allOf: [{$ref: "#/components/schemas/JobSummary"}]
+      properties:
+        totals: {$ref: "#/components/schemas/DataTotals"}
+        attempts: {$ref: "#/components/schemas/AttemptCounts"}
+        counters: {type: object, additionalProperties: {type: integer, format: int64}}
+        phaseMillis: {type: object, additionalProperties: {type: integer, format: int64}}
+        milestoneMillis: {type: object, additionalProperties: {type: integer, format: int64}}
+        skewedPartition: {oneOf: [{$ref: "#/components/schemas/PartitionView"}, {type: "null"}]}
+        badRecordsUri: {type: [string, "null"]}
+        warnings: {type: array, items: {type: string}}
+        recentFailures: {type: array, items: {$ref: "#/components/schemas/AttemptView"}}
+    JobSubmission:
+      type: object
+      required: [id, program, inputUris, outputUri]
+      additionalProperties: false
+      properties:
+        id: {type: string}
+        name: {type: string}
+        program: {$ref: "#/components/schemas/Program"}
+        inputUris: {type: array, items: {type: string}}
+        outputUri: {type: string}
+        reducerCount: {type: integer}
+        splitBytes: {type: integer, format: int64}
+        priority: {type: integer}
+        maxAttempts: {type: integer}
+        backups: {type: boolean}
+        deadlineEpochMillis: {type: integer, format: int64}
+        maxBadRecords: {type: integer, format: int64}
+        noProgressTimeoutMillis: {type: integer, format: int64}
+    JobSummary:
+      type: object
+      properties:
+        id: {type: string}
+        name: {type: string}
+        user: {type: string}
+        priority: {type: integer}
+        state: {$ref: "#/components/schemas/JobState"}
+        progress: {type: number}
+        maps: {$ref: "#/components/schemas/TaskCounts"}
+        reduces: {$ref: "#/components/schemas/TaskCounts"}
+        outputUri: {type: string}
+        submitEpochMillis: {type: integer, format: int64}
+        endEpochMillis: {type: [integer, "null"], format: int64}
+        elapsedMillis: {type: integer, format: int64}
+        deadlineEpochMillis: {type: [integer, "null"], format: int64}
+        estimatedEndEpochMillis: {type: [integer, "null"], format: int64}
+        atRisk: {type: boolean}
+        waitingFor: {type: [string, "null"]}
+        failure: {type: [string, "null"]}
+    PartitionView:
+      type: object
+      properties:
+        index: {type: integer}
+        fileName: {type: string}
+        outputBytes: {type: integer, format: int64}
+        outputRecords: {type: integer, format: int64}
+        crc32c: {type: string}
+        shuffleBytes: {type: integer, format: int64}
+        shuffleRecords: {type: integer, format: int64}
+        keyCount: {type: integer, format: int64}
+        heaviestKey: {type: string}
+        heaviestKeyRecords: {type: integer, format: int64}
+    PriorityChange:
+      type: object
+      required: [priority]
+      additionalProperties: false
+      properties:
+        priority: {type: integer}
+    Program:
+      type: object
+      additionalProperties: false
+      properties:
+        settings: {type: object, additionalProperties: {type: string}}
+        parameters: {type: object, additionalProperties: {type: string}}
+        artifacts: {type: array, items: {$ref: "#/components/schemas/ArtifactReference"}}
+    Reconciliation:
+      type: object
+      properties:
+        balanced: {type: boolean}
+        plannedInputBytes: {type: integer, format: int64}
+        readInputBytes: {type: integer, format: int64}
+        producedRecords: {type: integer, format: int64}
+        consumedRecords: {type: integer, format: int64}
+        producedBytes: {type: integer, format: int64}
+        consumedBytes: {type: integer, format: int64}
+        producedChecksum: {type: string}
+        consumedChecksum: {type: string}
+    State:
+      type: string
+      enum: [HEALTHY, SUSPECT, DRAINING, DRAINED, LOST]
+    TaskCounts:
+      type: object
+      properties:
+        total: {type: integer}
+        running: {type: integer}
+        finished: {type: integer}
+    TaskKind:
+      type: string
+      enum: [MAP, REDUCE]
+    TokenRequest:
+      type: object
+      required: [user]
+      additionalProperties: false
+      properties:
+        user: {type: string}
+        administrator: {type: boolean}
+        maxPriority: {type: integer}
+    TokenView:
+      type: object
+      properties:
+        id: {type: string}
+        user: {type: string}
+        administrator: {type: boolean}
+        maxPriority: {type: integer}
+        issueEpochMillis: {type: integer, format: int64}
+    WorkerView:
+      type: object
+      properties:
+        id: {type: string}
+        host: {type: string}
+        shufflePort: {type: integer}
+        state: {$ref: "#/components/schemas/State"}
+        slotCount: {type: integer}
+        runningAttempts: {type: integer}
+        mapOutputs: {type: integer}
+        taskMemoryBytes: {type: integer, format: int64}
+        freeDiskBytes: {type: integer, format: int64}
+        lastHeartbeatEpochMillis: {type: integer, format: int64}
+        succeededAttempts: {type: integer, format: int64}
+        failedAttempts: {type: integer, format: int64}
+        relativeSpeed: {type: number}
+        problem: {type: [string, "null"]}
