@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Compiles a job if necessary, finds its class, and checks it without running any of its code. */
 public final class JobCompiler {
-  static final String JOB_INTERFACE = "dev/millrace/api/Job";
 
   private JobCompiler() {}
 
@@ -73,8 +72,7 @@ public final class JobCompiler {
     List<String> jobNames = new ArrayList<>();
     for (ClassModel model : classes.getClasses()) {
       String name = model.thisClass().asInternalName();
-      if (!model.flags().has(AccessFlag.ABSTRACT)
-          && classes.findSupertypes(name).contains(JOB_INTERFACE)) {
+      if (!model.flags().has(AccessFlag.ABSTRACT) && classes.implementsJob(name)) {
         jobNames.add(name.replace('/', '.'));
       }
     }

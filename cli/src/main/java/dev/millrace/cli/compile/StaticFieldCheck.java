@@ -151,8 +151,7 @@ final class StaticFieldCheck {
   }
 
   private boolean isOtherJob(String name) {
-    return !name.equals(jobName)
-        && classes.findSupertypes(name).contains(JobCompiler.JOB_INTERFACE);
+    return !name.equals(jobName) && classes.implementsJob(name);
   }
 
   private boolean isOwnClass(String name) {

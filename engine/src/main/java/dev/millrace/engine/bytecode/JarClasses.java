@@ -27,6 +27,9 @@ public final class JarClasses {
   private static final String CLASS_SUFFIX = ".class";
   private static final int MAX_CLASS_BYTES = 16 << 20;
 
+  private static final Set<String> JOB_INTERFACES =
+      Set.of("dev/millrace/api/Job", "dev/millrace/api/SumJob", "dev/millrace/api/MapOnlyJob");
+
   private final Map<String, ClassModel> classes = new TreeMap<>();
 
   private JarClasses() {}
@@ -76,6 +79,10 @@ public final class JarClasses {
 
   public @Nullable ClassModel findClass(String name) {
     return classes.get(name);
+  }
+
+  public boolean implementsJob(String name) {
+    return !Collections.disjoint(findSupertypes(name), JOB_INTERFACES);
   }
 
   /** Returns whether some class is not stored under its own name, as in a multi-release jar. */

@@ -1,0 +1,134 @@
+package dev.millrace.cli.compile;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class JobCompilerTest {
+  private static final String WORD_COUNT =
+      """
+      import dev.millrace.api.*;
+
+      public class WordCount implements Job<String, Long> {
+        public void map(Line line, Emitter<String, Long> output) {
+          for (String word : line.toString().split(" ")) output.emit(word, 1L);
+        }
+
+        public void reduce(String word, Iterable<Long> counts, Output output) {
+          long total = 0;
+          for (long count : counts) total += count;
+          output.write(total);
+        }
+      }
+      """;
+
+  @TempDir Path directory;
+
+  /**
+   * Returns a word count with more members, and with a statement on line 5, at the start of map.
+   */
+  static String createSource(String members, String statement) {
+    return WORD_COUNT
+        .replace("for (String word", statement + " for (String word")
+        .replace("public void reduce", members + " public void reduce");
+  }
+
+  private CompiledJob compileSource(String source) throws IOException, JobCompileException {
+    return JobCompiler.compileJob(
+        Files.writeString(directory.resolve("my job.java"), source), null);
+  }
+
+  @Test
+  void jarDependsOnlyOnTheProgram() throws Exception {
+    CompiledJob job = compileSource(WORD_COUNT);
+    assertThat(job.className()).isEqualTo("WordCount");
+    assertThat(job.warnings()).isEmpty();
+    assertThat(compileSource("\uFEFF" + WORD_COUNT.replace("\n", "\r\n")).jar())
+        .isEqualTo(job.jar());
+  }
+
+  @Test
+  void selectsOneOfSeveralJobs() throws Exception {
+    String source = "package com.example; " + WORD_COUNT + "class Other extends WordCount {}";
+    assertThatThrownBy(() -> compileSource(source))
+        .hasMessageContaining("--class: com.example.Other, com.example.WordCount");
+    byte[] content =
+        JobCompiler.compileJob(directory.resolve("my job.java"), "com.example.WordCount").jar();
+    Path jar = Files.write(directory.resolve("job.jar"), content);
+    assertThat(JobCompiler.compileJob(jar, "Other").className()).isEqualTo("com.example.Other");
+  }
+
+  @Test
+  void explainsInvalidJobs() {
+    Map.of(
+            createSource("", "int count = \"text\";"),
+            "my job.java:5: error: incompatible types",
+            createSource("", "new picocli.CommandLine(this);"),
+            "package picocli does not exist",
+            createSource("WordCount(int size) {}", ""),
+            "no constructor without parameters",
+            createSource("public int getPartition(String key, int count) { return 0; }", ""),
+            "does not implement Partitioner",
+            WORD_COUNT.replace("String", "Object").replace("toObject", "toString"),
+            "key has the unsupported type",
+            WORD_COUNT.replace("implements Job", "implements SumJob"),
+            "cannot override reduce",
+            WORD_COUNT.replace("public class", "@GroupBy(\"word\") class"),
+            "@GroupBy must name",
+            "class Empty {}",
+            "no class that implements")
+        .forEach(
+            (source, message) ->
+                assertThatThrownBy(() -> compileSource(source))
+                    .isInstanceOf(JobCompileException.class)
+                    .hasMessageContaining(message));
+  }
+
+  @Test
+  void refusesACorruptJar() throws IOException {
+    Path jar = Files.writeString(directory.resolve("job.jar"), "not a jar");
+    assertThatThrownBy(() -> JobCompiler.compileJob(jar, null))
+        .hasMessageContaining("cannot read " + jar);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "total++;",
+        "addOne();",
+        "Runnable action = () -> total++;",
+        "new Object() { public String toString() { addOne(); return null; } };"
+      })
+  void refusesStaticFieldThatMapAssigns(String statement) {
+    String source = createSource("static long total; static void addOne() { total++; }", statement);
+    assertThatThrownBy(() -> compileSource(source))
+        .hasMessageContaining("static field WordCount.total is assigned in");
+  }
+
+  @Test
+  void namesOnlyMutableStaticFields() throws Exception {
+    String members =
+        """
+        enum Kind { A, B }
+        static final java.util.regex.Pattern PATTERN = java.util.regex.Pattern.compile("a");
+        static final java.util.Set<String> NAMES = java.util.Set.of("a");
+        static final java.util.Set<String> SEEN = new java.util.HashSet<>();
+        static int limit = 1;
+        public static void main(String[] arguments) { limit = 2; }
+        """;
+    assertThat(
+            compileSource(createSource(members, "switch (Kind.A) { case A -> {} default -> {} }"))
+                .warnings())
+        .satisfiesExactly(
+            warning -> assertThat(warning).contains("WordCount.SEEN"),
+            warning -> assertThat(warning).contains("WordCount.limit"));
+  }
+}

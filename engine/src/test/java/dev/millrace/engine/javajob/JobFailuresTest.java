@@ -1,0 +1,283 @@
+package dev.millrace.engine.javajob;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.api.Emitter;
+import dev.millrace.api.Job;
+import dev.millrace.api.JobContext;
+import dev.millrace.api.Line;
+import dev.millrace.api.MapOnlyJob;
+import dev.millrace.api.Output;
+import dev.millrace.api.Partitioner;
+import dev.millrace.api.SumJob;
+import dev.millrace.api.Text;
+import dev.millrace.engine.javajob.JobFeaturesTest.Concatenation;
+import dev.millrace.engine.javajob.JobFeaturesTest.Sums;
+import dev.millrace.engine.program.InputChunk;
+import dev.millrace.engine.program.SortedRecords;
+import dev.millrace.engine.program.TaskContext;
+import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.engine.testing.JobResult;
+import dev.millrace.engine.testing.JobTester;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class JobFailuresTest {
+  @TempDir Path directory;
+
+  @Test
+  void badRecordNamesFileOffsetAndContent() {
+    assertThatThrownBy(
+            new JobTester(Sums.class).addInputFile("bad.tsv", "a\t1\nb\tx\u001b\n")::runJob)
+        .hasMessageStartingWith("Bad record in file:")
+        .hasMessageContainingAll(
+            "bad.tsv at offset 4", "cannot parse \"x\\x1b\" as a long", "record: \"b\\tx\\x1b\"");
+  }
+
+  @Test
+  void invalidUtf8FailsOnlyWhereTextIsRequested() {
+    byte[] content = "a\t1\tcafé\n".getBytes(ISO_8859_1);
+    assertThat(new JobTester(Sums.class).addInputFile("a", content).runJob().getRows())
+        .containsExactly("a\t1\t1");
+    assertThatThrownBy(new JobTester(Concatenation.class).addInputFile("latin1", content)::runJob)
+        .hasMessageContainingAll("latin1 at offset 0", "not valid UTF-8: byte 0xe9");
+  }
+
+  static class EmitsBeforeParsing implements SumJob<Text, Long> {
+    @Override
+    public void map(Line line, Emitter<Text, Long> output) {
+      for (int index = 0; index < 5000; index++) {
+        output.emit(line.getField(0), 1L);
+        output.getCounter("emitted").increment();
+      }
+      output.getCounter("total").add(line.getField(1).parseLong());
+    }
+  }
+
+  @Test
+  void skippedRecordLeavesNeitherOutputNorCounts() {
+    var tester = new JobTester(EmitsBeforeParsing.class).addLines("b\tbad", "a\t1", "a", "a\t2");
+    JobResult result = tester.setMaxBadRecords(2).runJob();
+    assertThat(result.getRows()).containsExactly("a\t10000");
+    assertThat(result.counters()).isEqualTo(Map.of("emitted", 10_000L, "total", 3L));
+    assertThat(result.badRecords()).containsExactly("b\tbad", "a");
+    assertThatThrownBy(tester.setMaxBadRecords(1)::runJob).hasMessageContaining("at offset 10");
+  }
+
+  static class TolerantCsv implements MapOnlyJob<Text, Void> {
+    @Override
+    public void map(Line line, Emitter<Text, Void> output) {
+      try {
+        if (!line.getText().startsWith("ignored")) {
+          output.emit(line.getCsvField(0), null);
+        }
+      } catch (IllegalArgumentException _) {
+        output.getCounter("malformed").increment();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "a,\"first\nmiddle,1\nlast\"",
+        "a,b\nignored,\"first\nmiddle,1\nignored\"",
+        "ignored,\"first\nmiddle,1\nignored\""
+      })
+  void lineBreakInCsvFieldIsNeverMisread(String content) {
+    assertThatThrownBy(
+            new JobTester(TolerantCsv.class).addLines(content).setMaxBadRecords(9)::runJob)
+        .hasMessageContaining("line breaks inside quoted fields");
+  }
+
+  static class MisusesApi extends Concatenation {
+    private record Row(String name, long count) {}
+
+    private Iterable<String> previousValues = List.of();
+
+    @Override
+    public void reduce(String key, Iterable<String> values, Output output) {
+      switch (key) {
+        case "lineFeed" -> catchEverything(() -> output.write("a\nb"));
+        case "tab" -> catchEverything(() -> output.write(new Row("a\tb", 1)));
+        case "list" -> output.write(List.of());
+        case "twice" -> output.write(String.join("", values) + String.join("", values));
+        case "stale" -> previousValues = values;
+        case "thread" ->
+            catchEverything(
+                () -> CompletableFuture.runAsync(output::write, Thread::startVirtualThread).join());
+        default -> output.write(String.join("", previousValues));
+      }
+    }
+  }
+
+  private static void catchEverything(Runnable action) {
+    try {
+      action.run();
+    } catch (Throwable _) {
+      // The engine must fail the task regardless.
+    }
+  }
+
+  @Test
+  void misuseFailsTheTask() {
+    Map.of(
+            "lineFeed", "key \"lineFeed\": BrokenRowException: value contains a line feed",
+            "tab", "value.name contains a tab",
+            "list", "unsupported type",
+            "twice", "only once",
+            "stale", "only during the call",
+            "thread", "another thread")
+        .forEach(
+            (key, message) ->
+                assertThatThrownBy(
+                        new JobTester(MisusesApi.class).addLines(key + " 1", "z 2")::runJob)
+                    .hasMessageContaining(message));
+  }
+
+  static class JsonKeys implements SumJob<Text, Long> {
+    @Override
+    public void map(Line line, Emitter<Text, Long> output) {
+      output.emit(line.getJsonField("key"), 1L);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void lineFeedInKeyFailsWithTheKeyNamed(int reducerCount) {
+    assertThatThrownBy(
+            new JobTester(JsonKeys.class)
+                    .addLines("{\"key\":\"first\\nsecond\"}")
+                    .setReducerCount(reducerCount)
+                ::runJob)
+        .hasMessageContainingAll("key contains a line feed", "\"first\\nsecond\"");
+  }
+
+  static class EmitsInTearDown extends Concatenation {
+    private Emitter<String, String> emitter;
+
+    @Override
+    public void map(Line line, Emitter<String, String> output) {
+      emitter = output;
+    }
+
+    @Override
+    public void tearDown() {
+      emitter.emit("lost", "");
+    }
+  }
+
+  @Test
+  void lateOutputIsNotLostSilently() {
+    assertThatThrownBy(new JobTester(EmitsInTearDown.class).addLines("a")::runJob)
+        .hasMessageContaining("after its last call");
+  }
+
+  static class ModifiesSideFile extends Concatenation {
+    @Override
+    public void setUp(JobContext context) {
+      context.loadSideFile("list", file -> new ArrayList<>(file.readLines())).clear();
+    }
+  }
+
+  @Test
+  void modifyingASharedSideFileFails() {
+    assertThatThrownBy(
+            new JobTester(ModifiesSideFile.class).addSideFile("list", "x").addLines("a b")::runJob)
+        .hasMessageContaining("modified the parsed side file list");
+  }
+
+  static class RoundRobin extends Concatenation implements Partitioner<String> {
+    private int callCount;
+
+    @Override
+    public int getPartition(String key, int partitionCount) {
+      return callCount++ % partitionCount;
+    }
+  }
+
+  @Test
+  void partitionerThatSeparatesEqualKeysFails() {
+    assertThatThrownBy(
+            new JobTester(RoundRobin.class).addLines("a 1", "a 2").setReducerCount(2)::runJob)
+        .hasMessageContaining("different partitions for key \"a\"");
+  }
+
+  static class CatchesEverything implements Job<String, String> {
+    @Override
+    public void map(Line line, Emitter<String, String> output) {
+      catchEverything(() -> output.emit("key", "x".repeat(1 << 20)));
+    }
+
+    @Override
+    public void reduce(String key, Iterable<String> values, Output output) {
+      catchEverything(() -> output.write(String.join("", values) + "x".repeat(1 << 20)));
+    }
+  }
+
+  /**
+   * Fails once and then succeeds, so that only the engine's memory of the failure can fail a task.
+   */
+  private static final class TransientFault {
+    final TaskFailure failure = new TaskFailure(TaskFailure.Kind.WORKER_FAULT, "disk error");
+    private boolean hasFailed;
+
+    void failOnce() {
+      if (!hasFailed) {
+        hasFailed = true;
+        throw failure;
+      }
+    }
+  }
+
+  private static SortedRecords createSingleKey(Runnable beforeValue) {
+    return new SortedRecords() {
+      private int keyCount;
+      private int valueCount;
+
+      @Override
+      public boolean nextKey() {
+        return keyCount++ == 0;
+      }
+
+      @Override
+      public boolean nextValue() {
+        beforeValue.run();
+        return valueCount++ == 0;
+      }
+    };
+  }
+
+  @Test
+  void engineFailureSurvivesUserCatch() {
+    var context = new TaskContext(0, 1, directory);
+    var chunks =
+        new ArrayDeque<>(List.of(new InputChunk("a\n".getBytes(UTF_8), 0, 2, "file:/a", 0, null)));
+    try (var program = JavaProgram.forClass(CatchesEverything.class, Map.of(), directory)) {
+      List<Consumer<TransientFault>> tasks =
+          List.of(
+              fault -> program.map(context, chunks::poll, _ -> fault.failOnce()),
+              fault ->
+                  program.reduce(context, createSingleKey(fault::failOnce), (_, _, _, _) -> {}),
+              fault ->
+                  program.reduce(
+                      context, createSingleKey(() -> {}), (_, _, _, _) -> fault.failOnce()));
+      for (Consumer<TransientFault> task : tasks) {
+        var fault = new TransientFault();
+        assertThatThrownBy(() -> task.accept(fault)).isSameAs(fault.failure);
+      }
+    }
+  }
+}
