@@ -10,12 +10,14 @@ import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.engine.output.OutputCompression;
 import dev.millrace.engine.program.JobSettings;
+import dev.millrace.engine.python.PythonProgram;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -23,7 +25,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The options that define a job's program: its code, files, parameters and formats. */
-final class ProgramOptions {
+public final class ProgramOptions {
   @Parameters(arity = "0..1", paramLabel = "JOB", description = "A .java, .jar or .py file.")
   private @Nullable Path jobFile;
 
@@ -57,37 +59,42 @@ final class ProgramOptions {
   @ArgGroup(exclusive = false, validate = false, heading = "%nStreaming jobs, instead of JOB:%n")
   private @Nullable CommandOptions commands;
 
-  /** Compiles the program into {@code workDirectory} and combines it with {@code data}. */
-  JobDefinition defineJob(DataOptions data, Path workDirectory) throws IOException {
+  /** Known once the program has been prepared. */
+  private boolean hasReduce = true;
+
+  /** Validates the program and compiles it into {@code workDirectory}. */
+  public PreparedProgram prepareProgram(Path workDirectory) throws IOException {
     var files = new ShippedFiles();
     sideFiles.forEach(files::addFile);
     if (jobFile == null && commands != null && className == null) {
-      return data.defineJob(
-          createProgram("streaming", commands.createSettings().toSettings(), files));
+      return createProgram("streaming", commands.createSettings().toSettings(), files);
     }
     if (jobFile == null || commands != null) {
       throw new CommandException(
           ExitCode.USAGE,
           "name either a job file, before --input, or the --mapper and --reducer of a streaming job");
     }
-    return defineJavaJob(jobFile, data, files, workDirectory);
+    return isPythonJob()
+        ? preparePythonJob(jobFile, files)
+        : prepareJavaJob(jobFile, files, workDirectory);
   }
 
-  private JobDefinition defineJavaJob(
-      Path source, DataOptions data, ShippedFiles files, Path workDirectory) throws IOException {
-    CompiledJob compiled;
-    try {
-      compiled = JobCompiler.compileJob(source, className);
-    } catch (JobCompileException e) {
-      throw new CommandException(ExitCode.USAGE, e.getMessage(), e);
+  /** Prepares the program and combines it with {@code data}. */
+  JobDefinition defineJob(DataOptions data, Path workDirectory) throws IOException {
+    JobDefinition job = data.defineJob(prepareProgram(workDirectory));
+    if (commands != null && job.maxBadRecords() > 0) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "--max-bad-records needs a Java or Python job: a failed --mapper command does not say"
+              + " which record it rejected");
     }
-    compiled.warnings().forEach(warning -> System.err.println("Warning: " + warning));
-    files.addFile(
-        Files.write(workDirectory.resolve(JobSettings.JAR_ARTIFACT_NAME), compiled.jar()));
-    String name = compiled.className().substring(compiled.className().lastIndexOf('.') + 1);
-    JobDefinition job =
-        data.defineJob(createProgram(name, JobSettings.forJavaJob(compiled.className()), files));
-    return compiled.isMapOnly() && job.reducerCount() == null
+    // In Python, a missing reduce is as likely a misspelling as a map-only job.
+    if (!hasReduce && isPythonJob() && !Objects.equals(job.reducerCount(), 0)) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          jobFile + " must define reduce(key, values); for a map-only job, pass --reducers 0");
+    }
+    return !hasReduce && job.reducerCount() == null
         ? new JobDefinition(
             job.program(),
             job.inputUris(),
@@ -96,6 +103,34 @@ final class ProgramOptions {
             job.splitBytes(),
             job.maxBadRecords())
         : job;
+  }
+
+  private boolean isPythonJob() {
+    return jobFile != null && jobFile.toString().endsWith(".py");
+  }
+
+  private PreparedProgram preparePythonJob(Path source, ShippedFiles files) {
+    files.addFile(source);
+    PythonJobFile functions = PythonJobFile.inspectFile(source);
+    hasReduce = functions.hasReduce();
+    String name = source.getFileName().toString();
+    return createProgram(name, PythonProgram.createSettings(name, functions.hasCombine()), files);
+  }
+
+  private PreparedProgram prepareJavaJob(Path source, ShippedFiles files, Path workDirectory)
+      throws IOException {
+    CompiledJob compiled;
+    try {
+      compiled = JobCompiler.compileJob(source, className);
+    } catch (JobCompileException e) {
+      throw new CommandException(ExitCode.USAGE, e.getMessage(), e);
+    }
+    hasReduce = !compiled.isMapOnly();
+    compiled.warnings().forEach(warning -> System.err.println("Warning: " + warning));
+    files.addFile(
+        Files.write(workDirectory.resolve(JobSettings.JAR_ARTIFACT_NAME), compiled.jar()));
+    String name = compiled.className().substring(compiled.className().lastIndexOf('.') + 1);
+    return createProgram(name, JobSettings.forJavaJob(compiled.className()), files);
   }
 
   private PreparedProgram createProgram(String name, JobSettings settings, ShippedFiles files) {

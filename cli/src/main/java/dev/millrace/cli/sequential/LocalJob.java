@@ -80,8 +80,17 @@ final class LocalJob implements AutoCloseable {
     return new SplitReader(storage, splits.get(splitIndex), settings.hasHeader());
   }
 
-  /** Loads the program from copies of its files, which the user may edit during the run. */
+  Path getScratchDirectory() {
+    return directory.getPath();
+  }
+
   SequentialRunner createRunner(int reducerCount) throws IOException {
+    return new SequentialRunner(
+        loadProgram(), reducerCount, definition.maxBadRecords(), getScratchDirectory());
+  }
+
+  /** Loads the program from copies of its files, which the user may edit during the run. */
+  JobProgram loadProgram() throws IOException {
     Path artifactDirectory = Files.createDirectory(directory.getPath().resolve("artifacts"));
     for (LocalArtifact artifact : definition.program().artifacts()) {
       Files.setPosixFilePermissions(
@@ -91,8 +100,7 @@ final class LocalJob implements AutoCloseable {
     program =
         new ProgramLoader()
             .loadProgram(settings, definition.program().parameters(), artifactDirectory);
-    return new SequentialRunner(
-        program, reducerCount, definition.maxBadRecords(), directory.getPath());
+    return program;
   }
 
   @Override

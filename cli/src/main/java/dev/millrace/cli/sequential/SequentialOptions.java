@@ -9,6 +9,7 @@ import dev.millrace.cli.support.JsonOption;
 import dev.millrace.cli.support.OptionChecks;
 import dev.millrace.engine.program.TaskFailure;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
@@ -37,10 +38,18 @@ public final class SequentialOptions {
       description = "Locally map the split that holds this record, and commit nothing.")
   private @Nullable String replayLocation;
 
+  @Option(
+      names = "--debug",
+      description = "With --replay: wait for a Java debugger, or open pdb at the exception.")
+  private boolean debug;
+
   /** Runs the job locally if an option asks for that, or else submits it. Returns the exit code. */
   public int runOrSubmitJob(Callable<JobDefinition> definer, SubmitOptions submission)
       throws Exception {
     OptionChecks.requireAtLeast("--sample", sampleRecordCount, 1);
+    if (debug && !JavaDebugger.isAgentLoaded()) {
+      return debugJob(definer);
+    }
     if (!sequential && sampleRecordCount == null && replayLocation == null) {
       return submission.runJob(definer);
     }
@@ -56,11 +65,24 @@ public final class SequentialOptions {
     if (failure != null) {
       throw new CommandException(
           ExitCode.FAILED,
-          Formats.escapeControlCharacters(
-              ReplayHint.appendHint(
-                  failure, command.root().commandLine().getParseResult().originalArgs())));
+          Formats.escapeControlCharacters(ReplayHint.appendHint(failure, getArguments())));
     }
     return ExitCode.SUCCESS.getValue();
+  }
+
+  private int debugJob(Callable<JobDefinition> definer) throws Exception {
+    if (replayLocation == null) {
+      throw new CommandException(ExitCode.USAGE, "--debug needs --replay FILE:OFFSET");
+    }
+    try (var job = new LocalJob(definer.call())) {
+      return SplitReplay.debugSplit(job, replayLocation, getArguments());
+    } catch (TaskFailure e) {
+      throw new CommandException(ExitCode.FAILED, e.getMessage(), e);
+    }
+  }
+
+  private List<String> getArguments() {
+    return command.root().commandLine().getParseResult().originalArgs();
   }
 
   private LocalResult runLocally(JobDefinition definition, boolean json) throws IOException {

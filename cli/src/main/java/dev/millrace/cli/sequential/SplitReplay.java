@@ -4,10 +4,13 @@ import dev.millrace.cli.submit.DataOptions;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.engine.input.SplitReader;
+import dev.millrace.engine.program.TaskContext;
+import dev.millrace.engine.python.PythonProgram;
 import dev.millrace.storage.Compression;
 import dev.millrace.storage.InputSplit;
 import dev.millrace.storage.StoragePath;
 import java.io.IOException;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -28,6 +31,25 @@ final class SplitReplay {
         runner.mapSplitToRows(splitIndex, input, SampleRun.PRINT_BAD_RECORD, (_, _, _, _) -> {});
       }
       return LocalResult.createFinished(job.definition, runner, null);
+    }
+  }
+
+  /** Replays the split under pdb or in a JVM that waits for a debugger. Returns the exit code. */
+  static int debugSplit(LocalJob job, String location, List<String> arguments)
+      throws IOException, InterruptedException {
+    int splitIndex = findSplitIndex(job, location);
+    if (!(job.loadProgram() instanceof PythonProgram python)) {
+      return JavaDebugger.runWithAgent(arguments);
+    }
+    try (SplitReader input = job.openSplit(splitIndex)) {
+      var context =
+          new TaskContext(
+              splitIndex,
+              job.getReducerCount(),
+              job.getScratchDirectory(),
+              job.definition.maxBadRecords(),
+              SampleRun.PRINT_BAD_RECORD);
+      return python.debugMap(context, input);
     }
   }
 

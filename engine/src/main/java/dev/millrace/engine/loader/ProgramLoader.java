@@ -4,6 +4,7 @@ import dev.millrace.engine.javajob.JavaProgramLoader;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.engine.python.PythonProgram;
 import dev.millrace.engine.streaming.StreamingProgram;
 import dev.millrace.engine.streaming.StreamingSettings;
 import java.nio.file.Path;
@@ -25,6 +26,9 @@ public final class ProgramLoader {
     Optional<String> className = settings.getJobClassName();
     if (className.isPresent()) {
       return javaLoader.loadProgram(className.get(), parameters, artifactDirectory);
+    }
+    if (PythonProgram.isPythonJob(settings)) {
+      return new PythonProgram(settings, parameters, artifactDirectory);
     }
     return new StreamingProgram(
         StreamingSettings.fromSettings(settings), parameters, artifactDirectory);

@@ -99,9 +99,7 @@ public final class CommandRunner {
       throw new TaskFailure(
           TaskFailure.Kind.INVALID_JOB, "Cannot set the environment: " + e.getMessage(), e);
     }
-    for (String searchPath : List.of("PATH", "PYTHONPATH")) {
-      variables.merge(searchPath, workingDirectory.toString(), (rest, first) -> first + ":" + rest);
-    }
+    variables.merge("PATH", workingDirectory.toString(), (rest, first) -> first + ":" + rest);
     return builder;
   }
 

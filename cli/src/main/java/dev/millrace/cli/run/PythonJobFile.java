@@ -1,0 +1,33 @@
+package dev.millrace.cli.run;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.millrace.cli.support.CommandException;
+import dev.millrace.cli.support.ExitCode;
+import dev.millrace.engine.pipe.CommandRunner;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Which optional functions a valid Python job defines. */
+record PythonJobFile(boolean hasCombine, boolean hasReduce) {
+  /** Checks the syntax and the signatures of {@code file} with this machine's python3. */
+  static PythonJobFile inspectFile(Path file) {
+    String script = CommandRunner.readScript(PythonJobFile.class, "inspect_job.py");
+    try {
+      Process process =
+          new ProcessBuilder("python3", "-IS", "-c", script, file.toString())
+              .redirectErrorStream(true)
+              .start();
+      String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+      if (process.onExit().join().exitValue() != 0) {
+        throw new CommandException(ExitCode.USAGE, output.strip());
+      }
+      List<String> names = output.lines().toList();
+      return new PythonJobFile(names.contains("combine"), names.contains("reduce"));
+    } catch (IOException e) {
+      throw new CommandException(
+          ExitCode.USAGE, file + " needs python3 on the PATH: " + e.getMessage(), e);
+    }
+  }
+}

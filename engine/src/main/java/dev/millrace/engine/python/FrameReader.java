@@ -1,0 +1,151 @@
+package dev.millrace.engine.python;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.millrace.engine.pipe.ByteBlock;
+import dev.millrace.engine.pipe.PipeProtocol;
+import dev.millrace.engine.program.RecordBatch;
+import dev.millrace.engine.program.RecordSink;
+import dev.millrace.engine.program.RowSink;
+import dev.millrace.engine.program.TaskContext;
+import dev.millrace.engine.program.TaskFailure;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/** Decodes the frames that one task's Python process writes. */
+final class FrameReader implements PipeProtocol.Consumer {
+  private static final int HEADER_BYTES = 1 + Integer.BYTES;
+
+  private final TaskContext context;
+  private final RecordSink records;
+  private final RowSink rows;
+  private final RecordBatch batch;
+  private final ByteBlock pending = new ByteBlock();
+
+  /** Part i of the current frame is {@code pending[partStarts[i], partStarts[i + 1])}. */
+  private int[] partStarts = {};
+
+  private boolean done;
+
+  FrameReader(TaskContext context, RecordSink records) {
+    this(context, records, (_, _, _, _) -> {});
+  }
+
+  FrameReader(TaskContext context, RowSink rows) {
+    this(context, _ -> {}, rows);
+  }
+
+  private FrameReader(TaskContext context, RecordSink records, RowSink rows) {
+    this.context = context;
+    this.records = records;
+    this.rows = rows;
+    batch = new RecordBatch(context.getPartitionCount(), 0);
+  }
+
+  @Override
+  public void consumeBytes(byte[] bytes, int length) {
+    pending.appendBytes(bytes, 0, length);
+    int frameStart = 0;
+    while (locateParts(frameStart)) {
+      handleFrame(pending.getBytes()[frameStart], partStarts.length - 1);
+      frameStart = partStarts[partStarts.length - 1];
+    }
+    pending.removePrefix(frameStart);
+  }
+
+  @Override
+  public void finishOutput() {
+    if (!done) {
+      throw createFailure("The Python job exited before its task was complete");
+    }
+  }
+
+  /** Returns false if the frame at {@code frameStart} has not arrived completely. */
+  private boolean locateParts(int frameStart) {
+    ByteBuffer buffer =
+        ByteBuffer.wrap(pending.getBytes(), frameStart, pending.getLength() - frameStart)
+            .order(ByteOrder.LITTLE_ENDIAN);
+    if (buffer.remaining() < HEADER_BYTES) {
+      return false;
+    }
+    long partCount = Integer.toUnsignedLong(buffer.position(frameStart + 1).getInt());
+    long end = buffer.position() + partCount * Integer.BYTES;
+    if (end > buffer.limit()) {
+      return false;
+    }
+    partStarts = new int[(int) partCount + 1];
+    partStarts[0] = (int) end;
+    for (int index = 1; index < partStarts.length; index++) {
+      end += Integer.toUnsignedLong(buffer.getInt());
+      partStarts[index] = (int) end;
+    }
+    return end <= buffer.limit();
+  }
+
+  private void handleFrame(byte type, int partCount) {
+    byte[] bytes = pending.getBytes();
+    switch (type) {
+      case FrameType.RECORDS -> {
+        checkFrame(partCount % 2 == 0);
+        for (int index = 0; index < partCount; index += 2) {
+          batch.addRecord(
+              bytes,
+              partStarts[index],
+              getLength(index),
+              bytes,
+              partStarts[index + 1],
+              getLength(index + 1));
+          if (batch.isFull()) {
+            batch.flushTo(records);
+          }
+        }
+      }
+      case FrameType.ROWS ->
+          rows.writeRows(bytes, partStarts[0], partStarts[partCount] - partStarts[0], partCount);
+      case FrameType.BAD_RECORD -> {
+        checkFrame(partCount == 4);
+        byte[] line = Arrays.copyOfRange(bytes, partStarts[2], partStarts[3]);
+        checkFrame(context.trySkipRecord(getText(0), getLong(1), line, getText(3)));
+      }
+      case FrameType.COUNTER -> {
+        checkFrame(partCount == 2);
+        context.addToCounter(getText(0), getLong(1));
+      }
+      case FrameType.ERROR -> {
+        checkFrame(partCount == 1);
+        throw createFailure(getText(0));
+      }
+      case FrameType.DONE -> {
+        batch.flushTo(records);
+        done = true;
+      }
+      default -> checkFrame(false);
+    }
+  }
+
+  private int getLength(int partIndex) {
+    return partStarts[partIndex + 1] - partStarts[partIndex];
+  }
+
+  private String getText(int partIndex) {
+    return new String(pending.getBytes(), partStarts[partIndex], getLength(partIndex), UTF_8);
+  }
+
+  private long getLong(int partIndex) {
+    checkFrame(getLength(partIndex) == Long.BYTES);
+    return ByteBuffer.wrap(pending.getBytes())
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .getLong(partStarts[partIndex]);
+  }
+
+  private static void checkFrame(boolean isValid) {
+    if (!isValid) {
+      throw createFailure("The Python process wrote an invalid frame");
+    }
+  }
+
+  private static TaskFailure createFailure(String message) {
+    return new TaskFailure(TaskFailure.Kind.USER_CODE, message);
+  }
+}

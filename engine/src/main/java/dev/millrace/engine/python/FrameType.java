@@ -1,0 +1,33 @@
+package dev.millrace.engine.python;
+
+/** The frames that {@code millrace_runner.py} reads and writes, with their parts. */
+final class FrameType {
+  /** To Python, first: alternating parameter names and values. */
+  static final byte PARAMETERS = 'P';
+
+  /** To Python: URI, path, header, decimal file offset and lines. */
+  static final byte LINES = 'L';
+
+  /** To Python: a key and some of its values. */
+  static final byte VALUES = 'V';
+
+  /** From Python: alternating keys and values. */
+  static final byte RECORDS = 'R';
+
+  /** From Python: output rows. */
+  static final byte ROWS = 'W';
+
+  /** From Python: URI, 64-bit offset, line and reason. */
+  static final byte BAD_RECORD = 'B';
+
+  /** From Python: a counter's name and 64-bit amount. */
+  static final byte COUNTER = 'C';
+
+  /** From Python, last: the task's failure message. */
+  static final byte ERROR = 'E';
+
+  /** From Python, last: the task is complete. */
+  static final byte DONE = 'D';
+
+  private FrameType() {}
+}

@@ -1,0 +1,168 @@
+package dev.millrace.engine.python;
+
+import dev.millrace.engine.pipe.ByteBlock;
+import dev.millrace.engine.pipe.CombinerOutput;
+import dev.millrace.engine.pipe.CommandRunner;
+import dev.millrace.engine.pipe.PipeProtocol;
+import dev.millrace.engine.pipe.ShellWords;
+import dev.millrace.engine.program.InputSource;
+import dev.millrace.engine.program.JobProgram;
+import dev.millrace.engine.program.JobSettings;
+import dev.millrace.engine.program.RecordSink;
+import dev.millrace.engine.program.RowSink;
+import dev.millrace.engine.program.SortedRecords;
+import dev.millrace.engine.program.TaskContext;
+import dev.millrace.engine.program.TaskFailure;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Runs the functions map, combine and reduce of a Python file, in one process for each call. */
+public final class PythonProgram implements JobProgram {
+  private static final String JOB_FILE = "python.file";
+  private static final String HAS_COMBINE = "python.combine";
+  private static final String RUNNER_SCRIPT = "millrace_runner.py";
+  private static final List<String> RUNTIME_SCRIPTS =
+      List.of(RUNNER_SCRIPT, "millrace_codec.py", "millrace_context.py");
+
+  private final JobSettings settings;
+  private final Map<String, String> parameters;
+  private final Path artifactDirectory;
+
+  public PythonProgram(
+      JobSettings settings, Map<String, String> parameters, Path artifactDirectory) {
+    this.settings = settings;
+    this.parameters = new TreeMap<>(parameters);
+    this.artifactDirectory = artifactDirectory;
+  }
+
+  /** Returns the settings of the job in the artifact {@code fileName}. */
+  public static JobSettings createSettings(String fileName, boolean hasCombine) {
+    return new JobSettings(Map.of(JOB_FILE, fileName, HAS_COMBINE, Boolean.toString(hasCombine)));
+  }
+
+  public static boolean isPythonJob(JobSettings settings) {
+    return settings.getValue(JOB_FILE).isPresent();
+  }
+
+  @Override
+  public void map(TaskContext context, InputSource input, RecordSink output) {
+    runPhase(
+        context,
+        "map",
+        new FrameWriter(parameters).produceLines(context, input),
+        new FrameReader(context, output));
+  }
+
+  @Override
+  public void mapToRows(TaskContext context, InputSource input, RowSink output) {
+    runPhase(
+        context,
+        "map-only",
+        new FrameWriter(parameters).produceLines(context, input),
+        new FrameReader(context, output));
+  }
+
+  @Override
+  public boolean hasCombiner() {
+    return settings.isEnabled(HAS_COMBINE);
+  }
+
+  @Override
+  public void combine(TaskContext context, SortedRecords input, RecordSink output) {
+    try (var checkedOutput = new CombinerOutput(context, output, this::describeKey)) {
+      runPhase(
+          context,
+          "combine",
+          new FrameWriter(parameters).produceGroups(input, checkedOutput::addSentKey),
+          new FrameReader(context, checkedOutput));
+    }
+  }
+
+  @Override
+  public void reduce(TaskContext context, SortedRecords input, RowSink output) {
+    runPhase(
+        context,
+        "reduce",
+        new FrameWriter(parameters).produceGroups(input, _ -> {}),
+        new FrameReader(context, output));
+  }
+
+  /** Maps a split on this process's terminal, with pdb at an exception. Returns the exit status. */
+  public int debugMap(TaskContext context, InputSource input)
+      throws IOException, InterruptedException {
+    Path frameFile = context.getScratchDirectory().toAbsolutePath().resolve("frames");
+    PipeProtocol.Producer producer = new FrameWriter(parameters).produceLines(context, input);
+    try (OutputStream frames = Files.newOutputStream(frameFile)) {
+      var block = new ByteBlock();
+      do {
+        block.clear();
+        producer.fillBlock(block);
+        frames.write(block.getBytes(), 0, block.getLength());
+      } while (block.getLength() > 0);
+    }
+    var command =
+        new ArrayList<>(
+            prepareCommand(context, context.getPartitionCount() == 0 ? "map-only" : "map"));
+    command.add(frameFile.toString());
+    return new CommandRunner(context, artifactDirectory)
+        .createProcessBuilder(command, Map.of())
+        .inheritIO()
+        .start()
+        .waitFor();
+  }
+
+  @Override
+  public int getSumWidth() {
+    return 0;
+  }
+
+  @Override
+  public String describeKey(byte[] key) {
+    return PythonKeys.describeKey(key);
+  }
+
+  @Override
+  public void close() {}
+
+  private void runPhase(
+      TaskContext context, String phase, PipeProtocol.Producer input, FrameReader output) {
+    new CommandRunner(context, artifactDirectory)
+        .runCommand(
+            "python3, running " + getJobFile() + ",",
+            "exec " + ShellWords.quoteWords(prepareCommand(context, phase)),
+            Map.of(),
+            input,
+            output);
+  }
+
+  /** Writes the runtime's scripts to the task's scratch directory. */
+  private List<String> prepareCommand(TaskContext context, String phase) {
+    Path directory = context.getScratchDirectory().toAbsolutePath().resolve("python-runtime");
+    try {
+      Files.createDirectories(directory);
+      for (String name : RUNTIME_SCRIPTS) {
+        Files.writeString(
+            directory.resolve(name), CommandRunner.readScript(PythonProgram.class, name));
+      }
+    } catch (IOException e) {
+      throw new TaskFailure(
+          TaskFailure.Kind.WORKER_FAULT, "Cannot write " + directory + ": " + e, e);
+    }
+    return List.of(
+        "python3",
+        directory.resolve(RUNNER_SCRIPT).toString(),
+        getJobFile(),
+        phase,
+        Long.toString(context.getMaxBadRecords()));
+  }
+
+  private String getJobFile() {
+    return settings.getValue(JOB_FILE).orElseThrow();
+  }
+}

@@ -1,0 +1,135 @@
+"""Encodes keys so that byte order is key order, and formats keys and values as text."""
+
+import datetime
+import json
+import numbers
+import struct
+
+# A key is a sequence of components. Each starts with a tag, which orders the types.
+_NONE, _FALSE, _TRUE, _NUMBER, _TEXT, _BYTES = (bytes([tag]) for tag in range(1, 7))
+# A number is its nearest double, then one of these. The outer two precede an exact remainder.
+_BELOW, _INTEGER, _FLOAT, _ABOVE = (bytes([kind]) for kind in range(4))
+_REMAINDER_BYTES = 32
+_SIGN_BIT = 1 << 63
+_ALL_BITS = (1 << 64) - 1
+# Ends a tuple of fewer than two components, which would otherwise decode as a scalar.
+_SHORT_TUPLE = b"\0"
+_DOUBLE = struct.Struct(">d")
+
+
+def encode_key(key):
+    if isinstance(key, tuple):
+        if len(key) < 2:
+            return b"".join(map(_encode_component, key)) + _SHORT_TUPLE
+        try:  # The usual case, strings without NUL, takes one join.
+            text = "\0\5".join(key)
+            if text.count("\0") == len(key) - 1:
+                return f"\5{text}\0".encode()
+        except TypeError:
+            pass
+        return b"".join(map(_encode_component, key))
+    return _encode_component(key)
+
+
+def _encode_component(component):
+    if isinstance(component, str):
+        return _TEXT + component.encode().replace(b"\0", b"\0\xff") + b"\0"
+    if isinstance(component, bool):
+        return _TRUE if component else _FALSE
+    if isinstance(component, (int, float)):
+        return _encode_number(component)
+    if isinstance(component, bytes):
+        return _BYTES + component.replace(b"\0", b"\0\xff") + b"\0"
+    if component is None:
+        return _NONE
+    raise TypeError(
+        "a key must be a str, int, float, bool, bytes, None or a flat tuple of these, "
+        f"not {type(component).__name__}"
+    )
+
+
+def _encode_number(number):
+    if number != number:
+        raise ValueError("a key must not be NaN")
+    nearest = number + 0.0  # Also turns -0.0 into 0.0.
+    bits = int.from_bytes(_DOUBLE.pack(nearest), "big")
+    prefix = _NUMBER + (bits ^ (_ALL_BITS if nearest < 0 else _SIGN_BIT)).to_bytes(8, "big")
+    if isinstance(number, float):
+        return prefix + _FLOAT
+    remainder = number - int(nearest)
+    if remainder == 0:
+        return prefix + _INTEGER
+    kind = _BELOW if remainder < 0 else _ABOVE
+    return prefix + kind + remainder.to_bytes(_REMAINDER_BYTES, "big", signed=True)
+
+
+def decode_key(data):
+    components = []
+    index = 0
+    while index < len(data):
+        tag = data[index : index + 1]
+        index += 1
+        if tag == _SHORT_TUPLE:
+            return tuple(components)
+        if tag == _NUMBER:
+            component, index = _decode_number(data, index)
+        elif tag in (_TEXT, _BYTES):
+            end = data.index(0, index)
+            while data[end + 1 : end + 2] == b"\xff":
+                end = data.index(0, end + 1)
+            raw = data[index:end].replace(b"\0\xff", b"\0")
+            component, index = raw.decode() if tag == _TEXT else raw, end + 1
+        else:
+            component = None if tag == _NONE else tag == _TRUE
+        components.append(component)
+    return components[0] if len(components) == 1 else tuple(components)
+
+
+def _decode_number(data, index):
+    bits = int.from_bytes(data[index : index + 8], "big")
+    bits ^= _SIGN_BIT if bits & _SIGN_BIT else _ALL_BITS
+    (nearest,) = _DOUBLE.unpack(bits.to_bytes(8, "big"))
+    kind = data[index + 8 : index + 9]
+    index += 9
+    if kind == _FLOAT:
+        return nearest, index
+    if kind == _INTEGER:
+        return int(nearest), index
+    end = index + _REMAINDER_BYTES
+    return int(nearest) + int.from_bytes(data[index:end], "big", signed=True), end
+
+
+def format_row(key, value):
+    """Returns key TAB value LF. A key or value that is None has no column."""
+    if key is None or value is None:
+        row = _format_columns(value if key is None else key)
+    else:
+        row = f"{_format_columns(key)}\t{_format_columns(value)}"
+    if "\n" in row:
+        raise ValueError(f"the row {row[:200]!r} contains a line feed")
+    return f"{row}\n".encode("utf-8", "surrogateescape")
+
+
+def _format_columns(item):
+    if not isinstance(item, tuple):
+        return _format_column(item)
+    columns = "\t".join(map(_format_column, item))
+    if item and columns.count("\t") >= len(item):
+        raise ValueError(f"a component of {item!r:.200} contains a tab")
+    return columns
+
+
+def _format_column(item):
+    if type(item) in (str, int):
+        return str(item)
+    if item is None:
+        return ""
+    if isinstance(item, (bool, list, dict)):
+        return json.dumps(item, ensure_ascii=False, separators=(",", ":"))
+    if isinstance(item, (str, numbers.Number)):
+        return str(item)
+    if isinstance(item, bytes):
+        return item.decode("utf-8", "surrogateescape")
+    if isinstance(item, (datetime.date, datetime.time)):
+        return item.isoformat()
+    raise TypeError(f"cannot write a {type(item).__name__}; convert it to a str")

@@ -1,0 +1,225 @@
+"""Runs one task of a Python job: millrace_runner.py JOB_FILE PHASE MAX_BAD_RECORDS [FRAME_FILE].
+
+Both directions carry frames: a type byte, a part count, each part's length and the parts, with
+32-bit little-endian integers. FrameType.java lists the types. With FRAME_FILE, the input comes from
+that file, the output is discarded and an exception opens the debugger.
+"""
+
+import collections
+import csv
+import importlib.util
+import io
+import itertools
+import operator
+import os
+import pickle
+import struct
+import sys
+import types
+
+from millrace_codec import decode_key, encode_key, format_row
+from millrace_context import Context, Values
+
+FRAME_HEADER = struct.Struct("<cI")
+PARTS_PER_FRAME = 512
+PICKLE_PROTOCOL = 3  # Fixed, so that the shuffled bytes do not depend on the interpreter's default.
+RUNTIME_DIRECTORY = os.path.dirname(os.path.abspath(__file__))
+
+
+class TaskFailure(Exception):
+    """Ends the task. The message summarizes the exception's cause."""
+
+
+class Task:
+    def __init__(self, source, sink):
+        self.source = source
+        self.sink = sink
+        self.frames = self.read_frames()
+        strings = [part.decode() for part in next(self.frames)]
+        self.context = Context(dict(zip(strings[::2], strings[1::2])))
+        self.counters = collections.Counter()
+        self.output_type = b"R"
+        self.output = []
+        self.remaining_bad_records = 0
+        self.failure_details = ""
+
+    def read_frames(self):
+        read = self.source.read
+        while header := read(FRAME_HEADER.size):
+            _, count = FRAME_HEADER.unpack(header)
+            lengths = struct.unpack(f"<{count}I", read(4 * count))
+            yield list(map(io.BytesIO(read(sum(lengths))).read, lengths))
+
+    def write_frame(self, frame_type, parts):
+        self.sink.write(struct.pack(f"<cI{len(parts)}I", frame_type, len(parts), *map(len, parts)))
+        self.sink.write(b"".join(parts))
+
+    def flush_output(self):
+        self.write_frame(self.output_type, self.output)
+        self.output.clear()
+
+    def run_phase(self, job_file, phase):
+        function_name = "map" if phase == "map-only" else phase
+        try:
+            module = load_module(job_file)
+            function = self.bind_context(getattr(module, function_name))
+        except Exception as error:
+            raise TaskFailure(f"Cannot load {job_file}") from error
+        self.commit_counts()
+        self.output_type = b"R" if phase in ("map", "combine") else b"W"
+        if function_name == "map":
+            for frame in self.frames:
+                self.map_chunk(function, *frame)
+        else:
+            self.reduce_groups(function, phase)
+        self.flush_output()
+        self.commit_counts()
+        for name, amount in self.counters.items():
+            self.write_frame(b"C", [str(name).encode(), struct.pack("<q", amount)])
+
+    def bind_context(self, function):
+        original = function
+        while hasattr(original, "__wrapped__"):
+            original = original.__wrapped__
+        code = original.__code__
+        if code.co_varnames[: code.co_argcount][-1:] != ("context",):
+            return function
+        return lambda *arguments: function(*arguments, self.context)
+
+    def commit_counts(self):
+        self.counters.update(self.context.pending_counts)
+        self.context.pending_counts.clear()
+
+    def map_chunk(self, function, uri, path, header, chunk_offset, chunk):
+        context, output = self.context, self.output
+        append, dumps = output.append, pickle.dumps
+        writes_rows = self.output_type == b"W"
+        context.input_path = path.decode()
+        try:
+            context.header = header.decode() or None
+        except UnicodeDecodeError as error:
+            raise TaskFailure(f"Cannot read the header of {uri.decode()}") from error
+        next_offset = int(chunk_offset)
+        for line in chunk.split(b"\n"):
+            offset = next_offset
+            next_offset += len(line) + 1
+            if line[-1:] == b"\r":
+                line = line[:-1]
+            if not line:
+                continue
+            committed_length = len(output)
+            try:
+                pairs = function(line.decode())
+                if type(pairs) is not types.GeneratorType:
+                    pairs = to_results(pairs)
+                for pair in pairs:
+                    if not isinstance(pair, tuple) or len(pair) != 2:
+                        raise TypeError(f"map must yield (key, value) tuples, not {pair!r:.200}")
+                    if writes_rows:
+                        append(format_row(*pair))
+                    else:
+                        append(encode_key(pair[0]))
+                        append(dumps(pair[1], PICKLE_PROTOCOL))
+                    if len(output) >= PARTS_PER_FRAME and not self.remaining_bad_records:
+                        self.flush_output()
+                if context.quote_error:
+                    raise context.quote_error
+            except Exception as error:
+                del output[committed_length:]
+                self.skip_record(uri, offset, line, error)
+            if context.pending_counts:
+                self.commit_counts()
+        self.flush_output()
+
+    def skip_record(self, uri, offset, line, error):
+        self.context.pending_counts.clear()
+        # These may not recur in another attempt, or would let other lines be misread.
+        is_fatal = isinstance(error, MemoryError) or self.context.quote_error
+        if is_fatal or not self.remaining_bad_records:
+            self.failure_details = f"\n  record: {line[:200].decode(errors='replace')!r}"
+            raise TaskFailure(f"Bad record in {uri.decode()} at offset {offset}") from error
+        self.remaining_bad_records -= 1
+        reason = describe_error(error).encode(errors="replace")
+        self.write_frame(b"B", [uri, struct.pack("<q", offset), line, reason])
+
+    def reduce_groups(self, function, phase):
+        get_values = operator.itemgetter(slice(1, None))
+        for encoded_key, frames in itertools.groupby(self.frames, operator.itemgetter(0)):
+            key = decode_key(encoded_key)
+            values = map(pickle.loads, itertools.chain.from_iterable(map(get_values, frames)))
+            try:
+                for result in to_results(function(key, Values(values))):
+                    if phase == "combine":
+                        self.output += encoded_key, pickle.dumps(result, PICKLE_PROTOCOL)
+                    else:
+                        self.output.append(format_row(key, result))
+                    if len(self.output) >= PARTS_PER_FRAME:
+                        self.flush_output()
+            except Exception as error:
+                raise TaskFailure(f"{phase} failed for key {key!r:.200}") from error
+
+
+def load_module(job_file):
+    """Names the module after no file, so that a job called json.py can import json."""
+    specification = importlib.util.spec_from_file_location("job", job_file)
+    module = sys.modules["job"] = importlib.util.module_from_spec(specification)
+    specification.loader.exec_module(module)
+    return module
+
+
+def to_results(returned):
+    """An iterator or list holds any number of results, None none, and anything else is one."""
+    if returned is None:
+        return ()
+    return returned if isinstance(returned, list) or hasattr(returned, "__next__") else (returned,)
+
+
+def describe_error(error):
+    return f"{type(error).__name__}: {error}"[:1000]
+
+
+def format_user_frames(error):
+    import traceback  # Deferred: it adds a tenth to the start-up time.
+
+    frames = traceback.extract_tb(error.__traceback__, limit=-16)
+    return "".join(
+        f"\n  at {frame.name}({os.path.basename(frame.filename)}:{frame.lineno}): {frame.line}"
+        for frame in reversed(frames)
+        if not frame.filename.startswith((RUNTIME_DIRECTORY, "<frozen"))
+    )
+
+
+def open_pipes():
+    """Takes stdin and stdout away from user code, whose print calls then reach the task's log."""
+    source, sink = open(os.dup(0), "rb", 1 << 16), open(os.dup(1), "wb", 1 << 16)
+    os.dup2(os.open(os.devnull, os.O_RDONLY), 0)
+    os.dup2(2, 1)
+    sys.stdout.reconfigure(line_buffering=True)
+    return source, sink
+
+
+def main(job_file, phase, max_bad_records, frame_file=None):
+    csv.field_size_limit(sys.maxsize)
+    sys.path.append(os.getcwd())
+    source, sink = (open(frame_file, "rb"), open(os.devnull, "wb")) if frame_file else open_pipes()
+    with source, sink:
+        task = Task(source, sink)
+        task.remaining_bad_records = int(max_bad_records)
+        try:
+            task.run_phase(job_file, phase)
+            task.write_frame(b"D", [])
+        except TaskFailure as failure:
+            cause = failure.__cause__
+            message = f"{failure}: {describe_error(cause)}{task.failure_details}"
+            message += format_user_frames(cause)
+            task.write_frame(b"E", [message.encode(errors="replace")])
+            if frame_file:
+                import pdb
+
+                print(message, file=sys.stderr)
+                pdb.post_mortem(cause.__traceback__)
+                sys.exit(1)
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])
