@@ -59,6 +59,11 @@ public final class RoutingStorage implements Storage {
   }
 
   @Override
+  public void createDirectories(StoragePath directory) throws StorageException {
+    selectStorage(directory).createDirectories(directory);
+  }
+
+  @Override
   public void restrictToOwner(StoragePath directory) throws StorageException {
     selectStorage(directory).restrictToOwner(directory);
   }

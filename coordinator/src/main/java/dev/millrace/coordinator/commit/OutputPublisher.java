@@ -3,14 +3,12 @@ package dev.millrace.coordinator.commit;
 import dev.millrace.coordinator.commit.StagingDirectory.Round;
 import dev.millrace.coordinator.core.event.StorageResult;
 import dev.millrace.protocol.log.JobPlan;
-import dev.millrace.storage.FileStatus;
 import dev.millrace.storage.PathExistsException;
 import dev.millrace.storage.PathNotFoundException;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.StorageUnavailableException;
-import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -89,14 +87,8 @@ final class OutputPublisher {
    * moved the output away, or created something else there.
    */
   private StorageResult recoverOutcome(Round round) throws StorageException {
-    // A listing, unlike a lookup, is not answered from an NFS client's cache of absent names.
-    List<StoragePath> entries =
-        storage.listDirectory(round.directory()).stream().map(FileStatus::path).toList();
-    if (entries.contains(round.getOutput())) {
-      throw new StorageUnavailableException("Inconsistent metadata for " + round.getOutput(), null);
-    }
     storage.syncDirectory(round.directory());
-    if (entries.contains(round.getTombstone())) {
+    if (storage.exists(round.getTombstone())) {
       return new StorageResult.Tombstoned();
     }
     storage.syncDirectory(output.getParent());

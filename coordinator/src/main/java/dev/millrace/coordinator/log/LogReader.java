@@ -31,7 +31,7 @@ public final class LogReader {
     this.storage = directory.getStorage();
     this.consumer = consumer;
     position = findStart(directory);
-    lastListedIndex = directory.findLastIndex(position);
+    lastListedIndex = Math.max(0, directory.findLastIndex(position));
   }
 
   /**
@@ -100,7 +100,13 @@ public final class LogReader {
     StoragePath origin = directory.getOriginFile();
     LogPosition continuation =
         BatchFormat.decodeBatch(origin, directory.getStorage().readFile(origin)).getContinuation();
-    directory.activateGeneration(origin, continuation);
+    try {
+      directory.activateGeneration(origin, continuation);
+    } catch (PathNotFoundException e) {
+      return directory
+          .findNewestGeneration()
+          .orElseThrow(() -> new LogCorruptException(origin.getParent(), "has no generation"));
+    }
     return continuation.toBuilder().setIndex(0).build();
   }
 
@@ -110,8 +116,12 @@ public final class LogReader {
     try {
       batch = BatchFormat.decodeBatch(file, storage.readFile(file));
     } catch (PathNotFoundException e) {
-      requireGeneration(expected);
-      throw new LogCorruptException(file, "is missing");
+      boolean superseded =
+          directory
+              .findNewestGeneration()
+              .filter(newest -> newest.getGeneration() > expected.getGeneration())
+              .isPresent();
+      throw superseded ? e : new LogCorruptException(file, "is missing");
     }
     if (!batch.getPosition().equals(expected)) {
       throw new LogCorruptException(file, "was written for another position");

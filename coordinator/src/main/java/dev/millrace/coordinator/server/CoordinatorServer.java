@@ -11,8 +11,10 @@ import dev.millrace.protocol.security.ClusterKeys;
 import dev.millrace.protocol.transport.MessageServer;
 import dev.millrace.storage.RoutingStorage;
 import dev.millrace.storage.Storage;
+import dev.millrace.storage.StorageException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +30,7 @@ public final class CoordinatorServer implements AutoCloseable {
   private final MessageServer controlServer;
   private final LeaderInfo identity;
   private final Thread thread;
+  private final CompletableFuture<StorageException> startFailure = new CompletableFuture<>();
 
   private CoordinatorServer(NodeConfig nodeConfig, ClusterKeys keys, String httpUrl)
       throws IOException {
@@ -71,6 +74,14 @@ public final class CoordinatorServer implements AutoCloseable {
     return controlServer.getPort();
   }
 
+  /**
+   * Blocks forever, unless the log turns out to be corrupt or permanently inaccessible at start-up.
+   * Every later failure is retried.
+   */
+  public void awaitFailure() throws StorageException {
+    throw startFailure.join();
+  }
+
   /** Stops the coordinator. Nothing needs saving: a successor recovers as it would from a crash. */
   @Override
   public void close() {
@@ -96,6 +107,9 @@ public final class CoordinatorServer implements AutoCloseable {
           leader.runEventLoop(role::isIsolated);
         }
       } catch (InterruptedException | LeadershipLostException e) {
+        return;
+      } catch (StorageException e) {
+        startFailure.complete(e);
         return;
       } catch (RuntimeException | Error e) {
         LOG.error("The coordinator failed, and recovers its state from the log", e);

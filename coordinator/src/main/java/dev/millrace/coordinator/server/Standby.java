@@ -2,7 +2,6 @@ package dev.millrace.coordinator.server;
 
 import dev.millrace.coordinator.core.StateMachine;
 import dev.millrace.coordinator.log.LeadershipLostException;
-import dev.millrace.coordinator.log.LogCorruptException;
 import dev.millrace.coordinator.log.LogDirectory;
 import dev.millrace.coordinator.log.LogReader;
 import dev.millrace.coordinator.log.LogWriter;
@@ -13,6 +12,7 @@ import dev.millrace.protocol.message.Heartbeat;
 import dev.millrace.protocol.message.WorkerMessage;
 import dev.millrace.protocol.security.ClusterKeys;
 import dev.millrace.protocol.transport.MessageConnection;
+import dev.millrace.storage.PathNotFoundException;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StorageUnavailableException;
 import java.io.IOException;
@@ -54,20 +54,27 @@ final class Standby {
    * @param starting whether the process has just started, so that the log's silence is of unknown
    *     length
    * @throws LeadershipLostException if the thread is interrupted
+   * @throws StorageException if a starting process finds the log corrupt or permanently
+   *     inaccessible
    */
   Election awaitElection(LeaderInfo identity, boolean starting, RetryBackoff backoff)
-      throws LeadershipLostException {
-    for (boolean probeAtOnce = starting; ; probeAtOnce = false) {
+      throws LeadershipLostException, StorageException {
+    boolean firstReplay = starting;
+    while (true) {
       try {
         directory.createIfAbsent(random.nextLong());
         StateMachine machine = new StateMachine(config.core(), random);
         LogReader reader = new LogReader(directory, machine::replay);
         reader.readAvailable();
+        boolean probeAtOnce = firstReplay;
+        firstReplay = false;
         return new Election(machine, followLog(reader, identity, probeAtOnce, backoff));
-      } catch (LogCorruptException e) {
-        LOG.error("{}", e.getMessage());
-        backoff.sleepUnlessCancelled(config.takeoverTimeoutMillis());
+      } catch (StorageUnavailableException | PathNotFoundException e) {
+        backoff.awaitRetry(e);
       } catch (StorageException e) {
+        if (firstReplay) {
+          throw e;
+        }
         backoff.awaitRetry(e);
       }
     }

@@ -39,11 +39,25 @@ public final class FileStorage implements Storage {
   private static final String ATTRIBUTES =
       "unix:ino,size,lastModifiedTime,isDirectory,isRegularFile";
 
+  /**
+   * An NFS client answers stat(2) from attributes and absent names that it caches for up to a
+   * minute. Opening the path, or the parent of an absent path, makes it consult the server.
+   */
   @Override
   public Optional<FileStatus> findStatus(StoragePath path) throws StorageException {
-    Optional<FileStatus> status = readStatus(path, LinkOption.NOFOLLOW_LINKS);
-    boolean possiblyLink = status.isPresent() && status.get().kind() == FileStatus.Kind.OTHER;
-    return possiblyLink ? readStatus(path).or(() -> status) : status;
+    Optional<FileStatus> cached = findCachedStatus(path);
+    if (cached.isEmpty()) {
+      if (findStatus(path.getParent()).isEmpty()) {
+        return cached;
+      }
+    } else if (cached.get().kind() != FileStatus.Kind.OTHER) {
+      try {
+        FileChannel.open(toLocalPath(path)).close();
+      } catch (IOException _) {
+        // The next call reports a deletion, and a read reports any other failure.
+      }
+    }
+    return findCachedStatus(path);
   }
 
   @Override
@@ -194,6 +208,12 @@ public final class FileStorage implements Storage {
     } catch (IOException e) {
       throw exists(target) ? new PathExistsException(target) : translateException(target, e);
     }
+  }
+
+  private static Optional<FileStatus> findCachedStatus(StoragePath path) throws StorageException {
+    Optional<FileStatus> status = readStatus(path, LinkOption.NOFOLLOW_LINKS);
+    boolean possiblyLink = status.isPresent() && status.get().kind() == FileStatus.Kind.OTHER;
+    return possiblyLink ? readStatus(path).or(() -> status) : status;
   }
 
   private static Optional<FileStatus> readStatus(StoragePath path, LinkOption... options)

@@ -44,7 +44,7 @@ import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
 
-/** Storage on one HDFS name service. The NameNode makes each metadata change durable by itself. */
+/** Storage on one HDFS name service. */
 public final class HdfsStorage implements Storage {
   private static final int BUFFER_BYTES = 64 << 10;
 
@@ -207,8 +207,18 @@ public final class HdfsStorage implements Storage {
     publishIfAbsent(source, target);
   }
 
+  /**
+   * The NameNode shows a change to other calls before it has synced its edit log. That log is
+   * ordered, so the reply to one more edit proves all earlier ones durable.
+   */
   @Override
-  public void syncDirectory(StoragePath directory) {}
+  public void syncDirectory(StoragePath directory) throws StorageException {
+    try {
+      fileSystem.setTimes(toHadoopPath(directory), System.currentTimeMillis(), -1);
+    } catch (IOException e) {
+      throw translateException(directory, e);
+    }
+  }
 
   @Override
   public void deleteRecursively(StoragePath path) throws StorageException {

@@ -1,0 +1,75 @@
+package dev.millrace.coordinator.commit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.protocol.log.LogPosition;
+import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.file.FileStorage;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ArtifactStoreTest {
+  private static final String SHA256_OF_ABC =
+      "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad";
+
+  @TempDir Path root;
+
+  @Test
+  void refusesWrongContentAndMalformedHashes() throws IOException {
+    ArtifactStore store = openStore(1);
+    assertThatThrownBy(() -> uploadText(store, "abd")).isInstanceOf(IllegalArgumentException.class);
+    assertThatThrownBy(() -> store.findArtifact("../log"))
+        .isInstanceOf(IllegalArgumentException.class);
+    assertThat(countFiles()).isZero();
+  }
+
+  @Test
+  void deletesAnArtifactOnlyAfterAFullIntervalWithoutUse() throws IOException {
+    ArtifactStore store = openStore(1);
+    uploadText(store, "abc");
+    uploadText(store, "abc");
+    store.deleteUnusedArtifacts(Set.of());
+    store.deleteUnusedArtifacts(Set.of(SHA256_OF_ABC));
+    store.deleteUnusedArtifacts(Set.of());
+    assertThat(countFiles()).isOne();
+    store.deleteUnusedArtifacts(Set.of());
+    assertThat(countFiles()).isZero();
+  }
+
+  @Test
+  void deposedLeaderCannotDeleteWhatItsSuccessorUses() throws IOException {
+    ArtifactStore deposed = openStore(9);
+    uploadText(deposed, "abc");
+    ArtifactStore successor = openStore(16);
+    assertThat(successor.findArtifact(SHA256_OF_ABC)).isPresent();
+    deposed.deleteUnusedArtifacts(Set.of());
+    deposed.deleteUnusedArtifacts(Set.of());
+    assertThat(deposed.findArtifact(SHA256_OF_ABC)).isEmpty();
+    assertThat(successor.findArtifact(SHA256_OF_ABC)).isPresent();
+  }
+
+  private ArtifactStore openStore(int logIndex) {
+    return new ArtifactStore(
+        new FileStorage(),
+        StoragePath.of(root),
+        LogPosition.newBuilder().setIndex(logIndex).build());
+  }
+
+  private long countFiles() throws IOException {
+    try (Stream<Path> paths = Files.walk(root)) {
+      return paths.filter(Files::isRegularFile).count();
+    }
+  }
+
+  private static void uploadText(ArtifactStore store, String text) throws IOException {
+    store.storeArtifact(SHA256_OF_ABC, new ByteArrayInputStream(text.getBytes(UTF_8)));
+  }
+}

@@ -1,0 +1,198 @@
+package dev.millrace.coordinator.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import dev.millrace.coordinator.core.event.Caller;
+import dev.millrace.coordinator.core.event.Request;
+import dev.millrace.coordinator.core.view.JobSummary;
+import dev.millrace.coordinator.log.LogDirectory;
+import dev.millrace.coordinator.log.LogReader;
+import dev.millrace.protocol.config.ConfigKeys;
+import dev.millrace.protocol.config.HostPort;
+import dev.millrace.protocol.config.NodeConfig;
+import dev.millrace.protocol.log.LeaderInfo;
+import dev.millrace.protocol.message.ArtifactChunk;
+import dev.millrace.protocol.message.ArtifactRequest;
+import dev.millrace.protocol.message.CoordinatorMessage;
+import dev.millrace.protocol.message.JobRequest;
+import dev.millrace.protocol.message.Ping;
+import dev.millrace.protocol.message.Register;
+import dev.millrace.protocol.message.WorkerMessage;
+import dev.millrace.protocol.security.ClusterKeys;
+import dev.millrace.protocol.transport.MessageConnection;
+import dev.millrace.protocol.transport.MessageServer;
+import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.file.FileStorage;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.MessageDigest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class CoordinatorServerTest {
+  private static final Caller CALLER = new Caller("analyst", false, 9);
+
+  @TempDir Path directory;
+  private final List<CoordinatorServer> servers = new ArrayList<>();
+  private ClusterKeys keys;
+
+  @BeforeEach
+  void createKeys() throws IOException {
+    ClusterKeys.generateSecretIfAbsent(directory.resolve("keys"));
+    keys = ClusterKeys.load(directory.resolve("keys"));
+  }
+
+  @AfterEach
+  void stopServers() {
+    servers.forEach(CoordinatorServer::close);
+  }
+
+  @Test
+  void standbyRedirectsAndThenTakesOverWithAllJobs() throws Exception {
+    CoordinatorServer first = awaitLeader(startServer("first"), "first");
+    JobRequest job =
+        JobRequest.newBuilder()
+            .setJobId("billing")
+            .addInputUris(Files.writeString(directory.resolve("input"), "a\n").toString())
+            .setOutputUri(directory.resolve("output").toString())
+            .build();
+    first.getService().call(new Request.SubmitJob(CALLER, job));
+    CoordinatorServer second = awaitLeader(startServer("second"), "first");
+    assertThatThrownBy(() -> second.getService().call(new Request.ListJobs()))
+        .isInstanceOf(NotLeaderException.class)
+        .hasMessageContaining("first");
+    try (var worker = registerWorker(second)) {
+      assertThat(worker.receive().getRefused().getNotLeader()).isTrue();
+    }
+    first.close();
+    assertThat(awaitLeader(second, "second").getService().call(new Request.ListJobs()))
+        .extracting(JobSummary::id)
+        .containsExactly("billing");
+  }
+
+  @Test
+  void standbyReplacesALeaderThatWorkersCannotReach() throws Exception {
+    CoordinatorServer first = awaitLeader(startServer("first"), "first");
+    CoordinatorServer second = startServer("second");
+    for (boolean registered = false; !registered; Thread.sleep(100)) {
+      try (var worker = registerWorker(second)) {
+        registered = worker.receive().hasRegistered();
+      }
+    }
+    assertThat(awaitLeader(first, "second").getService().getLeadership().leading()).isFalse();
+  }
+
+  @Test
+  void silentLogCausesNoTakeoverWhileTheLeaderAnswersProbes() throws Exception {
+    CountDownLatch probes = new CountDownLatch(3);
+    MessageServer.Handler<WorkerMessage, CoordinatorMessage> handler =
+        connection -> {
+          while (connection.receive().hasHeartbeat()) {
+            connection.send(
+                CoordinatorMessage.newBuilder().setPing(Ping.getDefaultInstance()).build());
+            probes.countDown();
+          }
+        };
+    try (MessageServer stalled =
+        MessageServer.start(new HostPort("127.0.0.1", 0), keys, WorkerMessage.parser(), handler)) {
+      LogDirectory log =
+          new LogDirectory(new FileStorage(), StoragePath.of(directory.resolve("state/log")));
+      log.createIfAbsent(1);
+      LogReader reader = new LogReader(log, _ -> {});
+      reader.readAvailable();
+      assertThat(
+              reader.tryTakeOver(
+                  LeaderInfo.newBuilder()
+                      .setControlAddress("127.0.0.1:" + stalled.getPort())
+                      .setHttpUrl("stalled")
+                      .build(),
+                  _ -> {}))
+          .isPresent();
+      CoordinatorServer standby = startServer("standby");
+      probes.await();
+      assertThat(standby.getService().getLeadership().leaderUrl()).isEqualTo("stalled");
+    }
+  }
+
+  @Test
+  void servesAnArtifactThatAPredecessorStored() throws Exception {
+    byte[] content = new byte[1_300_000];
+    new Random(1).nextBytes(content);
+    String sha256 = HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(content));
+    try (CoordinatorServer first = awaitLeader(startServer("first"), "first")) {
+      first.getService().storeArtifact(sha256, new ByteArrayInputStream(content));
+    }
+    try (var worker = registerWorker(awaitLeader(startServer("second"), "second"))) {
+      assertThat(worker.receive().hasRegistered()).isTrue();
+      ByteString received = ByteString.EMPTY;
+      while (received.size() < content.length) {
+        worker.send(
+            WorkerMessage.newBuilder()
+                .setArtifactRequest(
+                    ArtifactRequest.newBuilder().setSha256(sha256).setOffset(received.size()))
+                .build());
+        ArtifactChunk chunk = worker.receive().getArtifactChunk();
+        assertThat(chunk.getError()).isEmpty();
+        received = received.concat(chunk.getData());
+      }
+      assertThat(received.toByteArray()).isEqualTo(content);
+    }
+  }
+
+  @Test
+  void unusableStateDirectoryFailsTheStart() throws IOException {
+    Files.createFile(directory.resolve("state"));
+    assertThatThrownBy(startServer("first")::awaitFailure).hasMessageContaining("Not a directory");
+  }
+
+  private CoordinatorServer startServer(String httpUrl) throws IOException {
+    NodeConfig config =
+        NodeConfig.of(
+            Map.of(
+                ConfigKeys.STATE_URI.name(),
+                directory.resolve("state").toString(),
+                ConfigKeys.CONTROL_PORT.name(),
+                "0"));
+    servers.add(CoordinatorServer.start(config, keys, httpUrl));
+    return servers.getLast();
+  }
+
+  /** Waits until {@code server} names {@code leaderUrl} as the leader. */
+  private static CoordinatorServer awaitLeader(CoordinatorServer server, String leaderUrl)
+      throws InterruptedException {
+    while (!leaderUrl.equals(server.getService().getLeadership().leaderUrl())) {
+      Thread.sleep(10);
+    }
+    return server;
+  }
+
+  private MessageConnection<CoordinatorMessage, WorkerMessage> registerWorker(
+      CoordinatorServer server) throws IOException {
+    MessageConnection<CoordinatorMessage, WorkerMessage> connection =
+        MessageConnection.connect(
+            new HostPort("127.0.0.1", server.getControlPort()),
+            keys,
+            CoordinatorMessage.parser(),
+            Duration.ofSeconds(30));
+    connection.send(
+        WorkerMessage.newBuilder()
+            .setRegister(Register.newBuilder().setWorkerId("worker").setSlotCount(1))
+            .build());
+    return connection;
+  }
+}
