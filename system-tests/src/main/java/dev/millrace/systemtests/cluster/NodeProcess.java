@@ -1,0 +1,93 @@
+package dev.millrace.systemtests.cluster;
+
+import dev.millrace.systemtests.support.Processes;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One daemon, which can be killed, paused and started again with the same command. */
+public final class NodeProcess implements AutoCloseable {
+  private final String id;
+  private final ProcessBuilder builder;
+  private final Path logFile;
+  private volatile @Nullable Process process;
+  private int earlierCrashCount;
+  private boolean closed;
+
+  NodeProcess(String id, ProcessBuilder builder, Path clusterDirectory) throws IOException {
+    this.id = id;
+    logFile = Files.createDirectories(clusterDirectory.resolve("logs")).resolve(id + ".log");
+    this.builder =
+        builder
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(logFile.toFile()));
+  }
+
+  public String getId() {
+    return id;
+  }
+
+  public Path getLogFile() {
+    return logFile;
+  }
+
+  public boolean isAlive() {
+    Process current = process;
+    return current != null && current.isAlive();
+  }
+
+  void requireAlive() {
+    if (!isAlive()) {
+      throw new IllegalStateException(id + " exited; see " + logFile);
+    }
+  }
+
+  /** Returns how often the daemon has exited although nobody killed it. */
+  public synchronized int getCrashCount() {
+    return earlierCrashCount + (process != null && !process.isAlive() ? 1 : 0);
+  }
+
+  /** Starts the daemon unless it is running. */
+  public synchronized void start() throws IOException {
+    if (!closed && !isAlive()) {
+      earlierCrashCount = getCrashCount();
+      process = builder.start();
+    }
+  }
+
+  /** Sends SIGKILL to the daemon and its descendants, as the loss of its machine would end them. */
+  public synchronized void kill() {
+    earlierCrashCount = getCrashCount();
+    listProcesses().forEach(ProcessHandle::destroyForcibly);
+    if (process != null) {
+      process.onExit().join();
+      process = null;
+    }
+  }
+
+  public void pause() throws IOException {
+    Processes.sendSignal("STOP", listProcesses());
+  }
+
+  public void resume() throws IOException {
+    Processes.sendSignal("CONT", listProcesses());
+  }
+
+  /** Returns the daemon followed by its descendants, or nothing if it is down. */
+  public List<ProcessHandle> listProcesses() {
+    Process current = process;
+    return current == null || !current.isAlive()
+        ? List.of()
+        : Stream.concat(Stream.of(current.toHandle()), current.descendants()).toList();
+  }
+
+  /** Kills the daemon and ignores later starts. */
+  @Override
+  public synchronized void close() {
+    closed = true;
+    kill();
+  }
+}

@@ -1,0 +1,8 @@
+/**
+ * Polling, gates, ports and process control. Every class is thread-safe and runs on its caller's
+ * thread.
+ */
+@NullMarked
+package dev.millrace.systemtests.support;
+
+import org.jspecify.annotations.NullMarked;
