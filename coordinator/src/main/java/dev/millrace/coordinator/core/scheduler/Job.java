@@ -113,7 +113,7 @@ final class Job {
     if (mapsNeeded && !maps.pending.isEmpty()) {
       return maps;
     }
-    return reduces.pending.isEmpty() || availableOutputCount < maps.tasks.size() ? null : reduces;
+    return reduces.pending.isEmpty() ? null : reduces;
   }
 
   boolean hasBackupsEnabled() {
