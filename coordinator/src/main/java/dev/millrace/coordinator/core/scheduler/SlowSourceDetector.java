@@ -8,7 +8,7 @@ import dev.millrace.protocol.message.SourceWait;
 final class SlowSourceDetector {
   private static final long MIN_WAIT_MILLIS = 750;
   private static final int QUORUM = 2;
-  private static final int MAX_RELOCATIONS = 0;
+  private static final int MAX_RELOCATIONS = 2;
 
   /** A reducer that lacks more than this part of the available outputs has work of its own. */
   private static final double BACKLOG_FRACTION = 0.2;

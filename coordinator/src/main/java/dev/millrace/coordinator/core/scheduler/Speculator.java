@@ -79,7 +79,7 @@ final class Speculator {
               getSizeBytes(attempt, meter));
     }
     if (job.hasBackupsEnabled()) {
-      judgeAttempt(attempt);
+      judgeAttempt(attempt, meter, nowMillis);
     }
   }
 
@@ -149,11 +149,33 @@ final class Speculator {
     attempts.finishFetching(reducer);
   }
 
-  /** The 2004 paper's rule: near the end of a stage, back up every task that still runs. */
-  private void judgeAttempt(Attempt attempt) {
-    Stage stage = attempt.task.stage;
-    if (attempt.reason != AttemptReason.BACKUP
-        && stage.winners.getWinnerCount() >= 0.9 * stage.tasks.size()) {
+  private void judgeAttempt(Attempt attempt, ProgressMeter meter, long nowMillis) {
+    long sizeBytes = getSizeBytes(attempt, meter);
+    double expectedMillis = getStepModel(attempt).estimateMillis(sizeBytes, attempt.cold);
+    if (expectedMillis == 0) {
+      return;
+    }
+    double stepMillis = (double) computeStepMillis(attempt, nowMillis);
+    double remainingMillis = meter.estimateRemainingMillis(nowMillis);
+    double slowdown =
+        Math.max(meter.getPhaseMillis(), stepMillis + remainingMillis) / expectedMillis;
+    if (slowdown < RECOVERED_FACTOR && meter.getPhase() == attempt.slowPhase) {
+      clearSlowness(attempt, slowdown);
+    }
+    if (slowdown < SLOW_FACTOR
+        || stepMillis < MIN_DELAY_MILLIS + meter.getFraction() * expectedMillis) {
+      return;
+    }
+    if (meter.getPhase() != AttemptPhase.STARTING) {
+      attempt.slowPhase = meter.getPhase();
+      markSlow(attempt, slowdown);
+    }
+    // A backup must repeat the steps up to this one; the later steps cost both attempts the same.
+    double backupMillis = getStepModel(attempt).estimateMillis(sizeBytes, false);
+    if (attempt.task.stage.kind == TaskKind.REDUCE && !isFetching(attempt)) {
+      backupMillis += attempt.job.fetchDurations.estimateMillis(sizeBytes, false);
+    }
+    if (remainingMillis > backupMillis) {
       attempt.straggling = true;
       requestBackup(attempt.task);
     }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** The connected workers, indexed by connection, host, health and free slots. */
 final class WorkerPool {
   private static final long PROBLEM_DURATION_MILLIS = 60_000;
-  private static final double MAX_SLOW_FRACTION = 0;
+  private static final double MAX_SLOW_FRACTION = 0.2;
 
   /** Healthy workers with a free slot. */
   final HostIndex<Worker> idle = new HostIndex<>();
