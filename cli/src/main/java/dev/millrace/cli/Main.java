@@ -5,6 +5,8 @@ import dev.millrace.cli.admin.TokenCommand;
 import dev.millrace.cli.admin.UiCommand;
 import dev.millrace.cli.admin.WorkersCommand;
 import dev.millrace.cli.cluster.ClusterCommand;
+import dev.millrace.cli.generate.DemoCommand;
+import dev.millrace.cli.generate.GenerateCommand;
 import dev.millrace.cli.jobs.CancelCommand;
 import dev.millrace.cli.jobs.JobsCommand;
 import dev.millrace.cli.jobs.LogsCommand;
@@ -46,6 +48,8 @@ import picocli.CommandLine.ScopeType;
       PriorityCommand.class,
       ReportCommand.class,
       VerifyCommand.class,
+      GenerateCommand.class,
+      DemoCommand.class,
       ClusterCommand.class,
       WorkersCommand.class,
       DrainCommand.class,
