@@ -1,0 +1,130 @@
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.Locale;
+import java.util.Scanner;
+import java.util.stream.IntStream;
+import org.duckdb.DuckDBConnection;
+
+/** Runs the rollup or regroup job in an in-memory DuckDB database. */
+public final class DuckDbJobs {
+  private static final String CSV_OPTIONS =
+      "FORMAT csv, DELIMITER '\t', HEADER false, QUOTE '', ESCAPE ''";
+
+  private DuckDbJobs() {}
+
+  public static void main(String[] args) throws Exception {
+    String inputGlob = quoteLiteral(args[1] + "/*");
+    int partitionCount = Integer.parseInt(args[2]);
+    String query =
+        switch (args[0]) {
+          case "rollup" ->
+              """
+          SELECT campaign_id, left(event_time, 13) AS hour,
+                 count(*) FILTER (event_type = 'impression') AS impressions,
+                 count(*) FILTER (event_type = 'click') AS clicks, sum(cost_micros)::BIGINT AS cost_micros
+          FROM read_csv(%s, delim = '\t', header = false, quote = '', escape = '', auto_detect = false,
+            columns = {event_id: 'VARCHAR', event_time: 'VARCHAR', event_type: 'VARCHAR', campaign_id: 'VARCHAR',
+              creative_id: 'VARCHAR', publisher: 'VARCHAR', user_id: 'VARCHAR', country: 'VARCHAR',
+              device: 'VARCHAR', cost_micros: 'BIGINT', page_url: 'VARCHAR', user_agent: 'VARCHAR'})
+          GROUP BY 1, 2"""
+                  .formatted(inputGlob);
+          // The delimiter chr(1) does not occur in the input, so each line is one column.
+          case "regroup" ->
+              """
+          SELECT split_part(line, '\t', 7) AS user_id, line
+          FROM read_csv(%s, delim = chr(1), header = false, quote = '', escape = '', auto_detect = false,
+            columns = {line: 'VARCHAR'})"""
+                  .formatted(inputGlob);
+          default -> throw new IllegalArgumentException("unknown job: " + args[0]);
+        };
+    String keyColumns = args[0].equals("rollup") ? "campaign_id, hour" : "user_id";
+    String partitionedQuery =
+        "SELECT *, hash("
+            + keyColumns
+            + ") % "
+            + partitionCount
+            + " AS partition_index FROM ("
+            + query
+            + ")";
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
+        Statement statement = connection.createStatement()) {
+      statement.execute(
+          "SET autoinstall_known_extensions = false; SET memory_limit = '32GB';"
+              + " SET preserve_insertion_order = false; SET threads = "
+              + Integer.parseInt(args[3])
+              + "; SET max_temp_directory_size = '10GB'; SET temp_directory = "
+              + quoteLiteral(args[4]));
+      statement.execute("SET allocator_background_threads = true");
+      var requests = new Scanner(System.in, StandardCharsets.UTF_8);
+      System.out.println("ready");
+      while (requests.hasNextLine()) {
+        String outputDirectory = requests.nextLine();
+        long startNanos = System.nanoTime();
+        if (args[0].equals("rollup")) {
+          statement.execute(
+              "COPY ("
+                  + partitionedQuery
+                  + ") TO "
+                  + quoteLiteral(outputDirectory)
+                  + " ("
+                  + CSV_OPTIONS
+                  + ", PARTITION_BY (partition_index), ORDER_BY ("
+                  + keyColumns
+                  + "))");
+        } else {
+          copyEachPartition(
+              connection, partitionedQuery, keyColumns, partitionCount, outputDirectory);
+        }
+        System.out.println("done " + (System.nanoTime() - startNanos) / 1e9);
+        statement.execute("DROP TABLE IF EXISTS results");
+        System.out.println("ready");
+      }
+    }
+  }
+
+  /** On a large result, PARTITION_BY writes several overlapping files for each partition. */
+  private static void copyEachPartition(
+      Connection connection,
+      String partitionedQuery,
+      String keyColumns,
+      int partitionCount,
+      String outputDirectory)
+      throws IOException, SQLException {
+    try (Statement statement = connection.createStatement()) {
+      Files.createDirectories(Path.of(outputDirectory));
+      statement.execute("CREATE TABLE results AS " + partitionedQuery);
+      IntStream.range(0, partitionCount)
+          .parallel()
+          .forEach(
+              partitionIndex -> {
+                String outputFile =
+                    String.format(Locale.ROOT, "%s/part-%05d", outputDirectory, partitionIndex);
+                try (Connection writerConnection = ((DuckDBConnection) connection).duplicate();
+                    Statement writerStatement = writerConnection.createStatement()) {
+                  writerStatement.execute(
+                      "COPY (SELECT * EXCLUDE partition_index FROM results WHERE partition_index = "
+                          + partitionIndex
+                          + " ORDER BY "
+                          + keyColumns
+                          + ") TO "
+                          + quoteLiteral(outputFile)
+                          + " ("
+                          + CSV_OPTIONS
+                          + ")");
+                } catch (SQLException exception) {
+                  throw new IllegalStateException("cannot write " + outputFile, exception);
+                }
+              });
+    }
+  }
+
+  private static String quoteLiteral(String value) {
+    return "'" + value.replace("'", "''") + "'";
+  }
+}

@@ -1,0 +1,26 @@
+package dev.millrace.bench;
+
+import dev.millrace.bench.compare.ClusterCommand;
+import dev.millrace.bench.compare.CompareCommand;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ScopeType;
+
+/** Dispatches to one benchmark. */
+@Command(
+    name = "bench/run",
+    mixinStandardHelpOptions = true,
+    showDefaultValues = true,
+    scope = ScopeType.INHERIT,
+    subcommands = {
+      CompareCommand.class,
+      ClusterCommand.class,
+    })
+public final class BenchMain {
+  private BenchMain() {}
+
+  public static void main(String[] args) {
+    System.exit(
+        new CommandLine(new BenchMain()).setCaseInsensitiveEnumValuesAllowed(true).execute(args));
+  }
+}

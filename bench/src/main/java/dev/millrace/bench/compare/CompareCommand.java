@@ -1,0 +1,224 @@
+package dev.millrace.bench.compare;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.millrace.bench.Checkout;
+import dev.millrace.cli.client.ApiClient;
+import dev.millrace.cli.cluster.ClusterStatus;
+import dev.millrace.cli.cluster.ConnectionOptions;
+import dev.millrace.cli.generate.Dataset;
+import dev.millrace.cli.generate.DatasetWriter;
+import dev.millrace.cli.generate.RowSummary;
+import dev.millrace.cli.support.ByteSizeConverter;
+import dev.millrace.coordinator.http.api.Json;
+import dev.millrace.storage.RoutingStorage;
+import dev.millrace.storage.Storage;
+import dev.millrace.storage.StoragePath;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code bench/run compare}. After a failure, its directory is kept for the logs. */
+@Command(
+    name = "compare",
+    description = "Compare Millrace with its peers on one machine, on new data.")
+public final class CompareCommand implements Callable<Integer> {
+  private static final int FILE_COUNT = 64;
+  private static final long TINY_BYTES = 1_000_000;
+
+  @Parameters(paramLabel = "WORKLOAD", description = "${COMPLETION-CANDIDATES}")
+  private List<Workload> workloads = List.of(Workload.values());
+
+  @Option(names = "--peers", split = ",", description = "The peers to run, or none.")
+  private List<String> peers = List.of("spark", "duckdb", "hadoop");
+
+  @Option(names = "--size", converter = ByteSizeConverter.class, description = "Input size as TSV.")
+  private long inputBytes = 8_000_000_000L;
+
+  @Option(names = "--seed", description = "Default: the clock.")
+  private long seed = System.currentTimeMillis();
+
+  @Option(names = "--cores", description = "Every engine is pinned to this many cores.")
+  private int coreCount = Math.min(16, Runtime.getRuntime().availableProcessors());
+
+  @Option(names = "--first-core", description = "The index of the first of those cores.")
+  private int firstCoreIndex;
+
+  @Option(
+      names = "--workers",
+      description = "Millrace workers; together they have one slot a core.")
+  private int workerCount = 2;
+
+  @Option(names = "--cluster-option", description = "Passed to 'millrace cluster start'.")
+  private List<String> clusterOptions = List.of();
+
+  @Option(
+      names = "--directory",
+      description = "Holds the input, the coordinator's log and all scratch files.")
+  private Path parentDirectory = Path.of(System.getProperty("java.io.tmpdir"));
+
+  @Option(
+      names = "--output-directory",
+      description = "Holds outputs. A tmpfs, because peers do not sync.")
+  private Path outputParent = Path.of("/dev/shm");
+
+  @Mixin private final Comparison comparison = new Comparison();
+
+  @Override
+  public Integer call() throws Exception {
+    Path directory = Files.createTempDirectory(parentDirectory, "millrace-bench-");
+    System.err.println("Seed " + seed + ", directory " + directory);
+    StoragePath input = StoragePath.of(directory.resolve("input"));
+    List<String> rows = new ArrayList<>(List.of(Comparison.TABLE_HEADER));
+    try (var storage = new RoutingStorage()) {
+      try {
+        InputKind generatedKind = null;
+        for (Workload workload : workloads) {
+          Dataset dataset = createDataset(workload.inputKind);
+          if (workload.inputKind != generatedKind) {
+            generatedKind = workload.inputKind;
+            storage.deleteRecursively(input);
+            new DatasetWriter(dataset, generatedKind.format, storage)
+                .writeFiles(input, generatedKind == InputKind.GZIP);
+          }
+          rows.addAll(
+              runWorkload(
+                  workload,
+                  directory,
+                  storage,
+                  input,
+                  ExpectedOutput.computeSummary(workload, dataset)));
+        }
+      } finally {
+        storage.deleteRecursively(input);
+        rows.forEach(System.out::println);
+      }
+      storage.deleteRecursively(StoragePath.of(directory));
+    }
+    return 0;
+  }
+
+  private Dataset createDataset(InputKind kind) {
+    int fileCount = kind == InputKind.TINY ? 1 : FILE_COUNT;
+    long eventsPerFile =
+        Dataset.computeEventsPerFile(kind == InputKind.TINY ? TINY_BYTES : inputBytes, fileCount);
+    return new Dataset(
+        fileCount, eventsPerFile, Dataset.DEFAULT_CAMPAIGN_COUNT, Dataset.DEFAULT_SKEW, seed);
+  }
+
+  private List<String> runWorkload(
+      Workload workload, Path parent, Storage storage, StoragePath input, RowSummary expected)
+      throws Exception {
+    Path directory = Files.createTempDirectory(parent, workload.name());
+    Path clusterDirectory = directory.resolve("cluster");
+    List<Engine> engines = new ArrayList<>();
+    try {
+      engines.add(startMillrace(workload, directory, clusterDirectory, input));
+      for (Peer peer : workload.getPeers()) {
+        if (peers.contains(peer.system())) {
+          peer.buildJobs();
+          ColdPeerEngine.Starter starter =
+              () ->
+                  peer.startEngine(
+                      getPinningPrefix(), input.path(), workload.getReducerCount(), directory);
+          engines.add(
+              workload == Workload.COLD
+                  ? new ColdPeerEngine(peer.getName(), starter)
+                  : starter.startEngine());
+        }
+      }
+      return comparison.compareEngines(
+          workload, engines, storage, StoragePath.of(outputParent), expected);
+    } finally {
+      for (Engine engine : engines) {
+        engine.stopProcesses();
+      }
+      if (Files.exists(clusterDirectory)) {
+        Checkout.runCommand(
+            buildCommand("cluster", "stop", "--dir=" + clusterDirectory), Redirect.DISCARD);
+      }
+    }
+  }
+
+  private Engine startMillrace(
+      Workload workload, Path directory, Path clusterDirectory, StoragePath input)
+      throws Exception {
+    List<String> run = buildCommand("run");
+    run.addAll(workload.getProgramArguments());
+    run.addAll(List.of("--input=" + input, "--reducers=" + workload.getReducerCount()));
+    if (workload == Workload.COLD) {
+      if (CommandLine.populateCommand(new ConnectionOptions()).isConfigured()) {
+        throw new IllegalStateException(
+            "the cold workload needs a user with no configured cluster");
+      }
+      return new CommandEngine(run, directory.resolve("run.log"));
+    }
+    List<ProcessHandle> processes = startCluster(clusterDirectory);
+    String clusterOption = "--cluster=" + clusterDirectory;
+    if (workload == Workload.TINY_CLI) {
+      run.add(clusterOption);
+      return new CommandEngine(run, directory.resolve("run.log"));
+    }
+    ApiClient client =
+        CommandLine.populateCommand(new ConnectionOptions(), clusterOption).createClient();
+    return new MillraceEngine(
+        client,
+        processes,
+        workload.prepareProgram(directory),
+        input,
+        workload.getReducerCount(),
+        chooseSplitBytes(workload),
+        true);
+  }
+
+  private @Nullable Long chooseSplitBytes(Workload workload) {
+    return workload == Workload.MANY_TASKS
+        ? Long.valueOf(inputBytes / Workload.MANY_TASKS_MAP_COUNT)
+        : null;
+  }
+
+  private List<ProcessHandle> startCluster(Path directory)
+      throws IOException, InterruptedException {
+    List<String> start =
+        buildCommand(
+            "cluster",
+            "start",
+            "--json",
+            "--dir=" + directory,
+            "--workers=" + workerCount,
+            "--slots=" + Math.ceilDiv(coreCount, workerCount));
+    start.addAll(clusterOptions);
+    ClusterStatus status =
+        Json.parse(
+            Checkout.runCommand(start, Redirect.INHERIT).getBytes(UTF_8), ClusterStatus.class);
+    return Stream.concat(
+            status.coordinators().stream().map(node -> requireNonNull(node.pid())),
+            status.workers().stream().map(node -> requireNonNull(node.pid())))
+        .map(pid -> ProcessHandle.of(pid).orElseThrow())
+        .toList();
+  }
+
+  private List<String> buildCommand(String... arguments) {
+    var command = new ArrayList<>(getPinningPrefix());
+    command.add(Checkout.resolvePath("bin/millrace").toString());
+    command.addAll(List.of(arguments));
+    return command;
+  }
+
+  private List<String> getPinningPrefix() {
+    return List.of(
+        "taskset", "--cpu-list", firstCoreIndex + "-" + (firstCoreIndex + coreCount - 1));
+  }
+}

@@ -1,0 +1,19 @@
+package dev.millrace.bench.compare;
+
+import dev.millrace.cli.generate.EventFormat;
+
+/** The forms in which events are generated. */
+enum InputKind {
+  TSV(EventFormat.TSV),
+  /** One file of 1 MB. */
+  TINY(EventFormat.TSV),
+  GZIP(EventFormat.TSV),
+  CSV(EventFormat.CSV),
+  JSON(EventFormat.JSON);
+
+  final EventFormat format;
+
+  InputKind(EventFormat format) {
+    this.format = format;
+  }
+}

@@ -1,0 +1,79 @@
+package dev.millrace.bench.compare;
+
+import dev.millrace.cli.client.ApiClient;
+import dev.millrace.cli.submit.LocalArtifact;
+import dev.millrace.cli.submit.PreparedProgram;
+import dev.millrace.coordinator.core.view.JobState;
+import dev.millrace.coordinator.core.view.JobStatus;
+import dev.millrace.coordinator.http.api.JobSubmission;
+import dev.millrace.coordinator.http.api.JobSubmission.ArtifactReference;
+import dev.millrace.storage.StoragePath;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Uploads and submits a compiled job to a running cluster over HTTP. */
+record MillraceEngine(
+    ApiClient client,
+    List<ProcessHandle> processes,
+    PreparedProgram program,
+    StoragePath input,
+    int reducerCount,
+    @Nullable Long splitBytes,
+    boolean hasBackups)
+    implements Engine {
+  private static final long WAIT_MILLIS = 10_000;
+
+  @Override
+  public String getName() {
+    return hasBackups ? "millrace" : "millrace, backups off";
+  }
+
+  @Override
+  public double runJob(StoragePath output) throws IOException {
+    String jobId = "bench-" + UUID.randomUUID();
+    long startNanos = System.nanoTime();
+    List<ArtifactReference> artifacts = new ArrayList<>();
+    for (LocalArtifact file : program.artifacts()) {
+      artifacts.add(
+          new ArtifactReference(
+              file.name(),
+              client.uploadArtifact(file.path()),
+              Files.size(file.path()),
+              file.executable()));
+    }
+    JobStatus status =
+        client.submitJob(
+            new JobSubmission(
+                jobId,
+                program.name(),
+                new JobSubmission.Program(program.settings(), program.parameters(), artifacts),
+                List.of(input.toString()),
+                output.toString(),
+                reducerCount,
+                splitBytes,
+                null,
+                null,
+                hasBackups,
+                null,
+                null,
+                null));
+    while (!status.summary().state().isTerminal()) {
+      status = client.awaitJob(jobId, WAIT_MILLIS);
+    }
+    double seconds = (System.nanoTime() - startNanos) / 1e9;
+    if (status.summary().state() != JobState.COMMITTED) {
+      throw new IOException("the job failed: " + status.summary());
+    }
+    System.err.println("  " + jobId + " " + status.phaseMillis() + " " + status.attempts());
+    return seconds;
+  }
+
+  @Override
+  public List<ProcessHandle> getProcesses() {
+    return processes;
+  }
+}

@@ -1,0 +1,90 @@
+package dev.millrace.bench.compare;
+
+import dev.millrace.bench.Checkout;
+import dev.millrace.cli.run.ProgramOptions;
+import dev.millrace.cli.submit.PreparedProgram;
+import java.nio.file.Path;
+import java.util.List;
+import picocli.CommandLine;
+
+/** An example job, its input, and the peers' fastest equivalents. */
+enum Workload {
+  ROLLUP("BillingRollup.java", InputKind.TSV),
+  PLAIN("BillingRollupPlain.java", InputKind.TSV),
+  STRINGS("BillingRollupStrings.java", InputKind.TSV),
+  REGROUP("GroupByUser.java", InputKind.TSV),
+  MANY_TASKS("BillingRollup.java", InputKind.TSV),
+  COLD("BillingRollup.java", InputKind.TSV),
+  STREAMING("streaming", InputKind.TSV),
+  PYTHON("billing_rollup.py", InputKind.TSV),
+  TINY("BillingRollup.java", InputKind.TINY),
+  TINY_CLI("BillingRollup.java", InputKind.TINY),
+  GZIP("BillingRollup.java", InputKind.GZIP),
+  CSV("BillingRollupCsv.java", InputKind.CSV),
+  JSON("BillingRollupJson.java", InputKind.JSON);
+
+  static final int MANY_TASKS_MAP_COUNT = 10_000;
+
+  final String example;
+  final InputKind inputKind;
+
+  Workload(String example, InputKind inputKind) {
+    this.example = example;
+    this.inputKind = inputKind;
+  }
+
+  int getReducerCount() {
+    return this == MANY_TASKS ? 1_000 : 16;
+  }
+
+  int getKeyFieldCount() {
+    return this == REGROUP ? 1 : 2;
+  }
+
+  /** Returns the arguments of {@code millrace run} that name the program. */
+  List<String> getProgramArguments() {
+    String path = Checkout.resolvePath("examples/" + example).toString();
+    return this == STREAMING
+        ? List.of(
+            "--mapper=python3 " + path + "/rollup_mapper.py",
+            "--reducer=python3 " + path + "/rollup_reducer.py",
+            "--key-fields=2")
+        : this == CSV ? List.of(path, "--header") : List.of(path);
+  }
+
+  PreparedProgram prepareProgram(Path directory) throws Exception {
+    return CommandLine.populateCommand(
+            new ProgramOptions(), getProgramArguments().toArray(String[]::new))
+        .prepareProgram(directory);
+  }
+
+  List<Peer> getPeers() {
+    var sparkRollup = new Peer("spark", "rdd-rollup");
+    return switch (this) {
+      case ROLLUP ->
+          List.of(sparkRollup, new Peer("duckdb", "rollup"), new Peer("hadoop", "rollup"));
+      case PLAIN, STRINGS, COLD, TINY, GZIP -> List.of(sparkRollup);
+      case REGROUP ->
+          List.of(
+              new Peer("spark", "sql-regroup"),
+              new Peer("duckdb", "regroup"),
+              new Peer("hadoop", "regroup"));
+      case MANY_TASKS ->
+          List.of(
+              new Peer(
+                  "spark",
+                  "rdd-rollup",
+                  "-Dpeers.splitCount=" + MANY_TASKS_MAP_COUNT,
+                  "-Dspark.shuffle.file.buffer=32k"));
+      case STREAMING, PYTHON ->
+          List.of(
+              new Peer(
+                  "spark",
+                  "pipe-rollup",
+                  "-Dpeers.scripts=" + Checkout.resolvePath("examples/streaming")));
+      case TINY_CLI -> List.of();
+      case CSV -> List.of(new Peer("spark", "csv-rollup"));
+      case JSON -> List.of(new Peer("spark", "json-rollup"));
+    };
+  }
+}
