@@ -19,6 +19,7 @@ import dev.millrace.cli.node.CoordinatorCommand;
 import dev.millrace.cli.node.KeysCommand;
 import dev.millrace.cli.node.LogRotation;
 import dev.millrace.cli.run.RunCommand;
+import dev.millrace.cli.streaming.StreamingCommand;
 import dev.millrace.cli.support.Distribution;
 import dev.millrace.cli.support.ErrorPrinter;
 import dev.millrace.worker.WorkerMain;
@@ -40,6 +41,7 @@ import picocli.CommandLine.ScopeType;
     usageHelpWidth = 100,
     subcommands = {
       RunCommand.class,
+      StreamingCommand.class,
       JobsCommand.class,
       StatusCommand.class,
       WaitCommand.class,

@@ -65,7 +65,7 @@ final class CommandOptions {
         combiner,
         reducer,
         new KeyFields('\t', keyFieldCount),
-        groupFieldCount,
+        new KeyFields('\t', groupFieldCount),
         new KeyFields('\t', groupFieldCount),
         null,
         unsortedOutput);

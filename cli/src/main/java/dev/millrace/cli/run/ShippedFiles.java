@@ -22,6 +22,10 @@ public final class ShippedFiles {
       String problem = Files.exists(path) ? "is not a readable file" : "does not exist";
       throw new CommandException(ExitCode.USAGE, "cannot ship " + path + ": it " + problem);
     }
+    if (name.contains("/") || name.matches("\\.{0,2}")) {
+      throw new CommandException(
+          ExitCode.USAGE, "cannot ship " + path + ": '" + name + "' is not a file name");
+    }
     Path absolutePath = path.toAbsolutePath();
     Path previous = pathsByName.put(name, absolutePath);
     if (previous != null && !previous.normalize().equals(absolutePath.normalize())) {

@@ -12,9 +12,9 @@ final class RecordParser extends LineConsumer {
   private final RecordSink sink;
   private final RecordBatch batch;
 
-  RecordParser(KeyFields key, int partitionFieldCount, int partitionCount, RecordSink sink) {
+  RecordParser(KeyFields key, KeyFields partitionKey, int partitionCount, RecordSink sink) {
     this.key = key;
-    this.partitionKey = new KeyFields(key.separator(), partitionFieldCount);
+    this.partitionKey = partitionKey;
     this.partitionCount = partitionCount;
     this.sink = sink;
     batch = new RecordBatch(partitionCount, 0);
@@ -25,7 +25,7 @@ final class RecordParser extends LineConsumer {
     int keyEnd = key.findKeyEnd(bytes, start, end);
     int valueStart = Math.min(keyEnd + 1, end);
     batch.addRecord(bytes, start, keyEnd - start, bytes, valueStart, end - valueStart);
-    if (partitionKey.count() < key.count()) {
+    if (!partitionKey.equals(key)) {
       int length = partitionKey.findKeyEnd(bytes, start, keyEnd) - start;
       batch.setLastPartition(PartitionHash.getPartition(bytes, start, length, partitionCount));
     }

@@ -42,10 +42,7 @@ public final class StreamingProgram implements JobProgram {
         context,
         input,
         new RecordParser(
-            settings.mapKey(),
-            settings.partitionFieldCount(),
-            context.getPartitionCount(),
-            output));
+            settings.mapKey(), settings.partitionKey(), context.getPartitionCount(), output));
   }
 
   @Override
@@ -69,7 +66,7 @@ public final class StreamingProgram implements JobProgram {
           "combiner",
           Objects.requireNonNull(settings.combiner()),
           new ReducerInput(input, checkedOutput::addSentKey),
-          new RecordParser(key, key.count(), context.getPartitionCount(), checkedOutput));
+          new RecordParser(key, key, context.getPartitionCount(), checkedOutput));
     }
   }
 

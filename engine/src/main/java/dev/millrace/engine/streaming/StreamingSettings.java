@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The definition of a streaming job. Commands are run by {@code sh -c}.
  *
  * @param mapKey the key of a mapper's or combiner's output line
- * @param partitionFieldCount how many leading fields of {@code mapKey} choose the partition
+ * @param partitionKey the leading fields of that key that choose the partition
  * @param outputKey the key of a line of the job's output
  * @param outputSeparator if set, it follows the key of every output row, as in Hadoop; if null,
  *     rows are written as the command printed them
@@ -21,7 +21,7 @@ public record StreamingSettings(
     @Nullable String combiner,
     String reducer,
     KeyFields mapKey,
-    int partitionFieldCount,
+    KeyFields partitionKey,
     KeyFields outputKey,
     @Nullable String outputSeparator,
     boolean unsortedOutput) {
@@ -32,22 +32,21 @@ public record StreamingSettings(
   private static final String COMBINER = "streaming.combiner";
   private static final String REDUCER = "streaming.reducer";
   private static final String MAP_KEY = "streaming.mapKey";
-  private static final String PARTITION_FIELD_COUNT = "streaming.partitionFieldCount";
+  private static final String PARTITION_KEY = "streaming.partitionKey";
   private static final String OUTPUT_KEY = "streaming.outputKey";
   private static final String OUTPUT_SEPARATOR = "streaming.outputSeparator";
   private static final String UNSORTED_OUTPUT = "streaming.unsortedOutput";
 
   public static StreamingSettings fromSettings(JobSettings settings) {
     try {
-      KeyFields mapKey = parseKeyFields(settings, MAP_KEY);
       return new StreamingSettings(
           settings
               .getValue(MAPPER)
               .orElseThrow(() -> new IllegalArgumentException(MAPPER + " is missing")),
           settings.getValue(COMBINER).orElse(null),
           settings.getValue(REDUCER).orElse(IDENTITY_COMMAND),
-          mapKey,
-          settings.getValue(PARTITION_FIELD_COUNT).map(Integer::parseInt).orElse(mapKey.count()),
+          parseKeyFields(settings, MAP_KEY),
+          parseKeyFields(settings, PARTITION_KEY),
           parseKeyFields(settings, OUTPUT_KEY),
           settings.getValue(OUTPUT_SEPARATOR).orElse(null),
           settings.isEnabled(UNSORTED_OUTPUT));
@@ -62,7 +61,7 @@ public record StreamingSettings(
     values.put(MAPPER, mapper);
     values.put(REDUCER, reducer);
     values.put(MAP_KEY, mapKey.formatSetting());
-    values.put(PARTITION_FIELD_COUNT, Integer.toString(partitionFieldCount));
+    values.put(PARTITION_KEY, partitionKey.formatSetting());
     values.put(OUTPUT_KEY, outputKey.formatSetting());
     values.put(UNSORTED_OUTPUT, Boolean.toString(unsortedOutput));
     if (combiner != null) {

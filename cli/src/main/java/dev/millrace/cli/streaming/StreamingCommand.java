@@ -1,0 +1,126 @@
+package dev.millrace.cli.streaming;
+
+import dev.millrace.cli.run.ShippedFiles;
+import dev.millrace.cli.sequential.SequentialOptions;
+import dev.millrace.cli.submit.DataOptions;
+import dev.millrace.cli.submit.JobDefinition;
+import dev.millrace.cli.submit.PreparedProgram;
+import dev.millrace.cli.submit.SubmitOptions;
+import dev.millrace.cli.support.CommandException;
+import dev.millrace.cli.support.ExitCode;
+import dev.millrace.cli.support.OptionChecks;
+import dev.millrace.cli.support.TemporaryDirectory;
+import dev.millrace.engine.program.JobSettings;
+import dev.millrace.storage.RoutingStorage;
+import dev.millrace.storage.StoragePath;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code millrace streaming}. An option of Hadoop's that is missing here is refused by name. */
+@Command(name = "streaming", description = "Run a job with the arguments of Hadoop Streaming.")
+public final class StreamingCommand implements Callable<Integer> {
+  /** Commas separate paths, except between the braces of a glob. */
+  private static final Pattern PATH_SEPARATOR = Pattern.compile(",(?![^{]*})");
+
+  @Option(
+      names = "-input",
+      paramLabel = "URI",
+      arity = "1..*",
+      required = true,
+      description = "Files, directories or globs.")
+  private List<String> inputs = new ArrayList<>();
+
+  @Option(
+      names = "-output",
+      paramLabel = "URI",
+      required = true,
+      description = "A directory that does not exist.")
+  private String output = "";
+
+  @Mixin private final HadoopProgramOptions program = new HadoopProgramOptions();
+
+  @Option(
+      names = {"-files", "-file", "-cacheFile"},
+      paramLabel = "URI[#NAME]",
+      arity = "1..*",
+      split = ",",
+      description = "Files to ship to the working directory.")
+  private List<String> files = new ArrayList<>();
+
+  @Option(names = "-cmdenv", paramLabel = "NAME=VALUE", description = "An environment variable.")
+  private Map<String, String> environment = new TreeMap<>();
+
+  @Option(
+      names = {"-D", "-jobconf"},
+      paramLabel = "NAME=VALUE",
+      description = "A Hadoop property, or one of your own for the environment.")
+  private Map<String, String> definitions = new TreeMap<>();
+
+  @Mixin private final SequentialOptions sequential = new SequentialOptions();
+  @Mixin private final SubmitOptions submission = new SubmitOptions();
+
+  @Override
+  public Integer call() throws Exception {
+    try (var workDirectory = TemporaryDirectory.create()) {
+      JobDefinition job = defineJob(workDirectory.getPath());
+      return sequential.runOrSubmitJob(() -> job, submission);
+    }
+  }
+
+  private JobDefinition defineJob(Path workDirectory) {
+    var properties = new HadoopProperties(definitions);
+    JobSettings settings = program.createSettings(properties);
+    int reducerCount = program.getReducerCount(properties);
+    OptionChecks.requireAtLeast("-numReduceTasks", reducerCount, 0);
+    String name = properties.findText("mapreduce.job.name", "mapred.job.name").orElse("streaming");
+    properties.checkUnreadProperties();
+    Map<String, String> parameters = new TreeMap<>(definitions);
+    parameters.putAll(environment);
+    return new JobDefinition(
+        new PreparedProgram(
+            name, settings.values(), parameters, collectFiles(workDirectory).toArtifacts(true)),
+        inputs.stream()
+            .flatMap(PATH_SEPARATOR::splitAsStream)
+            .map(input -> DataOptions.resolveUri("-input", input))
+            .toList(),
+        DataOptions.resolveUri("-output", output),
+        reducerCount,
+        null,
+        0);
+  }
+
+  private ShippedFiles collectFiles(Path workDirectory) {
+    var shipped = new ShippedFiles();
+    for (String file : files) {
+      String[] uriAndName = file.split("#", 2);
+      StoragePath source = StoragePath.parse(DataOptions.resolveUri("-files", uriAndName[0]));
+      shipped.addFile(
+          uriAndName.length > 1 ? uriAndName[1] : source.getName(),
+          source.isLocal() ? Path.of(source.path()) : downloadFile(source, workDirectory));
+    }
+    return shipped;
+  }
+
+  private static Path downloadFile(StoragePath source, Path workDirectory) {
+    try (var storage = new RoutingStorage();
+        InputStream content = storage.openFile(source, 0)) {
+      Path copy = Files.createTempDirectory(workDirectory, "download-").resolve(source.getName());
+      Files.copy(content, copy);
+      return copy;
+    } catch (IOException e) {
+      throw new CommandException(
+          ExitCode.USAGE, "cannot ship " + source + ": " + e.getMessage(), e);
+    }
+  }
+}
