@@ -193,6 +193,7 @@ public final class WorkerDaemon implements AutoCloseable {
         case DEFINE_JOB -> jobs.defineJob(message.getDefineJob());
         case START_ATTEMPT -> startAttempt(message.getStartAttempt());
         case CANCEL_ATTEMPT -> attempts.cancelAttempt(message.getCancelAttempt().getAttempt());
+        case LOCATION_HINT -> {}
         case LOCATION_DELTA -> applyLocationDelta(message.getLocationDelta());
         case REMOVE_JOB -> removeJob(message.getRemoveJob().getJob());
         case ARTIFACT_CHUNK -> downloader.acceptChunk(message.getArtifactChunk());

@@ -72,11 +72,8 @@ final class JobDriver implements JobListener {
         new StorageOperation.CreateStaging(ledger.getKey(), ledger.getPlan()),
         result -> {
           if (result instanceof StorageResult.Done) {
-            onMilestone("started");
-            scheduler.enableJob(ledger.getKey());
-            if (ledger.isComplete()) {
-              onTasksComplete();
-            }
+            // A deposed leader must not fill a directory that its successor has already deleted.
+            outbox.runWhenLeadershipConfirmed(this::startTasks);
           } else {
             onFailure("Cannot create the staging directory: " + describeFailure(result));
           }
@@ -130,6 +127,17 @@ final class JobDriver implements JobListener {
   /** Returns the storage error that the job is waiting on. */
   @Nullable String getStorageOutage() {
     return tombstoneFailure != null ? tombstoneFailure : storage.getOutage();
+  }
+
+  private void startTasks() {
+    if (failed) {
+      return;
+    }
+    onMilestone("started");
+    scheduler.enableJob(ledger.getKey());
+    if (ledger.isComplete()) {
+      onTasksComplete();
+    }
   }
 
   private void assembleOutput() {

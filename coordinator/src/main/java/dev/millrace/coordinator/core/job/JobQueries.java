@@ -18,7 +18,6 @@ import dev.millrace.coordinator.core.view.TaskCounts;
 import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.log.JobSubmitted;
 import dev.millrace.protocol.log.JobTotals;
-import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.log.PartitionSummary;
 import dev.millrace.protocol.message.JobRequest;
 import java.util.Comparator;
@@ -64,8 +63,7 @@ public final class JobQueries {
   void sendRejection(Command.Reject rejection) {
     if (rejection.reason() == RejectionReason.NOT_FOUND
         || rejection.reason() == RejectionReason.CONFLICT) {
-      outbox.appendRecord(LogRecord.newBuilder().setLeaderElected(state.getLeader()));
-      outbox.runWhenDurable(() -> outbox.emitCommand(rejection));
+      outbox.runWhenLeadershipConfirmed(() -> outbox.emitCommand(rejection));
     } else {
       outbox.emitCommand(rejection);
     }

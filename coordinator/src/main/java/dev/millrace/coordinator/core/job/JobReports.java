@@ -11,10 +11,10 @@ import dev.millrace.protocol.log.PlannedSplit;
 import dev.millrace.protocol.log.WinnerChosen;
 import dev.millrace.protocol.message.ReduceResult;
 import dev.millrace.protocol.message.StagedFile;
+import dev.millrace.storage.StagingLayout;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 
 /** Builds the per-file parts of a job's report. */
@@ -71,7 +71,7 @@ final class JobReports {
     ReduceResult reduce = partition.getReduce();
     return new PartitionView(
         partition.getIndex(),
-        String.format(Locale.ROOT, "part-%05d", partition.getIndex()),
+        StagingLayout.formatPartName(partition.getIndex(), file.getName()),
         file.getLength(),
         file.getRecordCount(),
         HexFormat.of().toHexDigits(file.getCrc32C()),

@@ -63,9 +63,10 @@ final class AttemptTracker {
       participant = new Participant(job, worker);
       job.participants.put(worker, participant);
       worker.participants.add(participant);
+      DefineJob.Builder definition = buildDefinition(job.ledger);
+      job.artifactTree.addWorker(worker).ifPresent(definition::setArtifactPeer);
       outbox.sendMessage(
-          worker.connectionId,
-          CoordinatorMessage.newBuilder().setDefineJob(buildDefinition(job.ledger)));
+          worker.connectionId, CoordinatorMessage.newBuilder().setDefineJob(definition));
     }
     return participant;
   }

@@ -37,6 +37,7 @@ final class Job {
   final SequencedSet<Worker> warmWorkers = new LinkedHashSet<>();
 
   final DurationModel fetchDurations = new DurationModel();
+  final ArtifactTree artifactTree = new ArtifactTree();
   final LocationList locations;
   final Timeline timeline;
   final AttemptTally tally = new AttemptTally();

@@ -99,11 +99,11 @@ final class JobExplainer {
   }
 
   private static String explainWait(Job job, WorkerPool workers, long nowMillis) {
-    if (!job.enabled) {
-      return "the staging directory to be created";
-    }
     if (workers.getWorkerCount() == 0) {
       return "workers: none is connected";
+    }
+    if (!job.enabled) {
+      return "the staging directory to be created";
     }
     if (job.hold != Job.Hold.NONE) {
       return "workers to register with the new leading coordinator";

@@ -72,7 +72,9 @@ final class SlowSourceDetector {
     }
     for (Attempt output : holder.outputs) {
       // The limit ends the search for an output that is slow to fetch wherever it is.
-      if (!output.task.relocating && output.task.relocationCount < MAX_RELOCATIONS) {
+      if (!output.task.relocating
+          && !output.task.anchored
+          && output.task.relocationCount < MAX_RELOCATIONS) {
         output.task.relocationCount++;
         output.task.avoidWorker(holder.worker);
         outputs.startRelocation(output.task);

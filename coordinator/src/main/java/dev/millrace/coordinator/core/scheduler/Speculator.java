@@ -202,6 +202,7 @@ final class Speculator {
             || backedUp.size()
                 < Math.max(MIN_BACKUP_BUDGET, BACKUP_SLOT_FRACTION * workers.getSlotCount());
     if (withinBudget
+        && !task.anchored
         && !task.backupRequested
         && task.running.size() < Math.min(MAX_CONCURRENT_ATTEMPTS, workers.getWorkerCount())
         && task.running.stream().allMatch(attempt -> attempt.straggling || attempt.worker.silent)) {

@@ -46,6 +46,12 @@ public final class Outbox {
     }
   }
 
+  /** Runs {@code action} after a new log write, which proves that no successor had taken over. */
+  public void runWhenLeadershipConfirmed(Runnable action) {
+    appendRecord(LogRecord.newBuilder().setLeaderElected(state.getLeader()));
+    runWhenDurable(action);
+  }
+
   public void onLogDurable(long recordCount) {
     durableCount = Math.max(durableCount, recordCount);
     while (!unconfirmedBatches.isEmpty()
