@@ -1,0 +1,150 @@
+package dev.millrace.bench.micro;
+
+import dev.millrace.engine.memory.TaskMemory;
+import dev.millrace.engine.merge.SegmentStore;
+import dev.millrace.engine.program.RecordBatch;
+import dev.millrace.engine.segment.BlockReader;
+import dev.millrace.engine.segment.MapOutputFile;
+import dev.millrace.engine.segment.RecordCursor;
+import dev.millrace.engine.segment.SegmentCodec;
+import dev.millrace.engine.segment.SegmentIdentity;
+import dev.millrace.engine.sort.RecordCollector;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.openjdk.jmh.annotations.Benchmark;
+import org.openjdk.jmh.annotations.Level;
+import org.openjdk.jmh.annotations.Param;
+import org.openjdk.jmh.annotations.Scope;
+import org.openjdk.jmh.annotations.Setup;
+import org.openjdk.jmh.annotations.State;
+import org.openjdk.jmh.annotations.TearDown;
+
+/** Times how one reducer receives and merges its share of a job's records. */
+@State(Scope.Thread)
+@SuppressWarnings("NullAway.Init") // JMH assigns parameters and calls the setup methods.
+public class ReduceSideBenchmark extends EngineBenchmark {
+  private static final int JOB_RECORD_COUNT = 36_480_000;
+
+  /** How the job is divided into tasks. */
+  public enum Layout {
+    LARGE_SEGMENTS(64, 16),
+    TINY_SEGMENTS(10_000, 1000);
+
+    private final int mapCount;
+    private final int partitionCount;
+
+    Layout(int mapCount, int partitionCount) {
+      this.mapCount = mapCount;
+      this.partitionCount = partitionCount;
+    }
+  }
+
+  /** The stage to time. */
+  public enum Stage {
+    RECEIVE,
+    MERGE,
+    /** The alternative to merging: decodes the segments in map order and sorts their records. */
+    RESORT
+  }
+
+  @Param public Stage stage;
+  @Param public RecordShape shape;
+  @Param public Layout layout;
+
+  @Param("false")
+  public boolean crossesNetwork;
+
+  /** Each followed by padding. */
+ private final List<byte[]> segments = new ArrayList<>();
+  private Slot slot;
+  private SegmentStore store;
+
+  @Setup
+  public void generateSegments() throws IOException {
+    slot = new Slot(1, crossesNetwork);
+    int recordCount = JOB_RECORD_COUNT / layout.mapCount / layout.partitionCount;
+    for (int mapIndex = 0; mapIndex < layout.mapCount; mapIndex++) {
+      List<RecordBatch> batches =
+          shape.generateBatches(mapIndex, recordCount, 1, layout.partitionCount);
+      try (RecordCollector collector = slot.collectRecords(batches, shape.getSumWidth());
+          var file = MapOutputFile.open(slot.writeOutput(collector.sortRecords(), mapIndex))) {
+        MapOutputFile.SegmentRange range = file.locateSegment(0);
+        ByteBuffer segment = ByteBuffer.allocate((int) range.length() + TaskMemory.PADDING_BYTES);
+        file.getChannel().read(segment, range.offset());
+        segments.add(segment.array());
+      }
+    }
+  }
+
+  @Setup(Level.Invocation)
+  public void runEarlierStages() throws IOException {
+    store = slot.createStore(segments.size());
+    if (stage == Stage.MERGE) {
+      receiveSegments();
+    }
+  }
+
+  @Benchmark
+  public long runStage() throws IOException {
+    return switch (stage) {
+      case RECEIVE -> receiveSegments();
+      case MERGE -> Slot.consumeRecords(store.mergeSegments());
+      case RESORT -> resortSegments();
+    };
+  }
+
+  private long receiveSegments() throws IOException {
+    for (int mapIndex = 0; mapIndex < segments.size(); mapIndex++) {
+      byte[] segment = segments.get(mapIndex);
+      store.acceptSegment(mapIndex, segment.length - TaskMemory.PADDING_BYTES, new ByteArrayInputStream(segment));
+    }
+    return store.getTotals().storedBytes();
+  }
+
+  private long resortSegments() throws IOException {
+    var batch = new RecordBatch(1, 0);
+    try (SegmentCodec codec = slot.createCodec();
+        RecordCollector collector = slot.collectRecords(List.of(), 0)) {
+      for (int mapIndex = 0; mapIndex < segments.size(); mapIndex++) {
+        byte[] segment = segments.get(mapIndex);
+        var identity = new SegmentIdentity(mapIndex, 0);
+        var blocks = new BlockReader(codec, identity, segment, 0, segment.length - TaskMemory.PADDING_BYTES);
+        copyRecords(new RecordCursor(blocks), batch, collector);
+      }
+      batch.flushTo(collector);
+      return Slot.consumeRecords(collector.sortRecords());
+    }
+  }
+
+  @TearDown(Level.Invocation)
+  public void closeStore() {
+    store.close();
+  }
+
+  @TearDown
+  public void closeSlot() throws IOException {
+    slot.close();
+  }
+
+  private static void copyRecords(
+      RecordCursor cursor, RecordBatch batch, RecordCollector collector) {
+    while (cursor.nextKey()) {
+      while (cursor.nextValue()) {
+        batch.addRecord(
+            cursor.getKeyBytes(),
+            0,
+            cursor.getKeyLength(),
+            cursor.getValueBytes(),
+            cursor.getValueOffset(),
+            cursor.getValueLength());
+        batch.setLastPartition(0);
+        if (batch.isFull()) {
+          batch.flushTo(collector);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,81 @@
+package dev.millrace.bench.micro;
+
+import dev.millrace.engine.memory.TaskMemory;
+import dev.millrace.engine.merge.SegmentStore;
+import dev.millrace.engine.merge.SpillSet;
+import dev.millrace.engine.program.RecordBatch;
+import dev.millrace.engine.program.SortedRecords;
+import dev.millrace.engine.program.TaskContext;
+import dev.millrace.engine.scratch.ScratchOutput;
+import dev.millrace.engine.scratch.ScratchSpace;
+import dev.millrace.engine.segment.MapOutputWriter;
+import dev.millrace.engine.segment.SegmentCodec;
+import dev.millrace.engine.segment.SegmentEncoding;
+import dev.millrace.engine.sort.RecordCollector;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** The memory and the scratch directory of one task slot, and the data path's steps on them. */
+final class Slot implements AutoCloseable {
+  private static final long MEMORY_BYTES = 256 << 20;
+
+  private final TaskMemory memory = new TaskMemory(MEMORY_BYTES);
+  private final TaskContext context;
+  private final ScratchSpace scratch;
+  private final SegmentEncoding encoding;
+  private final Path outputFile;
+
+  Slot(int partitionCount, boolean crossesNetwork) throws IOException {
+    context = new TaskContext(0, partitionCount, Files.createTempDirectory("millrace-micro"));
+    scratch = new ScratchSpace(context, Long.MAX_VALUE);
+    encoding = crossesNetwork ? SegmentEncoding.forNetwork(new byte[32]) : SegmentEncoding.LOOPBACK;
+    outputFile = context.getScratchDirectory().resolve("output");
+  }
+
+  /** Reads all records and returns their total length. */
+  static long consumeRecords(SortedRecords records) {
+    long byteCount = 0;
+    while (records.nextKey()) {
+      byteCount += records.getKeyLength();
+      while (records.nextValue()) {
+        byteCount += records.getValueLength();
+      }
+    }
+    return byteCount;
+  }
+
+  RecordCollector collectRecords(List<RecordBatch> batches, int sumWidth) {
+    var collector =
+        new RecordCollector(context, memory, new SpillSet(memory, scratch, encoding), sumWidth);
+    batches.forEach(collector::writeBatch);
+    return collector;
+  }
+
+  /** Writes a map output file, replacing the previous one. */
+  Path writeOutput(SortedRecords records, int mapIndex) throws IOException {
+    Files.deleteIfExists(outputFile);
+    try (var codec = new SegmentCodec(encoding);
+        var output = ScratchOutput.createExclusive(scratch, outputFile, memory)) {
+      var writer = new MapOutputWriter(codec, output, mapIndex, context.getPartitionCount());
+      writer.writeRecords(records);
+      writer.finish();
+    }
+    return outputFile;
+  }
+
+  SegmentStore createStore(int mapCount) {
+    return new SegmentStore(memory, scratch, encoding, 0, mapCount);
+  }
+
+  SegmentCodec createCodec() {
+    return new SegmentCodec(encoding);
+  }
+
+  @Override
+  public void close() throws IOException {
+    Files.deleteIfExists(outputFile);
+    Files.delete(context.getScratchDirectory());
+  }
+}
