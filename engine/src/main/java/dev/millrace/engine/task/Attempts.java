@@ -31,9 +31,20 @@ final class Attempts {
     }
   }
 
+  /** Returns the staged file of rows. Its suffix tells the commit how to name the part file. */
+  static StoragePath getRowFile(TaskDefinition definition) {
+    return appendSuffix(
+        definition.stagedFile(),
+        OutputCompression.fromSettings(definition.settings()).getFileSuffix());
+  }
+
+  static StoragePath appendSuffix(StoragePath path, String suffix) {
+    return path.withPath(path.path() + suffix);
+  }
+
   static OutputWriter createOutput(TaskDefinition definition, Storage storage) {
     return new OutputWriter(
-        storage, definition.stagedFile(), OutputCompression.fromSettings(definition.settings()));
+        storage, getRowFile(definition), OutputCompression.fromSettings(definition.settings()));
   }
 
   static StagedFile describeFile(StoragePath path, OutputSummary summary) {

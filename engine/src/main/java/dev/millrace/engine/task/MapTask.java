@@ -42,7 +42,7 @@ public final class MapTask implements Task {
     this.resources = resources;
     this.splitBytes = split.getLength();
     this.outputFile = outputFile;
-    badRecordFile = definition.stagedFile().withPath(definition.stagedFile().path() + ".bad");
+    badRecordFile = Attempts.appendSuffix(definition.stagedFile(), ".bad");
     badRecords = new BadRecordWriter(resources.storage(), badRecordFile);
     input = new SplitReader(resources.storage(), split, definition.settings().hasHeader());
     context =
@@ -87,7 +87,7 @@ public final class MapTask implements Task {
       definition.program().mapToRows(context, input, output);
       StagedFile skipped = finishBadRecords();
       timer.endPhase("map");
-      StagedFile rows = Attempts.describeFile(definition.stagedFile(), output.finish());
+      StagedFile rows = Attempts.describeFile(Attempts.getRowFile(definition), output.finish());
       timer.endPhase("sync");
       return createResult(
           new MapOutputWriter.Summary(0, ShuffleTotals.ZERO, 0), rows, skipped, timer);

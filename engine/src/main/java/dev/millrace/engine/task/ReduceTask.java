@@ -88,7 +88,7 @@ public final class ReduceTask implements Task, SegmentSink {
       ReduceSummary summary = input.createSummary(computeFingerprint(), definition.program());
       checkAllConsumed(summary.consumed().recordCount());
       timer.endPhase("reduce");
-      StagedFile rows = Attempts.describeFile(definition.stagedFile(), output.finish());
+      StagedFile rows = Attempts.describeFile(Attempts.getRowFile(definition), output.finish());
       timer.endPhase("sync");
       return new TaskResult(summary, rows, context.getCounters(), timer.getPhaseNanos());
     }

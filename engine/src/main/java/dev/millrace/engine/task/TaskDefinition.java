@@ -10,8 +10,9 @@ import dev.millrace.storage.StoragePath;
  *
  * @param taskIndex the index of the split or of the partition
  * @param partitionCount the number of reducers; 0 for a map-only job
- * @param stagedFile a path in the job's attempt directory that no other attempt uses. It receives
- *     the attempt's rows, and its name with the suffix {@code .bad} receives skipped records.
+ * @param stagedFile a path in the job's attempt directory that no other attempt uses. Suffixes are
+ *     appended to it: that of the output compression for rows, and {@code .bad} for skipped
+ *     records.
  */
 public record TaskDefinition(
     JobProgram program,
