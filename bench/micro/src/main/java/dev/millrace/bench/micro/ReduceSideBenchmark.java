@@ -58,7 +58,8 @@ public class ReduceSideBenchmark extends EngineBenchmark {
   public boolean crossesNetwork;
 
   /** Each followed by padding. */
- private final List<byte[]> segments = new ArrayList<>();
+  private final List<byte[]> segments = new ArrayList<>();
+
   private Slot slot;
   private SegmentStore store;
 
@@ -99,7 +100,8 @@ public class ReduceSideBenchmark extends EngineBenchmark {
   private long receiveSegments() throws IOException {
     for (int mapIndex = 0; mapIndex < segments.size(); mapIndex++) {
       byte[] segment = segments.get(mapIndex);
-      store.acceptSegment(mapIndex, segment.length - TaskMemory.PADDING_BYTES, new ByteArrayInputStream(segment));
+      store.acceptSegment(
+          mapIndex, segment.length - TaskMemory.PADDING_BYTES, new ByteArrayInputStream(segment));
     }
     return store.getTotals().storedBytes();
   }
@@ -111,7 +113,8 @@ public class ReduceSideBenchmark extends EngineBenchmark {
       for (int mapIndex = 0; mapIndex < segments.size(); mapIndex++) {
         byte[] segment = segments.get(mapIndex);
         var identity = new SegmentIdentity(mapIndex, 0);
-        var blocks = new BlockReader(codec, identity, segment, 0, segment.length - TaskMemory.PADDING_BYTES);
+        var blocks =
+            new BlockReader(codec, identity, segment, 0, segment.length - TaskMemory.PADDING_BYTES);
         copyRecords(new RecordCursor(blocks), batch, collector);
       }
       batch.flushTo(collector);
