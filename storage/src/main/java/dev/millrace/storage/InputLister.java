@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 
 /** Expands the inputs of one job into a manifest. */
@@ -18,6 +20,10 @@ final class InputLister {
 
   /** Whether each visited directory has an input file. Also ends symbolic link cycles. */
   private final Map<StoragePath, Boolean> visitedDirectories = new HashMap<>();
+
+  private final Map<StoragePath, List<LocatedStatus>> prefetchedListings =
+      new ConcurrentHashMap<>();
+  private final AtomicLong prefetchedEntryCount = new AtomicLong();
 
   InputLister(Storage storage) {
     this.storage = storage;
@@ -91,11 +97,9 @@ final class InputLister {
       return false;
     }
     boolean found = false;
-    for (LocatedStatus entry : storage.listLocated(base)) {
+    for (LocatedStatus entry :
+        listEntries(base, matcher, remaining.isEmpty() || Glob.isPattern(remaining.getFirst()))) {
       StoragePath path = entry.status().path();
-      if (!matcher.test(path.getName())) {
-        continue;
-      }
       if (isHidden(path.getName()) && !isHidden(pattern)) {
         skippedPaths.add(path);
       } else if (remaining.isEmpty()) {
@@ -135,7 +139,7 @@ final class InputLister {
       return previous;
     }
     boolean found = false;
-    for (LocatedStatus entry : storage.listLocated(directory)) {
+    for (LocatedStatus entry : listEntries(directory, _ -> true, true)) {
       if (isHidden(entry.status().path().getName())) {
         skippedPaths.add(entry.status().path());
       } else {
@@ -144,6 +148,40 @@ final class InputLister {
     }
     visitedDirectories.put(directory, found);
     return found;
+  }
+
+  /**
+   * Returns the entries of {@code directory} that match {@code nameFilter}.
+   *
+   * @param prefetch whether to list its remote subdirectories concurrently, ahead of their visit
+   */
+  private List<LocatedStatus> listEntries(
+      StoragePath directory, Predicate<String> nameFilter, boolean prefetch)
+      throws StorageException {
+    List<LocatedStatus> listing = prefetchedListings.remove(directory);
+    List<LocatedStatus> entries =
+        (listing == null ? storage.listLocated(directory) : listing)
+            .stream().filter(entry -> nameFilter.test(entry.status().path().getName())).toList();
+    if (prefetch && !directory.isLocal()) {
+      List<StoragePath> children =
+          entries.stream()
+              .map(LocatedStatus::status)
+              .filter(FileStatus::isDirectory)
+              .map(FileStatus::path)
+              .filter(path -> !isHidden(path.getName()))
+              .toList();
+      ConcurrentCalls.runForEachIndex(
+          directory,
+          children.size(),
+          index -> {
+            if (prefetchedEntryCount.get() < InputManifest.MAX_FILE_COUNT) {
+              List<LocatedStatus> childEntries = storage.listLocated(children.get(index));
+              prefetchedListings.put(children.get(index), childEntries);
+              prefetchedEntryCount.addAndGet(childEntries.size());
+            }
+          });
+    }
+    return entries;
   }
 
   private void addFile(LocatedStatus entry) throws StorageException {

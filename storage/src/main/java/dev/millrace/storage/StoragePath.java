@@ -2,6 +2,8 @@ package dev.millrace.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -63,8 +65,22 @@ public record StoragePath(String scheme, String authority, String path)
         matcher.group(3).isEmpty() ? "/" : matcher.group(3));
   }
 
+  /**
+   * Converts a local path. As in the kernel, {@code ..} after a symbolic link leaves its target.
+   */
   public static StoragePath of(Path localPath) {
-    return new StoragePath(FILE_SCHEME, "", localPath.toAbsolutePath().toString());
+    Path resolved = Path.of("/");
+    for (Path name : localPath.toAbsolutePath()) {
+      if (name.toString().equals("..") && Files.isDirectory(resolved)) {
+        try {
+          resolved = resolved.toRealPath();
+        } catch (IOException e) {
+          throw new IllegalArgumentException("Cannot resolve " + localPath + ": " + e, e);
+        }
+      }
+      resolved = resolved.resolve(name);
+    }
+    return new StoragePath(FILE_SCHEME, "", resolved.toString());
   }
 
   public boolean isLocal() {

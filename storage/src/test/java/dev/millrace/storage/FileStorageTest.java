@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
@@ -27,6 +29,30 @@ class FileStorageTest extends StorageContract {
     assertThat(pinNames(root)).containsExactly("data/a");
     storage.deleteRecursively(root.resolve("data/cycle"));
     assertThat(directory.resolve("data/a")).exists();
+  }
+
+  @Test
+  void parentOfALinkIsTheParentOfItsTarget() throws IOException {
+    StoragePath expected = writeFile("a/input", "x");
+    Files.createSymbolicLink(
+        directory.resolve("link"), Files.createDirectory(directory.resolve("a/b")));
+    assertThat(StoragePath.parse(directory + "/link/../input")).isEqualTo(expected);
+  }
+
+  @Test
+  void needsNoHadoopClass() throws Exception {
+    URL[] classPath = {Storage.class.getProtectionDomain().getCodeSource().getLocation()};
+    try (URLClassLoader loader =
+        new URLClassLoader(classPath, ClassLoader.getPlatformClassLoader())) {
+      Class<?> storageClass = loader.loadClass(RoutingStorage.class.getName());
+      Class<?> pathClass = loader.loadClass(StoragePath.class.getName());
+      Object path = pathClass.getMethod("of", Path.class).invoke(null, directory);
+      assertThat(
+              storageClass
+                  .getMethod("exists", pathClass)
+                  .invoke(storageClass.getConstructor().newInstance(), path))
+          .isEqualTo(true);
+    }
   }
 
   @Test

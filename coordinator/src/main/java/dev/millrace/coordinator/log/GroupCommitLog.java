@@ -45,6 +45,7 @@ public final class GroupCommitLog {
   private volatile long snapshotRecordCount = -1;
 
   private volatile long snapshotBytes;
+  private volatile @Nullable String snapshotFailure;
   private volatile @Nullable LogPosition preparedGeneration;
 
   /**
@@ -84,6 +85,9 @@ public final class GroupCommitLog {
 
   /** Writes all queued records as one batch. An empty batch is the leader's heartbeat. */
   public void writeBatch() throws LeadershipLostException {
+    if (snapshotFailure != null) { // Only a new leader, with a new nonce, can compact again.
+      throw new LeadershipLostException("writing a snapshot failed: " + snapshotFailure);
+    }
     // Read first, so that this batch completes the records that the snapshot covers.
     LogPosition prepared = preparedGeneration;
     List<LogRecord> records;
@@ -120,8 +124,8 @@ public final class GroupCommitLog {
     try {
       snapshotBytes = snapshot.stream().mapToLong(LogRecord::getSerializedSize).sum();
       preparedGeneration = writer.prepareGeneration(snapshot);
-    } catch (LeadershipLostException e) {
-      LOG.debug("Abandoning a snapshot: {}", e.getMessage());
+    } catch (LeadershipLostException | RuntimeException e) {
+      snapshotFailure = e.toString();
     }
   }
 

@@ -98,7 +98,10 @@ final class Standby {
         boolean takeOver =
             leader == null || nowMillis - isolatedSinceMillis > config.takeoverTimeoutMillis();
         if (leader != null && nowMillis - lastActivityMillis > config.getSuspicionMillis()) {
-          takeOver |= !probeLeader(leader);
+          // A leader at this process's own address was an earlier run of it.
+          takeOver |=
+              leader.getControlAddress().equals(identity.getControlAddress())
+                  || !probeLeader(leader);
           lastActivityMillis = MonotonicClock.getMillis();
         }
         if (takeOver) {

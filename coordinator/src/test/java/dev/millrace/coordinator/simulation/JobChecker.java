@@ -9,6 +9,7 @@ import dev.millrace.storage.StagingLayout;
 import dev.millrace.storage.StoragePath;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -41,6 +42,7 @@ final class JobChecker {
 
   private final SimulatedJob job;
   private final Map<Integer, Integer> winnerEpochsByTask = new HashMap<>();
+  private boolean decided;
   private boolean published;
   private long stampSum;
   private JobState outcome;
@@ -108,6 +110,28 @@ final class JobChecker {
       Invariant.P3_REPORTS_ARE_FINAL.check(
           outcome == null, () -> "power loss removed the committed output of " + job.id);
     };
+  }
+
+  void onCommitDecided() {
+    decided = true;
+  }
+
+  /** Checks that a paused leader has nothing left to publish. {@code staging} may be null. */
+  void onOutcomeDurable(Node staging) {
+    if (!decided || staging == null) {
+      return;
+    }
+    staging.children.keySet().stream()
+        .filter(name -> name.startsWith("round-"))
+        .max(Comparator.comparingInt(name -> Integer.parseInt(name.substring("round-".length()))))
+        .map(
+            name ->
+                staging.children.get(name).children.firstEntry().getValue().children.get("output"))
+        .ifPresent(
+            output ->
+                Invariant.P2_OUTPUT_IS_ALL_OR_NOTHING.check(
+                    output.children.isEmpty(),
+                    () -> job.id + " ended while its output could still be published"));
   }
 
   void onOutcomeReported(JobStatus status, MemoryFileSystem files) {

@@ -12,6 +12,7 @@ import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.coordinator.log.GroupCommitLog;
 import dev.millrace.coordinator.log.LeadershipLostException;
 import dev.millrace.coordinator.log.LogWriter;
+import dev.millrace.protocol.log.JobSubmitted;
 import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.CoordinatorMessage;
@@ -136,7 +137,16 @@ final class SimulatedLeader {
     simulation.logChecker.onRecordsConfirmed(nonce, recordCount);
     for (; confirmedCount < recordCount; confirmedCount++) {
       LogRecord record = records.get(confirmedCount);
-      if (record.getWinnerChosen().getResult().hasOutput()) {
+      if (record.hasCommitDecided()) {
+        simulation.getJob(record.getCommitDecided().getJob()).checker.onCommitDecided();
+      } else if (record.hasJobEnded()) {
+        JobSubmitted job = record.getJobEnded().getSubmission();
+        simulation
+            .getJob(job.getJob())
+            .checker
+            .onOutcomeDurable(
+                simulation.files.findNode(StoragePath.parse(job.getPlan().getStagingUri())));
+      } else if (record.getWinnerChosen().getResult().hasOutput()) {
         AttemptId attempt = record.getWinnerChosen().getAttempt();
         simulation
             .getJob(attempt.getJob())

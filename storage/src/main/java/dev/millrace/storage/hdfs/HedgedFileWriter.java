@@ -22,6 +22,7 @@ import org.slf4j.LoggerFactory;
 final class HedgedFileWriter {
   private static final Logger LOG = LoggerFactory.getLogger(HedgedFileWriter.class);
   private static final long HEDGE_DELAY_MILLIS = 150;
+  private static final int MIN_BYTES_PER_MILLI = 10_000;
   private static final int MAX_COPY_COUNT = 6;
 
   private HedgedFileWriter() {}
@@ -30,12 +31,13 @@ final class HedgedFileWriter {
   static StoragePath writeTemporaryFile(Storage storage, StoragePath directory, byte[] content)
       throws StorageException {
     CompletableFuture<StoragePath> first = new CompletableFuture<>();
+    long delayMillis = HEDGE_DELAY_MILLIS + content.length / MIN_BYTES_PER_MILLI;
     for (int count = 1; ; count++) {
       Thread.startVirtualThread(() -> writeCopy(storage, directory, content, first));
       try {
         return count == MAX_COPY_COUNT
             ? first.get()
-            : first.get(count * HEDGE_DELAY_MILLIS, TimeUnit.MILLISECONDS);
+            : first.get(count * delayMillis, TimeUnit.MILLISECONDS);
       } catch (TimeoutException e) {
         LOG.debug("Copy {} of a file in {} is slow", count, directory);
       } catch (ExecutionException e) {
