@@ -1,32 +1,66 @@
 package dev.millrace.engine.line;
 
 import dev.millrace.api.internal.Bytes;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 
-/** Compares input in groups of 64 bytes, giving one mask bit for each byte. */
+/**
+ * Compares a block with a byte, giving one mask bit for each input byte.
+ *
+ * <p>The loops run over a copy of the block in a long[], with one index for input and output. In
+ * that form C2 vectorizes them, and unlike the Vector API they are also fast before C2 has compiled
+ * them (journal/line-scanning.md).
+ */
 final class ByteMatcher {
-  private ByteMatcher() {}
+  /** Multiplying by this gathers the high bits of a word's eight bytes in its top byte. */
+  private static final long GATHER_HIGH_BITS = 0x0002040810204081L;
 
-  /** Sets bit b of {@code masks[g]} if {@code bytes[start + 64 * g + b] == target}. */
-  static void matchBytes(byte[] bytes, int start, int groupCount, char target, long[] masks) {
-    long pattern = Bytes.LOW_BITS * target;
-    for (int group = 0; group < groupCount; group++) {
-      long mask = 0;
-      for (int offset = 0; offset < Long.SIZE; offset += Long.BYTES) {
-        long difference = Bytes.readWord(bytes, start + group * Long.SIZE + offset) ^ pattern;
-        long matches =
-            ~(((difference & ~Bytes.HIGH_BITS) + ~Bytes.HIGH_BITS) | difference) & Bytes.HIGH_BITS;
-        // The multiplication gathers the eight high bits in the top byte.
-        mask |= ((matches * 0x0002040810204081L) >>> 56) << offset;
-      }
-      masks[group] = mask;
+  private long[] words = {};
+  private byte[] wordMasks = {};
+
+  /** Loads the block of {@code groupCount} groups of 64 bytes at {@code start}. */
+  void loadBlock(byte[] bytes, int start, int groupCount) {
+    int wordCount = groupCount * Long.BYTES;
+    if (wordCount > words.length) {
+      words = new long[wordCount];
+      wordMasks = new byte[wordCount];
+    }
+    copyWords(bytes, start, words, wordCount);
+  }
+
+  /**
+   * Sets bit b of {@code masks[g]} if the block's byte {@code 64 * g + b} equals {@code target}.
+   */
+  void matchBytes(char target, long[] masks, int groupCount) {
+    matchWords(words, groupCount * Long.BYTES, Bytes.LOW_BITS * target, wordMasks);
+    copyWords(wordMasks, 0, masks, groupCount);
+  }
+
+  boolean isAscii(int groupCount) {
+    return collectHighBits(words, groupCount * Long.BYTES) == 0;
+  }
+
+  /** The mask is applied inside the loop because C2 does not vectorize a bare reduction. */
+  private static long collectHighBits(long[] words, int wordCount) {
+    long union = 0;
+    for (int index = 0; index < wordCount; index++) {
+      union |= words[index] & Bytes.HIGH_BITS;
+    }
+    return union;
+  }
+
+  private static void matchWords(long[] words, int wordCount, long pattern, byte[] wordMasks) {
+    for (int index = 0; index < wordCount; index++) {
+      long difference = words[index] ^ pattern;
+      long nonZeroBytes = ((difference & ~Bytes.HIGH_BITS) + ~Bytes.HIGH_BITS) | difference;
+      wordMasks[index] = (byte) (((~nonZeroBytes & Bytes.HIGH_BITS) * GATHER_HIGH_BITS) >>> 56);
     }
   }
 
-  static boolean isAscii(byte[] bytes, int start, int groupCount) {
-    long union = 0;
-    for (int index = 0; index < groupCount * Long.BYTES; index++) {
-      union |= Bytes.readWord(bytes, start + index * Long.BYTES);
-    }
-    return (union & Bytes.HIGH_BITS) == 0;
+  private static void copyWords(byte[] source, int start, long[] target, int wordCount) {
+    ByteBuffer.wrap(source, start, wordCount * Long.BYTES)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .asLongBuffer()
+        .get(target, 0, wordCount);
   }
 }

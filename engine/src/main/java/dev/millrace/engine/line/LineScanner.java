@@ -18,6 +18,7 @@ public final class LineScanner {
   private final InputSource input;
   private final boolean reusesBuffers;
   private final SeparatorIndex index = new SeparatorIndex();
+  private final ByteMatcher matcher = new ByteMatcher();
   private long[] lineFeeds = {};
   private long[] delimiters = {};
   private long[] quotes = {};
@@ -84,11 +85,9 @@ public final class LineScanner {
     }
     position = start + length;
     int groupCount = Math.ceilDiv(length, Long.SIZE);
-    boolean isValid =
-        ByteMatcher.isAscii(bytes, start, groupCount) || Utf8.isValid(bytes, start, position);
+    boolean isValid = matcher.isAscii(groupCount) || Utf8.isValid(bytes, start, position);
     int dialect = isValid ? file.requestedDialect : Dialect.NONE;
-    Quoting quoting =
-        dialect == Dialect.NONE ? Quoting.SIMPLE : matchDelimiters(start, length, dialect);
+    Quoting quoting = dialect == Dialect.NONE ? Quoting.SIMPLE : matchDelimiters(length, dialect);
     if (quoting == Quoting.IRREGULAR) {
       dialect = Dialect.NONE;
     }
@@ -112,7 +111,8 @@ public final class LineScanner {
       quotes = new long[groupCount];
       carriageReturns = new long[groupCount];
     }
-    matchRange(start, length, '\n', lineFeeds);
+    matcher.loadBlock(bytes, start, groupCount);
+    matchRange(length, '\n', lineFeeds);
     for (int group = groupCount - 1; group >= 0; group--) {
       if (lineFeeds[group] != 0) {
         return (group + 1) * Long.SIZE - Long.numberOfLeadingZeros(lineFeeds[group]);
@@ -121,20 +121,20 @@ public final class LineScanner {
     return 0;
   }
 
-  private Quoting matchDelimiters(int start, int length, int dialect) {
-    matchRange(start, length, Dialect.getDelimiter(dialect), delimiters);
+  private Quoting matchDelimiters(int length, int dialect) {
+    matchRange(length, Dialect.getDelimiter(dialect), delimiters);
     if (!Dialect.isCsv(dialect)) {
       return Quoting.SIMPLE;
     }
-    matchRange(start, length, '"', quotes);
-    matchRange(start, length, '\r', carriageReturns);
+    matchRange(length, '"', quotes);
+    matchRange(length, '\r', carriageReturns);
     return CsvMasks.removeQuotedDelimiters(
         delimiters, quotes, lineFeeds, carriageReturns, Math.ceilDiv(length, Long.SIZE));
   }
 
-  private void matchRange(int start, int length, char target, long[] masks) {
+  private void matchRange(int length, char target, long[] masks) {
     int groupCount = Math.ceilDiv(length, Long.SIZE);
-    ByteMatcher.matchBytes(bytes, start, groupCount, target, masks);
+    matcher.matchBytes(target, masks, groupCount);
     masks[groupCount - 1] &= -1L >>> (groupCount * Long.SIZE - length);
   }
 }
