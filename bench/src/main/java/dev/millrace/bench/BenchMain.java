@@ -2,6 +2,8 @@ package dev.millrace.bench;
 
 import dev.millrace.bench.compare.ClusterCommand;
 import dev.millrace.bench.compare.CompareCommand;
+import dev.millrace.bench.coordinator.FailoverCommand;
+import dev.millrace.bench.coordinator.SchedulerCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -15,6 +17,8 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       CompareCommand.class,
       ClusterCommand.class,
+      SchedulerCommand.class,
+      FailoverCommand.class,
     })
 public final class BenchMain {
   private BenchMain() {}

@@ -17,7 +17,7 @@ public final class NodeProcess implements AutoCloseable {
   private int earlierCrashCount;
   private boolean closed;
 
-  NodeProcess(String id, ProcessBuilder builder, Path clusterDirectory) throws IOException {
+  public NodeProcess(String id, ProcessBuilder builder, Path clusterDirectory) throws IOException {
     this.id = id;
     logFile = Files.createDirectories(clusterDirectory.resolve("logs")).resolve(id + ".log");
     this.builder =
