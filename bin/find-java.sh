@@ -4,14 +4,15 @@
 
 MILLRACE_JAVA_VERSION=25
 
-# Sets jdk_version to the feature version of the JDK in directory $1, or to 0 if it is not a JDK.
-# Reading the release file takes no JVM start.
+# Sets jdk_version to the feature version of the JDK in directory $1, or to 0 if it is not a JDK,
+# and jdk_release to its full version. Reading the release file takes no JVM start.
 read_jdk_version() {
   jdk_version=0
   [[ -n $1 && -x $1/bin/java && -x $1/bin/javac && -r $1/release ]] || return 0
-  local line pattern='^JAVA_VERSION="([0-9]+)'
+  local line pattern='^JAVA_VERSION="(([0-9]+)[^"]*)'
   while IFS= read -r line || [[ -n $line ]]; do
-    if [[ $line =~ $pattern ]]; then jdk_version=${BASH_REMATCH[1]}; fi
+    # shellcheck disable=SC2034 # The launcher reads jdk_release.
+    if [[ $line =~ $pattern ]]; then jdk_release=${BASH_REMATCH[1]} jdk_version=${BASH_REMATCH[2]}; fi
   done <"$1/release"
 }
 
@@ -45,6 +46,7 @@ find_java_home() {
     fi
   done
   if [[ -n $newer_home ]]; then
+    read_jdk_version "$newer_home"
     export JAVA_HOME=$newer_home
     return 0
   fi

@@ -17,12 +17,12 @@ import dev.millrace.cli.jobs.VerifyCommand;
 import dev.millrace.cli.jobs.WaitCommand;
 import dev.millrace.cli.node.CoordinatorCommand;
 import dev.millrace.cli.node.KeysCommand;
-import dev.millrace.cli.node.LogRotation;
+import dev.millrace.cli.node.WorkerCommand;
+import dev.millrace.cli.prepare.PrepareCommand;
 import dev.millrace.cli.run.RunCommand;
 import dev.millrace.cli.streaming.StreamingCommand;
 import dev.millrace.cli.support.Distribution;
 import dev.millrace.cli.support.ErrorPrinter;
-import dev.millrace.worker.WorkerMain;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -38,43 +38,67 @@ import picocli.CommandLine.ScopeType;
     abbreviateSynopsis = true,
     scope = ScopeType.INHERIT,
     sortOptions = false,
-    usageHelpWidth = 100,
-    subcommands = {
-      RunCommand.class,
-      StreamingCommand.class,
-      JobsCommand.class,
-      StatusCommand.class,
-      WaitCommand.class,
-      LogsCommand.class,
-      CancelCommand.class,
-      PriorityCommand.class,
-      ReportCommand.class,
-      VerifyCommand.class,
-      GenerateCommand.class,
-      DemoCommand.class,
-      ClusterCommand.class,
-      WorkersCommand.class,
-      DrainCommand.class,
-      UiCommand.class,
-      TokenCommand.class,
-      KeysCommand.class,
-      CoordinatorCommand.class,
-      HelpCommand.class,
-    })
+    usageHelpWidth = 100)
 public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
-    if (arguments.length > 0 && arguments[0].equals("worker")) {
-      LogRotation.startIfConfigured();
-      System.exit(WorkerMain.runCommand(List.of(arguments).subList(1, arguments.length)));
-    }
-    System.exit(createCommandLine().execute(arguments));
+    // A worker bypasses picocli, whose memory each of thousands of workers would keep.
+    boolean isWorker = arguments.length > 0 && arguments[0].equals(WorkerCommand.NAME);
+    System.exit(
+        isWorker
+            ? WorkerCommand.runWorker(List.of(arguments).subList(1, arguments.length))
+            : createCommandLine(arguments).execute(arguments));
   }
 
-  public static CommandLine createCommandLine() {
+  /**
+   * Creates a parser. If {@code arguments} name a command, it skips the reflection on all others.
+   */
+  public static CommandLine createCommandLine(String... arguments) {
+    List<Class<?>> commands = listCommands();
+    for (Class<?> command : commands) {
+      if (arguments.length > 0
+          && command.getAnnotation(Command.class).name().equals(arguments[0])) {
+        boolean describesOthers =
+            command == HelpCommand.class || command == CompletionCommand.class;
+        return createParser(describesOthers ? commands : List.of(command));
+      }
+    }
+    return createParser(commands);
+  }
+
+  private static List<Class<?>> listCommands() {
+    return List.of(
+        DemoCommand.class,
+        RunCommand.class,
+        StreamingCommand.class,
+        JobsCommand.class,
+        StatusCommand.class,
+        WaitCommand.class,
+        LogsCommand.class,
+        CancelCommand.class,
+        PriorityCommand.class,
+        ReportCommand.class,
+        VerifyCommand.class,
+        GenerateCommand.class,
+        ClusterCommand.class,
+        WorkersCommand.class,
+        DrainCommand.class,
+        UiCommand.class,
+        TokenCommand.class,
+        KeysCommand.class,
+        CoordinatorCommand.class,
+        WorkerCommand.class,
+        PrepareCommand.class,
+        CompletionCommand.class,
+        HelpCommand.class);
+  }
+
+  private static CommandLine createParser(List<Class<?>> commands) {
+    var parser = new CommandLine(new Main());
+    commands.forEach(parser::addSubcommand);
     var errorPrinter = new ErrorPrinter();
-    return new CommandLine(new Main())
+    return parser
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setParameterExceptionHandler(errorPrinter)

@@ -108,7 +108,7 @@ final class LocalCluster {
     if (!processes.isEmpty()) {
       List<ProcessHandle> executors = Processes.listChildren(processes);
       Processes.stopProcesses(processes);
-      Processes.stopProcesses(executors);
+      Processes.killProcesses(executors);
     }
     for (LocalNode node : nodes) {
       node.forgetProcess();

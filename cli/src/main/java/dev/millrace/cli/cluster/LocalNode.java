@@ -27,7 +27,7 @@ record LocalNode(NodeRole role, int index, String id, Path directory) {
   Process startProcess(ProcessBuilder builder) throws IOException {
     Files.createDirectories(directory);
     Process process =
-        builder
+        Processes.detachCommand(builder)
             .directory(directory.toFile())
             .redirectInput(new File("/dev/null"))
             .redirectErrorStream(true)

@@ -30,19 +30,6 @@ final class NodeLauncher {
     this.spec = spec;
   }
 
-  /**
-   * Returns a builder for {@code prefix}, then this distribution's launcher, then {@code
-   * arguments}.
-   */
-  static ProcessBuilder createLauncherBuilder(List<String> prefix, List<String> arguments) {
-    List<String> command = new ArrayList<>(prefix);
-    command.add(Distribution.getRootDirectory().resolve("bin/millrace").toString());
-    command.addAll(arguments);
-    ProcessBuilder builder = Processes.createDetachedBuilder(command);
-    builder.environment().put("MILLRACE_JAVA_HOME", System.getProperty("java.home"));
-    return builder;
-  }
-
   /** Starts those of {@code nodes} that are not running, and returns their processes. */
   Map<LocalNode, Process> startDeadNodes(List<LocalNode> nodes) {
     return nodes.parallelStream()
@@ -104,7 +91,7 @@ final class NodeLauncher {
     nodeSettings.forEach((key, value) -> settings.put(key.name(), value.toString()));
     List<String> arguments = new ArrayList<>(List.of(node.role().getCommandName()));
     settings.forEach((key, value) -> arguments.addAll(List.of("--set", key + "=" + value)));
-    ProcessBuilder builder = createLauncherBuilder(List.of(), arguments);
+    ProcessBuilder builder = Distribution.createLauncherBuilder(arguments);
     builder.environment().put(LogRotation.LOG_FILE_VARIABLE, node.getLogFile().toString());
     return builder;
   }
@@ -123,7 +110,7 @@ final class NodeLauncher {
     if (node.role() == NodeRole.DATANODE) {
       command.addAll(List.of("--port", spec.dataNodePorts().get(node.index()).toString()));
     }
-    return Processes.createDetachedBuilder(command);
+    return new ProcessBuilder(command);
   }
 
   /** Returns the HDFS daemons' jars: in a release archive, or else in the checkout. */

@@ -10,7 +10,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -28,13 +27,13 @@ final class Processes {
 
   private Processes() {}
 
-  /** Returns a builder for a process that neither Ctrl-C nor a closed terminal reaches. */
-  static ProcessBuilder createDetachedBuilder(List<String> command) {
-    List<String> detached = new ArrayList<>();
+  /** Changes {@code builder} so that neither Ctrl-C nor a closed terminal reaches its process. */
+  static ProcessBuilder detachCommand(ProcessBuilder builder) {
     // Both replace themselves with the command, which keeps the PID. macOS has no setsid.
-    detached.add(Files.isExecutable(Path.of("/usr/bin/setsid")) ? "/usr/bin/setsid" : "nohup");
-    detached.addAll(command);
-    return new ProcessBuilder(detached);
+    builder
+        .command()
+        .addFirst(Files.isExecutable(Path.of("/usr/bin/setsid")) ? "/usr/bin/setsid" : "nohup");
+    return builder;
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.millrace.cli.cluster;
 
 import dev.millrace.cli.client.ApiClient;
 import dev.millrace.cli.support.CommandException;
+import dev.millrace.cli.support.Distribution;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,10 +23,14 @@ public final class TemporaryCluster implements AutoCloseable {
     directory = new ClusterDirectory(Files.createTempDirectory("millrace-cluster-"));
     cluster =
         new LocalCluster(directory, ClusterSpec.EMPTY.resizeCluster(1, workerCount, 0, settings));
+    ProcessBuilder builder =
+        Distribution.createLauncherBuilder(
+            List.of("cluster", "stop", "--delete", "--dir", directory.path().toString()));
+    builder
+        .command()
+        .addAll(0, List.of("/bin/sh", "-c", "read -r line; exec \"$@\"", "millrace-watchdog"));
     watchdog =
-        NodeLauncher.createLauncherBuilder(
-                List.of("/bin/sh", "-c", "read -r line; exec \"$@\"", "millrace-watchdog"),
-                List.of("cluster", "stop", "--delete", "--dir", directory.path().toString()))
+        Processes.detachCommand(builder)
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.DISCARD)
             .start();

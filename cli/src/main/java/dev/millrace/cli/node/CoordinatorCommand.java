@@ -91,15 +91,14 @@ public final class CoordinatorCommand implements Callable<Integer> {
             ? NodeConfig.of(overrides)
             : NodeConfig.load(configFile).withOverrides(overrides);
     try {
-      startCoordinator(config);
+      startCoordinator(config).awaitFailure();
     } catch (IOException e) {
       throw new CommandException(ExitCode.FAILED, e.getMessage(), e);
     }
-    Thread.currentThread().join(); // Until a signal ends the process.
-    return ExitCode.SUCCESS.getValue();
+    return ExitCode.FAILED.getValue();
   }
 
-  private static void startCoordinator(NodeConfig config) throws IOException {
+  private static CoordinatorServer startCoordinator(NodeConfig config) throws IOException {
     ClusterKeys keys = ClusterKeys.load(config.get(ConfigKeys.KEY_DIRECTORY));
     HttpApi api = HttpApi.bindPort(config, keys);
     CoordinatorServer server = CoordinatorServer.start(config, keys, api.getUrl());
@@ -116,5 +115,6 @@ public final class CoordinatorCommand implements Callable<Integer> {
             "Listening for clients at {} and for workers on port {}",
             api.getUrl(),
             server.getControlPort());
+    return server;
   }
 }

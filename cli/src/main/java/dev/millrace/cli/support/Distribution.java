@@ -2,6 +2,7 @@ package dev.millrace.cli.support;
 
 import java.net.URISyntaxException;
 import java.nio.file.Path;
+import java.util.List;
 import picocli.CommandLine.IVersionProvider;
 
 /** The installation from which this process runs. */
@@ -20,6 +21,14 @@ public final class Distribution implements IVersionProvider {
     } catch (URISyntaxException e) {
       throw new IllegalStateException("the class path entry of the command line is not a URI", e);
     }
+  }
+
+  /** Returns a builder that runs {@code bin/millrace} with {@code arguments} on this JDK. */
+  public static ProcessBuilder createLauncherBuilder(List<String> arguments) {
+    var builder = new ProcessBuilder(getRootDirectory().resolve("bin/millrace").toString());
+    builder.command().addAll(arguments);
+    builder.environment().put("MILLRACE_JAVA_HOME", System.getProperty("java.home"));
+    return builder;
   }
 
   @Override

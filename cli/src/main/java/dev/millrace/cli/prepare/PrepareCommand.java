@@ -1,0 +1,124 @@
+package dev.millrace.cli.prepare;
+
+import dev.millrace.cli.support.CommandException;
+import dev.millrace.cli.support.Distribution;
+import dev.millrace.cli.support.ExitCode;
+import dev.millrace.cli.support.JsonOption;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.apache.commons.io.FileUtils;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/**
+ * {@code millrace prepare}. It sets {@code MILLRACE_AOT}, from which the launcher derives each
+ * role's options, so that caches are recorded, created and used with the same JVM options.
+ */
+@Command(
+    name = "prepare",
+    description = {
+      "Create the caches that shorten start-up.",
+      "The first command after an installation does this in the background if its user owns the installation."
+    })
+public final class PrepareCommand implements Callable<Integer> {
+  private static final List<String> LAUNCHER_ROLES = List.of("worker", "coordinator", "client");
+
+  @Option(names = "--train", hidden = true)
+  private boolean train;
+
+  @Mixin private final JsonOption json = new JsonOption();
+
+  private final Path cacheDirectory =
+      Distribution.getRootDirectory().resolve("cache").resolve(System.getProperty("java.version"));
+
+  @Override
+  public Integer call() throws IOException {
+    if (train) {
+      TrainingRun.runCommands(cacheDirectory.resolve("executor.new"));
+      return ExitCode.SUCCESS.getValue();
+    }
+    Files.createDirectories(cacheDirectory);
+    try (var lock =
+        FileChannel.open(
+            cacheDirectory.resolve("prepare.lock"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE)) {
+      lock.lock();
+      if (!isCurrent()) {
+        createCaches();
+      }
+    }
+    json.printResult(
+        Map.of("directory", cacheDirectory.toString()),
+        _ -> "The start-up caches are in " + cacheDirectory);
+    return ExitCode.SUCCESS.getValue();
+  }
+
+  private boolean isCurrent() {
+    return FileUtils.isFileNewer(
+        cacheDirectory.resolve(LAUNCHER_ROLES.getLast() + ".aot").toFile(),
+        Distribution.getRootDirectory().resolve("lib/build.stamp").toFile().lastModified());
+  }
+
+  private void createCaches() throws IOException {
+    FileTime startTime = FileTime.from(Instant.now());
+    requireSuccess(startLauncher("record", "prepare", "--train"));
+    List<Process> creators = new ArrayList<>();
+    for (String role : LAUNCHER_ROLES) {
+      creators.add(startLauncher("create", role));
+    }
+    creators.forEach(this::requireSuccess);
+    publishCache("executor", startTime);
+    for (String role : LAUNCHER_ROLES) {
+      Files.delete(cacheDirectory.resolve(role + ".record"));
+      publishCache(role, startTime);
+    }
+  }
+
+  private void publishCache(String role, FileTime startTime) throws IOException {
+    Path file = cacheDirectory.resolve(role + ".new");
+    try (FileChannel channel = FileChannel.open(file)) {
+      channel.force(true); // A cache that a power loss has damaged can crash the JVM.
+    }
+    // The launcher then treats the cache as stale if a build ran during the training.
+    Files.setLastModifiedTime(file, startTime);
+    Files.move(file, cacheDirectory.resolve(role + ".aot"), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private Process startLauncher(String mode, String... arguments) throws IOException {
+    ProcessBuilder builder = Distribution.createLauncherBuilder(List.of(arguments));
+    // The training cluster must not receive the user's token or certificate settings.
+    builder
+        .environment()
+        .keySet()
+        .removeIf(name -> name.startsWith("MILLRACE_") && !name.equals("MILLRACE_JAVA_HOME"));
+    builder.environment().put("MILLRACE_AOT", mode);
+    return builder
+        .directory(cacheDirectory.toFile())
+        .redirectErrorStream(true)
+        .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()))
+        .start();
+  }
+
+  private void requireSuccess(Process process) {
+    if (process.onExit().join().exitValue() != 0) {
+      throw new CommandException(
+          ExitCode.FAILED, "cannot create the start-up caches; see " + getLogFile());
+    }
+  }
+
+  private Path getLogFile() {
+    return cacheDirectory.resolve("prepare.log");
+  }
+}
