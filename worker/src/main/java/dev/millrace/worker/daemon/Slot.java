@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -199,9 +200,13 @@ final class Slot {
     }
   }
 
-  void close() {
+  /** Stops the executor for good. The result completes when it has exited. */
+  CompletableFuture<Void> close() {
     closed = true;
-    killExecutor();
+    if (state != State.READY || attempt != null) {
+      killExecutor();
+    }
+    return executor.requestExit();
   }
 
   private @Nullable AttemptFailure findTimeout(LocalAttempt current) {

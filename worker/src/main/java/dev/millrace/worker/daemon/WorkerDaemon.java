@@ -18,6 +18,7 @@ import dev.millrace.worker.process.ExecutorLauncher;
 import dev.millrace.worker.shuffle.server.ShuffleServer;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -103,11 +104,15 @@ public final class WorkerDaemon implements AutoCloseable {
   }
 
   @Override
-  public synchronized void close() {
-    closed = true;
-    link.close();
-    attempts.getSlots().forEach(Slot::close);
-    diskThread.shutdown();
+  public void close() {
+    List<CompletableFuture<Void>> exits;
+    synchronized (this) {
+      closed = true;
+      link.close();
+      exits = attempts.getSlots().stream().map(Slot::close).toList();
+    }
+    exits.forEach(CompletableFuture::join);
+    diskThread.close();
   }
 
   private synchronized void sendHeartbeat(int elapsedMillis) {

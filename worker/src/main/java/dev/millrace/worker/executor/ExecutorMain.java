@@ -10,6 +10,7 @@ import dev.millrace.protocol.transport.MessageSender;
 import dev.millrace.worker.process.BoundedOutput;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.net.ProtocolException;
@@ -37,6 +38,8 @@ public final class ExecutorMain {
           new DataInputStream(new BufferedInputStream(Channels.newInputStream(channel))),
           reports,
           taskOutput);
+    } catch (EOFException e) {
+      Runtime.getRuntime().halt(0);
     } catch (IOException | RuntimeException | Error e) {
       e.printStackTrace(nativeError);
     } finally {

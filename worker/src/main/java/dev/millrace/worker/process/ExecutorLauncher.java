@@ -10,11 +10,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the command line and environment of executors, and starts them. */
 public final class ExecutorLauncher {
   /** Names the watchdog, which is in the executor's process group but belongs to no task. */
   public static final String WATCHDOG_PID_VARIABLE = "MILLRACE_WATCHDOG_PID";
+
+  private static final int SIGKILL_EXIT_CODE = 137;
 
   // Named as text, so that the daemon loads none of the executor's classes.
   private static final String MAIN_CLASS = "dev.millrace.worker.executor.ExecutorMain";
@@ -33,6 +36,9 @@ public final class ExecutorLauncher {
   private final ExecutorSettings settings;
   private final List<String> command = new ArrayList<>();
 
+  /** The ahead-of-time cache, which may not have been built yet. */
+  private volatile @Nullable Path cacheFile;
+
   /** Creates a launcher. {@code extraOptions} are JVM options that override the defaults. */
   public ExecutorLauncher(ExecutorSettings settings, List<String> extraOptions) {
     this.settings = settings;
@@ -43,7 +49,11 @@ public final class ExecutorLauncher {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(getJvmOptions(settings.getTaskMemoryBytes()));
     command.addAll(extraOptions);
-    command.addAll(List.of("-cp", getAbsoluteClassPath(), MAIN_CLASS));
+    String cacheDirectory = System.getProperty("millrace.aot-directory");
+    boolean hasCacheOption =
+        extraOptions.stream().anyMatch(option -> option.matches("-XX:AOT.*|@.*"));
+    cacheFile =
+        cacheDirectory == null || hasCacheOption ? null : Path.of(cacheDirectory, "executor.aot");
   }
 
   public ExecutorSettings getSettings() {
@@ -52,7 +62,11 @@ public final class ExecutorLauncher {
 
   Process startProcess(Path socketFile) throws IOException {
     List<String> arguments = new ArrayList<>(command);
-    arguments.add(socketFile.toString());
+    Path cache = cacheFile;
+    if (cache != null && Files.exists(cache)) {
+      arguments.add("-XX:AOTCache=" + cache); // The JVM ignores one that does not match.
+    }
+    arguments.addAll(List.of("-cp", getAbsoluteClassPath(), MAIN_CLASS, socketFile.toString()));
     ProcessBuilder builder = new ProcessBuilder(arguments).redirectErrorStream(true);
     Map<String, String> environment = builder.environment();
     environment
@@ -62,6 +76,13 @@ public final class ExecutorLauncher {
     environment.put("TZ", "UTC");
     environment.putIfAbsent("MALLOC_ARENA_MAX", "2");
     return builder.start();
+  }
+
+  /** Stops using the cache unless the JVM was killed, because a damaged cache can crash it. */
+  void recordFailedStart(int exitCode) {
+    if (exitCode != SIGKILL_EXIT_CODE) {
+      cacheFile = null;
+    }
   }
 
   private static List<String> getJvmOptions(long taskMemoryBytes) {

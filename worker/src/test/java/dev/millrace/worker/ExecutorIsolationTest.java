@@ -1,0 +1,146 @@
+package dev.millrace.worker;
+
+import static dev.millrace.worker.TestWorker.getExecutorPid;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.protocol.message.AttemptEnded;
+import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.AttemptPhase;
+import dev.millrace.protocol.message.DefineJob;
+import dev.millrace.protocol.message.FailureCause;
+import dev.millrace.protocol.message.WorkerMessage;
+import dev.millrace.worker.process.ProcFiles;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+final class ExecutorIsolationTest {
+  private TestWorker worker;
+  private FakeCoordinator coordinator;
+  private DefineJob job;
+
+  @BeforeEach
+  void startWorker(@TempDir Path directory) throws Exception {
+    worker = new TestWorker(directory);
+    coordinator = worker.coordinator;
+    job = worker.defineJob(worker.createJavaJob(8));
+  }
+
+  @AfterEach
+  void stopWorker() {
+    worker.close();
+  }
+
+  private AttemptId startBlockedMap(int mapIndex, String input) throws Exception {
+    AttemptId attempt = worker.startMap(job, mapIndex, "print\n" + input);
+    coordinator.takeMessage(message -> message.getTaskLog().getAttempt().equals(attempt));
+    return attempt;
+  }
+
+  private void assertCancellable(AttemptId attempt) throws InterruptedException {
+    worker.cancelAttempt(attempt);
+    assertFailure(coordinator.takeEnd(attempt), FailureCause.CANCELLED, "cancelled");
+  }
+
+  private static void assertFailure(
+      AttemptEnded ended, FailureCause expectedCause, String expectedText) {
+    assertThat(ended.getFailure().getMessage()).contains(expectedText);
+    assertThat(ended.getFailure().getCause()).isEqualTo(expectedCause);
+  }
+
+  @Test
+  void capturesOutputOfATaskThatRunsWithUtcRootLocaleAndUtf8() throws Exception {
+    worker.runMap(job, 0, "print");
+    assertThat(
+            coordinator
+                .takeMessage(WorkerMessage::hasTaskLog)
+                .getTaskLog()
+                .getText()
+                .toStringUtf8())
+        .isEqualTo("UTC true é\n");
+  }
+
+  @Test
+  void cancellationKillsTheExecutorOnlyIfTheTaskIgnoresIt() throws Exception {
+    long pid = getExecutorPid(worker.runMap(job, 0, "a"));
+    AttemptId reduce = worker.startReduce(job);
+    coordinator.waitForPhase(reduce, AttemptPhase.FETCHING);
+    assertCancellable(worker.startMap(job, 1, "queued"));
+    assertCancellable(reduce);
+    assertCancellable(startBlockedMap(2, "sleep"));
+    assertThat(getExecutorPid(worker.runMap(job, 3, "a"))).isEqualTo(pid);
+
+    assertCancellable(startBlockedMap(4, "spin"));
+    assertThat(getExecutorPid(worker.runMap(job, 5, "a"))).isNotEqualTo(pid);
+  }
+
+  @Test
+  void distinguishesAnExitFromAKillAndRunsTheQueuedAttempts() throws Exception {
+    worker.runMap(job, 0, "a");
+    AttemptId exiting = worker.startMap(job, 1, "exit");
+    long pid = getExecutorPid(worker.runMap(job, 2, "a"));
+    assertFailure(coordinator.takeEnd(exiting), FailureCause.EXECUTOR_EXIT, "code 0");
+
+    AttemptId killed = startBlockedMap(3, "sleep");
+    ProcessHandle.of(pid).orElseThrow().destroyForcibly();
+    assertFailure(coordinator.takeEnd(killed), FailureCause.EXECUTOR_KILLED, "SIGKILL");
+  }
+
+  @Test
+  void blamesATaskOnlyForTheHeapThatItsOwnJobUses() throws Exception {
+    long pid = getExecutorPid(worker.runMap(job, 0, "retain"));
+    DefineJob otherJob = worker.defineJob(worker.createJavaJob(2));
+    assertThat(getExecutorPid(worker.runMap(otherJob, 0, "retain"))).isNotEqualTo(pid);
+    assertFailure(worker.runMap(otherJob, 1, "retain"), FailureCause.MEMORY_LIMIT, "64.0 MiB");
+  }
+
+  @Test
+  void replacesAnExecutorInWhichAJobLeftAThread() throws Exception {
+    long pid = getExecutorPid(worker.runMap(job, 0, "leak thread\npause"));
+    worker.removeJob(job);
+    assertThat(getExecutorPid(worker.runMap(worker.defineJob(worker.createJavaJob(1)), 0, "a")))
+        .isNotEqualTo(pid);
+  }
+
+  @Test
+  void noProgressTimeoutAppliesToUserCodeButNotToFetching() throws Exception {
+    DefineJob limitedJob =
+        worker.defineJob(worker.createJavaJob(3).setNoProgressTimeoutMillis(1500));
+    worker.runMap(job, 0, "a"); // Loads the engine's classes without a timeout.
+    AttemptId reduce = worker.startReduce(limitedJob);
+    coordinator.waitForPhase(reduce, AttemptPhase.FETCHING);
+    Thread.sleep(2000);
+    assertCancellable(reduce);
+    assertFailure(
+        worker.runMap(limitedJob, 1, "sleep"), FailureCause.NO_PROGRESS, "ScriptedJob.map");
+  }
+
+  @Test
+  void limitsApplyToOrphanedChildProcesses() throws Exception {
+    DefineJob scratchJob =
+        worker.defineJob(worker.createStreamingJob("head -c 5000000 /dev/zero > large; sleep 100"));
+    assertFailure(worker.runMap(scratchJob, 0, "a"), FailureCause.SCRATCH_LIMIT, "4.0 MiB");
+    DefineJob memoryJob =
+        worker.defineJob(
+            worker.createStreamingJob(
+                "( (head -c 100000000 /dev/zero; sleep 100) | tail & ); sleep 100"));
+    assertFailure(worker.runMap(memoryJob, 0, "a"), FailureCause.MEMORY_LIMIT, "child processes");
+  }
+
+  @Test
+  void childProcessesEndWithAKilledExecutor() throws Exception {
+    long pid = getExecutorPid(worker.runMap(job, 0, "a"));
+    worker.startMap(
+        worker.defineJob(worker.createStreamingJob("(sleep 500 &); echo started >&2; sleep 500")),
+        0,
+        "a");
+    coordinator.takeMessage(WorkerMessage::hasTaskLog);
+    assertThat(ProcFiles.listSession(pid)).hasSizeGreaterThanOrEqualTo(4);
+    ProcessHandle.of(pid).orElseThrow().destroyForcibly();
+    Fixtures.waitUntil(() -> ProcFiles.listSession(pid).isEmpty());
+  }
+}

@@ -1,0 +1,239 @@
+package dev.millrace.worker;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.millrace.engine.program.JobSettings;
+import dev.millrace.protocol.message.Artifact;
+import dev.millrace.protocol.message.AttemptEnded;
+import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.CancelAttempt;
+import dev.millrace.protocol.message.CoordinatorMessage;
+import dev.millrace.protocol.message.DefineJob;
+import dev.millrace.protocol.message.InputRange;
+import dev.millrace.protocol.message.Program;
+import dev.millrace.protocol.message.Register;
+import dev.millrace.protocol.message.RemoveJob;
+import dev.millrace.protocol.message.ShuffleSource;
+import dev.millrace.protocol.message.StartAttempt;
+import dev.millrace.protocol.message.TaskKind;
+import dev.millrace.protocol.security.ClusterKeys;
+import dev.millrace.storage.FileStatus;
+import dev.millrace.storage.RoutingStorage;
+import dev.millrace.storage.StoragePath;
+import dev.millrace.worker.disk.JobPaths;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+import javax.tools.ToolProvider;
+
+/** A one-slot worker with a real executor, and the fake coordinator that drives it. */
+final class TestWorker implements AutoCloseable {
+  /** Counts lines, and misbehaves as a line's text says. */
+  private static final String JOB_SOURCE =
+      """
+      import dev.millrace.api.*;
+      import java.util.*;
+
+      public class ScriptedJob implements Job<String, Long> {
+        static final List<byte[]> RETAINED = new ArrayList<>();
+
+        public void setUp(JobContext context) {
+          context.getCounter("pid").add(ProcessHandle.current().pid());
+        }
+
+        public void map(Line line, Emitter<String, Long> output) throws Exception {
+          switch (line.toString()) {
+            case "exit" -> System.exit(0);
+            case "sleep" -> Thread.sleep(600_000);
+            case "spin" -> { while (true) java.util.concurrent.locks.LockSupport.parkNanos(1000); }
+            case "leak thread" -> new Thread(() -> new java.util.concurrent.Semaphore(0).acquireUninterruptibly()).start();
+            case "pause" -> Thread.sleep(200);
+            case "retain" -> { for (int i = 0; i < 360; i++) RETAINED.add(new byte[100_000]); }
+            case "print" -> System.out.println(TimeZone.getDefault().getID() + " "
+                + Locale.getDefault().equals(Locale.ROOT) + " " + java.nio.file.Path.of("\\u00e9"));
+            default -> {}
+          }
+          output.emit(line.toString(), 1L);
+        }
+
+        public void reduce(String key, Iterable<Long> values, Output output) {
+          long total = 0;
+          for (long value : values) total += value;
+          output.write(total);
+        }
+      }
+      """;
+
+  private static byte[] jobJar;
+
+  final FakeCoordinator coordinator;
+  final FakeCoordinator standby;
+  final Path directory;
+  private WorkerServer server;
+  private CompletableFuture<IOException> exitFailure;
+  private Register registration;
+
+  TestWorker(Path directory) throws Exception {
+    this.directory = directory;
+    ClusterKeys.generateSecretIfAbsent(directory.resolve("keys"));
+    ClusterKeys keys = ClusterKeys.load(directory.resolve("keys"));
+    coordinator = new FakeCoordinator(keys);
+    standby = new FakeCoordinator(keys);
+    standby.isLeader = false;
+    startWorker();
+  }
+
+  Register restartWorker() throws Exception {
+    server.close();
+    return startWorker();
+  }
+
+  IOException waitForFailure() {
+    return exitFailure.join();
+  }
+
+  ShuffleSource getSource() {
+    return Fixtures.createSource(registration.getWorkerId(), registration.getShufflePort());
+  }
+
+  JobPaths getPaths(DefineJob job) {
+    return JobPaths.of(directory.resolve("data"), job.getJob());
+  }
+
+  DefineJob.Builder createJavaJob(int mapCount) throws Exception {
+    DefineJob.Builder job = createJob(mapCount, JobSettings.forJavaJob("ScriptedJob"));
+    addArtifact(job, JobSettings.JAR_ARTIFACT_NAME, compileJob(directory));
+    return job;
+  }
+
+  DefineJob.Builder createStreamingJob(String mapper) throws IOException {
+    return createJob(1, new JobSettings(Map.of("streaming.mapper", mapper)));
+  }
+
+  void addArtifact(DefineJob.Builder job, String name, byte[] content) throws Exception {
+    Artifact artifact = Fixtures.createArtifact(name, content);
+    coordinator.artifacts.put(artifact.getSha256(), content);
+    job.getProgramBuilder().addArtifacts(artifact);
+  }
+
+  DefineJob defineJob(DefineJob.Builder job) {
+    coordinator.send(CoordinatorMessage.newBuilder().setDefineJob(job));
+    return job.build();
+  }
+
+  void removeJob(DefineJob job) {
+    coordinator.send(
+        CoordinatorMessage.newBuilder().setRemoveJob(RemoveJob.newBuilder().setJob(job.getJob())));
+  }
+
+  AttemptId startMap(DefineJob job, int mapIndex, String input) throws IOException {
+    StoragePath path =
+        StoragePath.of(Files.writeString(Files.createTempFile(directory, "input", ""), input));
+    FileStatus status = new RoutingStorage().findStatus(path).orElseThrow();
+    InputRange.Builder range =
+        InputRange.newBuilder()
+            .setUri(path.toString())
+            .setFileId(status.fileId())
+            .setFileLength(status.length())
+            .setModificationTimeNanos(status.modificationTimeNanos())
+            .setLength(status.length());
+    AttemptId attempt = Fixtures.createAttempt(job, TaskKind.MAP, mapIndex, 0);
+    coordinator.send(
+        CoordinatorMessage.newBuilder()
+            .setStartAttempt(StartAttempt.newBuilder().setAttempt(attempt).addSplit(range)));
+    return attempt;
+  }
+
+  AttemptEnded runMap(DefineJob job, int mapIndex, String input) throws Exception {
+    return coordinator.takeEnd(startMap(job, mapIndex, input));
+  }
+
+  AttemptId startReduce(DefineJob job) {
+    AttemptId attempt = Fixtures.createAttempt(job, TaskKind.REDUCE, 0, 0);
+    coordinator.send(
+        CoordinatorMessage.newBuilder()
+            .setStartAttempt(StartAttempt.newBuilder().setAttempt(attempt)));
+    return attempt;
+  }
+
+  void cancelAttempt(AttemptId attempt) {
+    coordinator.send(
+        CoordinatorMessage.newBuilder()
+            .setCancelAttempt(CancelAttempt.newBuilder().setAttempt(attempt)));
+  }
+
+  static String readOutput(DefineJob job, AttemptEnded ended) throws IOException {
+    assertThat(ended.hasResult()).as("%s", ended).isTrue();
+    StoragePath file =
+        StoragePath.parse(job.getAttemptDirectoryUri())
+            .resolve(ended.getResult().getOutput().getName());
+    try (InputStream input = new RoutingStorage().openFile(file, 0)) {
+      return new String(input.readAllBytes(), UTF_8);
+    }
+  }
+
+  static long getExecutorPid(AttemptEnded ended) {
+    assertThat(ended.hasResult()).as("%s", ended).isTrue();
+    return ended.getResult().getCountersOrThrow("pid");
+  }
+
+  @Override
+  public void close() {
+    server.close();
+    coordinator.close();
+    standby.close();
+  }
+
+  private DefineJob.Builder createJob(int mapCount, JobSettings settings) throws IOException {
+    return Fixtures.createJob(mapCount, 1)
+        .setProgram(Program.newBuilder().putAllSettings(settings.values()))
+        .setAttemptDirectoryUri(
+            StoragePath.of(Files.createTempDirectory(directory, "attempts")).toString());
+  }
+
+  private Register startWorker() throws Exception {
+    List<String> arguments =
+        List.of(
+            "--coordinators=" + coordinator.getAddress() + "," + standby.getAddress(),
+            "--key-directory=" + directory.resolve("keys"),
+            "--data-directory=" + directory.resolve("data"),
+            "--slots=1",
+            "--task-memory=64m",
+            "--scratch-limit=4m");
+    WorkerServer started =
+        WorkerServer.start(WorkerOptions.fromConfig(WorkerMain.parseArguments(arguments)));
+    server = started;
+    exitFailure =
+        CompletableFuture.supplyAsync(
+            () -> (IOException) catchThrowable(started::runUntilClosed),
+            Thread::startVirtualThread);
+    registration = coordinator.takeRegistration();
+    return registration;
+  }
+
+  private static synchronized byte[] compileJob(Path directory) throws IOException {
+    if (jobJar == null) {
+      Path source = Files.writeString(directory.resolve("ScriptedJob.java"), JOB_SOURCE);
+      assertThat(
+              ToolProvider.getSystemJavaCompiler()
+                  .run(null, null, null, "-proc:none", source.toString()))
+          .isZero();
+      ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+      try (JarOutputStream jar = new JarOutputStream(bytes)) {
+        jar.putNextEntry(new JarEntry("ScriptedJob.class"));
+        Files.copy(directory.resolve("ScriptedJob.class"), jar);
+      }
+      jobJar = bytes.toByteArray();
+    }
+    return jobJar;
+  }
+}

@@ -1,0 +1,107 @@
+package dev.millrace.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.protocol.message.AttemptEnded;
+import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.CoordinatorMessage;
+import dev.millrace.protocol.message.DefineJob;
+import dev.millrace.protocol.message.Register;
+import dev.millrace.protocol.message.WorkerMessage;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+final class WorkerRecoveryTest {
+  private TestWorker worker;
+  private FakeCoordinator coordinator;
+  private DefineJob job;
+
+  @BeforeEach
+  void startWorker(@TempDir Path directory) throws Exception {
+    worker = new TestWorker(directory);
+    coordinator = worker.coordinator;
+    job = worker.defineJob(worker.createJavaJob(2));
+  }
+
+  @AfterEach
+  void stopWorker() {
+    worker.close();
+  }
+
+  private void sendLocation(FakeCoordinator leader, int index, AttemptEnded map) {
+    leader.send(
+        CoordinatorMessage.newBuilder()
+            .setLocationDelta(Fixtures.createDelta(index, map.getAttempt(), worker.getSource())));
+  }
+
+  @Test
+  void reducerContinuesUnderTheSuccessorOfASuspendedLeader() throws Exception {
+    AttemptEnded first = worker.runMap(job, 0, "a\nb\n");
+    AttemptEnded second = worker.runMap(job, 1, "b\n");
+    AttemptId reduce = worker.startReduce(job);
+    sendLocation(coordinator, 0, first);
+    coordinator.takeMessage(
+        message ->
+            message.getHeartbeat().getAttemptsList().stream()
+                .anyMatch(progress -> progress.getFetchedMapCount() == 1));
+
+    coordinator.isSuspended = true;
+    worker.standby.epoch = 2;
+    worker.standby.isLeader = true;
+    Register registration = worker.standby.takeRegistration();
+    assertThat(registration.getRunningList()).containsExactly(reduce);
+    assertThat(registration.getFinishedList()).containsExactly(first, second);
+    sendLocation(worker.standby, 0, second); // The first map's segment was kept.
+    assertThat(TestWorker.readOutput(job, worker.standby.takeEnd(reduce)))
+        .isEqualTo("a\t1\nb\t2\n");
+  }
+
+  @Test
+  void restartedWorkerServesItsMapOutputsUntilTheJobIsRemoved() throws Exception {
+    AttemptEnded first = worker.runMap(job, 0, "a\n");
+    AttemptEnded second = worker.runMap(job, 1, "a\n");
+
+    assertThat(worker.restartWorker().getFinishedList()).containsExactly(first, second);
+    AttemptId reduce = worker.startReduce(job);
+    sendLocation(coordinator, 1, second);
+    assertThat(
+            coordinator
+                .takeMessage(WorkerMessage::hasLocationRequest)
+                .getLocationRequest()
+                .getFirstEntryIndex())
+        .isZero();
+    sendLocation(coordinator, 0, first);
+    sendLocation(coordinator, 1, second);
+    assertThat(TestWorker.readOutput(job, coordinator.takeEnd(reduce))).isEqualTo("a\t2\n");
+
+    worker.removeJob(job);
+    Fixtures.waitUntil(() -> !Files.exists(worker.getPaths(job).directory()));
+    coordinator.disconnect();
+    assertThat(coordinator.takeRegistration().getJobsList()).isEmpty();
+  }
+
+  @Test
+  void cancelledOutputLeavesTheDiskAndTheInventory() throws Exception {
+    AttemptId map = worker.runMap(job, 0, "a\n").getAttempt();
+    assertThat(worker.getPaths(job).getMapOutputFile(map)).exists();
+    worker.cancelAttempt(map);
+    Fixtures.waitUntil(() -> !Files.exists(worker.getPaths(job).getMapOutputFile(map)));
+    assertThat(worker.restartWorker().getFinishedList()).isEmpty();
+  }
+
+  @Test
+  void refusesToServeAnotherClusterFromTheSameDisk() throws Exception {
+    worker.runMap(job, 0, "a\n");
+    coordinator.clusterId = "other";
+    worker.restartWorker();
+    assertThat(worker.waitForFailure())
+        .hasMessageContaining(
+            "belongs to cluster cluster, but the coordinator leads cluster other");
+  }
+}

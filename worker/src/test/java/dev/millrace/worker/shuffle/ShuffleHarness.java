@@ -1,0 +1,183 @@
+package dev.millrace.worker.shuffle;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.millrace.api.Emitter;
+import dev.millrace.api.Job;
+import dev.millrace.api.Line;
+import dev.millrace.api.Output;
+import dev.millrace.engine.javajob.JavaProgram;
+import dev.millrace.engine.memory.TaskMemory;
+import dev.millrace.engine.program.JobProgram;
+import dev.millrace.engine.program.JobSettings;
+import dev.millrace.engine.task.MapTask;
+import dev.millrace.engine.task.ReduceTask;
+import dev.millrace.engine.task.TaskDefinition;
+import dev.millrace.engine.task.TaskResources;
+import dev.millrace.protocol.MapFingerprint;
+import dev.millrace.protocol.config.HostPort;
+import dev.millrace.protocol.message.DefineJob;
+import dev.millrace.protocol.message.OutputLost;
+import dev.millrace.protocol.message.ShuffleSource;
+import dev.millrace.protocol.message.TaskKind;
+import dev.millrace.storage.FileStatus;
+import dev.millrace.storage.InputFile;
+import dev.millrace.storage.InputSplit;
+import dev.millrace.storage.RoutingStorage;
+import dev.millrace.storage.Storage;
+import dev.millrace.storage.StoragePath;
+import dev.millrace.worker.Fixtures;
+import dev.millrace.worker.shuffle.client.ConnectionPool;
+import dev.millrace.worker.shuffle.client.LocationTable;
+import dev.millrace.worker.shuffle.client.PartitionFetcher;
+import dev.millrace.worker.shuffle.server.JobOutputs;
+import dev.millrace.worker.shuffle.server.ShuffleServer;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+
+/** Real map and reduce tasks, joined by real shuffle servers and a real fetcher. */
+final class ShuffleHarness implements AutoCloseable, PartitionFetcher.Listener {
+  /** Writes each {@code key TAB value} line again, so that the order of values shows. */
+  public static final class IdentityJob implements Job<String, String> {
+    @Override
+    public void map(Line line, Emitter<String, String> output) {
+      String[] fields = line.toString().split("\t", 2);
+      output.emit(fields[0], fields[1]);
+    }
+
+    @Override
+    public void reduce(String key, Iterable<String> values, Output output) {
+      values.forEach(output::write);
+    }
+  }
+
+  record Server(ShuffleSource source, JobOutputs outputs) {}
+
+  final DefineJob job;
+  final ShuffleKeys keys;
+  final BlockingQueue<OutputLost> losses = new LinkedBlockingQueue<>();
+  final BlockingQueue<String> failures = new LinkedBlockingQueue<>();
+
+  private final Path directory;
+  private final Storage storage = new RoutingStorage();
+  private final JobProgram program;
+  private final TaskMemory mapMemory = new TaskMemory(32 << 20);
+  private final TaskMemory reduceMemory = new TaskMemory(32 << 20);
+  private final LocationTable locations;
+  private final ConnectionPool pool = new ConnectionPool();
+  private final List<ShuffleServer> servers = new ArrayList<>();
+  private int entryCount;
+
+  ShuffleHarness(Path directory, int mapCount, int reducerCount, boolean isEncrypted) {
+    this.directory = directory;
+    job = Fixtures.createJob(mapCount, reducerCount).build();
+    keys = new ShuffleKeys(job, isEncrypted);
+    locations = new LocationTable(mapCount);
+    program = JavaProgram.forClass(IdentityJob.class, Map.of(), directory);
+  }
+
+  Server startServer(String workerId) throws IOException {
+    ShuffleServer server = ShuffleServer.bind(new HostPort("127.0.0.1", 0), workerId, 16 << 10);
+    servers.add(server);
+    server.startAccepting();
+    return new Server(
+        Fixtures.createSource(workerId, server.getPort()), server.addJob(job, keys, losses::add));
+  }
+
+  /** Runs a map, adds its output to {@code server}, and returns the output file. */
+  Path runMap(Server server, int mapIndex, int attemptNumber, String input) throws IOException {
+    StoragePath path = StoragePath.of(Files.writeString(directory.resolve("input"), input));
+    FileStatus status = storage.findStatus(path).orElseThrow();
+    InputFile file =
+        new InputFile(path, status.fileId(), status.length(), status.modificationTimeNanos());
+    InputSplit split = new InputSplit(List.of(new InputSplit.Range(file, 0, file.length())));
+    Path output = createPath();
+    new MapTask(createDefinition(mapIndex), createResources(mapMemory), split, 0, output).run();
+    server
+        .outputs()
+        .addOutput(
+            Fixtures.createAttempt(job, TaskKind.MAP, mapIndex, attemptNumber),
+            output,
+            Files.size(output));
+    return output;
+  }
+
+  void publishLocation(ShuffleSource source, int mapIndex, int attemptNumber) {
+    locations.applyDelta(
+        Fixtures.createDelta(
+            entryCount++,
+            Fixtures.createAttempt(job, TaskKind.MAP, mapIndex, attemptNumber),
+            source));
+  }
+
+  /** Runs a reducer in the background, and returns its rows. */
+  CompletableFuture<String> startReduce(int partition) {
+    return CompletableFuture.supplyAsync(
+        () -> runReduce(partition), Thread.ofPlatform().daemon()::start);
+  }
+
+  @Override
+  public void onSourceFailure(String sourceWorkerId, String message) {
+    failures.add(sourceWorkerId + ": " + message);
+  }
+
+  @Override
+  public void onSinkFailure(Throwable failure) {
+    failures.add("sink: " + failure);
+  }
+
+  @Override
+  public void close() {
+    pool.close();
+    servers.forEach(ShuffleServer::close);
+    program.close();
+  }
+
+  private String runReduce(int partition) {
+    TaskDefinition definition = createDefinition(partition);
+    ReduceTask task =
+        new ReduceTask(
+            definition,
+            createResources(reduceMemory),
+            job.getMapCount(),
+            MapFingerprint::computeTerm);
+    try (PartitionFetcher fetcher =
+        new PartitionFetcher(partition, locations, pool, keys, task, this)) {
+      fetcher.start();
+      task.run();
+    }
+    try (InputStream rows = storage.openFile(definition.stagedFile(), 0)) {
+      return new String(rows.readAllBytes(), UTF_8);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private TaskDefinition createDefinition(int taskIndex) {
+    return new TaskDefinition(
+        program,
+        new JobSettings(Map.of()),
+        keys.getEncoding(),
+        taskIndex,
+        job.getReducerCount(),
+        StoragePath.of(createPath()));
+  }
+
+  private TaskResources createResources(TaskMemory memory) {
+    return new TaskResources(storage, memory, createPath(), Long.MAX_VALUE);
+  }
+
+  private Path createPath() {
+    return directory.resolve(UUID.randomUUID().toString());
+  }
+}

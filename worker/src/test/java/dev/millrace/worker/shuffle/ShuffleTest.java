@@ -1,0 +1,200 @@
+package dev.millrace.worker.shuffle;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.millrace.protocol.message.DefineJob;
+import dev.millrace.protocol.message.FetchRequest;
+import dev.millrace.protocol.message.SignedRequest;
+import dev.millrace.protocol.message.TaskKind;
+import dev.millrace.protocol.transport.Frames;
+import dev.millrace.worker.Fixtures;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(120)
+final class ShuffleTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deliversSmallAndLargeSegmentsInMapOrder(boolean isEncrypted) throws Exception {
+    try (var harness = new ShuffleHarness(directory, 6, 21, isEncrypted)) {
+      List<ShuffleHarness.Server> servers =
+          List.of(harness.startServer("a"), harness.startServer("b"));
+      List<String> expectedRows = new ArrayList<>();
+      Random random = new Random(5);
+      for (int mapIndex = 0; mapIndex < 6; mapIndex++) {
+        List<String> rows = new ArrayList<>();
+        for (int key = 0; key < 50; key++) {
+          byte[] value = new byte[key == 0 ? 1 << (4 * mapIndex + 2) : random.nextInt(40)];
+          random.nextBytes(value);
+          rows.add(
+              "key%02d\tconfidential%d%s"
+                  .formatted(key, mapIndex, HexFormat.of().formatHex(value)));
+        }
+        expectedRows.addAll(rows);
+        Path file = harness.runMap(servers.get(mapIndex % 2), mapIndex, 0, String.join("\n", rows));
+        assertThat(Files.readString(file, ISO_8859_1).contains("confidential"))
+            .isNotEqualTo(isEncrypted);
+        harness.publishLocation(servers.get(mapIndex % 2).source(), mapIndex, 0);
+      }
+      List<String> rows = new ArrayList<>();
+      for (int partition = 0; partition < 21; partition++) {
+        rows.addAll(harness.startReduce(partition).get().lines().toList());
+      }
+      Comparator<String> byKey = Comparator.comparing(row -> row.substring(0, 5));
+      rows.sort(byKey);
+      expectedRows.sort(byKey);
+      assertThat(rows.equals(expectedRows)).as("rows equal the input, grouped by key").isTrue();
+      assertThat(harness.losses).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"flip", "truncate", "delete"})
+  void sourceConfirmsDamageAndTheReducerUsesTheRerun(String damage) throws Exception {
+    try (var harness = new ShuffleHarness(directory, 1, 1, false)) {
+      ShuffleHarness.Server server = harness.startServer("a");
+      Path file = harness.runMap(server, 0, 0, "key\t" + "old".repeat(100));
+      byte[] bytes = Files.readAllBytes(file);
+      bytes[bytes.length / 2] ^= 1;
+      Files.write(file, damage.equals("flip") ? bytes : Arrays.copyOf(bytes, bytes.length / 2));
+      if (damage.equals("delete")) {
+        Files.delete(file);
+      }
+      harness.publishLocation(server.source(), 0, 0);
+      CompletableFuture<String> rows = harness.startReduce(0);
+      assertThat(harness.losses.take().getAttempt())
+          .isEqualTo(Fixtures.createAttempt(harness.job, TaskKind.MAP, 0, 0));
+      harness.runMap(server, 0, 1, "key\tnew");
+      harness.publishLocation(server.source(), 0, 1);
+      assertThat(rows.get()).isEqualTo("key\tnew\n");
+    }
+  }
+
+  @Test
+  void reportsASourceThatStallsMidSegmentAndSwitchesWhenItsMapMoves() throws Exception {
+    try (var harness = new ShuffleHarness(directory, 2, 1, false);
+        ServerSocket stalled = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      ShuffleHarness.Server server = harness.startServer("healthy");
+      harness.runMap(server, 0, 1, "key\tfirst");
+      harness.runMap(server, 1, 0, "key\tsecond");
+      harness.publishLocation(Fixtures.createSource("stalled", stalled.getLocalPort()), 0, 0);
+      harness.publishLocation(server.source(), 1, 0);
+      CompletableFuture<String> rows = harness.startReduce(0);
+      try (Socket socket = stalled.accept()) {
+        socket
+            .getOutputStream()
+            .write(ByteBuffer.allocate(11).putShort((short) 0).putLong(100).array());
+        Fixtures.waitUntil(
+            () ->
+                harness.failures.stream()
+                    .anyMatch(text -> text.startsWith("stalled: no bytes arrived")));
+        harness.publishLocation(server.source(), 0, 1);
+        assertThat(rows.get()).isEqualTo("key\tfirst\nkey\tsecond\n");
+      }
+    }
+  }
+
+  @Test
+  void randomResponsesAreBlamedOnTheSourceAndNeverAccepted() throws Exception {
+    Random random = new Random(6);
+    try (var harness = new ShuffleHarness(directory, 1, 1, false);
+        ServerSocket faulty = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      Thread.ofPlatform()
+          .daemon()
+          .start(() -> catchThrowable(() -> sendRandomResponses(faulty, random)));
+      CompletableFuture<String> rows = harness.startReduce(0);
+      for (int i = 0; i < 200; i++) {
+        harness.publishLocation(Fixtures.createSource("faulty" + i, faulty.getLocalPort()), 0, 0);
+        assertThat(harness.failures.take()).startsWith("faulty");
+      }
+      ShuffleHarness.Server server = harness.startServer("healthy");
+      harness.runMap(server, 0, 1, "key\tvalue");
+      harness.publishLocation(server.source(), 0, 1);
+      assertThat(rows.get()).isEqualTo("key\tvalue\n");
+    }
+  }
+
+  @Test
+  void servesNothingWithoutTheJobsCredential() throws Exception {
+    try (var harness = new ShuffleHarness(directory, 1, 1, false)) {
+      ShuffleHarness.Server server = harness.startServer("a");
+      harness.runMap(server, 0, 0, "key\tconfidential");
+      FetchRequest request =
+          FetchRequest.newBuilder()
+              .setSourceWorkerId("a")
+              .addMapIndexes(0)
+              .addAttemptEpochs(1)
+              .addAttemptNumbers(0)
+              .build();
+      byte[] valid = harness.keys.signRequest(request).toByteArray();
+      DefineJob otherSecret = Fixtures.createJob(1, 1).setJob(harness.job.getJob()).build();
+      assertThat(
+              sendRequest(
+                  server, new ShuffleKeys(otherSecret, false).signRequest(request).toByteArray()))
+          .endsWith("invalid credential");
+      Random random = new Random(7);
+      for (int i = 0; i < 300; i++) {
+        byte[] damaged = valid.clone();
+        damaged[random.nextInt(damaged.length)] ^= (byte) (1 + random.nextInt(255));
+        assertThat(sendRequest(server, damaged)).doesNotContain("confidential");
+      }
+      assertThat(sendRequest(server, valid)).contains("confidential");
+      assertThat(harness.losses).isEmpty();
+    }
+  }
+
+  private static void sendRandomResponses(ServerSocket server, Random random) throws IOException {
+    while (true) {
+      ByteBuffer response = ByteBuffer.allocate(10 + random.nextInt(80));
+      random.nextBytes(response.array());
+      response
+          .putShort((short) 0)
+          .putLong(
+              random.nextBoolean()
+                  ? response.capacity() - 10
+                  : random.nextLong() >> random.nextInt(64));
+      Socket socket = server.accept();
+      try (socket) {
+        Frames.readFrame(
+            new DataInputStream(socket.getInputStream()), SignedRequest.parser(), 1024);
+        socket.getOutputStream().write(response.array());
+      } catch (IOException e) {
+        // The reducer aborted this request.
+      }
+    }
+  }
+
+  private static String sendRequest(ShuffleHarness.Server server, byte[] request)
+      throws IOException {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.source().getPort())) {
+      socket
+          .getOutputStream()
+          .write(
+              ByteBuffer.allocate(4 + request.length).putInt(request.length).put(request).array());
+      socket.shutdownOutput();
+      return new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
+    }
+  }
+}
