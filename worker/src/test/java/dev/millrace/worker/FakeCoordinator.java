@@ -72,6 +72,11 @@ final class FakeCoordinator implements AutoCloseable {
     return received.stream().anyMatch(predicate);
   }
 
+  static boolean reportsOneFetchedMap(WorkerMessage message) {
+    return message.getHeartbeat().getAttemptsList().stream()
+        .anyMatch(progress -> progress.getFetchedMapCount() == 1);
+  }
+
   Register takeRegistration() throws InterruptedException {
     return takeMessage(WorkerMessage::hasRegister).getRegister();
   }

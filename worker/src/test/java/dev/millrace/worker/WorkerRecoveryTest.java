@@ -46,10 +46,7 @@ final class WorkerRecoveryTest {
     AttemptEnded second = worker.runMap(job, 1, "b\n");
     AttemptId reduce = worker.startReduce(job);
     sendLocation(coordinator, 0, first);
-    coordinator.takeMessage(
-        message ->
-            message.getHeartbeat().getAttemptsList().stream()
-                .anyMatch(progress -> progress.getFetchedMapCount() == 1));
+    coordinator.takeMessage(FakeCoordinator::reportsOneFetchedMap);
 
     coordinator.isSuspended = true;
     worker.standby.epoch = 2;
@@ -77,7 +74,6 @@ final class WorkerRecoveryTest {
                 .getFirstEntryIndex())
         .isZero();
     sendLocation(coordinator, 0, first);
-    sendLocation(coordinator, 1, second);
     assertThat(TestWorker.readOutput(job, coordinator.takeEnd(reduce))).isEqualTo("a\t2\n");
 
     worker.removeJob(job);

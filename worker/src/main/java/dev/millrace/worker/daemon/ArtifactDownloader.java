@@ -4,7 +4,6 @@ import dev.millrace.protocol.message.Artifact;
 import dev.millrace.protocol.message.ArtifactChunk;
 import dev.millrace.protocol.message.ArtifactRequest;
 import dev.millrace.protocol.message.WorkerMessage;
-import dev.millrace.worker.disk.ArtifactCache;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
@@ -19,7 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Downloads artifacts from the leader, one chunk at a time. Thread-safe without the lock. */
-final class ArtifactDownloader implements ArtifactCache.Source {
+final class ArtifactDownloader {
   private static final Logger LOG = LoggerFactory.getLogger(ArtifactDownloader.class);
   private static final Duration ERROR_RETRY_DELAY = Duration.ofSeconds(1);
   private static final long REPLY_TIMEOUT_SECONDS = 60;
@@ -34,10 +33,10 @@ final class ArtifactDownloader implements ArtifactCache.Source {
   }
 
   /** Waits through failovers and storage outages, until the thread is interrupted. */
-  @Override
-  public void downloadArtifact(Artifact artifact, OutputStream output) throws IOException {
+  void downloadArtifact(Artifact artifact, long firstOffset, OutputStream output)
+      throws IOException {
     try {
-      for (long offset = 0; offset < artifact.getLength(); ) {
+      for (long offset = firstOffset; offset < artifact.getLength(); ) {
         ArtifactChunk chunk =
             requestChunk(
                 ArtifactRequest.newBuilder()

@@ -22,9 +22,9 @@ import dev.millrace.worker.shuffle.server.ShuffleServer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -38,11 +38,12 @@ final class JobTable {
   private final Object lock;
   private final DataDirectory disk;
   private final ArtifactCache artifactCache;
-  private final ArtifactCache.Source artifactSource;
+  private final ArtifactDownloader downloader;
   private final ShuffleServer shuffleServer;
   private final CoordinatorLink link;
   private final boolean isOffLoopback;
-  private final Map<JobKey, LocalJob> jobs = new LinkedHashMap<>();
+  private final Map<JobKey, LocalJob> jobs = new ConcurrentHashMap<>();
+  private int leaderEpoch;
 
   /** Runs inventory writes and deletions in order. */
   private final Executor diskThread;
@@ -51,20 +52,21 @@ final class JobTable {
       Object lock,
       DataDirectory disk,
       Executor diskThread,
-      ArtifactCache.Source artifactSource,
+      ArtifactDownloader downloader,
       ShuffleServer shuffleServer,
       CoordinatorLink link,
       boolean isOffLoopback) {
     this.lock = lock;
     this.disk = disk;
     this.diskThread = diskThread;
-    this.artifactSource = artifactSource;
+    this.downloader = downloader;
     this.shuffleServer = shuffleServer;
     this.link = link;
     this.isOffLoopback = isOffLoopback;
     artifactCache = disk.createArtifactCache();
   }
 
+  /** Does not need the lock. */
   @Nullable LocalJob findJob(JobKey key) {
     return jobs.get(key);
   }
@@ -77,7 +79,9 @@ final class JobTable {
           return new LocalJob(
               definition,
               disk.getJobPaths(key),
-              shuffleServer.addJob(definition, keys, this::reportLostOutput));
+              keys,
+              shuffleServer.addJob(definition, keys, this::reportLostOutput),
+              leaderEpoch);
         });
   }
 
@@ -99,8 +103,9 @@ final class JobTable {
     }
   }
 
-  void clearLocations() {
-    jobs.values().forEach(job -> job.locations.clear());
+  void resetLocations(int epoch) {
+    leaderEpoch = epoch;
+    jobs.values().forEach(job -> job.locations = new LocationList(job.getKey(), epoch));
   }
 
   /**
@@ -112,9 +117,16 @@ final class JobTable {
     if (job.isPrepared || job.preparation != null) {
       return;
     }
+    boolean usePeer = job.preparationCount++ == 0; // The peer may be why an earlier one failed.
+    ArtifactCache.Source source =
+        (artifact, output) ->
+            downloader.downloadArtifact(
+                artifact,
+                usePeer ? ArtifactRelay.downloadFromPeer(job, artifact, output) : 0,
+                output);
     Runnable preparation =
         () -> {
-          Optional<AttemptFailure> failure = installFiles(job);
+          Optional<AttemptFailure> failure = installFiles(job, source);
           synchronized (lock) {
             job.preparation = null;
             job.isPrepared = failure.isEmpty();
@@ -191,7 +203,7 @@ final class JobTable {
     }
   }
 
-  private Optional<AttemptFailure> installFiles(LocalJob job) {
+  private Optional<AttemptFailure> installFiles(LocalJob job, ArtifactCache.Source artifactSource) {
     try {
       InventoryFile.createIfAbsent(job.paths, job.definition);
       Files.createDirectories(job.paths.getArtifactDirectory());

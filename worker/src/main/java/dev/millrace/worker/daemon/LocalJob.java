@@ -6,6 +6,7 @@ import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.worker.disk.JobPaths;
+import dev.millrace.worker.shuffle.ShuffleKeys;
 import dev.millrace.worker.shuffle.server.JobOutputs;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -16,7 +17,10 @@ final class LocalJob {
   final DefineJob definition;
   final JobPaths paths;
   final JobOutputs outputs;
-  final LocationList locations = new LocationList();
+  final ShuffleKeys keys;
+
+  /** Replaced on each registration, and read without the lock to answer peers. */
+  volatile LocationList locations;
 
   /**
    * Each successful attempt's {@code AttemptEnded}, which is far smaller serialized than parsed.
@@ -26,13 +30,16 @@ final class LocalJob {
   /** The thread that is installing the job's files, if any. */
   @Nullable Thread preparation;
 
+  int preparationCount;
   boolean isPrepared;
   boolean isRemoved;
 
   /** The number of attempts that are queued or in a slot. */
   int activeAttemptCount;
 
-  LocalJob(DefineJob definition, JobPaths paths, JobOutputs outputs) {
+  LocalJob(DefineJob definition, JobPaths paths, ShuffleKeys keys, JobOutputs outputs, int epoch) {
+    this.keys = keys;
+    locations = new LocationList(definition.getJob(), epoch);
     this.definition = definition;
     this.paths = paths;
     this.outputs = outputs;

@@ -1,42 +1,115 @@
 package dev.millrace.worker.daemon;
 
+import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.LocationDelta;
+import dev.millrace.protocol.message.LocationDeltaOrBuilder;
 import dev.millrace.protocol.message.LocationRequest;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 
 /**
- * The prefix of a job's location list that this worker has received, as the deltas that built it.
+ * The prefix of a job's location list that this worker has received on one connection. It has its
+ * own monitor, because peers read it without the daemon's lock.
  */
 final class LocationList {
-  private final List<LocationDelta> deltas = new ArrayList<>();
-  private int sourceCount;
-  private int entryCount;
+  /** How much of a list someone has. */
+  record Position(int sourceCount, int entryCount, boolean fetchEagerly) {
+    static final Position START = new Position(0, 0, false);
+  }
 
-  /** Appends {@code delta}, or returns the request for the entries that are missing before it. */
-  Optional<LocationRequest> appendDelta(LocationDelta delta) {
-    if (delta.getFirstSourceIndex() > sourceCount || delta.getFirstEntryIndex() > entryCount) {
-      return Optional.of(
-          LocationRequest.newBuilder()
-              .setJob(delta.getJob())
-              .setFirstSourceIndex(sourceCount)
-              .setFirstEntryIndex(entryCount)
-              .build());
+  private final int epoch;
+  private final LocationDelta.Builder content;
+  private final List<LocationDelta> deltasAfterGap = new ArrayList<>();
+
+  LocationList(JobKey job, int epoch) {
+    this.epoch = epoch;
+    content = LocationDelta.newBuilder().setJob(job);
+  }
+
+  /** Returns the epoch of the leader whose list this is. */
+  int getEpoch() {
+    return epoch;
+  }
+
+  synchronized Position getEnd() {
+    return new Position(
+        content.getSourcesCount(), content.getMapIndexesCount(), content.getFetchEagerly());
+  }
+
+  synchronized boolean hasLength(int sourceCount, int entryCount) {
+    return content.getSourcesCount() >= sourceCount && content.getMapIndexesCount() >= entryCount;
+  }
+
+  synchronized boolean hasGap() {
+    return !deltasAfterGap.isEmpty();
+  }
+
+  /**
+   * Appends the new part of {@code delta}, or keeps it until the entries before it have arrived.
+   */
+  synchronized void addDelta(LocationDelta delta) {
+    deltasAfterGap.add(delta);
+    deltasAfterGap.sort(
+        Comparator.comparingInt(LocationDelta::getFirstEntryIndex)
+            .thenComparingInt(LocationDelta::getFirstSourceIndex));
+    while (hasGap()
+        && hasLength(
+            deltasAfterGap.getFirst().getFirstSourceIndex(),
+            deltasAfterGap.getFirst().getFirstEntryIndex())) {
+      copyEntries(deltasAfterGap.removeFirst(), getEnd(), content);
     }
-    deltas.add(delta);
-    sourceCount = Math.max(sourceCount, delta.getFirstSourceIndex() + delta.getSourcesCount());
-    entryCount = Math.max(entryCount, delta.getFirstEntryIndex() + delta.getMapIndexesCount());
-    return Optional.empty();
+    notifyAll();
   }
 
-  List<LocationDelta> getDeltas() {
-    return deltas;
+  /** Returns everything after {@code start}. */
+  synchronized LocationDelta createDelta(Position start) {
+    LocationDelta.Builder delta =
+        LocationDelta.newBuilder()
+            .setJob(content.getJob())
+            .setFirstSourceIndex(start.sourceCount())
+            .setFirstEntryIndex(start.entryCount());
+    copyEntries(content, start, delta);
+    return delta.build();
   }
 
-  void clear() {
-    deltas.clear();
-    sourceCount = 0;
-    entryCount = 0;
+  /** Returns a request for everything that follows this list. */
+  synchronized LocationRequest createRequest() {
+    return LocationRequest.newBuilder()
+        .setJob(content.getJob())
+        .setFirstSourceIndex(content.getSourcesCount())
+        .setFirstEntryIndex(content.getMapIndexesCount())
+        .build();
+  }
+
+  /** Returns whether the list reached the given length within {@code timeout}. */
+  synchronized boolean waitForLength(int sourceCount, int entryCount, Duration timeout)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    while (!hasLength(sourceCount, entryCount) && System.nanoTime() - deadlineNanos < 0) {
+      TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+    }
+    return hasLength(sourceCount, entryCount);
+  }
+
+  private static void copyEntries(
+      LocationDeltaOrBuilder source, Position start, LocationDelta.Builder target) {
+    for (int i = start.sourceCount() - source.getFirstSourceIndex();
+        i < source.getSourcesCount();
+        i++) {
+      target.addSources(source.getSources(i));
+    }
+    for (int i = start.entryCount() - source.getFirstEntryIndex();
+        i < source.getMapIndexesCount();
+        i++) {
+      target
+          .addMapIndexes(source.getMapIndexes(i))
+          .addSourceIndexes(source.getSourceIndexes(i))
+          .addAttemptEpochs(source.getAttemptEpochs(i))
+          .addAttemptNumbers(source.getAttemptNumbers(i));
+    }
+    target.setFetchEagerly(target.getFetchEagerly() || source.getFetchEagerly());
   }
 }

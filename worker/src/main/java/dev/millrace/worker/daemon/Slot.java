@@ -7,7 +7,6 @@ import dev.millrace.protocol.message.AttemptResult;
 import dev.millrace.protocol.message.ExecutorCommand;
 import dev.millrace.protocol.message.ExecutorReport;
 import dev.millrace.protocol.message.FailureCause;
-import dev.millrace.protocol.message.LocationDelta;
 import dev.millrace.protocol.message.RunAttempt;
 import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.protocol.message.TaskLog;
@@ -15,7 +14,6 @@ import dev.millrace.protocol.message.WorkerMessage;
 import dev.millrace.worker.process.ExecutorLauncher;
 import dev.millrace.worker.process.ExecutorProcess;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -54,8 +52,8 @@ final class Slot {
   private final CoordinatorLink link;
   private final Listener listener;
 
-  /** The jobs that the executor knows, each with the number of location deltas that it has. */
-  private final Map<LocalJob, Integer> sentDeltaCounts = new HashMap<>();
+  /** The jobs that the executor knows, each with how much of the location list it has. */
+  private final Map<LocalJob, LocationList.Position> sentLocations = new HashMap<>();
 
   private ExecutorProcess executor = new ExecutorProcess();
   private State state = State.STARTING;
@@ -106,7 +104,7 @@ final class Slot {
 
   /** Returns a higher number the sooner this slot could run an attempt of {@code job} at speed. */
   int rateReadiness(LocalJob job) {
-    return state != State.READY ? 0 : sentDeltaCounts.containsKey(job) ? 2 : 1;
+    return state != State.READY ? 0 : sentLocations.containsKey(job) ? 2 : 1;
   }
 
   void assignAttempt(LocalAttempt assigned) {
@@ -121,7 +119,7 @@ final class Slot {
     if (current == null || current.isSent || !current.job.isPrepared || state != State.READY) {
       return;
     }
-    if (sentDeltaCounts.putIfAbsent(current.job, 0) == null) {
+    if (sentLocations.putIfAbsent(current.job, LocationList.Position.START) == null) {
       if (definedJobCount++ == 0) {
         executor.takeNativeOutput(); // The JVM's start-up notices are not the task's output.
       }
@@ -145,23 +143,24 @@ final class Slot {
         && current.isSent
         && !current.isCancelled
         && current.getId().getKind() == TaskKind.REDUCE) {
-      List<LocationDelta> deltas = current.job.locations.getDeltas();
-      for (int i = sentDeltaCounts.getOrDefault(current.job, 0); i < deltas.size(); i++) {
-        executor.send(ExecutorCommand.newBuilder().setLocationDelta(deltas.get(i)));
+      LocationList list = current.job.locations;
+      LocationList.Position end = list.getEnd();
+      LocationList.Position sent = sentLocations.replace(current.job, end);
+      if (sent != null && !sent.equals(end)) {
+        executor.send(ExecutorCommand.newBuilder().setLocationDelta(list.createDelta(sent)));
       }
-      sentDeltaCounts.put(current.job, deltas.size());
     }
   }
 
   void resetLocations() {
-    for (Map.Entry<LocalJob, Integer> entry : sentDeltaCounts.entrySet()) {
-      executor.send(ExecutorCommand.newBuilder().setResetLocations(entry.getKey().getKey()));
-      entry.setValue(0);
+    for (LocalJob job : sentLocations.keySet()) {
+      executor.send(ExecutorCommand.newBuilder().setResetLocations(job.getKey()));
     }
+    sentLocations.replaceAll((_, _) -> LocationList.Position.START);
   }
 
   void removeJob(LocalJob job) {
-    if (sentDeltaCounts.remove(job) != null) {
+    if (sentLocations.remove(job) != null) {
       executor.send(ExecutorCommand.newBuilder().setRemoveJob(job.getKey()));
     }
   }
@@ -283,7 +282,7 @@ final class Slot {
     boolean hasRunOtherJobs = definedJobCount > 1;
     executor = new ExecutorProcess();
     state = State.STARTING;
-    sentDeltaCounts.clear();
+    sentLocations.clear();
     definedJobCount = 0;
     silentMillis = 0;
     startExecutor();

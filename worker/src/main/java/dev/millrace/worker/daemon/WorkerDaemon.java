@@ -8,8 +8,10 @@ import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.Heartbeat;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.LocationDelta;
+import dev.millrace.protocol.message.LocationHint;
 import dev.millrace.protocol.message.Register;
 import dev.millrace.protocol.message.Registered;
+import dev.millrace.protocol.message.RelayRequest;
 import dev.millrace.protocol.message.StartAttempt;
 import dev.millrace.protocol.message.WorkerMessage;
 import dev.millrace.protocol.security.ClusterKeys;
@@ -24,6 +26,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out the leader's commands, and reports this worker's state to it. Thread-safe. */
@@ -47,6 +50,7 @@ public final class WorkerDaemon implements AutoCloseable {
           new ThreadPoolExecutor.DiscardPolicy());
   private final JobTable jobs;
   private final AttemptQueue attempts;
+  private final LocationRelay locationRelay;
   private volatile int heartbeatIntervalMillis = DEFAULT_HEARTBEAT_INTERVAL_MILLIS;
   private volatile long freeDiskBytes;
   private volatile @Nullable IOException fatalFailure;
@@ -73,13 +77,15 @@ public final class WorkerDaemon implements AutoCloseable {
     attempts =
         new AttemptQueue(
             jobs, identity.getSlotCount(), listener -> new Slot(this, launcher, link, listener));
+    locationRelay =
+        new LocationRelay(this, link, () -> attempts.getSlots().forEach(Slot::forwardLocations));
   }
 
   public synchronized void start(List<HostPort> coordinators, ClusterKeys keys) {
     attempts.getSlots().forEach(Slot::startExecutor);
     disk.recoverJobs().forEach(jobs::restoreJob);
     freeDiskBytes = disk.getFreeBytes();
-    shuffleServer.startAccepting();
+    shuffleServer.startAccepting(this::answerPeer);
     link.start(coordinators, keys);
   }
 
@@ -141,21 +147,28 @@ public final class WorkerDaemon implements AutoCloseable {
     }
   }
 
-  private void applyLocationDelta(LocationDelta delta) {
-    LocalJob job = jobs.findJob(delta.getJob());
+  private void ifJobIsDefined(JobKey key, Consumer<LocalJob> action) {
+    LocalJob job = jobs.findJob(key);
     if (job != null) {
-      job.locations
-          .appendDelta(delta)
-          .ifPresent(request -> link.send(WorkerMessage.newBuilder().setLocationRequest(request)));
-      attempts.getSlots().forEach(Slot::forwardLocations);
+      action.accept(job);
     }
   }
 
-  private void removeJob(JobKey key) {
+  /** Runs without the lock. */
+  private CoordinatorMessage answerPeer(JobKey key, RelayRequest request) {
+    CoordinatorMessage.Builder reply = CoordinatorMessage.newBuilder();
     LocalJob job = jobs.findJob(key);
-    if (job != null) {
-      attempts.removeJob(job);
+    try {
+      if (job != null && request.hasLocations()) {
+        LocationRelay.answerQuery(job.locations, request.getLocations())
+            .ifPresent(reply::setLocationDelta);
+      } else if (job != null) {
+        ArtifactRelay.answerRequest(job, request.getArtifact()).ifPresent(reply::setArtifactChunk);
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
+    return reply.build();
   }
 
   private void setHeartbeatInterval(int intervalMillis) {
@@ -166,7 +179,7 @@ public final class WorkerDaemon implements AutoCloseable {
 
   private void startSession(Registered registered) {
     setHeartbeatInterval(registered.getHeartbeatIntervalMillis());
-    jobs.clearLocations();
+    jobs.resetLocations(registered.getEpoch());
     attempts.getSlots().forEach(Slot::resetLocations);
     downloader.resendRequests();
   }
@@ -198,9 +211,16 @@ public final class WorkerDaemon implements AutoCloseable {
         case DEFINE_JOB -> jobs.defineJob(message.getDefineJob());
         case START_ATTEMPT -> startAttempt(message.getStartAttempt());
         case CANCEL_ATTEMPT -> attempts.cancelAttempt(message.getCancelAttempt().getAttempt());
-        case LOCATION_HINT -> {}
-        case LOCATION_DELTA -> applyLocationDelta(message.getLocationDelta());
-        case REMOVE_JOB -> removeJob(message.getRemoveJob().getJob());
+
+        case LOCATION_DELTA -> {
+          LocationDelta delta = message.getLocationDelta();
+          ifJobIsDefined(delta.getJob(), job -> locationRelay.applyDelta(job, delta));
+        }
+        case LOCATION_HINT -> {
+          LocationHint hint = message.getLocationHint();
+          ifJobIsDefined(hint.getJob(), job -> locationRelay.applyHint(job, hint));
+        }
+        case REMOVE_JOB -> ifJobIsDefined(message.getRemoveJob().getJob(), attempts::removeJob);
         case ARTIFACT_CHUNK -> downloader.acceptChunk(message.getArtifactChunk());
         case PING -> setHeartbeatInterval(message.getPing().getHeartbeatIntervalMillis());
         case REFUSED, BODY_NOT_SET -> {}

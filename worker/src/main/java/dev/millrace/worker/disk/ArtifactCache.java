@@ -1,8 +1,10 @@
 package dev.millrace.worker.disk;
 
+import com.google.protobuf.ByteString;
 import dev.millrace.protocol.message.Artifact;
 import dev.millrace.protocol.security.PrivateFiles;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -45,12 +47,12 @@ public final class ArtifactCache {
   /** Creates or atomically replaces the job's copy of {@code artifact}. */
   public void installArtifact(Artifact artifact, JobPaths job, Source source) throws IOException {
     String name = artifact.getName();
-    if (!name.matches("(?!\\.\\.?$)[^/\\x00]+") || !artifact.getSha256().matches("[0-9a-f]{64}")) {
+    if (!isValid(artifact)) {
       throw new IllegalArgumentException(
           "the artifact '" + name + "' has an invalid name or SHA-256");
     }
     Path cachedFile = directory.resolve(artifact.getSha256());
-    Path temporaryFile = job.directory().resolve("artifact.new");
+    Path temporaryFile = job.getPartialArtifactFile(artifact);
     if (!copyFromCache(artifact, cachedFile, temporaryFile)) {
       if (!writeVerified(artifact, source, temporaryFile)) {
         throw new IOException("the download of " + name + " does not match its SHA-256");
@@ -62,6 +64,30 @@ public final class ArtifactCache {
         PosixFilePermissions.fromString(artifact.getExecutable() ? "r-x------" : "r--------"));
     Files.move(
         temporaryFile, job.getArtifactDirectory().resolve(name), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /**
+   * Reads the job's copy of {@code artifact}, even while it is being installed; empty if absent.
+   */
+  public static ByteString readAvailableBytes(
+      Artifact artifact, JobPaths job, long offset, int maxBytes) {
+    if (!isValid(artifact)) {
+      return ByteString.empty();
+    }
+    Path installedFile = job.getArtifactDirectory().resolve(artifact.getName());
+    try (InputStream input =
+        Files.newInputStream(
+            Files.exists(installedFile) ? installedFile : job.getPartialArtifactFile(artifact))) {
+      input.skipNBytes(offset);
+      return ByteString.copyFrom(input.readNBytes(maxBytes));
+    } catch (IOException e) {
+      return ByteString.empty();
+    }
+  }
+
+  private static boolean isValid(Artifact artifact) {
+    return artifact.getName().matches("(?!\\.\\.?$)[^/\\x00]+")
+        && artifact.getSha256().matches("[0-9a-f]{64}");
   }
 
   private static boolean copyFromCache(Artifact artifact, Path cachedFile, Path target) {

@@ -1,5 +1,6 @@
 package dev.millrace.worker.disk;
 
+import dev.millrace.protocol.message.Artifact;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.TaskKind;
@@ -37,6 +38,10 @@ public record JobPaths(Path directory) {
 
   public Path getScratchDirectory(AttemptId attempt) {
     return directory.resolve(formatAttemptName(attempt) + ".scratch");
+  }
+
+  Path getPartialArtifactFile(Artifact artifact) {
+    return directory.resolve(artifact.getSha256() + ".partial");
   }
 
   Path getInventoryFile() {

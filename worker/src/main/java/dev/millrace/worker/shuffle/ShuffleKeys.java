@@ -15,12 +15,14 @@ public final class ShuffleKeys {
   private final JobKey job;
   private final Mac requestMac;
   private final SegmentEncoding encoding;
+  private final RelayCipher relayCipher;
 
   /** Derives the keys. Segments are compressed and encrypted if {@code isOffLoopback}. */
   public ShuffleKeys(DefineJob definition, boolean isOffLoopback) {
     byte[] secret = definition.getShuffleSecret().toByteArray();
     job = definition.getJob();
     requestMac = Secrets.createMac(Secrets.deriveKey(secret, "shuffle request"));
+    relayCipher = new RelayCipher(Secrets.deriveKey(secret, "relay"));
     encoding =
         isOffLoopback
             ? SegmentEncoding.forNetwork(Secrets.deriveKey(secret, "shuffle segment"))
@@ -29,6 +31,10 @@ public final class ShuffleKeys {
 
   public SegmentEncoding getEncoding() {
     return encoding;
+  }
+
+  public RelayCipher getRelayCipher() {
+    return relayCipher;
   }
 
   public boolean isEncrypted() {

@@ -16,6 +16,7 @@ import dev.millrace.engine.task.TaskDefinition;
 import dev.millrace.engine.task.TaskResources;
 import dev.millrace.protocol.MapFingerprint;
 import dev.millrace.protocol.config.HostPort;
+import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.OutputLost;
 import dev.millrace.protocol.message.ShuffleSource;
@@ -89,7 +90,7 @@ final class ShuffleHarness implements AutoCloseable, PartitionFetcher.Listener {
   Server startServer(String workerId) throws IOException {
     ShuffleServer server = ShuffleServer.bind(new HostPort("127.0.0.1", 0), workerId, 16 << 10);
     servers.add(server);
-    server.startAccepting();
+    server.startAccepting((_, _) -> CoordinatorMessage.getDefaultInstance());
     return new Server(
         Fixtures.createSource(workerId, server.getPort()), server.addJob(job, keys, losses::add));
   }

@@ -2,8 +2,8 @@ package dev.millrace.worker.shuffle;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.protobuf.ByteString;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.FetchRequest;
 import dev.millrace.protocol.message.SignedRequest;
@@ -121,9 +121,7 @@ final class ShuffleTest {
     Random random = new Random(6);
     try (var harness = new ShuffleHarness(directory, 1, 1, false);
         ServerSocket faulty = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
-      Thread.ofPlatform()
-          .daemon()
-          .start(() -> catchThrowable(() -> sendRandomResponses(faulty, random)));
+      Thread.ofPlatform().daemon().start(() -> sendRandomResponses(faulty, random));
       CompletableFuture<String> rows = harness.startReduce(0);
       for (int i = 0; i < 200; i++) {
         harness.publishLocation(Fixtures.createSource("faulty" + i, faulty.getLocalPort()), 0, 0);
@@ -159,14 +157,25 @@ final class ShuffleTest {
         byte[] damaged = valid.clone();
         damaged[random.nextInt(damaged.length)] ^= (byte) (1 + random.nextInt(255));
         assertThat(sendRequest(server, damaged)).doesNotContain("confidential");
+        ByteString relayRequest =
+            ByteString.copyFrom(damaged, 0, 1 + random.nextInt(damaged.length));
+        assertThat(
+                sendRequest(
+                    server,
+                    SignedRequest.newBuilder()
+                        .setJob(harness.job.getJob())
+                        .setRelayRequest(relayRequest)
+                        .build()
+                        .toByteArray()))
+            .isEmpty();
       }
       assertThat(sendRequest(server, valid)).contains("confidential");
       assertThat(harness.losses).isEmpty();
     }
   }
 
-  private static void sendRandomResponses(ServerSocket server, Random random) throws IOException {
-    while (true) {
+  private static void sendRandomResponses(ServerSocket server, Random random) {
+    while (!server.isClosed()) {
       ByteBuffer response = ByteBuffer.allocate(10 + random.nextInt(80));
       random.nextBytes(response.array());
       response
@@ -175,13 +184,12 @@ final class ShuffleTest {
               random.nextBoolean()
                   ? response.capacity() - 10
                   : random.nextLong() >> random.nextInt(64));
-      Socket socket = server.accept();
-      try (socket) {
+      try (Socket socket = server.accept()) {
         Frames.readFrame(
             new DataInputStream(socket.getInputStream()), SignedRequest.parser(), 1024);
         socket.getOutputStream().write(response.array());
       } catch (IOException e) {
-        // The reducer aborted this request.
+        // The reducer aborted this request, or the test has ended.
       }
     }
   }

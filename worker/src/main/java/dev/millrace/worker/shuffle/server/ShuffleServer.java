@@ -1,13 +1,16 @@
 package dev.millrace.worker.shuffle.server;
 
 import dev.millrace.protocol.config.HostPort;
+import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.FetchRequest;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.OutputLost;
+import dev.millrace.protocol.message.RelayRequest;
 import dev.millrace.protocol.message.SignedRequest;
 import dev.millrace.protocol.transport.Closeables;
 import dev.millrace.protocol.transport.Frames;
+import dev.millrace.worker.shuffle.RelayCipher;
 import dev.millrace.worker.shuffle.ShuffleKeys;
 import dev.millrace.worker.shuffle.ShuffleLimits;
 import java.io.BufferedInputStream;
@@ -36,6 +39,12 @@ public final class ShuffleServer implements AutoCloseable {
   private static final int MAX_CONNECTIONS = 2048;
   private static final int BACKLOG = 4096;
   private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
+
+  /** Answers an authenticated peer. It may block. */
+  @FunctionalInterface
+  public interface RelayHandler {
+    CoordinatorMessage answerRequest(JobKey job, RelayRequest request);
+  }
 
   private static final class Connection {
     final SocketChannel channel;
@@ -78,8 +87,8 @@ public final class ShuffleServer implements AutoCloseable {
   }
 
   /** Call once recovered outputs have been added: a request for any other reports it as lost. */
-  public void startAccepting() {
-    Thread.ofPlatform().daemon().name("shuffle-acceptor").start(this::acceptConnections);
+  public void startAccepting(RelayHandler relay) {
+    Thread.ofPlatform().daemon().name("shuffle-acceptor").start(() -> acceptConnections(relay));
   }
 
   public int getPort() {
@@ -122,7 +131,7 @@ public final class ShuffleServer implements AutoCloseable {
     Closeables.closeQuietly(connection.channel);
   }
 
-  private void acceptConnections() {
+  private void acceptConnections(RelayHandler relay) {
     while (serverChannel.isOpen()) {
       try {
         Connection connection = new Connection(serverChannel.accept());
@@ -132,7 +141,7 @@ public final class ShuffleServer implements AutoCloseable {
               .ifPresent(this::closeConnection);
         }
         connections.add(connection);
-        Thread.startVirtualThread(() -> serveConnection(connection));
+        Thread.startVirtualThread(() -> serveConnection(connection, relay));
       } catch (IOException e) {
         if (serverChannel.isOpen()) {
           LOG.warn("Cannot accept a shuffle connection: {}", e.toString());
@@ -142,7 +151,7 @@ public final class ShuffleServer implements AutoCloseable {
     }
   }
 
-  private void serveConnection(Connection connection) {
+  private void serveConnection(Connection connection, RelayHandler relay) {
     try {
       connection.channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
       DataInputStream input =
@@ -158,7 +167,7 @@ public final class ShuffleServer implements AutoCloseable {
         }
         ResponseWriter response =
             new ResponseWriter(connection.channel, buffer, connection::recordProgress);
-        accepted = answerRequest(request, response);
+        accepted = answerRequest(request, relay, response);
         response.flush();
         freeBuffers.offer(buffer);
       }
@@ -170,8 +179,18 @@ public final class ShuffleServer implements AutoCloseable {
   }
 
   /** Returns whether the request was accepted. */
-  private boolean answerRequest(SignedRequest signed, ResponseWriter response) throws IOException {
+  private boolean answerRequest(SignedRequest signed, RelayHandler relay, ResponseWriter response)
+      throws IOException {
     JobOutputs job = jobs.get(signed.getJob());
+    if (job != null && !signed.getRelayRequest().isEmpty()) {
+      RelayCipher cipher = job.getKeys().getRelayCipher();
+      byte[] sealed = signed.getRelayRequest().toByteArray();
+      RelayRequest request = RelayRequest.parseFrom(cipher.decryptMessage(sealed, new byte[0]));
+      byte[] reply = cipher.encryptMessage(relay.answerRequest(signed.getJob(), request), sealed);
+      response.writeHeader("");
+      response.writeSegment(reply, 0, reply.length);
+      return true;
+    }
     if (job == null || !job.getKeys().hasValidSignature(signed)) {
       response.writeHeader("unknown job or invalid credential");
       return false;
