@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.TimeZone;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -122,7 +123,10 @@ final class LocalJob implements AutoCloseable {
               "Warning: skipped "
                   + Formats.formatCount(paths.size(), "input path")
                   + " starting with _ or ., such as "
-                  + paths.getFirst()));
+                  + paths.stream()
+                      .limit(3)
+                      .map(StoragePath::toString)
+                      .collect(Collectors.joining(", "))));
     }
   }
 }

@@ -33,6 +33,7 @@ public final class ReplayHint {
     List<String> command = new ArrayList<>(arguments);
     command.addAll(option);
     return failure
+        + "\nTo skip and save up to N such records, pass --max-bad-records N."
         + "\nTo replay this split locally (add --debug for a debugger):\n  millrace "
         + ShellWords.quoteWords(command);
   }

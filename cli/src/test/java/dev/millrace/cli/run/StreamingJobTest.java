@@ -1,0 +1,96 @@
+package dev.millrace.cli.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class StreamingJobTest extends LocalRunFixture {
+  private static final String SUM =
+      "awk -F'\\t' 'NR > 1 && $1 != k { print k \"\\t\" s; s = 0 } { k = $1; s += $2 } END { print k \"\\t\" s }'";
+
+  @Test
+  void reducerSeesSortedKeysAndValuesInEmissionOrder() throws IOException {
+    writeInput("1", "\uFEFFb\t9\r\n\r\na\t2\tx");
+    writeInput("2", "b\t1\nc\n");
+    assertThat(computeParts("--mapper", "cat", "--split-size", 5))
+        .containsExactly("a\t2\tx\nb\t9\nb\t1\nc\t\n");
+  }
+
+  @Test
+  void shippedScriptSeesEachPackedFileInItsEnvironment() throws IOException {
+    writeInput("clicks", "h1\n1\n");
+    writeInput("views", "h2\n2\n");
+    Path script =
+        writeFile(
+            "tag.sh",
+            "#!/bin/sh\necho $(cat) ${mapreduce_map_input_file##*/} $millrace_input_header $my_day $(cat side)\n");
+    assertThat(
+            computeParts(
+                "--mapper",
+                "tag.sh",
+                "--file",
+                script,
+                "--file",
+                writeFile("side", "s"),
+                "--param",
+                "my.day=7",
+                "--header",
+                "--reducers",
+                0))
+        .containsExactly("1 clicks h1 7 s\n2 views h2 7 s\n");
+  }
+
+  @Test
+  void leadingKeyFieldsChooseThePartition() throws IOException {
+    var lines = new StringBuilder();
+    for (int index = 99; index >= 0; index--) {
+      lines.append(index % 10).append('\t').append(index / 10).append("\tv\n");
+    }
+    writeInput("a", lines.toString());
+    List<String> parts =
+        computeParts(
+            "--mapper", "cat", "--key-fields", 2, "--partition-fields", 1, "--reducers", 3);
+    assertThat(parts).allSatisfy(part -> assertThat(part.lines()).isNotEmpty().isSorted());
+    assertThat(parts.stream().flatMap(part -> part.lines().map(line -> line.charAt(0)).distinct()))
+        .hasSize(10);
+  }
+
+  @Test
+  void combinerRunsOncePerSplitAndKeepsPartitions() throws IOException {
+    writeInput("a", "a\t1\nb\t2\nc\t3\nd\t4\n".repeat(2));
+    assertThat(computeParts("--combiner", SUM, "--reducers", 3))
+        .isEqualTo(computeParts("--reducer", SUM, "--reducers", 3))
+        .anyMatch(part -> part.contains("d\t8\n"));
+  }
+
+  @Test
+  void combinerThatChangesAKeyFails() throws IOException {
+    writeInput("a", "a\t1\nb\t1\n");
+    assertThat(captureError(1, "--combiner", "tr b c")).contains("combiner wrote key \"c\"");
+  }
+
+  @Test
+  void unsortedReducerOutputNeedsItsOption() throws IOException {
+    writeInput("a", "a\t1\nb\t1\n");
+    assertThat(captureError(1, "--reducer", "sort -r")).contains("--unsorted-output");
+    assertThat(computeParts("--reducer", "sort -r", "--unsorted-output"))
+        .containsExactly("b\t1\na\t1\n");
+  }
+
+  @Test
+  void lineLongerThanAPipeSurvivesBothCommands() throws IOException {
+    String line = "k\t" + "x".repeat(1 << 20) + "\n";
+    writeInput("a", line);
+    assertThat(computeParts("--mapper", "tr -d '\\n'")).containsExactly(line);
+  }
+
+  @Test
+  void missingCommandIsNamed() throws IOException {
+    writeInput("a", "a\n");
+    assertThat(captureError(1, "--mapper", "absent.py"))
+        .contains("absent.py", "status 127", "not found");
+  }
+}

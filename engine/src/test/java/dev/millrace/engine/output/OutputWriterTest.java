@@ -1,0 +1,65 @@
+package dev.millrace.engine.output;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.storage.RoutingStorage;
+import dev.millrace.storage.StoragePath;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class OutputWriterTest {
+  private static final byte[] ROWS =
+      new Random(1)
+          .ints(40_000)
+          .mapToObj(number -> number + "\n")
+          .collect(Collectors.joining())
+          .getBytes(UTF_8);
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @EnumSource
+  void storedBytesDoNotDependOnBlockSizes(OutputCompression compression) throws IOException {
+    assertThat(writeInBlocks(compression, 7))
+        .isEqualTo(writeInBlocks(compression, 40_000))
+        .isEqualTo(writeInBlocks(compression, ROWS.length));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void unfinishedFileIsDeleted(OutputCompression compression) {
+    try (var writer =
+        new OutputWriter(
+            new RoutingStorage(), StoragePath.of(directory.resolve("part")), compression)) {
+      writer.writeRows(ROWS, 0, ROWS.length, 1);
+    }
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  private byte[] writeInBlocks(OutputCompression compression, int blockBytes) throws IOException {
+    Path path = directory.resolve("part-" + blockBytes);
+    OutputSummary summary;
+    try (var writer = new OutputWriter(new RoutingStorage(), StoragePath.of(path), compression)) {
+      for (int offset = 0; offset < ROWS.length; offset += blockBytes) {
+        writer.writeRows(ROWS, offset, Math.min(blockBytes, ROWS.length - offset), 1);
+      }
+      summary = writer.finish();
+    }
+    byte[] stored = Files.readAllBytes(path);
+    var checksum = new CRC32C();
+    checksum.update(stored);
+    assertThat(summary)
+        .isEqualTo(
+            new OutputSummary(
+                stored.length, (int) checksum.getValue(), Math.ceilDiv(ROWS.length, blockBytes)));
+    return stored;
+  }
+}

@@ -1,0 +1,183 @@
+package dev.millrace.engine.pipe;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.engine.program.TaskContext;
+import dev.millrace.engine.program.TaskFailure;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class CommandRunnerTest {
+  private static final String START_ORPHAN =
+      "(sleep 1000 & echo $! >../pid.new; mv ../pid.new ../pid); ";
+
+  @TempDir Path scratchDirectory;
+  @TempDir Path artifactDirectory;
+  private final PrintStream standardError = System.err;
+  private final ByteArrayOutputStream log = new ByteArrayOutputStream();
+  private final CollectedOutput output = new CollectedOutput();
+  private TaskContext context;
+  private int remainingLineCount = 1_000_000;
+
+  @BeforeEach
+  void createContext() {
+    context = new TaskContext(0, 1, scratchDirectory);
+    System.setErr(new PrintStream(log, true, UTF_8));
+  }
+
+  @AfterEach
+  @Timeout(60)
+  void awaitHelperThreads() throws InterruptedException {
+    System.setErr(standardError);
+    waitUntil(
+        () ->
+            Thread.getAllStackTraces().keySet().stream()
+                .noneMatch(thread -> thread.getName().startsWith("pipe-")));
+  }
+
+  @Test
+  void drainsAFloodOnStderrWhileBothOtherPipesAreFull() {
+    runCommand("yes noise | head -n 200000 >&2; cat");
+    assertThat(output.bytes.size()).isEqualTo(2_000_000);
+    assertThat(output.finished).isTrue();
+    assertThat(log.toString(UTF_8).lines().filter("noise"::equals).count()).isEqualTo(200_000);
+  }
+
+  @Test
+  void readsCountersAndStatusFromStderr() {
+    runCommand(
+        "cat; printf 'reporter:counter:g,n,2\\nreporter:status:busy\\nreporter:counter:g,n,3' >&2");
+    assertThat(context.getCounters()).isEqualTo(Map.of("g.n", 5L));
+    assertThat(log.toString(UTF_8)).contains("busy").doesNotContain("counter");
+  }
+
+  @Test
+  void nonZeroExitAfterHalfTheOutputFails() {
+    assertThatThrownBy(() -> runCommand("head -n 500000; echo parse error >&2; exit 3"))
+        .hasMessageContainingAll("status 3", "parse error");
+    assertThat(output.finished).isFalse();
+  }
+
+  @Test
+  void inputFailureIsNotAnEndOfInput() {
+    var failure = new TaskFailure(TaskFailure.Kind.STORAGE_UNAVAILABLE, "unreachable");
+    PipeProtocol.Producer producer =
+        block -> {
+          fillBlock(block);
+          if (remainingLineCount < 500_000) {
+            throw failure;
+          }
+        };
+    assertThatThrownBy(() -> runCommand("cat", producer)).isSameAs(failure);
+    assertThat(output.finished).isFalse();
+  }
+
+  @Test
+  void commandThatIgnoresLargeInputFails() {
+    assertThatThrownBy(() -> runCommand("echo row")).hasMessageContaining("read all of its input");
+  }
+
+  @Test
+  void commandMayIgnoreInputThatFitsInThePipe() {
+    remainingLineCount = 10;
+    runCommand("echo row");
+    assertThat(output.bytes.toString(UTF_8)).isEqualTo("row\n");
+  }
+
+  @Test
+  void lateOutputOfABackgroundProcessIsKept() {
+    runCommand("cat >/dev/null; (sleep 0.3; echo late) &");
+    assertThat(output.bytes.toString(UTF_8)).isEqualTo("late\n");
+  }
+
+  @Test
+  void grandchildThatHoldsStdoutFailsTheTaskAndIsKilled() throws Exception {
+    assertThatThrownBy(() -> runCommand(START_ORPHAN + "cat"))
+        .hasMessageContaining("background process");
+    awaitOrphanExit();
+  }
+
+  @Test
+  void detachedGrandchildIsKilledAfterSuccess() throws Exception {
+    runCommand("{ " + START_ORPHAN + "} >/dev/null; cat");
+    assertThat(output.finished).isTrue();
+    awaitOrphanExit();
+  }
+
+  @Test
+  void cancellationEndsACommandThatNeverReadsStdin() throws Exception {
+    CompletableFuture<Void> run =
+        CompletableFuture.runAsync(
+            () -> runCommand("trap '' TERM; " + START_ORPHAN + "sleep 1000"));
+    waitUntil(() -> Files.exists(scratchDirectory.resolve("pid")));
+    context.cancel();
+    assertThatThrownBy(run::join)
+        .cause()
+        .hasFieldOrPropertyWithValue("kind", TaskFailure.Kind.CANCELLED);
+    awaitOrphanExit();
+  }
+
+  @Test
+  void killedSupervisorFailsTheTaskAndLeavesNoProcess() throws Exception {
+    assertThatThrownBy(() -> runCommand(START_ORPHAN + "cat; kill -KILL $PPID; sleep 1000"))
+        .isInstanceOf(TaskFailure.class);
+    awaitOrphanExit();
+  }
+
+  private void runCommand(String command) {
+    runCommand(command, this::fillBlock);
+  }
+
+  private void runCommand(String command, PipeProtocol.Producer producer) {
+    new CommandRunner(context, artifactDirectory)
+        .runCommand("The command", command, Map.of(), producer, output);
+  }
+
+  private void fillBlock(ByteBlock block) {
+    for (; remainingLineCount > 0 && !block.isFull(); remainingLineCount--) {
+      block.appendByte('x');
+      block.appendByte('\n');
+    }
+  }
+
+  /** A killed orphan that nothing reaps stays listed, but has no executable. */
+  private void awaitOrphanExit() throws IOException, InterruptedException {
+    long pid = Long.parseLong(Files.readString(scratchDirectory.resolve("pid")).strip());
+    waitUntil(() -> ProcessHandle.of(pid).flatMap(process -> process.info().command()).isEmpty());
+  }
+
+  private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
+    while (!condition.getAsBoolean()) {
+      Thread.sleep(10);
+    }
+  }
+
+  private static final class CollectedOutput implements PipeProtocol.Consumer {
+    final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    boolean finished;
+
+    @Override
+    public void consumeBytes(byte[] block, int length) {
+      bytes.write(block, 0, length);
+    }
+
+    @Override
+    public void finishOutput() {
+      finished = true;
+    }
+  }
+}

@@ -1,0 +1,170 @@
+package dev.millrace.systemtests;
+
+import static dev.millrace.systemtests.SharedCluster.EXAMPLES;
+import static dev.millrace.systemtests.SharedCluster.assertSameFiles;
+import static dev.millrace.systemtests.SharedCluster.listNames;
+import static dev.millrace.systemtests.SharedCluster.readRows;
+import static dev.millrace.systemtests.SharedCluster.runAndCompare;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.millrace.systemtests.client.Cli;
+import dev.millrace.systemtests.client.CommandResult;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.zip.GZIPOutputStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Streaming jobs, Python jobs and vendor files on a real cluster. */
+class AnalystJobsIT {
+  @TempDir Path directory;
+
+  @Test
+  void pythonAndHadoopStyleRollupsReadVendorFiles() throws IOException {
+    var events = new StringBuilder();
+    List<String> expected = new ArrayList<>();
+    for (int campaign = 0; campaign < 2000; campaign++) {
+      String line = "e\t2027-01-07T05:00:00Z\t%s\tcé%d\t-\t-\t-\t-\t-\t%d\t-\t-\n";
+      events.append(line.formatted("impression", campaign, campaign));
+      events.append(line.formatted("click", campaign, 1));
+      expected.add("cé" + campaign + "\t2027-01-07T05\t4\t4\t" + 4 * (campaign + 1));
+    }
+    String text = events.toString();
+    Path input = Files.createDirectory(directory.resolve("données"));
+    Files.writeString(input.resolve("clean.tsv"), text);
+    Files.writeString(input.resolve("empty.tsv"), "");
+    Files.writeString(
+        input.resolve("from windows.tsv"), "\uFEFF" + text.replace("\n", "\r\n\r\n").strip());
+    Files.write(input.resolve("members.tsv.gz"), compressMembers(text, text));
+
+    Path python =
+        runAndCompare(
+            directory,
+            EXAMPLES.resolve("billing_rollup.py"),
+            "--input",
+            input,
+            "--reducers=3",
+            "--split-size=150k");
+    assertThat(readRows(python).stream().sorted()).isEqualTo(expected.stream().sorted().toList());
+
+    Path scripts = EXAMPLES.resolve("streaming");
+    Path streaming = directory.resolve("streaming");
+    SharedCluster.getClient()
+        .runCommand(
+            "streaming",
+            List.of("-D", "stream.num.map.output.key.fields=2"),
+            List.of("-files", scripts + "/rollup_mapper.py," + scripts + "/rollup_reducer.py"),
+            List.of("-mapper", "rollup_mapper.py", "-combiner", "rollup_reducer.py"),
+            List.of("-reducer", "python3 rollup_reducer.py", "-numReduceTasks", 3),
+            List.of("-input", input, "-output", streaming))
+        .requireSuccess();
+    assertThat(readRows(streaming).stream().sorted())
+        .isEqualTo(expected.stream().sorted().toList());
+  }
+
+  @Test
+  void compressedOutputEqualsTheSequentialRun() throws IOException {
+    Path input = Files.writeString(directory.resolve("input"), "b\t1\na\t2\n");
+    assertThat(
+            listNames(
+                runAndCompare(
+                    directory,
+                    "--mapper=cat",
+                    "--input",
+                    input,
+                    "--reducers=2",
+                    "--output-compression=gzip")))
+        .containsExactly("part-00000.gz", "part-00001.gz");
+    assertThat(
+            listNames(
+                runAndCompare(
+                    directory,
+                    "--mapper=cat",
+                    "--input",
+                    input,
+                    "--reducers=0",
+                    "--output-compression=zstd")))
+        .containsExactly("part-00000.zst");
+  }
+
+  @Test
+  void badRecordsAreLimitedCountedAndSavedAsInTheSequentialRun() throws IOException {
+    Path job =
+        Files.writeString(
+            directory.resolve("job.py"),
+            """
+            def map(line, context):
+                context.increment_counter("lines")
+                yield "sum", int(line)
+
+            def reduce(key, values):
+                return sum(values)
+            """);
+    Path input = Files.writeString(directory.resolve("input"), "1\nx\n2\ny\n");
+    List<Object> arguments = List.of(job, "--input", input, "--split-size=4", "--max-attempts=1");
+    assertThat(captureFailure(arguments)).contains("input at offset", "job.py:3", "--replay");
+    assertThat(captureFailure(arguments, "--max-bad-records=1")).contains("bad record");
+
+    List<Object> skipping = List.of("run", arguments, "--max-bad-records=2", "--json", "--output");
+    JsonNode actual =
+        SharedCluster.getClient()
+            .runCommand(skipping, directory.resolve("actual"))
+            .requireSuccess()
+            .parseJson();
+    JsonNode expected =
+        Cli.runCommand(skipping, directory.resolve("expected"), "--sequential")
+            .requireSuccess()
+            .parseJson();
+    assertThat(readRows(directory.resolve("actual"))).containsExactly("sum\t3");
+    assertThat(actual.at("/totals/badRecords").asInt()).isEqualTo(2);
+    assertThat(actual.get("counters")).isEqualTo(expected.get("counters"));
+    assertSameFiles(getBadRecordDirectory(actual), getBadRecordDirectory(expected));
+  }
+
+  @Test
+  void mapperThatFailsAfterWritingCommitsNothing() throws IOException {
+    Path input = Files.writeString(directory.resolve("input"), "a\nb\n");
+    assertThat(
+            captureFailure(
+                "--mapper", "head -n 1; echo error $((6 * 7)) >&2; exit 1", "--input", input))
+        .contains("status 1", "error 42");
+  }
+
+  @Test
+  void truncatedInputCommitsNothingAlthoughTheMapperWouldSucceed() throws IOException {
+    byte[] content = compressMembers("a\n".repeat(500_000), "b\n");
+    Path input =
+        Files.write(directory.resolve("cut.gz"), Arrays.copyOf(content, content.length - 17));
+    assertThat(captureFailure("--mapper=cat", "--input", input)).contains("cut.gz", "truncated");
+  }
+
+  private String captureFailure(Object... arguments) throws IOException {
+    Path output = directory.resolve("failed");
+    CommandResult result =
+        SharedCluster.getClient().runCommand("run", List.of(arguments), "--output", output);
+    assertThat(result.exitCode()).as(result.stderr()).isEqualTo(1);
+    assertThat(output).doesNotExist();
+    return result.stderr();
+  }
+
+  private static Path getBadRecordDirectory(JsonNode status) {
+    return Path.of(status.get("badRecordsUri").asText().substring("file://".length()));
+  }
+
+  private static byte[] compressMembers(String... texts) throws IOException {
+    var content = new ByteArrayOutputStream();
+    for (String text : texts) {
+      try (var member = new GZIPOutputStream(content)) {
+        member.write(text.getBytes(UTF_8));
+      }
+    }
+    return content.toByteArray();
+  }
+}
