@@ -11,13 +11,29 @@ import java.io.SequenceInputStream;
 import java.util.Collections;
 import java.util.List;
 
-/** A segment that starts at {@code offset} of its only page, or fills several from their start. */
-record MemoryRun(SegmentIdentity identity, SegmentSummary summary, List<byte[]> pages, int offset)
+/** A segment that fills pooled pages from their start, or one padded array of its own. */
+record MemoryRun(
+    SegmentIdentity identity, SegmentSummary summary, List<byte[]> pages, boolean isPooled)
     implements SortedRun {
+  static MemoryRun ofArray(SegmentIdentity identity, SegmentSummary summary, byte[] padded) {
+    return new MemoryRun(identity, summary, List.of(padded), false);
+  }
+
+  /** Returns the memory that the run and its cursor take outside pooled pages. */
+  long getHeapBytes() {
+    return getCursorBytes() + (isPooled ? 0 : summary.length());
+  }
+
+  void releasePages(TaskMemory memory) {
+    if (isPooled) {
+      pages.forEach(memory::releasePage);
+    }
+  }
+
   @Override
   public BlockReader openReader(SegmentCodec codec) throws IOException {
     if (pages.size() == 1) {
-      return new BlockReader(codec, identity, pages.getFirst(), offset, (int) summary.length());
+      return new BlockReader(codec, identity, pages.getFirst(), 0, (int) summary.length());
     }
     List<ByteArrayInputStream> streams =
         pages.stream()

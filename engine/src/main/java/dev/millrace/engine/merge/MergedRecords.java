@@ -2,83 +2,61 @@ package dev.millrace.engine.merge;
 
 import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.segment.RecordCursor;
-import java.util.Arrays;
+import dev.millrace.engine.segment.RecordWriter;
 import java.util.List;
-import java.util.Objects;
-import java.util.PriorityQueue;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Merges cursors by key, and each key's values by source index, whatever the order of the cursors.
  * The key is also valid after each successful {@link #nextValue}.
  */
 public final class MergedRecords extends SortedRecords {
-  private final PriorityQueue<RecordCursor> queue =
-      new PriorityQueue<>(MergedRecords::compareCursors);
-  private @Nullable RecordCursor current;
+  private final LoserTree tree;
+
+  /** Whether the tree's winner has the current key, as opposed to the next one. */
+  private boolean isWithinKey;
 
   MergedRecords(List<RecordCursor> cursors) {
-    for (RecordCursor cursor : cursors) {
-      if (cursor.nextKey()) {
-        queue.add(cursor);
+    tree = new LoserTree(cursors.toArray(RecordCursor[]::new));
+  }
+
+  /** Writes all records with their source indexes, instead of presenting them. */
+  void copyRecords(RecordWriter writer) {
+    for (; !tree.isExhausted(); tree.advanceWinner()) {
+      RecordCursor cursor = tree.getWinner();
+      writer.writeKey(cursor.getKeyBytes(), 0, cursor.getKeyLength(), cursor.getSourceIndex());
+      while (cursor.nextValue()) {
+        writer.writeValue(cursor.getValueBytes(), cursor.getValueOffset(), cursor.getValueLength());
       }
     }
   }
 
-  /** Returns the source index of the current value. */
-  int getSourceIndex() {
-    return Objects.requireNonNull(current).getSourceIndex();
-  }
-
   @Override
   public boolean nextKey() {
-    while (nextValue()) {
-      // Skips unread values.
+    while (isWithinKey) {
+      nextValue();
     }
-    current = queue.poll();
-    if (current == null) {
+    if (tree.isExhausted()) {
       return false;
     }
-    keyLength = current.getKeyLength();
-    if (keyBytes.length < current.getKeyBytes().length) {
-      keyBytes = new byte[current.getKeyBytes().length];
-    }
-    System.arraycopy(current.getKeyBytes(), 0, keyBytes, 0, keyLength);
+    keyBytes = tree.getWinner().getKeyBytes();
+    keyLength = tree.getWinner().getKeyLength();
+    isWithinKey = true;
     return true;
   }
 
   @Override
   public boolean nextValue() {
-    while (current != null) {
-      if (current.nextValue()) {
-        valueBytes = current.getValueBytes();
-        valueOffset = current.getValueOffset();
-        valueLength = current.getValueLength();
+    while (isWithinKey) {
+      RecordCursor cursor = tree.getWinner();
+      if (cursor.nextValue()) {
+        keyBytes = cursor.getKeyBytes();
+        valueBytes = cursor.getValueBytes();
+        valueOffset = cursor.getValueOffset();
+        valueLength = cursor.getValueLength();
         return true;
       }
-      if (current.nextKey()) {
-        queue.add(current);
-      }
-      RecordCursor next = queue.peek();
-      boolean hasSameKey =
-          next != null
-              && Arrays.equals(keyBytes, 0, keyLength, next.getKeyBytes(), 0, next.getKeyLength());
-      current = hasSameKey ? queue.poll() : null;
+      isWithinKey = tree.advanceWinner();
     }
     return false;
-  }
-
-  private static int compareCursors(RecordCursor left, RecordCursor right) {
-    int comparison =
-        Arrays.compareUnsigned(
-            left.getKeyBytes(),
-            0,
-            left.getKeyLength(),
-            right.getKeyBytes(),
-            0,
-            right.getKeyLength());
-    return comparison != 0
-        ? comparison
-        : Integer.compare(left.getSourceIndex(), right.getSourceIndex());
   }
 }

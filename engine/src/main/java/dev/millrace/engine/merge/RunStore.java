@@ -1,53 +1,43 @@
 package dev.millrace.engine.merge;
 
 import dev.millrace.engine.memory.TaskMemory;
-import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.scratch.ScratchSpace;
+import dev.millrace.engine.segment.RecordWriter;
+import dev.millrace.engine.segment.SegmentCodec;
 import dev.millrace.engine.segment.SegmentEncoding;
 import dev.millrace.engine.segment.SegmentIdentity;
 import dev.millrace.engine.segment.SegmentSummary;
+import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * A reducer's verified segments: in memory while they fit, and merged into a spill when it is full.
  * Not thread-safe; {@link SegmentStore} serializes access.
+ *
+ * <p>A merge of thousands of cursors misses the cache at every step. So tiny segments are merged in
+ * groups as they arrive, and memory also counts as full when it holds too many runs.
  */
 final class RunStore implements AutoCloseable {
+  private static final int MAX_TINY_RUN_BYTES = 4 << 10;
+  private static final int TINY_GROUP_RUN_COUNT = 128;
+  private static final int MAX_MEMORY_RUN_COUNT = 1024;
+
   private final TaskMemory memory;
   private final SpillSet spills;
+  private final List<MemoryRun> tinyRuns = new ArrayList<>();
   private final List<MemoryRun> memoryRuns = new ArrayList<>();
-  private final List<byte[]> pages = new ArrayList<>();
+  private final ByteArrayOutputStream groupOutput = new ByteArrayOutputStream();
 
-  /** The page that small segments are appended to, or no page. Its runs share this list. */
-  private List<byte[]> sharedPage = List.of();
+  /** The heap memory of {@link #tinyRuns}, which is covered by the merge budget. */
+  private long tinyBytes;
 
-  private int sharedPageOffset;
-
-  /** Reserved for the cursors of {@link #memoryRuns}, so that they can always be merged at once. */
-  private long cursorBytes;
+  /** The heap memory of {@link #memoryRuns} and their cursors, which is reserved. */
+  private long heapBytes;
 
   RunStore(TaskMemory memory, ScratchSpace scratch, SegmentEncoding encoding) {
     this.memory = memory;
     this.spills = new SpillSet(memory, scratch, encoding);
-  }
-
-  /** Copies a segment of at most one page, unless transfers in progress hold all the memory. */
-  boolean tryAddCopy(SegmentIdentity identity, SegmentSummary summary, byte[] bytes) {
-    int length = (int) summary.length();
-    if (sharedPage.isEmpty() || sharedPageOffset + length > memory.getPageBytes()) {
-      sharedPage = acquirePages(length, true);
-      if (sharedPage.isEmpty()) {
-        return false;
-      }
-      pages.addAll(sharedPage);
-      sharedPageOffset = 0;
-    }
-    var run = new MemoryRun(identity, summary, sharedPage, sharedPageOffset);
-    System.arraycopy(bytes, 0, sharedPage.getFirst(), sharedPageOffset, length);
-    sharedPageOffset += length;
-    registerRun(run);
-    return true;
   }
 
   /** Returns pages for {@code length} bytes, which the caller then owns, or an empty list. */
@@ -60,49 +50,76 @@ final class RunStore implements AutoCloseable {
     return acquired;
   }
 
-  /** Takes ownership of a run and of its pages or file, even if this throws {@link TaskFailure}. */
+  /** Takes ownership of a run and of its pages or file, even if a resulting spill fails. */
   void addRun(SortedRun run) {
     switch (run) {
       case FileRun fileRun -> spills.addRun(fileRun);
-      case MemoryRun memoryRun -> {
-        pages.addAll(memoryRun.pages());
-        registerRun(memoryRun);
-      }
+      case MemoryRun tinyRun
+          when !tinyRun.isPooled() && tinyRun.getHeapBytes() <= MAX_TINY_RUN_BYTES ->
+          addTinyRun(tinyRun);
+      case MemoryRun memoryRun -> addMemoryRun(memoryRun);
     }
   }
 
   MergedRecords mergeAll() {
-    return spills.mergeAllWith(memoryRuns);
+    List<MemoryRun> runs = new ArrayList<>(memoryRuns);
+    runs.addAll(tinyRuns);
+    return spills.mergeAllWith(runs);
   }
 
   @Override
   public void close() {
-    releaseMemory();
+    releaseMemoryRuns();
     spills.close();
   }
 
-  private void registerRun(MemoryRun run) {
+  private void addTinyRun(MemoryRun run) {
+    if (run.summary().recordCount() == 0) {
+      return;
+    }
+    tinyRuns.add(run);
+    tinyBytes += run.getHeapBytes();
+    if (tinyRuns.size() == TINY_GROUP_RUN_COUNT || tinyBytes > memory.getMergeBudgetBytes() / 4) {
+      MemoryRun merged = mergeTinyRuns();
+      tinyRuns.clear();
+      tinyBytes = 0;
+      addMemoryRun(merged);
+    }
+  }
+
+  private MemoryRun mergeTinyRuns() {
+    groupOutput.reset();
+    try (var codec = new SegmentCodec(SegmentEncoding.LOOPBACK)) {
+      var writer = new RecordWriter(codec, groupOutput::write, SegmentIdentity.SPILL);
+      spills.openMerge(tinyRuns).copyRecords(writer);
+      SegmentSummary summary = writer.finishSpill(groupOutput::size);
+      groupOutput.writeBytes(new byte[TaskMemory.PADDING_BYTES]);
+      return MemoryRun.ofArray(SegmentIdentity.SPILL, summary, groupOutput.toByteArray());
+    }
+  }
+
+  private void addMemoryRun(MemoryRun run) {
     memoryRuns.add(run);
-    cursorBytes += run.getCursorBytes();
-    if (!memory.tryReserveBytes(run.getCursorBytes())) {
-      memory.reserveBytes(run.getCursorBytes());
-      if (cursorBytes > memory.getMergeBudgetBytes() / 4) {
-        spillMemoryRuns();
-      }
+    heapBytes += run.getHeapBytes();
+    memory.reserveBytes(run.getHeapBytes());
+    // A little excess is tolerated, or the cursor of the last page would force a spill.
+    boolean isFull =
+        memory.getReservedBytes() > memory.getRecordBudgetBytes()
+            && heapBytes > memory.getMergeBudgetBytes() / 4;
+    if (isFull || memoryRuns.size() == MAX_MEMORY_RUN_COUNT) {
+      spillMemoryRuns();
     }
   }
 
   private void spillMemoryRuns() {
     spills.spillRuns(memoryRuns);
-    releaseMemory();
+    releaseMemoryRuns();
   }
 
-  private void releaseMemory() {
+  private void releaseMemoryRuns() {
+    memoryRuns.forEach(run -> run.releasePages(memory));
     memoryRuns.clear();
-    pages.forEach(memory::releasePage);
-    pages.clear();
-    sharedPage = List.of();
-    memory.releaseBytes(cursorBytes);
-    cursorBytes = 0;
+    memory.releaseBytes(heapBytes);
+    heapBytes = 0;
   }
 }

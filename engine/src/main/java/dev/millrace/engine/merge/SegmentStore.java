@@ -11,7 +11,6 @@ import dev.millrace.engine.segment.SegmentEncoding;
 import dev.millrace.engine.segment.SegmentIdentity;
 import dev.millrace.engine.segment.SegmentSink;
 import dev.millrace.engine.segment.SegmentSummary;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -144,19 +143,10 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
   private long receiveSmallSegment(
       SegmentCodec codec, SegmentIdentity identity, int length, InputStream input)
       throws IOException {
-    byte[] bytes = new byte[length];
-    IOUtils.readFully(input, bytes);
+    byte[] bytes = new byte[length + TaskMemory.PADDING_BYTES];
+    IOUtils.readFully(input, bytes, 0, length);
     SegmentSummary summary = new BlockReader(codec, identity, bytes, 0, length).verifySegment();
-    synchronized (this) {
-      if (isAccepted(identity)) {
-        return digests[identity.mapIndex()];
-      }
-      if (summary.recordCount() == 0
-          || updateRuns(() -> runs.tryAddCopy(identity, summary, bytes))) {
-        return markAccepted(identity, summary);
-      }
-    }
-    return receiveIntoFile(codec, identity, length, new ByteArrayInputStream(bytes));
+    return commitRun(identity, summary, MemoryRun.ofArray(identity, summary, bytes));
   }
 
   private long receiveLargeSegment(
@@ -165,24 +155,25 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
     boolean maySpill = !isSinglePass && length <= memory.getRecordBudgetBytes() / 4;
     List<byte[]> pages;
     synchronized (this) {
+      checkRunning();
       // A duplicate must not spill, because the final merge may already be reading the runs.
-      boolean isNew = !isAccepted(identity);
+      boolean isNew = !acceptedMaps.get(identity.mapIndex());
       pages = updateRuns(() -> runs.acquirePages(length, maySpill && isNew));
     }
     if (pages.isEmpty()) {
       return receiveIntoFile(codec, identity, length, input);
     }
-    Runnable releasePages = () -> pages.forEach(memory::releasePage);
+
     SegmentSummary summary = null;
     try {
       var output = new PageOutput(pages, memory.getPageBytes());
       summary = copySegment(codec, identity, length, input, output);
     } finally {
       if (summary == null) {
-        releasePages.run();
+        pages.forEach(memory::releasePage);
       }
     }
-    return commitRun(identity, summary, new MemoryRun(identity, summary, pages, 0), releasePages);
+    return commitRun(identity, summary, new MemoryRun(identity, summary, pages, true));
   }
 
   private long receiveIntoFile(
@@ -192,8 +183,7 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
     try (var output = ScratchOutput.createConcurrent(scratch, path)) {
       SegmentSummary summary = copySegment(codec, identity, length, input, output);
       output.finish();
-      var run = new FileRun(path, identity, summary);
-      return commitRun(identity, summary, run, () -> run.deleteFile(scratch));
+      return commitRun(identity, summary, new FileRun(path, identity, summary));
     }
   }
 
@@ -208,20 +198,15 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
         .verifySegment();
   }
 
-  /**
-   * Adds a run to the store, or calls {@code discardRun} if it is a duplicate or comes too late.
-   */
+  /** Adds a run to the store, or discards it if it is a duplicate or comes too late. */
   private synchronized long commitRun(
-      SegmentIdentity identity, SegmentSummary summary, SortedRun run, Runnable discardRun) {
-    boolean isNew = false;
-    try {
-      isNew = !isAccepted(identity);
-    } finally {
-      if (!isNew) {
-        discardRun.run();
+      SegmentIdentity identity, SegmentSummary summary, SortedRun run) {
+    if (hasEnded() || acceptedMaps.get(identity.mapIndex())) {
+      switch (run) {
+        case MemoryRun memoryRun -> memoryRun.releasePages(memory);
+        case FileRun fileRun -> fileRun.deleteFile(scratch);
       }
-    }
-    if (!isNew) {
+      checkRunning();
       return digests[identity.mapIndex()];
     }
     return updateRuns(
@@ -241,12 +226,14 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
     }
   }
 
-  /** Returns whether a segment was accepted before; throws if the attempt has failed or ended. */
-  private boolean isAccepted(SegmentIdentity identity) {
-    if (closed || completion.isCompletedExceptionally()) {
+  private boolean hasEnded() {
+    return closed || completion.isCompletedExceptionally();
+  }
+
+  private void checkRunning() {
+    if (hasEnded()) {
       throw new TaskFailure(TaskFailure.Kind.CANCELLED, "The reduce attempt has ended");
     }
-    return acceptedMaps.get(identity.mapIndex());
   }
 
   private long markAccepted(SegmentIdentity identity, SegmentSummary summary) {

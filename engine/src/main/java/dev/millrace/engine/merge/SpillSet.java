@@ -44,9 +44,11 @@ public final class SpillSet implements AutoCloseable {
     writeSpill(
         writer -> {
           while (records.nextKey()) {
-            copyKey(records, sourceIndex, writer);
+            writer.writeKey(
+                records.getKeyBytes(), records.getKeyOffset(), records.getKeyLength(), sourceIndex);
             while (records.nextValue()) {
-              copyValue(records, writer);
+              writer.writeValue(
+                  records.getValueBytes(), records.getValueOffset(), records.getValueLength());
             }
           }
         });
@@ -79,20 +81,7 @@ public final class SpillSet implements AutoCloseable {
 
   /** Merges {@code sources} into a new spill. */
   void spillRuns(List<? extends SortedRun> sources) {
-    MergedRecords records = openMerge(sources);
-    writeSpill(
-        writer -> {
-          while (records.nextKey()) {
-            int sourceIndex = -1;
-            while (records.nextValue()) {
-              if (records.getSourceIndex() != sourceIndex) {
-                sourceIndex = records.getSourceIndex();
-                copyKey(records, sourceIndex, writer);
-              }
-              copyValue(records, writer);
-            }
-          }
-        });
+    writeSpill(openMerge(sources)::copyRecords);
   }
 
   /** Deletes all files. */
@@ -115,7 +104,7 @@ public final class SpillSet implements AutoCloseable {
     return maxCount;
   }
 
-  private MergedRecords openMerge(List<? extends SortedRun> sources) {
+  MergedRecords openMerge(List<? extends SortedRun> sources) {
     List<RecordCursor> cursors = new ArrayList<>(sources.size());
     try {
       for (SortedRun source : sources) {
@@ -130,23 +119,14 @@ public final class SpillSet implements AutoCloseable {
   private void writeSpill(Consumer<RecordWriter> producer) {
     Path path = scratch.allocateSpillPath();
     try (var output = ScratchOutput.createExclusive(scratch, path, memory)) {
-      var writer = new RecordWriter(codec, output, SegmentIdentity.SPILL);
+      var writer = new RecordWriter(codec, output::write, SegmentIdentity.SPILL);
       producer.accept(writer);
-      runs.add(new FileRun(path, SegmentIdentity.SPILL, writer.finishSpill()));
+      runs.add(new FileRun(path, SegmentIdentity.SPILL, writer.finishSpill(output::finish)));
     }
   }
 
   private void deleteRuns(List<FileRun> obsoleteRuns) {
     obsoleteRuns.forEach(run -> run.deleteFile(scratch));
     obsoleteRuns.clear();
-  }
-
-  private static void copyKey(SortedRecords records, int sourceIndex, RecordWriter writer) {
-    writer.writeKey(
-        records.getKeyBytes(), records.getKeyOffset(), records.getKeyLength(), sourceIndex);
-  }
-
-  private static void copyValue(SortedRecords records, RecordWriter writer) {
-    writer.writeValue(records.getValueBytes(), records.getValueOffset(), records.getValueLength());
   }
 }

@@ -72,15 +72,15 @@ public final class ScratchOutput extends OutputStream {
     buffer.put(bytes, offset, length);
   }
 
-  /** Replaces bytes that were written at {@code position} with {@code bytes[0, length)}. */
-  public void overwriteBytes(long position, byte[] bytes, int length) {
+  /** Replaces bytes that were written at {@code position} earlier. */
+  public void overwriteBytes(long position, byte[] bytes, int offset, int length) {
     int flushedCount = Math.clamp(flushedBytes - position, 0, length);
     if (flushedCount > 0) {
-      writeFully(ByteBuffer.wrap(bytes, 0, flushedCount), position);
+      writeFully(ByteBuffer.wrap(bytes, offset, flushedCount), position);
     }
     if (flushedCount < length) {
       int bufferOffset = (int) (position + flushedCount - flushedBytes);
-      buffer.put(bufferOffset, bytes, flushedCount, length - flushedCount);
+      buffer.put(bufferOffset, bytes, offset + flushedCount, length - flushedCount);
     }
   }
 

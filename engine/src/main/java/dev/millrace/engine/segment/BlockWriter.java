@@ -1,7 +1,6 @@
 package dev.millrace.engine.segment;
 
 import dev.millrace.engine.memory.ByteArrays;
-import dev.millrace.engine.scratch.ScratchOutput;
 
 /** Compresses, seals and appends the blocks and the trailer of one segment. */
 final class BlockWriter {
@@ -15,28 +14,26 @@ final class BlockWriter {
   private static final int MIN_COMPRESSED_BLOCK_BYTES = 512;
 
   private final SegmentCodec codec;
-  private final ScratchOutput output;
+  private final ByteSink output;
   private final UnitSealer sealer;
   private final TagChain chain;
   private final byte[] unitBuffer;
   private long recordCount;
   private int maxKeyLength;
-  private long trailerPosition;
 
   /**
    * Starts a segment.
    *
    * @param unitBuffer from {@link #createUnitBuffer}; the writers of one file may share it
    */
-  BlockWriter(
-      SegmentCodec codec, ScratchOutput output, SegmentIdentity identity, byte[] unitBuffer) {
+  BlockWriter(SegmentCodec codec, ByteSink output, SegmentIdentity identity, byte[] unitBuffer) {
     this.codec = codec;
     this.output = output;
     this.unitBuffer = unitBuffer;
     sealer = codec.getSealer(identity);
     chain = sealer.createChain(identity, unitBuffer);
     if (sealer.getPreambleBytes() > 0) {
-      output.write(unitBuffer, 0, sealer.getPreambleBytes());
+      output.writeBytes(unitBuffer, 0, sealer.getPreambleBytes());
     }
   }
 
@@ -63,19 +60,18 @@ final class BlockWriter {
     writeUnit(block, ByteArrays.writeVarint(unitBuffer, 0, (long) length << 2), length);
   }
 
-  /** Ends the segment with a placeholder for its trailer. */
-  void reserveTrailer(long recordCount, int maxKeyLength) {
+  /** Ends the blocks, and returns the length of the trailer that must follow them. */
+  int endBlocks(long recordCount, int maxKeyLength) {
     this.recordCount = recordCount;
     this.maxKeyLength = maxKeyLength;
-    trailerPosition = output.getLength();
-    output.write(unitBuffer, 0, encodeTrailer(0) + sealer.getTagBytes());
+    return encodeTrailer(0) + sealer.getTagBytes();
   }
 
-  /** Replaces the placeholder, once, when the digest of the map's whole output is known. */
-  void writeTrailer(long digest) {
+  /** Seals the trailer, once, when the digest of the map's whole output is known. */
+  void writeTrailer(long digest, ByteSink target) {
     int length = encodeTrailer(digest);
     sealer.sealUnit(chain, unitBuffer, 0, length, length);
-    output.overwriteBytes(trailerPosition, unitBuffer, length + sealer.getTagBytes());
+    target.writeBytes(unitBuffer, 0, length + sealer.getTagBytes());
   }
 
   private int encodeTrailer(long digest) {
@@ -90,6 +86,6 @@ final class BlockWriter {
     int start = HEADER_BYTES - headerLength;
     System.arraycopy(unitBuffer, 0, bytes, start, headerLength);
     sealer.sealUnit(chain, bytes, start, HEADER_BYTES, HEADER_BYTES + payloadLength);
-    output.write(bytes, start, headerLength + payloadLength + sealer.getTagBytes());
+    output.writeBytes(bytes, start, headerLength + payloadLength + sealer.getTagBytes());
   }
 }

@@ -16,6 +16,7 @@ public final class MapOutputWriter implements RecordSink {
   private final int mapIndex;
   private final int partitionCount;
   private final byte[] headerAndIndex;
+  private final BlockWriter[] endedSegments;
   private final RecordWriter records;
   private final RecordHasher hasher = new RecordHasher();
   private int currentPartition;
@@ -28,7 +29,8 @@ public final class MapOutputWriter implements RecordSink {
     headerAndIndex = new byte[Math.toIntExact(MapOutputFile.getDataOffset(partitionCount))];
     output.write(headerAndIndex, 0, headerAndIndex.length);
     recordSegmentOffset(0);
-    records = new RecordWriter(codec, output, new SegmentIdentity(mapIndex, 0));
+    endedSegments = new BlockWriter[partitionCount];
+    records = new RecordWriter(codec, output::write, new SegmentIdentity(mapIndex, 0));
   }
 
   /** Writes all of {@code source}, which supplies partitions. */
@@ -72,12 +74,17 @@ public final class MapOutputWriter implements RecordSink {
   /** Completes and closes the file. */
   public Summary finish() {
     advanceToPartition(partitionCount - 1);
-    records.endSegment();
+    endedSegments[currentPartition] = records.endSegment();
     recordSegmentOffset(partitionCount);
-    records.writeTrailers(hasher.getDigest());
+    for (int partition = 0; partition < partitionCount; partition++) {
+      long end = ByteArrays.getLong(headerAndIndex, getIndexOffset(partition + 1));
+      endedSegments[partition].writeTrailer(
+          hasher.getDigest(),
+          (bytes, offset, length) -> output.overwriteBytes(end - length, bytes, offset, length));
+    }
     ByteArrays.setInt(headerAndIndex, 0, MapOutputFile.MAGIC);
     ByteArrays.setInt(headerAndIndex, Integer.BYTES, partitionCount);
-    output.overwriteBytes(0, headerAndIndex, headerAndIndex.length);
+    output.overwriteBytes(0, headerAndIndex, 0, headerAndIndex.length);
     return new Summary(hasher.getDigest(), hasher.getTotals(), output.finish());
   }
 
@@ -106,7 +113,7 @@ public final class MapOutputWriter implements RecordSink {
               + ")");
     }
     while (currentPartition < partition) {
-      records.endSegment();
+      endedSegments[currentPartition] = records.endSegment();
       currentPartition++;
       recordSegmentOffset(currentPartition);
       records.startSegment(new SegmentIdentity(mapIndex, currentPartition));
@@ -114,7 +121,10 @@ public final class MapOutputWriter implements RecordSink {
   }
 
   private void recordSegmentOffset(int partition) {
-    ByteArrays.setLong(
-        headerAndIndex, MapOutputFile.HEADER_BYTES + partition * Long.BYTES, output.getLength());
+    ByteArrays.setLong(headerAndIndex, getIndexOffset(partition), output.getLength());
+  }
+
+  private static int getIndexOffset(int partition) {
+    return MapOutputFile.HEADER_BYTES + partition * Long.BYTES;
   }
 }

@@ -2,6 +2,7 @@ package dev.millrace.engine.segment;
 
 import static dev.millrace.engine.memory.TaskMemory.PADDING_BYTES;
 
+import dev.millrace.engine.memory.ByteArrays;
 import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.scratch.ScratchSpace;
 import java.io.IOException;
@@ -57,7 +58,12 @@ public final class RecordCursor extends SortedRecords {
     if (keyLength + PADDING_BYTES > keyBytes.length) {
       keyBytes = Arrays.copyOf(keyBytes, keyLength + keyLength / 8 + PADDING_BYTES);
     }
-    readBytes(keyBytes, sharedLength, suffixLength);
+    if (suffixLength <= limit - position) {
+      ByteArrays.copyPadded(bytes, position, keyBytes, sharedLength, suffixLength);
+      position += suffixLength;
+    } else {
+      readBytes(keyBytes, sharedLength, suffixLength);
+    }
     return true;
   }
 

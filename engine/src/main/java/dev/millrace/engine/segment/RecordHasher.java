@@ -2,6 +2,7 @@ package dev.millrace.engine.segment;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.millrace.engine.memory.ByteArrays;
 
 /**
  * Computes the totals and the digest of a sequence of records from their logical content: each
@@ -24,9 +25,10 @@ public final class RecordHasher {
     keyLength = length;
   }
 
+  /** Adds a record whose value is in a padded array. */
   public void addValue(byte[] value, int offset, int length) {
     // Not linear, so that exchanging values between two keys changes the sum.
-    long recordHash = mixBits(keyHash + HASHER.hashBytesToLong(value, offset, length));
+    long recordHash = mixBits(keyHash + hashValue(value, offset, length));
     recordCount++;
     byteCount += (long) keyLength + length;
     checksum += recordHash;
@@ -45,6 +47,14 @@ public final class RecordHasher {
   /** Returns a hash that depends on the order of the records. */
   public long getDigest() {
     return digest;
+  }
+
+  /** A value shorter than a word needs no hash function: this is injective for those. */
+  private static long hashValue(byte[] value, int offset, int length) {
+    return length < Long.BYTES
+        ? (ByteArrays.getMaskedWord(value, offset, length, 0) | (1L << (length * Byte.SIZE)))
+            * MULTIPLIER
+        : HASHER.hashBytesToLong(value, offset, length);
   }
 
   private static long mixBits(long value) {

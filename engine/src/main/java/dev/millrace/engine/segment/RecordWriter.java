@@ -3,14 +3,13 @@ package dev.millrace.engine.segment;
 import static dev.millrace.engine.memory.TaskMemory.PADDING_BYTES;
 
 import dev.millrace.engine.memory.ByteArrays;
-import dev.millrace.engine.scratch.ScratchOutput;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * Encodes sorted records as consecutive segments of one file. A key is stored once for its run of
- * values, and without the prefix that it shares with the previous key.
+ * values, and without the prefix that it shares with the previous key. Keys and values must be in
+ * padded arrays (see {@link ByteArrays}).
  */
 public final class RecordWriter {
   /** Set in the first varint of a key, and clear in that of a value. */
@@ -23,11 +22,11 @@ public final class RecordWriter {
   private static final int MAX_VARINTS_BYTES = 15;
 
   private final SegmentCodec codec;
-  private final ScratchOutput output;
+  private final ByteSink output;
   private final boolean hasSourceIndexes;
   private final byte[] block = new byte[BLOCK_END + PADDING_BYTES];
   private final byte[] unitBuffer = BlockWriter.createUnitBuffer();
-  private final List<BlockWriter> endedSegments = new ArrayList<>();
+
   private BlockWriter segment;
   private int position = BLOCK_START;
   private byte[] previousKey = new byte[PADDING_BYTES];
@@ -36,7 +35,7 @@ public final class RecordWriter {
   private long recordCount;
 
   /** Starts the first segment. */
-  public RecordWriter(SegmentCodec codec, ScratchOutput output, SegmentIdentity identity) {
+  public RecordWriter(SegmentCodec codec, ByteSink output, SegmentIdentity identity) {
     this.codec = codec;
     this.output = output;
     hasSourceIndexes = identity.isSpill();
@@ -49,8 +48,9 @@ public final class RecordWriter {
    * @param sourceIndex orders equal keys; stored in spills only
    */
   public void writeKey(byte[] key, int offset, int length, int sourceIndex) {
-    int mismatch = Arrays.mismatch(previousKey, 0, previousKeyLength, key, offset, offset + length);
-    int sharedLength = mismatch < 0 ? length : mismatch;
+    int sharedLength =
+        ByteArrays.countSharedBytes(
+            previousKey, 0, key, offset, Math.min(length, previousKeyLength));
     int suffixLength = length - sharedLength;
     if (length > maxKeyLength) {
       maxKeyLength = length;
@@ -58,7 +58,7 @@ public final class RecordWriter {
         previousKey = Arrays.copyOf(previousKey, length + length / 8 + PADDING_BYTES);
       }
     }
-    System.arraycopy(key, offset + sharedLength, previousKey, sharedLength, suffixLength);
+    ByteArrays.copyPadded(key, offset, previousKey, 0, length);
     previousKeyLength = length;
 
     reserveVarints();
@@ -77,14 +77,14 @@ public final class RecordWriter {
     recordCount++;
   }
 
-  /** Ends the only segment of a spill, and closes the file. */
-  public SegmentSummary finishSpill() {
-    endSegment();
+  /** Ends the only segment of a spill. {@code finishOutput} then returns its length. */
+  public SegmentSummary finishSpill(LongSupplier finishOutput) {
+    endBlocks();
     int decodedLength =
         codec.getCompression() == SegmentCompression.NONE ? 0 : SegmentCodec.BLOCK_BYTES;
     long decodeBytes = SegmentSummary.computeDecodeBytes(maxKeyLength, decodedLength);
-    writeTrailers(0);
-    return new SegmentSummary(output.finish(), recordCount, 0, decodeBytes);
+    segment.writeTrailer(0, output);
+    return new SegmentSummary(finishOutput.getAsLong(), recordCount, 0, decodeBytes);
   }
 
   /** Compares a key with the segment's latest one. The result is positive if there is none. */
@@ -94,12 +94,10 @@ public final class RecordWriter {
         : Arrays.compareUnsigned(key, offset, offset + length, previousKey, 0, previousKeyLength);
   }
 
-  void endSegment() {
-    if (position > BLOCK_START) {
-      flushBlock();
-    }
-    segment.reserveTrailer(recordCount, maxKeyLength);
-    endedSegments.add(segment);
+  /** Ends a segment with a placeholder for its trailer, which the result can write later. */
+  BlockWriter endSegment() {
+    output.writeBytes(unitBuffer, 0, endBlocks());
+    return segment;
   }
 
   void startSegment(SegmentIdentity identity) {
@@ -109,12 +107,11 @@ public final class RecordWriter {
     recordCount = 0;
   }
 
-  /** Completes all segments, which must have ended. */
-  void writeTrailers(long digest) {
-    for (BlockWriter ended : endedSegments) {
-      ended.writeTrailer(digest);
+  private int endBlocks() {
+    if (position > BLOCK_START) {
+      flushBlock();
     }
-    endedSegments.clear();
+    return segment.endBlocks(recordCount, maxKeyLength);
   }
 
   private void reserveVarints() {
@@ -124,6 +121,15 @@ public final class RecordWriter {
   }
 
   private void writeBytes(byte[] source, int offset, int length) {
+    if (length <= BLOCK_END - position) {
+      ByteArrays.copyPadded(source, offset, block, position, length);
+      position += length;
+    } else {
+      writeAcrossBlocks(source, offset, length);
+    }
+  }
+
+  private void writeAcrossBlocks(byte[] source, int offset, int length) {
     while (length > BLOCK_END - position) {
       int count = BLOCK_END - position;
       System.arraycopy(source, offset, block, position, count);

@@ -4,8 +4,11 @@ import dev.millrace.engine.program.SortedRecords;
 
 /** Iterates over sorted key entries, presenting entries with equal sort keys as one key. */
 abstract class BufferedRecords extends SortedRecords {
+  static final int PREFETCH_COUNT = 128;
+
   final KeyEntries entries;
   private final int[] order;
+  private int prefetchedEnd;
 
   // The range of positions in the order that have the current key.
   int groupStart;
@@ -27,6 +30,10 @@ abstract class BufferedRecords extends SortedRecords {
       return false;
     }
     groupStart = groupEnd;
+    if (groupStart >= prefetchedEnd) {
+      prefetchedEnd = Math.min(count, groupStart + PREFETCH_COUNT);
+      entries.prefetchEntries(order, groupStart, prefetchedEnd);
+    }
     do {
       groupEnd++;
     } while (groupEnd < count && (order[groupEnd] & KeySorter.DUPLICATE_FLAG) != 0);

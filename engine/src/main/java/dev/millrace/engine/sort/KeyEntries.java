@@ -20,8 +20,11 @@ final class KeyEntries {
   static final int SORT_KEY_OFFSET = Integer.BYTES;
   static final int KEY_OFFSET = SORT_KEY_OFFSET + PARTITION_BYTES;
 
+  static final int MAX_PREFETCH_COUNT = 256;
+
   final PageArena arena;
   private final int maxCount;
+  private final int[] prefetchAddresses = new int[MAX_PREFETCH_COUNT];
   private int[] addresses = new int[0];
   private int count;
 
@@ -42,6 +45,42 @@ final class KeyEntries {
     return ByteArrays.getInt(page, entryOffset);
   }
 
+  int getSortKeyLength(int entryIndex) {
+    int address = addresses[entryIndex];
+    return getSortKeyLength(arena.getPage(address), PageArena.getOffset(address));
+  }
+
+  /** Returns whether the entry at {@code address} has the given padded key. */
+  boolean hasKey(int address, byte[] key, int offset, int length) {
+    byte[] page = arena.getPage(address);
+    int start = PageArena.getOffset(address) + KEY_OFFSET;
+    if (getSortKeyLength(page, PageArena.getOffset(address)) != PARTITION_BYTES + length) {
+      return false;
+    }
+    if (length > ByteArrays.MAX_MASKED_BYTES) {
+      return Arrays.equals(page, start, start + length, key, offset, offset + length);
+    }
+    return (xorWords(page, start, key, offset, length, 0)
+            | xorWords(page, start, key, offset, length, 1)
+            | xorWords(page, start, key, offset, length, 2)
+            | xorWords(page, start, key, offset, length, 3))
+        == 0;
+  }
+
+  private static long xorWords(
+      byte[] page, int start, byte[] key, int offset, int length, int wordIndex) {
+    return ByteArrays.getMaskedWord(page, start, length, wordIndex)
+        ^ ByteArrays.getMaskedWord(key, offset, length, wordIndex);
+  }
+
+  /** Loads at most {@link #MAX_PREFETCH_COUNT} entries into the cache. Sign bits are ignored. */
+  void prefetchEntries(int[] entryIndexes, int start, int end) {
+    for (int index = start; index < end; index++) {
+      prefetchAddresses[index - start] = addresses[entryIndexes[index] & Integer.MAX_VALUE];
+    }
+    arena.prefetchRanges(prefetchAddresses, 0, end - start);
+  }
+
   /** Appends an entry with an unspecified payload; returns its address, or none if full. */
   int addEntry(int partition, byte[] key, int keyOffset, int keyLength, int payloadBytes) {
     if (count == addresses.length) {
@@ -56,7 +95,7 @@ final class KeyEntries {
       int offset = PageArena.getOffset(address);
       ByteArrays.setInt(page, offset, PARTITION_BYTES + keyLength);
       ByteArrays.setInt(page, offset + SORT_KEY_OFFSET, Integer.reverseBytes(partition));
-      System.arraycopy(key, keyOffset, page, offset + KEY_OFFSET, keyLength);
+      ByteArrays.copyPadded(key, keyOffset, page, offset + KEY_OFFSET, keyLength);
       addresses[count++] = address;
     }
     return address;

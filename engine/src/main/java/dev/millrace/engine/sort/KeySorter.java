@@ -1,71 +1,135 @@
 package dev.millrace.engine.sort;
 
-import java.util.Arrays;
+import java.util.ArrayDeque;
 
-/** Sorts key entries, keeping equal keys in order of insertion. */
+/**
+ * Sorts key entries, keeping equal keys in order of insertion.
+ *
+ * <p>Each element is one long: a normalized prefix above an entry index. One round sorts a range by
+ * its prefixes, and each run of equal prefixes gets another round with prefixes of its own. Keys
+ * are only ever read in loops whose loads are independent, so their cache misses overlap.
+ */
 final class KeySorter {
   /** Set in an element of the order if its key equals that of the element before it. */
   static final int DUPLICATE_FLAG = Integer.MIN_VALUE;
 
+  /** Longer runs of ties are queued. Every round shrinks a run, so this bounds the stack depth. */
+  private static final int MAX_RECURSIVE_COUNT = 128;
+
+  private static final int PREFETCH_COUNT = KeyEntries.MAX_PREFETCH_COUNT;
+
+  /** Elements whose keys are equal in their first {@code depth} bytes. */
+  private record Range(int start, int end, int depth, boolean isWindowEqual) {}
+
   private final KeyEntries entries;
+  private final PrefixExtractor prefixes;
+  private final RadixSorter radixSorter = new RadixSorter();
+  private final ArrayDeque<Range> pendingRanges = new ArrayDeque<>();
+  private final int[] tiedEntries = new int[PREFETCH_COUNT + 1];
+  private long[] elements = new long[0];
   private int[] order = new int[0];
-  private int[] buffer = new int[0];
+  private int indexBits;
 
   KeySorter(KeyEntries entries) {
     this.entries = entries;
+    this.prefixes = new PrefixExtractor(entries);
   }
 
   /** Returns an array that starts with the flagged entry indexes in sorted order. */
   int[] sortEntries() {
     int count = entries.getCount();
     if (order.length < count) {
-      order = new int[count];
-      buffer = new int[count];
+      elements = new long[count + count / 8];
+      order = new int[elements.length];
     }
-    for (int index = 0; index < count; index++) {
-      order[index] = index;
-      buffer[index] = index;
+    indexBits = Integer.SIZE - Integer.numberOfLeadingZeros(count);
+    initializeElements(count);
+    pendingRanges.clear();
+    if (count > 1) {
+      pendingRanges.add(new Range(0, count, 0, false));
     }
-    sortRange(buffer, order, 0, count);
-    for (int index = count - 1; index > 0; index--) {
-      if (compareEntries(order[index - 1], order[index]) == 0) {
-        order[index] |= DUPLICATE_FLAG;
-      }
+    while (!pendingRanges.isEmpty()) {
+      Range range = pendingRanges.removeLast();
+      sortRange(range.start(), range.end(), range.depth(), range.isWindowEqual());
     }
+    extractOrder(count);
     return order;
   }
 
-  private void sortRange(int[] source, int[] target, int start, int end) {
-    if (end - start < 2) {
-      return;
-    }
-    int middle = (start + end) >>> 1;
-    sortRange(/* source= */ target, /* target= */ source, start, middle);
-    sortRange(/* source= */ target, /* target= */ source, middle, end);
-    int left = start;
-    int right = middle;
-    for (int index = start; index < end; index++) {
-      boolean takesLeft =
-          right == end || (left < middle && compareEntries(source[left], source[right]) <= 0);
-      target[index] = takesLeft ? source[left++] : source[right++];
+  private void initializeElements(int count) {
+    for (int index = 0; index < count; index++) {
+      elements[index] = index;
     }
   }
 
-  private int compareEntries(int leftIndex, int rightIndex) {
-    int leftAddress = entries.getAddress(leftIndex);
-    int rightAddress = entries.getAddress(rightIndex);
-    byte[] left = entries.arena.getPage(leftAddress);
-    byte[] right = entries.arena.getPage(rightAddress);
-    int leftOffset = PageArena.getOffset(leftAddress);
-    int rightOffset = PageArena.getOffset(rightAddress);
-    int leftStart = leftOffset + KeyEntries.SORT_KEY_OFFSET;
-    int rightStart = rightOffset + KeyEntries.SORT_KEY_OFFSET;
-    return Arrays.compareUnsigned(
-        left,
-        leftStart,
-        leftStart + KeyEntries.getSortKeyLength(left, leftOffset),
-        right,
-        rightStart,
-        rightStart + KeyEntries.getSortKeyLength(right, rightOffset));
+  private void extractOrder(int count) {
+    for (int position = 0; position < count; position++) {
+      order[position] =
+          getEntryIndex(position) | ((int) (elements[position] >>> 32) & DUPLICATE_FLAG);
+    }
+  }
+
+  /** Sorts a range. If {@code isWindowEqual}, its keys are also equal in the window at depth. */
+  private void sortRange(int start, int end, int depth, boolean isWindowEqual) {
+    int varyingBits =
+        isWindowEqual ? 0 : prefixes.findVaryingBits(elements, start, end, indexBits, depth);
+    while (varyingBits == 0) {
+      depth += PrefixExtractor.WINDOW_BYTES;
+      if (entries.getSortKeyLength(getEntryIndex(start)) <= depth) {
+        markDuplicates(start, end);
+        return;
+      }
+      varyingBits = prefixes.findVaryingBits(elements, start, end, indexBits, depth);
+    }
+    int prefixBits = Math.min(varyingBits, Long.SIZE - 1 - indexBits);
+    prefixes.storePrefixes(elements, start, end, indexBits, depth, prefixBits);
+    radixSorter.sortRange(elements, start, end, indexBits, indexBits + prefixBits);
+    for (int position = start; position < end - 1; ) {
+      position = resolveTies(position, end, depth, prefixBits == varyingBits);
+    }
+  }
+
+  /** Sorts or queues the runs of ties that begin in one block; returns the position after them. */
+  private int resolveTies(int start, int end, int depth, boolean isWindowEqual) {
+    int blockEnd = Math.min(end - 1, start + PREFETCH_COUNT);
+    if (end - start > MAX_RECURSIVE_COUNT) {
+      prefetchTies(start, blockEnd);
+    }
+    int position = start;
+    while (position < blockEnd) {
+      int runStart = position++;
+      while (position < end && (elements[position] ^ elements[runStart]) >>> indexBits == 0) {
+        position++;
+      }
+      if (position - runStart > MAX_RECURSIVE_COUNT) {
+        pendingRanges.add(new Range(runStart, position, depth, isWindowEqual));
+      } else if (position - runStart > 1) {
+        sortRange(runStart, position, depth, isWindowEqual);
+      }
+    }
+    return position;
+  }
+
+  private void prefetchTies(int start, int end) {
+    int tiedCount = 0;
+    int tiesWithPrevious = 0;
+    for (int position = start; position < end; position++) {
+      long difference = (elements[position] ^ elements[position + 1]) >>> indexBits;
+      int tiesWithNext = (int) ((difference - 1) >>> 63);
+      tiedEntries[tiedCount] = getEntryIndex(position);
+      tiedCount += tiesWithPrevious | tiesWithNext;
+      tiesWithPrevious = tiesWithNext;
+    }
+    entries.prefetchEntries(tiedEntries, 0, tiedCount);
+  }
+
+  private void markDuplicates(int start, int end) {
+    for (int position = start + 1; position < end; position++) {
+      elements[position] |= Long.MIN_VALUE;
+    }
+  }
+
+  private int getEntryIndex(int position) {
+    return (int) elements[position] & ((1 << indexBits) - 1);
   }
 }

@@ -8,18 +8,26 @@ import java.util.Arrays;
 /**
  * Keeps every value, in emission order, with the index of its key entry. Once the entries are
  * sorted, one counting sort puts the values in order without comparing keys.
+ *
+ * <p>A value is represented by a 64-bit handle. Up to 7 bytes are stored in the handle itself, with
+ * their length in the top byte, so that reading them in sorted order needs no random access. Any
+ * other handle is negative and holds the length above an address in the arena.
  */
 final class ListAccumulator implements ValueAccumulator {
-  /** Holds each value as its length (int) and its bytes. */
+  private static final int MAX_INLINE_BYTES = 7;
+  private static final int INLINE_LENGTH_SHIFT = MAX_INLINE_BYTES * Byte.SIZE;
+
   private final PageArena arena;
-
   private final int maxValueCount;
-  private int[] addresses = new int[0];
+  private long[] handles = new long[0];
   private int[] entryIndexes = new int[0];
-  private int[] sortedAddresses = new int[0];
+  private long[] sortedHandles = new long[0];
 
-  /** For each entry, the position after its last value in {@link #sortedAddresses}. */
-  private int[] entryEnds = new int[0];
+  /** By entry index: the number of values, and later the next position in the sorted handles. */
+  private int[] entryCursors = new int[0];
+
+  /** By position in the sorted order of entries: the end of the entry's sorted handles. */
+  private int[] sortedEnds = new int[0];
 
   private int valueCount;
 
@@ -35,20 +43,24 @@ final class ListAccumulator implements ValueAccumulator {
 
   @Override
   public boolean reserveValue(RecordBatch batch, int recordIndex) {
-    if (valueCount == addresses.length && !tryGrowArrays()) {
+    if (valueCount == handles.length && !tryGrowArrays()) {
       return false;
     }
+    int offset = batch.getValueOffset(recordIndex);
     int length = batch.getValueLength(recordIndex);
-    int address = arena.allocateBytes(Integer.BYTES + length);
+    if (length <= MAX_INLINE_BYTES) {
+      handles[valueCount] =
+          ((long) length << INLINE_LENGTH_SHIFT)
+              | ByteArrays.getMaskedWord(batch.getBytes(), offset, length, 0);
+      return true;
+    }
+    int address = arena.allocateBytes(length);
     if (address == PageArena.NO_ADDRESS) {
       return false;
     }
-    byte[] page = arena.getPage(address);
-    int offset = PageArena.getOffset(address);
-    ByteArrays.setInt(page, offset, length);
-    System.arraycopy(
-        batch.getBytes(), batch.getValueOffset(recordIndex), page, offset + Integer.BYTES, length);
-    addresses[valueCount] = address;
+    ByteArrays.copyPadded(
+        batch.getBytes(), offset, arena.getPage(address), PageArena.getOffset(address), length);
+    handles[valueCount] = Long.MIN_VALUE | ((long) length << Integer.SIZE) | address;
     return true;
   }
 
@@ -68,11 +80,12 @@ final class ListAccumulator implements ValueAccumulator {
   @Override
   public BufferedRecords openRecords(KeyEntries entries, int[] order) {
     int entryCount = entries.getCount();
-    if (sortedAddresses.length < valueCount) {
-      sortedAddresses = new int[addresses.length];
+    if (sortedHandles.length < valueCount) {
+      sortedHandles = new long[Math.min(handles.length, valueCount + valueCount / 8)];
     }
-    if (entryEnds.length < entryCount) {
-      entryEnds = new int[order.length];
+    if (sortedEnds.length < entryCount) {
+      entryCursors = new int[order.length];
+      sortedEnds = new int[order.length];
     }
     countValues(entryCount);
     computeEntryStarts(order, entryCount);
@@ -87,9 +100,9 @@ final class ListAccumulator implements ValueAccumulator {
   }
 
   private void countValues(int entryCount) {
-    Arrays.fill(entryEnds, 0, entryCount, 0);
+    Arrays.fill(entryCursors, 0, entryCount, 0);
     for (int index = 0; index < valueCount; index++) {
-      entryEnds[entryIndexes[index]]++;
+      entryCursors[entryIndexes[index]]++;
     }
   }
 
@@ -97,15 +110,16 @@ final class ListAccumulator implements ValueAccumulator {
     int start = 0;
     for (int position = 0; position < entryCount; position++) {
       int entryIndex = order[position] & ~KeySorter.DUPLICATE_FLAG;
-      int count = entryEnds[entryIndex];
-      entryEnds[entryIndex] = start;
+      int count = entryCursors[entryIndex];
+      entryCursors[entryIndex] = start;
       start += count;
+      sortedEnds[position] = start;
     }
   }
 
   private void distributeValues() {
     for (int index = 0; index < valueCount; index++) {
-      sortedAddresses[entryEnds[entryIndexes[index]]++] = addresses[index];
+      sortedHandles[entryCursors[entryIndexes[index]]++] = handles[index];
     }
   }
 
@@ -113,15 +127,18 @@ final class ListAccumulator implements ValueAccumulator {
     if (valueCount == maxValueCount) {
       return false;
     }
-    int capacity = Math.min(maxValueCount, 2 * valueCount + 1024);
+    int capacity = Math.min(maxValueCount, valueCount + valueCount / 2 + 1024);
     entryIndexes = Arrays.copyOf(entryIndexes, capacity);
-    addresses = Arrays.copyOf(addresses, capacity);
+    handles = Arrays.copyOf(handles, capacity);
     return true;
   }
 
   private final class ListRecords extends BufferedRecords {
+    private final byte[] inlineValue = new byte[Long.BYTES + TaskMemory.PADDING_BYTES];
+    private final int[] prefetchAddresses = new int[PREFETCH_COUNT];
     private int position;
     private int end;
+    private int prefetchedValueEnd;
 
     ListRecords(KeyEntries entries, int[] order) {
       super(entries, order);
@@ -133,7 +150,7 @@ final class ListAccumulator implements ValueAccumulator {
       if (!nextGroup()) {
         return false;
       }
-      end = entryEnds[getEntryIndex(groupEnd - 1)];
+      end = sortedEnds[groupEnd - 1];
       return true;
     }
 
@@ -142,11 +159,32 @@ final class ListAccumulator implements ValueAccumulator {
       if (position == end) {
         return false;
       }
-      int address = sortedAddresses[position++];
-      valueBytes = arena.getPage(address);
-      valueLength = ByteArrays.getInt(valueBytes, PageArena.getOffset(address));
-      valueOffset = PageArena.getOffset(address) + Integer.BYTES;
+      long handle = sortedHandles[position];
+      if (handle >= 0) {
+        ByteArrays.setLong(inlineValue, 0, handle);
+        valueBytes = inlineValue;
+        valueOffset = 0;
+        valueLength = (int) (handle >>> INLINE_LENGTH_SHIFT);
+      } else {
+        if (position >= prefetchedValueEnd) {
+          prefetchValues();
+        }
+        valueBytes = arena.getPage((int) handle);
+        valueOffset = PageArena.getOffset((int) handle);
+        valueLength = (int) (handle >>> Integer.SIZE) & Integer.MAX_VALUE;
+      }
+      position++;
       return true;
+    }
+
+    private void prefetchValues() {
+      prefetchedValueEnd = Math.min(valueCount, position + PREFETCH_COUNT);
+      int addressCount = 0;
+      for (int index = position; index < prefetchedValueEnd; index++) {
+        prefetchAddresses[addressCount] = (int) sortedHandles[index];
+        addressCount += (int) (sortedHandles[index] >>> 63);
+      }
+      arena.prefetchRanges(prefetchAddresses, 0, addressCount);
     }
   }
 }

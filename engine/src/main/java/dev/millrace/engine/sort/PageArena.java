@@ -16,6 +16,11 @@ final class PageArena {
       Integer.numberOfTrailingZeros(TaskMemory.MAX_PAGE_BYTES) - ALIGNMENT_BITS;
   private static final int MAX_PAGE_COUNT = (1 << (Integer.SIZE - 1 - OFFSET_BITS)) - 1;
 
+  private static final int CACHE_LINE_BYTES = 64;
+
+  /** The hardware prefetcher takes over in longer ranges. */
+  private static final int MAX_PREFETCH_BYTES = 8 * CACHE_LINE_BYTES;
+
   private final TaskMemory memory;
   private final int pageBytes;
   private byte[][] pages = new byte[16][];
@@ -23,6 +28,11 @@ final class PageArena {
   private int pageCount;
   private int nextAddress;
   private int remainingBytes;
+  private long allocatedBytes;
+  private int allocationCount;
+
+  @SuppressWarnings("unused") // Written so that the JIT compiler keeps the prefetching loads.
+  private int prefetchedSum;
 
   PageArena(TaskMemory memory) {
     this.memory = memory;
@@ -43,6 +53,8 @@ final class PageArena {
    */
   int allocateBytes(int length) {
     int alignedLength = (length + (1 << ALIGNMENT_BITS) - 1) & -(1 << ALIGNMENT_BITS);
+    allocatedBytes += length;
+    allocationCount++;
     if (alignedLength > remainingBytes) {
       return allocateInNewPage(alignedLength);
     }
@@ -50,6 +62,37 @@ final class PageArena {
     nextAddress += alignedLength >>> ALIGNMENT_BITS;
     remainingBytes -= alignedLength;
     return address;
+  }
+
+  /**
+   * Loads the ranges at {@code addresses[start, end)} into the cache, assuming an average length.
+   * Java has no prefetch instruction, but the processor overlaps the misses of independent loads,
+   * which makes each more than ten times cheaper than one that the next instruction waits for.
+   */
+  void prefetchRanges(int[] addresses, int start, int end) {
+    int lastOffset = (int) Math.min(MAX_PREFETCH_BYTES, allocatedBytes / allocationCount) - 1;
+    for (int distance = 0; distance < lastOffset; distance += 2 * CACHE_LINE_BYTES) {
+      loadBytes(
+          addresses,
+          start,
+          end,
+          distance,
+          Math.min(lastOffset, distance + CACHE_LINE_BYTES),
+          Math.min(lastOffset, distance + 2 * CACHE_LINE_BYTES));
+    }
+  }
+
+  private void loadBytes(int[] addresses, int start, int end, int first, int second, int third) {
+    int sum = 0;
+    for (int index = start; index < end; index++) {
+      byte[] page = getPage(addresses[index]);
+      int offset = getOffset(addresses[index]);
+      int lastIndex = page.length - 1;
+      sum += page[Math.min(offset + first, lastIndex)];
+      sum += page[Math.min(offset + second, lastIndex)];
+      sum += page[Math.min(offset + third, lastIndex)];
+    }
+    prefetchedSum += sum;
   }
 
   /** Invalidates all addresses. */
@@ -65,6 +108,8 @@ final class PageArena {
     pages = new byte[pages.length][];
     pageCount = 0;
     remainingBytes = 0;
+    allocatedBytes = 0;
+    allocationCount = 0;
   }
 
   private int allocateInNewPage(int length) {

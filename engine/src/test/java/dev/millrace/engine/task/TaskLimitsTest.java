@@ -4,6 +4,7 @@ import static dev.millrace.engine.task.TaskFixture.deliverSegment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.millrace.engine.program.RecordSink;
 import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.program.TaskContext;
@@ -78,25 +79,24 @@ class TaskLimitsTest {
     var worker = new TaskFixture(directory, 64 << 20);
     List<Path> mergedFiles = new ArrayList<>();
     var program =
-        new ScriptedProgram(createNumberingProgram(1000, 2, 7).splits) {
+        new ScriptedProgram(createNumberingProgram(1, 1000, 7).splits, 0, true) {
           @Override
-          public void reduce(TaskContext context, SortedRecords input, RowSink output) {
+          public void combine(TaskContext context, SortedRecords input, RecordSink output) {
             try {
               mergedFiles.addAll(worker.listScratchFiles());
             } catch (IOException e) {
               throw new UncheckedIOException(e);
             }
-            super.reduce(context, input, output);
+            reduce(context, input, (_, _, _, _) -> {});
           }
         };
-    List<MapOutput> outputs = worker.runMaps(program);
-    // Without any free memory, every segment becomes a file.
+    // Without any free memory, every record becomes a spill.
     worker.memory.reserveBytes(worker.memory.getBudgetBytes());
 
-    worker.runReduce(program, 0, outputs);
+    worker.runMap(program, 0);
 
-    assertThat(mergedFiles).hasSizeBetween(2, 256);
-    assertNumbered(program, 2000, 7);
+    assertThat(mergedFiles).hasSize(256);
+    assertNumbered(program, 1000, 7);
   }
 
   @Test
