@@ -29,6 +29,10 @@ public final class Bytes {
   }
 
   private static long readLastWord(byte[] bytes, int index) {
+    int lastWordIndex = bytes.length - Long.BYTES;
+    if (lastWordIndex >= 0 && index < bytes.length) {
+      return readWord(bytes, lastWordIndex) >>> (8 * (index - lastWordIndex));
+    }
     long word = 0;
     for (int position = bytes.length - 1; position >= index; position--) {
       word = (word << 8) | (bytes[position] & 0xFF);
@@ -63,6 +67,21 @@ public final class Bytes {
       }
     }
     return end;
+  }
+
+  /**
+   * Like {@link #findByte}, but faster if {@code target} is absent: no branch depends on the data.
+   */
+  public static boolean containsByte(byte[] bytes, int start, int end, byte target) {
+    if (end - start < Long.BYTES) {
+      return findByte(bytes, start, end, target) < end;
+    }
+    int lastWordIndex = end - Long.BYTES;
+    long matches = matchByte(readWord(bytes, lastWordIndex), target);
+    for (int index = start; index < lastWordIndex; index += Long.BYTES) {
+      matches |= matchByte(readWord(bytes, index), target);
+    }
+    return matches != 0;
   }
 
   public static boolean contains(byte[] bytes, int start, int end, byte[] target) {

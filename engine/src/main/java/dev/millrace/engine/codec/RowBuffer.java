@@ -36,8 +36,8 @@ public final class RowBuffer {
    * @throws BrokenRowException if the text has a line feed, or a tab without {@code allowsTabs}
    */
   public void appendText(byte[] source, int start, int end, boolean allowsTabs, String name) {
-    boolean hasLineFeed = Bytes.findByte(source, start, end, (byte) '\n') < end;
-    if (hasLineFeed || (!allowsTabs && Bytes.findByte(source, start, end, (byte) '\t') < end)) {
+    boolean hasLineFeed = Bytes.containsByte(source, start, end, (byte) '\n');
+    if (hasLineFeed || (!allowsTabs && Bytes.containsByte(source, start, end, (byte) '\t'))) {
       throw new BrokenRowException(
           name
               + " contains a "
