@@ -17,7 +17,18 @@ public final class JsonObject {
 
   /** Indexes a range, or throws unless it holds exactly one JSON object (RFC 8259). */
   public static JsonObject parse(byte[] bytes, int start, int end) {
-    return new JsonParser(bytes, start, end).parseDocument();
+    return new JsonParser(bytes, start, end, null, 0).parseDocument();
+  }
+
+  /**
+   * Like {@link #parse}, for a line that is followed by its terminator.
+   *
+   * @param specialPositions from {@code firstIndex} on, the positions of all quotes, backslashes
+   *     and control characters of the line, up to and including its LF
+   */
+  public static JsonObject parseIndexedLine(
+      byte[] bytes, int start, int end, int[] specialPositions, int firstIndex) {
+    return new JsonParser(bytes, start, end, specialPositions, firstIndex).parseDocument();
   }
 
   /** Like {@link #findMember}, but throws for an absent or null member. */
@@ -36,8 +47,14 @@ public final class JsonObject {
    */
   public long findMember(String name) {
     int matchIndex = -1;
+    int asciiLength = isAscii(name) ? name.length() : -1;
     for (int index = 0; index < rangeCount; index += 2) {
-      if (matchesName(ranges[index], name)) {
+      long range = ranges[index];
+      boolean mayMatch =
+          ByteRange.getEnd(range) - ByteRange.getStart(range) == asciiLength
+              || asciiLength < 0
+              || ByteRange.isEscaped(range);
+      if (mayMatch && matchesName(range, name)) {
         if (matchIndex >= 0) {
           throw new IllegalArgumentException("JSON member \"" + name + "\" occurs more than once");
         }
@@ -55,5 +72,13 @@ public final class JsonObject {
       return Utf8.matchPrefix(unescaped, 0, unescaped.length, name) == unescaped.length;
     }
     return Utf8.matchPrefix(bytes, start, end, name) == end;
+  }
+
+  private static boolean isAscii(String name) {
+    int union = 0;
+    for (int index = 0; index < name.length(); index++) {
+      union |= name.charAt(index);
+    }
+    return union < 0x80;
   }
 }

@@ -1,6 +1,7 @@
 package dev.millrace.api.internal;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Checks the syntax of one JSON object and collects the ranges of its top-level members. */
 final class JsonParser {
@@ -9,14 +10,19 @@ final class JsonParser {
   private final byte[] bytes;
   private final int start;
   private final int end;
+  private final int @Nullable [] specialPositions;
+  private int specialIndex;
   private int position;
   private long[] ranges = new long[32];
   private int rangeCount;
 
-  JsonParser(byte[] bytes, int start, int end) {
+  JsonParser(
+      byte[] bytes, int start, int end, int @Nullable [] specialPositions, int specialIndex) {
     this.bytes = bytes;
     this.start = start;
     this.end = end;
+    this.specialPositions = specialPositions;
+    this.specialIndex = specialIndex;
     this.position = start;
   }
 
@@ -35,6 +41,9 @@ final class JsonParser {
       return;
     }
     do {
+      if (depth == 0 && specialPositions != null) {
+        parseCompactMembers(specialPositions);
+      }
       expectToken('"');
       long name = parseStringContent();
       expectToken(':');
@@ -44,6 +53,31 @@ final class JsonParser {
       }
     } while (acceptToken(','));
     expectToken('}');
+  }
+
+  /** Consumes members of the most common form, {@code "name":"value",}, without escapes. */
+  private void parseCompactMembers(int[] specials) {
+    int index = specialIndex;
+    int next = position;
+    while (index + 3 < specials.length && specials[index] == next && bytes[next] == '"') {
+      int nameEnd = specials[index + 1];
+      if (bytes[nameEnd] != '"' || bytes[nameEnd + 1] != ':') {
+        break;
+      }
+      int valueQuote = nameEnd + (bytes[nameEnd + 2] == ' ' ? 3 : 2);
+      if (bytes[valueQuote] != '"') {
+        break;
+      }
+      int valueEnd = specials[index + 3];
+      if (bytes[valueEnd] != '"' || bytes[valueEnd + 1] != ',') {
+        break;
+      }
+      addMember(ByteRange.of(next + 1, nameEnd), ByteRange.of(valueQuote + 1, valueEnd));
+      next = valueEnd + (bytes[valueEnd + 2] == ' ' ? 3 : 2);
+      index += 4;
+    }
+    specialIndex = index;
+    position = next;
   }
 
   private void parseArray(int depth) {
@@ -101,6 +135,16 @@ final class JsonParser {
 
   /** Returns the index of the next quote, backslash or control character, or {@code end}. */
   private int findSpecialByte(int from) {
+    if (specialPositions == null) {
+      return scanForSpecialByte(bytes, from, end);
+    }
+    while (specialPositions[specialIndex] < from) {
+      specialIndex++;
+    }
+    return Math.min(end, specialPositions[specialIndex++]);
+  }
+
+  private static int scanForSpecialByte(byte[] bytes, int from, int end) {
     for (int index = from; index < end; index += Long.BYTES) {
       long word = Bytes.readPaddedWord(bytes, index);
       long match =

@@ -36,6 +36,12 @@ final class ByteMatcher {
     copyWords(wordMasks, 0, masks, groupCount);
   }
 
+  /** Like {@link #matchBytes}, for quotes, backslashes and control characters. */
+  void matchJsonSpecials(long[] masks, int groupCount) {
+    matchJsonWords(words, groupCount * Long.BYTES, wordMasks);
+    copyWords(wordMasks, 0, masks, groupCount);
+  }
+
   boolean isAscii(int groupCount) {
     return collectHighBits(words, groupCount * Long.BYTES) == 0;
   }
@@ -54,6 +60,17 @@ final class ByteMatcher {
       long difference = words[index] ^ pattern;
       long nonZeroBytes = ((difference & ~Bytes.HIGH_BITS) + ~Bytes.HIGH_BITS) | difference;
       wordMasks[index] = (byte) (((~nonZeroBytes & Bytes.HIGH_BITS) * GATHER_HIGH_BITS) >>> 56);
+    }
+  }
+
+  private static void matchJsonWords(long[] words, int wordCount, byte[] wordMasks) {
+    for (int index = 0; index < wordCount; index++) {
+      long lowBits = words[index] & ~Bytes.HIGH_BITS;
+      // Flipping bit 1 moves the quote to 0x20, directly above the control characters.
+      long aboveQuote = (lowBits ^ (Bytes.LOW_BITS * 2)) + Bytes.LOW_BITS * (0x7F - 0x20);
+      long notBackslash = (lowBits ^ (Bytes.LOW_BITS * '\\')) + ~Bytes.HIGH_BITS;
+      long ordinary = (aboveQuote & notBackslash) | words[index];
+      wordMasks[index] = (byte) (((~ordinary & Bytes.HIGH_BITS) * GATHER_HIGH_BITS) >>> 56);
     }
   }
 

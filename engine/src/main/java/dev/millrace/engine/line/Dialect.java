@@ -7,6 +7,9 @@ final class Dialect {
   /** No fields are indexed. */
   static final int NONE = -1;
 
+  /** The quotes, backslashes and control characters are indexed, for the JSON parser. */
+  static final int JSON = -2;
+
   private static final int CSV_FLAG = 1 << Character.SIZE;
 
   private Dialect() {}

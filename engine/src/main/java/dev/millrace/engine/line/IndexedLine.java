@@ -127,8 +127,12 @@ final class IndexedLine implements Line {
   private JsonObject getJsonObject() {
     JsonObject parsed = jsonObject;
     if (parsed == null) {
-      block.file.requestedDialect = Dialect.NONE;
-      parsed = JsonObject.parse(block.bytes, getStart(), end);
+      block.file.requestedDialect = Dialect.JSON;
+      parsed =
+          block.dialect == Dialect.JSON
+              ? JsonObject.parseIndexedLine(
+                  block.bytes, getStart(), end, block.positions, firstSeparator + 1)
+              : JsonObject.parse(block.bytes, getStart(), end);
       jsonObject = parsed;
     }
     return parsed;

@@ -122,6 +122,10 @@ public final class LineScanner {
   }
 
   private Quoting matchDelimiters(int length, int dialect) {
+    if (dialect == Dialect.JSON) {
+      matcher.matchJsonSpecials(delimiters, Math.ceilDiv(length, Long.SIZE));
+      return Quoting.SIMPLE;
+    }
     matchRange(length, Dialect.getDelimiter(dialect), delimiters);
     if (!Dialect.isCsv(dialect)) {
       return Quoting.SIMPLE;

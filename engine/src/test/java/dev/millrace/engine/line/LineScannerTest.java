@@ -138,4 +138,28 @@ class LineScannerTest {
               .isEqualTo(describeOutcome(() -> line.getText().getCsvField(index)));
         });
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void jsonIndexAgreesWithScalarParser(boolean reusesBuffers) {
+    String document =
+        "{'a':'1','b': 'é! #', 'c':2,'d':'x\\'y','e':{'a':'3','f':''},'f':'4','g':'5'}"
+            .replace('\'', '"');
+    List<String> lines = new ArrayList<>();
+    for (int count = 0; count < 30_000; count++) {
+      int start = random.nextInt(document.length());
+      int end = random.nextInt(10) == 0 ? document.length() : start + random.nextInt(3);
+      String replacement =
+          List.of("", "\"", "\\", ",", ":", " ", "\t", "\0", "}").get(random.nextInt(9));
+      lines.add(new StringBuilder(document).replace(start, end, replacement).toString());
+    }
+    scanLines(
+        lines,
+        reusesBuffers,
+        line -> {
+          String name = Character.toString('a' + random.nextInt(8));
+          assertThat(describeOutcome(() -> line.findJsonField(name)))
+              .isEqualTo(describeOutcome(() -> line.getText().findJsonField(name)));
+        });
+  }
 }

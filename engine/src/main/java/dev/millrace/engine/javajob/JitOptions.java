@@ -1,0 +1,23 @@
+package dev.millrace.engine.javajob;
+
+import java.util.List;
+
+/** The inlining directives of a JVM that runs Java jobs (journal/job-code-generation.md). */
+public final class JitOptions {
+  private JitOptions() {}
+
+  public static List<String> getJvmOptions() {
+    return List.of(
+        "-XX:CompileCommand=quiet",
+        // C2 does not inline a method that it has already compiled to large code. A job's records
+        // and views would then be allocated or not, depending on the order of compilation.
+        "-XX:CompileCommand=inline,dev.millrace.engine.javajob.MapLoop*::emit",
+        "-XX:CompileCommand=inline,dev.millrace.engine.codec.GeneratedCodec*::*",
+        // These run once for each block or on slow paths. Inlining would only compile them again
+        // for each caller and each job.
+        "-XX:CompileCommand=dontinline,dev.millrace.engine.line.ByteMatcher::*",
+        "-XX:CompileCommand=dontinline,dev.millrace.engine.line.LineScanner::*",
+        "-XX:CompileCommand=dontinline,dev.millrace.engine.line.SeparatorIndex::*",
+        "-XX:CompileCommand=dontinline,dev.millrace.engine.line.LineBlock::scan*");
+  }
+}
