@@ -1,0 +1,32 @@
+# What the code assumes about HDFS, POSIX and NFS
+
+Read against the Hadoop 3.5.0 sources and excerpts of fsync(2), link(2), nfs(5) and the glibc manual on `rename`.
+No NFS server was available, so the NFS rows rest on the documentation alone.
+
+| Assumption | Finding | Consequence |
+|---|---|---|
+| `Rename.NONE` reports an existing target as `FileAlreadyExistsException` | **Wrong** for a directory onto a file: `FSDirRenameOp.validateOverwrite` throws a plain `IOException`. The contract test found it. | The commit would have been retried forever. Now classified as an existing path. |
+| What the NameNode shows is durable | **Wrong.** `FSNamesystem.renameTo` releases its lock before `logSync`. After a lost reply we could see a rename, report the commit, and lose it in a NameNode crash. | `syncDirectory` on HDFS was a no-op. It now makes one more edit (`setTimes`) and waits for its reply. |
+| A block without locations is lost | **Wrong** in safe mode: a located listing has no safe-mode check. A NameNode restart would have rerun committed reducers. | Such a listing counts as an outage while safe mode lasts. Tested. |
+| `close` makes data durable | Only with `SYNC_BLOCK`: `BlockReceiver` then syncs on the last packet before it acknowledges, and syncs the directory when it finalizes. | We set the flag. A further `hsync` would add a pipeline round trip and a NameNode call for nothing, so there is none. |
+| `close` implies the requested replicas | No, it succeeds with one DataNode. | `finish` polls for two replicas of every block. Tested. |
+| A located listing tells whether a file is open | Yes (`FSDirStatAndListingOp`). | Planning makes one call for each page of a directory and none for each file. |
+| `rename(2)` fails if the target exists | Not for an empty directory. | We check first. Only an empty directory created between the two calls is replaced, which loses no data, so `renameat2` was not worth a native call. |
+| `fsync` of a file covers its name | No. | Parents are synced too. |
+| A failed `link` had no effect | Not on NFS. | The log reads the index back and compares bytes; the commit looks at the source and the tombstone. |
+| `stat` is current | **Wrong** on NFS: attributes and absent names are cached for up to 60 s, so a changed input could pass its check. `open` always consults the server. | `findStatus` opens the path, or the parent of an absent path, before it trusts `stat`. |
+| Renaming a directory away fences its writers | Not on NFS, where the old name stays cached. | Batch 0 is deleted first, and a writer opens it after each append. |
+
+## HDFS client behavior
+
+Six DataNodes on one loaded machine (load 20 to 35), so only hints.
+
+- Publishing a 500-byte batch took 2.5 ms on ext4 and 59 to 69 ms on HDFS (medians). Writing and closing alone took 27 to 34 ms
+  with three replicas, and 38 to 40 ms with `SYNC_BLOCK`. I suspected a fixed 40 ms TCP delay; minima of 11 to 25 ms ruled that out.
+- With one DataNode stopped by SIGSTOP, five of eight plain writes took 11 to 21 s, and one of eight reads took 12 s. Our
+  socket timeout is 6 s instead of 60 s, but Hadoop adds a fixed 5 s for each node of a pipeline. Tasks have backup attempts
+  for that; the log has none, and every batch opens a new pipeline. Small files are therefore hedged: another copy starts after
+  150 ms. Twelve batches in the same conditions took 66 to 987 ms.
+- Keeping batches in extended attributes would avoid DataNodes altogether. It was not built: it needs a second format for large batches.
+- The legacy short-circuit reader cost 0.29 CPU s/GiB with checksums. It is on by default and falls back to TCP by itself.
+- The first `hdfs:` call in a process took 1.3 to 2.0 s, so Hadoop classes load only when such a path is used.
