@@ -150,7 +150,7 @@ final class SimulatedWorker {
         startQueuedAttempts();
       }
       case CANCEL_ATTEMPT -> cancelAttempt(message.getCancelAttempt().getAttempt());
-      case LOCATION_HINT -> {}
+      case LOCATION_HINT -> requestLocations(message.getLocationHint().getJob());
       case LOCATION_DELTA -> {
         JobKey job = message.getLocationDelta().getJob();
         if (!getLocations(job).applyDelta(message.getLocationDelta())) {

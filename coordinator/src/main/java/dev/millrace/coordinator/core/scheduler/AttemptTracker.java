@@ -88,13 +88,12 @@ final class AttemptTracker {
       start.addAllSplit(job.ledger.getPlan().getSplits(task.index).getRangesList());
       attempt.cold = attempt.participant.finishedMapCount < worker.slotCount;
     } else {
-      job.locations.sendChanges(outbox, attempt.participant);
       attempt.cold = attempt.participant.finishedReduceCount < worker.slotCount;
     }
-    outbox.sendMessage(worker.connectionId, CoordinatorMessage.newBuilder().setStartAttempt(start));
     countStart(attempt);
     task.backupRequested = false;
     addRunningAttempt(attempt);
+    outbox.sendMessage(worker.connectionId, CoordinatorMessage.newBuilder().setStartAttempt(start));
   }
 
   /** Tracks an attempt that a registration lists, as running. */
@@ -178,7 +177,7 @@ final class AttemptTracker {
     if (attempt.job.fetchingReducers.remove(attempt)) {
       attempt.failingSources = null;
       if (--attempt.participant.fetchingReducerCount == 0) {
-        attempt.job.locations.subscribers.remove(attempt.participant);
+        attempt.job.locations.removeSubscriber(attempt.participant);
       }
       queue.markChanged(attempt.job);
     }
@@ -199,8 +198,9 @@ final class AttemptTracker {
     workers.reindexLoad(attempt.worker);
     if (task.stage.kind == TaskKind.REDUCE) {
       attempt.job.fetchingReducers.add(attempt);
-      attempt.participant.fetchingReducerCount++;
-      attempt.job.locations.subscribers.add(attempt.participant);
+      if (attempt.participant.fetchingReducerCount++ == 0) {
+        attempt.job.locations.addSubscriber(outbox, attempt.participant);
+      }
     }
     refreshTask(task);
   }

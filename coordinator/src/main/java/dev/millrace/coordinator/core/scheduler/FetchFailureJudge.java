@@ -84,7 +84,7 @@ final class FetchFailureJudge {
 
   private int computeQuorum(Job job) {
     return Math.clamp(
-        Math.min(job.locations.subscribers.size(), workers.getWorkerCount() - 1),
+        Math.min(job.locations.getSubscriberCount(), workers.getWorkerCount() - 1),
         MIN_QUORUM,
         QUORUM);
   }

@@ -81,7 +81,7 @@ final class Job {
     this.sequence = sequence;
     maps = new Stage(this, ledger, TaskKind.MAP);
     reduces = new Stage(this, ledger, TaskKind.REDUCE);
-    locations = new LocationList(ledger.getKey());
+    locations = new LocationList(ledger.getKey(), reduces.tasks.size());
     timeline = new Timeline(ledger);
   }
 

@@ -5,37 +5,70 @@ import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.LocationDelta;
+import dev.millrace.protocol.message.LocationHint;
 import dev.millrace.protocol.message.LocationRequest;
 import dev.millrace.protocol.message.ShuffleSource;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** A job's append-only list of map output locations, and its delivery to reducers' workers. */
+/**
+ * A job's append-only list of map output locations, and its delivery to reducers' workers.
+ *
+ * <p>Short deltas go to every subscriber directly. Long ones go only to the roots of a tree of
+ * subscribers, and every other subscriber gets a hint to copy them from its parent.
+ */
 final class LocationList {
   private static final int MAX_DELTA_ENTRIES = 50_000;
-  private static final int MAX_DELTAS_PER_MILLI = 5;
+  private static final int MAX_MESSAGES_PER_MILLI = 5;
+  private static final int FAN_OUT = 16;
+
+  // A delta is short if it has few entries, or if its copies for all reducers have few in total.
+  private static final int SHORT_DELTA_ENTRIES = 64;
+  private static final int SHORT_DELTA_TOTAL_ENTRIES = 250_000;
 
   private record Entry(AttemptId attempt, int sourceIndex) {}
 
   /** Subscribers at the same position are sent the same message instance. */
   private record Position(int sourceCount, int entryCount) {}
 
-  /** Participants that run a reducer which is still fetching. */
-  final Set<Participant> subscribers = new LinkedHashSet<>();
+  /** Participants that run a reducer which is still fetching, in the tree's breadth-first order. */
+  private final List<Participant> subscribers = new ArrayList<>();
 
   private final JobKey job;
+  private final int maxDirectEntries;
   private final List<ShuffleSource> sources = new ArrayList<>();
   private final List<Entry> entries = new ArrayList<>();
+  private final Map<Position, LocationDelta> cachedDeltas = new HashMap<>();
   private boolean fetchEagerly;
   private boolean changed;
   private long lastBroadcastMillis;
 
-  LocationList(JobKey job) {
+  LocationList(JobKey job, int reducerCount) {
     this.job = job;
+    maxDirectEntries =
+        Math.max(SHORT_DELTA_ENTRIES, SHORT_DELTA_TOTAL_ENTRIES / Math.max(1, reducerCount));
+  }
+
+  int getSubscriberCount() {
+    return subscribers.size();
+  }
+
+  /** Adds a subscriber, and sends it the list at least as far as its parent has been sent it. */
+  void addSubscriber(Outbox outbox, Participant subscriber) {
+    subscriber.subscriberIndex = subscribers.size();
+    subscribers.add(subscriber);
+    sendChanges(outbox, subscriber);
+  }
+
+  void removeSubscriber(Participant subscriber) {
+    Participant last = subscribers.removeLast();
+    if (!last.equals(subscriber)) {
+      last.subscriberIndex = subscriber.subscriberIndex;
+      subscribers.set(last.subscriberIndex, last);
+    }
   }
 
   void appendLocation(Attempt output) {
@@ -45,43 +78,85 @@ final class LocationList {
       sources.add(holder.worker.source);
     }
     entries.add(new Entry(output.id, holder.sourceIndex));
-    changed = true;
+    markChanged();
   }
 
   void appendLoss(Attempt output) {
     entries.add(new Entry(output.id, -1));
-    changed = true;
+    markChanged();
   }
 
   /** Tells reducers to stop deferring small fetches. */
   void enableEagerFetch() {
-    changed |= !fetchEagerly;
-    fetchEagerly = true;
+    if (!fetchEagerly) {
+      fetchEagerly = true;
+      markChanged();
+    }
   }
 
   /** Sends changes to all subscribers; unless {@code urgent}, at a bounded message rate. */
   void broadcastChanges(Outbox outbox, long nowMillis, boolean urgent) {
     if (changed
         && (urgent
-            || nowMillis - lastBroadcastMillis >= subscribers.size() / MAX_DELTAS_PER_MILLI)) {
+            || nowMillis - lastBroadcastMillis >= subscribers.size() / MAX_MESSAGES_PER_MILLI)) {
       changed = false;
       lastBroadcastMillis = nowMillis;
-      Map<Position, LocationDelta> deltas = new HashMap<>();
-      subscribers.forEach(subscriber -> sendChanges(outbox, subscriber, deltas));
+      subscribers.forEach(subscriber -> sendChanges(outbox, subscriber));
     }
   }
 
-  /** Brings one worker's copy up to date. */
-  void sendChanges(Outbox outbox, Participant subscriber) {
-    sendChanges(outbox, subscriber, new HashMap<>());
+  /** Sends the list directly, from the position at which a worker found a gap. */
+  void answerRequest(Outbox outbox, Participant subscriber, LocationRequest request) {
+    subscriber.sentSourceCount = Math.clamp(request.getFirstSourceIndex(), 0, sources.size());
+    subscriber.sentEntryCount = Math.clamp(request.getFirstEntryIndex(), 0, entries.size());
+    subscriber.sentFetchEagerly = false;
+    sendDeltas(outbox, subscriber);
   }
 
-  private void sendChanges(
-      Outbox outbox, Participant subscriber, Map<Position, LocationDelta> deltas) {
+  private void markChanged() {
+    changed = true;
+    cachedDeltas.clear();
+  }
+
+  private void sendChanges(Outbox outbox, Participant subscriber) {
+    Participant parent = findParent(subscriber);
+    if (parent == null || entries.size() - subscriber.sentEntryCount <= maxDirectEntries) {
+      sendDeltas(outbox, subscriber);
+    } else if (parent.sentEntryCount > subscriber.sentEntryCount) {
+      // What the parent lacks too is a pending change, which the next broadcast delivers.
+      subscriber.sentSourceCount = parent.sentSourceCount;
+      subscriber.sentEntryCount = parent.sentEntryCount;
+      subscriber.sentFetchEagerly = parent.sentFetchEagerly;
+      outbox.sendMessage(
+          subscriber.worker.connectionId,
+          CoordinatorMessage.newBuilder()
+              .setLocationHint(
+                  LocationHint.newBuilder()
+                      .setJob(job)
+                      .setSourceCount(parent.sentSourceCount)
+                      .setEntryCount(parent.sentEntryCount)
+                      .setFetchEagerly(parent.sentFetchEagerly)
+                      .setPeer(parent.worker.source)));
+    }
+  }
+
+  /** Returns the subscriber's nearest healthy ancestor, or null if that is the coordinator. */
+  private @Nullable Participant findParent(Participant subscriber) {
+    for (int index = subscriber.subscriberIndex / FAN_OUT - 1;
+        index >= 0;
+        index = index / FAN_OUT - 1) {
+      if (subscribers.get(index).worker.isHealthy()) {
+        return subscribers.get(index);
+      }
+    }
+    return null;
+  }
+
+  private void sendDeltas(Outbox outbox, Participant subscriber) {
     while (subscriber.sentEntryCount < entries.size()
         || subscriber.sentFetchEagerly != fetchEagerly) {
       LocationDelta delta =
-          deltas.computeIfAbsent(
+          cachedDeltas.computeIfAbsent(
               new Position(subscriber.sentSourceCount, subscriber.sentEntryCount),
               this::buildDelta);
       outbox.sendMessage(
@@ -90,14 +165,6 @@ final class LocationList {
       subscriber.sentEntryCount += delta.getMapIndexesCount();
       subscriber.sentFetchEagerly = fetchEagerly;
     }
-  }
-
-  /** Sends the list again from the position at which a worker found a gap. */
-  void answerRequest(Outbox outbox, Participant subscriber, LocationRequest request) {
-    subscriber.sentSourceCount = Math.clamp(request.getFirstSourceIndex(), 0, sources.size());
-    subscriber.sentEntryCount = Math.clamp(request.getFirstEntryIndex(), 0, entries.size());
-    subscriber.sentFetchEagerly = false;
-    sendChanges(outbox, subscriber);
   }
 
   private LocationDelta buildDelta(Position from) {

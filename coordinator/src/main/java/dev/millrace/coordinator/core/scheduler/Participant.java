@@ -17,6 +17,8 @@ final class Participant {
   /** This worker's index in the job's source list, or -1. */
   int sourceIndex = -1;
 
+  // Its position in the tree of LocationList, and how much of the list it has been sent.
+  int subscriberIndex;
   int sentSourceCount;
   int sentEntryCount;
   boolean sentFetchEagerly;

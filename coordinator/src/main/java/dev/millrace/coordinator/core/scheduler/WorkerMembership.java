@@ -13,7 +13,6 @@ import dev.millrace.protocol.message.Refused;
 import dev.millrace.protocol.message.Register;
 import dev.millrace.protocol.message.Registered;
 import dev.millrace.protocol.message.RemoveJob;
-import dev.millrace.protocol.message.TaskKind;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -194,8 +193,6 @@ final class WorkerMembership {
           "The attempt was cancelled before its worker reconnected");
     } else if (!task.needsResult() || attempt.job.ledger.isComplete()) {
       attempts.cancelAttempt(attempt, AttemptState.CANCELLED, "Another attempt finished first");
-    } else if (task.stage.kind == TaskKind.REDUCE) {
-      attempt.job.locations.sendChanges(outbox, attempt.participant);
     }
   }
 

@@ -165,10 +165,12 @@ final class ModelAttempt {
     ModelWorker.Locations locations = worker.getLocations(id.getJob());
     for (; seenEntryCount < locations.entries.size(); seenEntryCount++) {
       ModelWorker.Location location = locations.entries.get(seenEntryCount);
-      queuedFetches
-          .computeIfAbsent(location.source(), _ -> new Fetch())
-          .maps
-          .add(location.attempt());
+      if (location.source() != null) {
+        queuedFetches
+            .computeIfAbsent(location.source(), _ -> new Fetch())
+            .maps
+            .add(location.attempt());
+      }
     }
     long stalledCount =
         fetches.values().stream()

@@ -11,6 +11,7 @@ import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.Heartbeat;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.LocationDelta;
+import dev.millrace.protocol.message.LocationHint;
 import dev.millrace.protocol.message.OutputLost;
 import dev.millrace.protocol.message.Register;
 import dev.millrace.protocol.message.WorkerMessage;
@@ -29,14 +30,19 @@ import org.jspecify.annotations.Nullable;
 
 /** A worker that follows the control protocol and spends virtual time on its attempts. */
 public final class ModelWorker {
-  record Location(AttemptId attempt, ModelWorker source) {}
+  record Location(AttemptId attempt, @Nullable ModelWorker source) {}
 
   /** The worker's copy of a job's location list. */
   static final class Locations {
     final List<Location> entries = new ArrayList<>();
     private final List<ModelWorker> sources = new ArrayList<>();
     private final Map<Integer, AttemptId> currentAttempts = new HashMap<>();
-    private int receivedEntryCount;
+
+    void addEntry(Location entry) {
+      entries.add(entry);
+      currentAttempts.put(
+          entry.attempt().getTaskIndex(), entry.source() == null ? null : entry.attempt());
+    }
 
     boolean isCurrent(AttemptId attempt) {
       return attempt.equals(currentAttempts.get(attempt.getTaskIndex()));
@@ -51,6 +57,9 @@ public final class ModelWorker {
 
   /** A paused worker keeps its connection open, and neither works nor sends. */
   public boolean paused;
+
+  /** The location entries that came from the coordinator and not from a peer. */
+  public int directLocationCount;
 
   private final ModelCluster cluster;
   private final int slotCount;
@@ -114,7 +123,7 @@ public final class ModelWorker {
     inbox.add(message);
   }
 
-  void sendMessage(WorkerMessage.Builder message) {
+  public void sendMessage(WorkerMessage.Builder message) {
     cluster.postEvent(new Event.MessageReceived(connectionId, message.build()));
   }
 
@@ -156,7 +165,7 @@ public final class ModelWorker {
         endAttempt(attempt, attempt.buildOutcome());
       }
     }
-    while (!inbox.isEmpty()) {
+    while (!inbox.isEmpty() && !isAwaitingPeer(inbox.element())) {
       handleMessage(inbox.remove());
     }
     if (cluster.getNowMillis() >= nextHeartbeatMillis) {
@@ -204,6 +213,7 @@ public final class ModelWorker {
         attempts.add(new ModelAttempt(cluster, this, attempt, warmJobs.add(attempt.getJob())));
       }
       case CANCEL_ATTEMPT -> cancelAttempts(message.getCancelAttempt().getAttempt()::equals);
+      case LOCATION_HINT -> applyHint(message.getLocationHint());
       case LOCATION_DELTA -> applyDelta(message.getLocationDelta());
       case REMOVE_JOB -> {
         JobKey job = message.getRemoveJob().getJob();
@@ -215,28 +225,41 @@ public final class ModelWorker {
     }
   }
 
+  private boolean isAwaitingPeer(CoordinatorMessage message) {
+    return message.hasLocationHint()
+        && getPeerLocations(message.getLocationHint()).entries.size()
+            < message.getLocationHint().getEntryCount();
+  }
+
+  private Locations getPeerLocations(LocationHint hint) {
+    return cluster.getWorker(hint.getPeer().getWorkerId()).getLocations(hint.getJob());
+  }
+
+  private void applyHint(LocationHint hint) {
+    Locations list = getLocations(hint.getJob());
+    Locations peer = getPeerLocations(hint);
+    list.sources.addAll(peer.sources.subList(list.sources.size(), hint.getSourceCount()));
+    peer.entries.subList(list.entries.size(), hint.getEntryCount()).forEach(list::addEntry);
+  }
+
   private void applyDelta(LocationDelta delta) {
     Locations list = getLocations(delta.getJob());
     assertThat(delta.getFirstSourceIndex()).isEqualTo(list.sources.size());
-    assertThat(delta.getFirstEntryIndex()).isEqualTo(list.receivedEntryCount);
+    assertThat(delta.getFirstEntryIndex()).isEqualTo(list.entries.size());
     delta
         .getSourcesList()
         .forEach(source -> list.sources.add(cluster.getWorker(source.getWorkerId())));
-    list.receivedEntryCount += delta.getMapIndexesCount();
+    directLocationCount += delta.getMapIndexesCount();
     for (int row = 0; row < delta.getMapIndexesCount(); row++) {
-      int mapIndex = delta.getMapIndexes(row);
-      list.currentAttempts.remove(mapIndex);
-      if (delta.getSourceIndexes(row) >= 0) {
-        AttemptId attempt =
-            AttemptId.newBuilder()
-                .setJob(delta.getJob())
-                .setTaskIndex(mapIndex)
-                .setEpoch(delta.getAttemptEpochs(row))
-                .setNumber(delta.getAttemptNumbers(row))
-                .build();
-        list.currentAttempts.put(mapIndex, attempt);
-        list.entries.add(new Location(attempt, list.sources.get(delta.getSourceIndexes(row))));
-      }
+      AttemptId attempt =
+          AttemptId.newBuilder()
+              .setJob(delta.getJob())
+              .setTaskIndex(delta.getMapIndexes(row))
+              .setEpoch(delta.getAttemptEpochs(row))
+              .setNumber(delta.getAttemptNumbers(row))
+              .build();
+      int sourceIndex = delta.getSourceIndexes(row);
+      list.addEntry(new Location(attempt, sourceIndex < 0 ? null : list.sources.get(sourceIndex)));
     }
   }
 
