@@ -4,6 +4,7 @@ import dev.millrace.bench.compare.ClusterCommand;
 import dev.millrace.bench.compare.CompareCommand;
 import dev.millrace.bench.coordinator.FailoverCommand;
 import dev.millrace.bench.coordinator.SchedulerCommand;
+import dev.millrace.bench.program.ProgramCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -16,6 +17,7 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     subcommands = {
       CompareCommand.class,
+      ProgramCommand.class,
       ClusterCommand.class,
       SchedulerCommand.class,
       FailoverCommand.class,
