@@ -6,6 +6,7 @@ import dev.millrace.coordinator.core.event.StorageOperation;
 import dev.millrace.coordinator.core.event.StorageResult;
 import dev.millrace.coordinator.core.model.ModelCluster;
 import dev.millrace.coordinator.core.model.ModelJob;
+import dev.millrace.coordinator.core.model.ModelWorker;
 import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.AttemptId;
@@ -42,6 +43,16 @@ class RetryTest {
     failAttempts(cause, (_, id) -> id.getTaskIndex() == 3 && id.getNumber() < 6);
 
     assertThat(cluster.awaitCommit(job).attempts().failed()).isEqualTo(6);
+  }
+
+  @Test
+  void aTaskThatFailedEverywhereStillRunsOnTheLastWorker() {
+    job.request.setMaxAttempts(5);
+    failAttempts(FailureCause.USER_CODE, (_, id) -> id.getTaskIndex() == 3 && id.getNumber() < 4);
+    cluster.runUntil(() -> cluster.getStatus(job).attempts().failed() == 4);
+    cluster.workers.stream().skip(1).forEach(ModelWorker::killProcess);
+
+    assertThat(cluster.awaitCommit(job).attempts().failed()).isEqualTo(4);
   }
 
   @Test

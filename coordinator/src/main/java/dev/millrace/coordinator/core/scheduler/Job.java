@@ -55,8 +55,8 @@ final class Job {
   /** Since when the job has had a task to start and has started none. */
   long blockedSinceMillis;
 
-  /** Since when it has had a map to start and has started none beside its input. */
-  long localityWaitSinceMillis;
+  /** When it first declined a slot after its last start beside its input, or -1. */
+  long localityWaitSinceMillis = -1;
 
   /** When the first of the currently waiting reducers could have started, or -1. */
   long reducersWaitingSinceMillis = -1;

@@ -176,7 +176,7 @@ final class JobQueue {
     int stageRank = earlyDemand ? earlyRank : rank;
     if (previous == null || previous.demandRank() == NO_RANK) {
       job.blockedSinceMillis = clock.getActiveMillis();
-      job.localityWaitSinceMillis = job.blockedSinceMillis;
+      job.localityWaitSinceMillis = -1;
     }
     Share share =
         shares.computeIfAbsent(

@@ -100,8 +100,9 @@ final class Placement {
             stage.pending.all.getFirst().inputBytes / REMOTE_READ_BYTES_PER_MILLI,
             MAX_LOCALITY_WAIT_MILLIS);
     long backlogMillis = typicalMillis * stage.pending.size() / Math.max(1, stage.running.size());
-    return nowMillis - stage.job.localityWaitSinceMillis >= penaltyMillis
-        || backlogMillis > penaltyMillis + typicalMillis;
+    long waitedMillis =
+        stage.job.localityWaitSinceMillis < 0 ? 0 : nowMillis - stage.job.localityWaitSinceMillis;
+    return waitedMillis >= penaltyMillis || backlogMillis > penaltyMillis + typicalMillis;
   }
 
   private @Nullable Match findLocalMatch() {

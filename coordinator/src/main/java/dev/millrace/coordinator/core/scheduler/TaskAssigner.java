@@ -58,6 +58,9 @@ final class TaskAssigner {
       }
       boolean slotsRemain =
           !workers.idle.getHosts().isEmpty() || queue.hasAttemptsBelow(entry.demandRank());
+      if (slotsRemain && entry.job().localityWaitSinceMillis < 0) {
+        entry.job().localityWaitSinceMillis = clock.getActiveMillis();
+      }
       if (!exhaustive && (!slotsRemain || skippedJobs.size() == MAX_SKIPPED_JOBS)) {
         break;
       }
@@ -98,7 +101,7 @@ final class TaskAssigner {
       job.anchor = match.worker();
     }
     if (match.task().hosts.contains(match.worker().host)) {
-      job.localityWaitSinceMillis = clock.getActiveMillis();
+      job.localityWaitSinceMillis = -1;
     }
     // A starved job goes on preempting until it has half of its fair share.
     if (preemption == null || !preemption.forFairShare()) {

@@ -11,13 +11,14 @@ import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 /**
- * Prints the submit-to-commit times of a 100-worker job under seeded faults, in virtual time. Run
- * it before and after a change to a scheduling policy. With the arguments WORKLOAD FAULTS SEED it
- * prints one run's attempts.
+ * Prints the submit-to-commit times of a 100-worker job under seeded faults, in virtual time. It
+ * runs only when it is named with {@code -Dtest}. With {@code -Dtimeline=WORKLOAD,FAULTS,SEED} it
+ * prints one run's attempts instead.
  */
-public final class FaultExperiment {
+class FaultExperiment {
   private static final int WORKER_COUNT = 100;
   private static final int SEED_COUNT = 20;
   private static final int SLOWDOWN = 10;
@@ -36,9 +37,9 @@ public final class FaultExperiment {
     SLOW_AND_FROZEN
   }
 
-  private FaultExperiment() {}
-
-  public static void main(String[] arguments) {
+  @Test
+  void printJobTimes() {
+    String[] arguments = System.getProperty("timeline", "").split(",", -1);
     if (arguments.length == 3) {
       runJob(
           Workload.valueOf(arguments[0]),
