@@ -110,7 +110,7 @@ public final class HadoopJobs extends Configured implements Tool {
   public int run(String[] args) throws Exception {
     if (args.length != 4) {
       System.err.println(
-          "usage: HadoopJobs [-Dname=value ...] rollup|regroup INPUT_DIRECTORY OUTPUT_DIRECTORY"
+          "usage: HadoopJobs [-Dname=value ...] rollup|regroup|pipe-rollup INPUT_DIRECTORY OUTPUT_DIRECTORY"
               + " PARTITION_COUNT");
       return 2;
     }
@@ -126,6 +126,11 @@ public final class HadoopJobs extends Configured implements Tool {
       }
       case "regroup" -> {
         job.setMapperClass(RegroupMapper.class);
+        job.setOutputValueClass(Text.class);
+      }
+      case "pipe-rollup" -> {
+        job.setMapperClass(PipeTasks.ScriptMapper.class);
+        job.setReducerClass(PipeTasks.ScriptReducer.class);
         job.setOutputValueClass(Text.class);
       }
       default -> throw new IllegalArgumentException("unknown job: " + args[0]);

@@ -1,6 +1,7 @@
 package dev.millrace.engine.input;
 
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import dev.millrace.engine.gzip.GzipStream;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.StorageException;
 import java.io.BufferedInputStream;
@@ -9,33 +10,24 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Locale;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
-import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
 
 /**
  * The content of all members or frames of a compressed file. Truncation, a wrong checksum and
  * trailing bytes are errors.
  */
 final class DecompressedBytes extends InputStream {
-  private static final int BUFFER_BYTES = 128 * 1024;
-
   private final InputFile file;
   private final InputStream decoder;
 
   DecompressedBytes(InputFile file, InputStream stored) throws IOException {
     this.file = file;
-    var buffered = new BufferedInputStream(stored, Math.clamp(file.length(), 1, BUFFER_BYTES));
     try {
       decoder =
           switch (file.getCompression()) {
-            case NONE -> buffered;
-            // The JDK's GZIPInputStream silently stops at a damaged or truncated member header.
-            case GZIP ->
-                GzipCompressorInputStream.builder()
-                    .setInputStream(buffered)
-                    .setDecompressConcatenated(true)
-                    .get();
-            case ZSTANDARD -> new ZstdInputStreamNoFinalizer(buffered);
-            case BZIP2 -> new BZip2CompressorInputStream(buffered, true);
+            case NONE -> stored;
+            case GZIP -> new GzipStream(stored);
+            case ZSTANDARD -> new ZstdInputStreamNoFinalizer(stored);
+            case BZIP2 -> new BZip2CompressorInputStream(new BufferedInputStream(stored), true);
           };
     } catch (IOException | RuntimeException e) {
       throw translateException(file, e);
