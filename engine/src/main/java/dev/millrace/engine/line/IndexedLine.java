@@ -47,7 +47,7 @@ final class IndexedLine implements Line {
 
   @Override
   public Text getField(char delimiter, String name) {
-    return getField(delimiter, block.file.getColumnIndex(Dialect.ofDelimited(delimiter), name));
+    return getField(delimiter, getColumnIndex(Dialect.ofDelimited(delimiter), name));
   }
 
   @Override
@@ -67,14 +67,7 @@ final class IndexedLine implements Line {
 
   @Override
   public int getFieldCount() {
-    if (block.dialect == Dialect.ofDelimited('\t')) {
-      return indexedFieldCount;
-    }
-    int fieldCount = 1;
-    for (int index = getStart(); index < end; index++) {
-      fieldCount += block.bytes[index] == '\t' ? 1 : 0;
-    }
-    return fieldCount;
+    return countFields(Dialect.ofDelimited('\t'));
   }
 
   @Override
@@ -89,7 +82,8 @@ final class IndexedLine implements Line {
 
   @Override
   public Text getCsvField(char delimiter, String name) {
-    return getCsvField(delimiter, block.file.getColumnIndex(Dialect.ofCsv(delimiter), name));
+    block.file.isCsv = true;
+    return getCsvField(delimiter, getColumnIndex(Dialect.ofCsv(delimiter), name));
   }
 
   @Override
@@ -156,6 +150,16 @@ final class IndexedLine implements Line {
   @Override
   public String toString() {
     return getText().toString();
+  }
+
+  private int getColumnIndex(int dialect, String name) {
+    return block.file.getColumnIndex(dialect, name, countFields(dialect));
+  }
+
+  private int countFields(int dialect) {
+    return block.dialect == dialect
+        ? indexedFieldCount
+        : block.scanFieldCount(getStart(), end, dialect);
   }
 
   private boolean isIndexed(int dialect, int index) {

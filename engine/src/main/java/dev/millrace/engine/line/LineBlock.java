@@ -102,6 +102,18 @@ public final class LineBlock {
     return checkUtf8(range);
   }
 
+  int scanFieldCount(int start, int end, int fieldDialect) {
+    char delimiter = Dialect.getDelimiter(fieldDialect);
+    if (Dialect.isCsv(fieldDialect)) {
+      return CsvFields.findFields(bytes, start, end, delimiter).length;
+    }
+    int fieldCount = 1;
+    for (int index = start; index < end; index++) {
+      fieldCount += bytes[index] == delimiter ? 1 : 0;
+    }
+    return fieldCount;
+  }
+
   /** Returns {@code range}, or throws if its content is not valid UTF-8. */
   long checkUtf8(long range) {
     if (!isValidUtf8) {

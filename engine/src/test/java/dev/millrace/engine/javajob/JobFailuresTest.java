@@ -280,4 +280,34 @@ class JobFailuresTest {
       }
     }
   }
+
+  static class NamedFields implements SumJob<Void, Long> {
+    @Override
+    public void map(Line line, Emitter<Void, Long> output) {
+      Text cost =
+          line.getInputPath().endsWith(".csv") ? line.getCsvField("cost") : line.getField("cost");
+      output.emit(null, cost.parseLong());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10_000})
+  void namedAccessRefusesALineThatDoesNotMatchTheHeader(int validLineCount) {
+    String valid = "name, cost\n" + "a,1\n".repeat(validLineCount);
+    assertThat(
+            new JobTester(NamedFields.class)
+                .enableHeader()
+                .addInputFile("a.csv", valid)
+                .runJob()
+                .getRows())
+        .containsExactly(Integer.toString(validLineCount));
+    String shifted = valid + "a,1,200";
+    Map.of("a.csv", shifted, "a.tsv", shifted.replace(',', '\t'))
+        .forEach(
+            (name, content) ->
+                assertThatThrownBy(
+                        new JobTester(NamedFields.class).enableHeader().addInputFile(name, content)
+                            ::runJob)
+                    .hasMessageContaining("field count is 3 but the header's is 2"));
+  }
 }
