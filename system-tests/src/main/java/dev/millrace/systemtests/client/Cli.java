@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -26,6 +27,9 @@ public final class Cli {
           .toAbsolutePath()
           .normalize();
 
+  private static final String UNUSED_HOME =
+      System.getProperty("java.io.tmpdir") + "/millrace-home-" + UUID.randomUUID();
+
   private Cli() {}
 
   /** Runs a command to its end. Collections are flattened; other arguments become strings. */
@@ -40,7 +44,11 @@ public final class Cli {
             flattenArguments(DISTRIBUTION.resolve("bin/millrace"), Arrays.asList(arguments)));
     builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
     // A test must never reach the cluster that the user has configured.
-    builder.environment().keySet().removeIf(name -> name.startsWith("MILLRACE_"));
+    builder
+        .environment()
+        .keySet()
+        .removeIf(name -> name.startsWith("MILLRACE_") && !name.equals("MILLRACE_AOT"));
+    builder.environment().put("HOME", UNUSED_HOME);
     return builder;
   }
 

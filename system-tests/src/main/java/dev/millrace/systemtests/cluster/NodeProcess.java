@@ -39,6 +39,11 @@ public final class NodeProcess implements AutoCloseable {
     return current != null && current.isAlive();
   }
 
+  boolean hasPid(long pid) {
+    Process current = process;
+    return current != null && current.pid() == pid;
+  }
+
   void requireAlive() {
     if (!isAlive()) {
       throw new IllegalStateException(id + " exited; see " + logFile);

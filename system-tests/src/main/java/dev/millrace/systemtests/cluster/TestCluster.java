@@ -142,12 +142,13 @@ public final class TestCluster implements AutoCloseable {
 
   /** Returns the worker that owns the live executor process {@code pid}. */
   public Optional<WorkerNode> findWorkerOfExecutor(long pid) {
-    return workers.stream()
-        .filter(
-            worker ->
-                worker.getProcess().listProcesses().stream()
-                    .anyMatch(process -> process.pid() == pid))
-        .findFirst();
+    return ProcessHandle.of(pid)
+        .flatMap(ProcessHandle::parent)
+        .flatMap(
+            parent ->
+                workers.stream()
+                    .filter(worker -> worker.getProcess().hasPid(parent.pid()))
+                    .findFirst());
   }
 
   /** Returns the gates through which every shuffle response passes. */

@@ -39,6 +39,16 @@ public final class FaultInjector {
     random = new Random(seed);
   }
 
+  /** Injects the fault, or throws if no job reaches {@code phase} before the timeout. */
+  public ActiveFault injectFault(FaultKind kind, Phase phase) throws IOException {
+    long deadlineNanos = System.nanoTime() + Polling.TIMEOUT.toNanos();
+    Optional<ActiveFault> fault;
+    do {
+      fault = tryInject(kind, phase);
+    } while (fault.isEmpty() && System.nanoTime() - deadlineNanos < 0);
+    return fault.orElseThrow(() -> new IllegalStateException("No job reached the phase " + phase));
+  }
+
   /** Injects nothing if there is no leader, or if no job reaches {@code phase} within 5 s. */
   public Optional<ActiveFault> tryInject(FaultKind kind, Phase phase) throws IOException {
     ClusterMetrics metrics = cluster.getClient().findMetrics().orElse(null);

@@ -39,6 +39,8 @@ public final class SharedStorage implements AutoCloseable {
   private final FileSystem fileSystem;
 
   SharedStorage(String baseUri) throws IOException {
+    // The client logs a stack trace for each replica that it skips on a killed DataNode.
+    System.setProperty("org.slf4j.simpleLogger.log.org.apache.hadoop", "error");
     this.baseUri = baseUri;
     Configuration configuration = new Configuration();
     configuration.set("fs.file.impl", RawLocalFileSystem.class.getName()); // Lists .crc files too.

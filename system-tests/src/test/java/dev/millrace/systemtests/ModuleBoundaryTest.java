@@ -1,0 +1,139 @@
+package dev.millrace.systemtests;
+
+import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import java.io.ObjectInputStream;
+import java.io.ObjectOutputStream;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ModuleBoundaryTest {
+  private static final String CORE = "dev.millrace.coordinator.core..";
+  private static final Pattern IMPURE_MEMBER =
+      Pattern.compile(
+          String.join(
+              "|",
+              "java\\.lang\\.System\\.(?!arraycopy).*",
+              "java\\.lang\\.(Thread|Runtime|ProcessBuilder)\\..*",
+              "java\\.lang\\.Math\\.random.*",
+              "java\\.time\\.(Clock\\.|\\w+\\.now\\().*",
+              "java\\.util\\.UUID\\.randomUUID.*",
+              "java\\.util\\.(Splittable)?Random\\.<init>\\(\\)"));
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
+          .importPackages("dev.millrace");
+
+  @ParameterizedTest(name = "{0} uses only {1}")
+  @CsvSource({
+    "api, api",
+    "storage, storage",
+    "protocol, protocol",
+    "engine, engine api storage",
+    "coordinator, coordinator protocol storage",
+    "worker, worker engine protocol api storage",
+    "cli, cli coordinator worker engine protocol api storage",
+    "systemtests.jobs, systemtests.jobs api",
+    "systemtests, systemtests api protocol coordinator.core.view coordinator.http.api",
+  })
+  void dependenciesPointOneWay(String module, String allowedModules) {
+    String[] allowedPackages =
+        Stream.of(allowedModules.split(" "))
+            .map(name -> "dev.millrace." + name + "..")
+            .toArray(String[]::new);
+
+    noClasses()
+        .that()
+        .resideInAPackage("dev.millrace." + module + "..")
+        .should()
+        .dependOnClassesThat(
+            resideInAPackage("dev.millrace..").and(resideOutsideOfPackages(allowedPackages)))
+        .check(CLASSES);
+  }
+
+  @Test
+  void coordinatorCoreDoesNoIo() {
+    classes()
+        .that()
+        .resideInAPackage(CORE)
+        .should()
+        .onlyDependOnClassesThat()
+        .resideInAnyPackage(
+            CORE,
+            "dev.millrace.protocol",
+            "dev.millrace.protocol.log",
+            "dev.millrace.protocol.message",
+            "dev.millrace.storage",
+            "com.google.protobuf",
+            "org.jspecify..",
+            "java.lang..",
+            "java.math",
+            "java.time",
+            "java.util",
+            "java.util.function",
+            "java.util.random",
+            "java.util.regex",
+            "java.util.stream")
+        .check(CLASSES);
+    noClasses()
+        .that()
+        .resideInAPackage(CORE)
+        .should()
+        .accessTargetWhere(
+            describe(
+                "it is in storage, and not the pure formatPartName",
+                access ->
+                    access.getTargetOwner().getPackageName().equals("dev.millrace.storage")
+                        && !access.getName().equals("formatPartName")))
+        .check(CLASSES);
+  }
+
+  @Test
+  void coordinatorCoreReadsNoClockAndNoUnseededRandomness() {
+    noClasses()
+        .that()
+        .resideInAPackage(CORE)
+        .should()
+        .accessTargetWhere(
+            describe(
+                "it is impure",
+                access -> IMPURE_MEMBER.matcher(access.getTarget().getFullName()).matches()))
+        .check(CLASSES);
+  }
+
+  @Test
+  void sequentialRunnerSharesNoSortSpillMergeOrShuffleCode() {
+    noClasses()
+        .that()
+        .resideInAPackage("dev.millrace.cli.sequential..")
+        .should()
+        .transitivelyDependOnClassesThat()
+        .resideInAnyPackage(
+            "dev.millrace.engine.sort..",
+            "dev.millrace.engine.segment..",
+            "dev.millrace.engine.merge..",
+            "dev.millrace.engine.scratch..",
+            "dev.millrace.engine.task..",
+            "dev.millrace.worker..")
+        .check(CLASSES);
+  }
+
+  @Test
+  void nothingUsesJavaSerialization() {
+    noClasses()
+        .should()
+        .dependOnClassesThat()
+        .belongToAnyOf(ObjectInputStream.class, ObjectOutputStream.class)
+        .check(CLASSES);
+  }
+}
