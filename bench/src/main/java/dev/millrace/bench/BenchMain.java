@@ -4,6 +4,8 @@ import dev.millrace.bench.compare.ClusterCommand;
 import dev.millrace.bench.compare.CompareCommand;
 import dev.millrace.bench.coordinator.FailoverCommand;
 import dev.millrace.bench.coordinator.SchedulerCommand;
+import dev.millrace.bench.faults.FaultsCommand;
+import dev.millrace.bench.faults.NightCommand;
 import dev.millrace.bench.program.ProgramCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -19,6 +21,8 @@ import picocli.CommandLine.ScopeType;
       CompareCommand.class,
       ProgramCommand.class,
       ClusterCommand.class,
+      FaultsCommand.class,
+      NightCommand.class,
       SchedulerCommand.class,
       FailoverCommand.class,
     })

@@ -11,7 +11,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 
 /** Computes a workload's answer from the generator, without any engine. */
-final class ExpectedOutput {
+public final class ExpectedOutput {
   private static final int USER_FIELD_INDEX = 6;
 
   private ExpectedOutput() {}
@@ -22,7 +22,7 @@ final class ExpectedOutput {
         : ExpectedTotals.computeSummary(dataset);
   }
 
-  private static RowSummary summarizeRegroup(Dataset dataset) {
+  public static RowSummary summarizeRegroup(Dataset dataset) {
     var generator = new EventGenerator(dataset);
     Set<Long> userIds = ConcurrentHashMap.newKeySet();
     var checksum = new LongAdder();
