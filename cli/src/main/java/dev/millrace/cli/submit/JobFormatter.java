@@ -16,13 +16,17 @@ import dev.millrace.coordinator.core.view.JobSummary;
 import dev.millrace.coordinator.core.view.PartitionView;
 import dev.millrace.coordinator.core.view.TaskCounts;
 import dev.millrace.protocol.message.TaskKind;
+import java.util.Comparator;
 import java.util.Locale;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Formats a job's status as text. */
 public final class JobFormatter {
+  private static final int MAX_PHASE_COUNT = 5;
+
   private JobFormatter() {}
 
   /** Returns the closing summary of a committed job. */
@@ -105,10 +109,15 @@ public final class JobFormatter {
     }
     table.addRow("Tasks", formatAttempts(status.summary(), status.attempts()));
     if (!status.phaseMillis().isEmpty()) {
-      table.addRow("Task time", formatTimes(status.phaseMillis()));
+      table.addRow(
+          "Task time",
+          formatTimes(
+              status.phaseMillis().entrySet().stream()
+                  .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
+                  .limit(MAX_PHASE_COUNT)));
     }
     if (!status.milestoneMillis().isEmpty()) {
-      table.addRow("Timeline", formatTimes(status.milestoneMillis()));
+      table.addRow("Timeline", formatTimes(status.milestoneMillis().entrySet().stream()));
     }
     if (status.skewedPartition() != null) {
       table.addRow("Skew", formatSkew(status.skewedPartition()));
@@ -141,10 +150,10 @@ public final class JobFormatter {
     }
   }
 
-  private static String formatTimes(Map<String, Long> millisByName) {
-    var text = new StringJoiner(", ");
-    millisByName.forEach((name, millis) -> text.add(name + " " + formatDuration(millis)));
-    return text.toString();
+  private static String formatTimes(Stream<Map.Entry<String, Long>> namedMillis) {
+    return namedMillis
+        .map(entry -> entry.getKey() + " " + formatDuration(entry.getValue()))
+        .collect(Collectors.joining(", "));
   }
 
   private static String formatSkew(PartitionView partition) {

@@ -1,5 +1,7 @@
 package dev.millrace.coordinator.http.api;
 
+import static java.util.Objects.requireNonNull;
+
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,4 +9,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param leaderUrl with {@link ErrorCode#NOT_LEADER}, the last known leader
  */
-public record ApiError(ErrorCode code, String message, @Nullable String leaderUrl) {}
+public record ApiError(ErrorCode code, String message, @Nullable String leaderUrl) {
+  /** Makes parsing fail for the JSON error of another server, such as a proxy. */
+  public ApiError {
+    requireNonNull(code);
+    requireNonNull(message);
+  }
+}

@@ -86,7 +86,7 @@ export function createJobPage(jobId, caller) {
     updateChildren(
       details,
       sections.createErrors(job),
-      createElement("div.columns", sections.createCounters(job), sections.createInputFiles(report)),
+      createElement("div.columns", sections.createCounters(job), sections.createFileList(report)),
     );
     logs = newLogs;
     renderLogs();

@@ -26,7 +26,6 @@ export function createHeading(job, actions) {
     `priority ${job.priority}`,
     `submitted ${formatTime(job.submitEpochMillis)}`,
     job.deadlineEpochMillis && `deadline ${formatTime(job.deadlineEpochMillis)}`,
-    job.outputUri,
   ];
   return [
     createElement(
@@ -77,7 +76,11 @@ export function createStatistics(job) {
     ? `ended ${formatTime(endEpochMillis)}`
     : estimatedEndEpochMillis && `ends about ${formatTime(estimatedEndEpochMillis)}`;
   const createTasks = (label, tasks) =>
-    createStatistic(label, formatTasks(tasks), `${formatCount(tasks.running)} running`);
+    createStatistic(
+      label,
+      formatTasks(tasks),
+      isActive(job) ? `${formatCount(tasks.running)} running` : "finished",
+    );
   const createVolume = (label, bytes, records) =>
     createStatistic(label, formatBytes(bytes), `${formatCount(records)} records`);
   return createElement(
@@ -114,16 +117,16 @@ export function createReconciliation({ status, reconciliation: totals }) {
 }
 
 export function createPhaseTimes(job) {
+  const longestFirst = Object.entries(job.phaseMillis).sort(
+    (first, second) => second[1] - first[1],
+  );
   const totalMillis = Object.values(job.phaseMillis).reduce((sum, millis) => sum + millis, 0);
   const columns = [
     ["Phase", ([name]) => name],
     ["Share", ([, millis]) => createMeter(millis / totalMillis)],
     ["All tasks", ([, millis]) => formatDuration(millis), "numeric"],
   ];
-  return createCard(
-    "Task time",
-    createTable(columns, Object.entries(job.phaseMillis), "No task has finished."),
-  );
+  return createCard("Task time", createTable(columns, longestFirst, "No task has finished.", 5));
 }
 
 export function createCounters(job) {
@@ -137,13 +140,17 @@ export function createCounters(job) {
   );
 }
 
-export function createInputFiles({ inputFiles, skippedInputUris }) {
+export function createFileList({ status, inputFiles, skippedInputUris }) {
   const columns = [
-    ["File", (file) => file.uri],
+    ["Input file", (file) => file.uri],
     ["Size", (file) => (file.skipped ? "skipped" : formatBytes(file.length)), "numeric"],
   ];
   const rows = [...inputFiles, ...skippedInputUris.map((uri) => ({ uri, skipped: true }))];
-  return createCard("Input files", createTable(columns, rows, "None.", 8));
+  return createCard(
+    "Files",
+    createElement("div", "Output: ", createElement("code", status.outputUri)),
+    createTable(columns, rows, "None.", 8),
+  );
 }
 
 export function createErrors(job) {

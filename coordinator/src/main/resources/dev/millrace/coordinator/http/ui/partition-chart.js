@@ -2,7 +2,7 @@ import { Chart, getColor } from "./chart.js";
 import { createCard, createElement } from "./components.js";
 import { formatBytes, formatCount } from "./format.js";
 
-const HEIGHT = 130;
+const HEIGHT = 190;
 const MIN_COLUMN_WIDTH = 2;
 
 const getSize = (partition) => partition.shuffleBytes || partition.outputBytes;

@@ -1,0 +1,131 @@
+package dev.millrace.cli.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import dev.millrace.cli.support.CommandException;
+import dev.millrace.cli.support.ExitCode;
+import dev.millrace.coordinator.http.api.ApiError;
+import dev.millrace.coordinator.http.api.ErrorCode;
+import dev.millrace.coordinator.http.api.Json;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Runs the client against scripted coordinators on loopback. */
+@Timeout(120)
+class ApiClientTest {
+  private static final Duration LONG_TIMEOUT = Duration.ofMinutes(1);
+
+  private final List<HttpServer> servers = new ArrayList<>();
+
+  @AfterEach
+  void stopServers() {
+    servers.forEach(server -> server.stop(0));
+  }
+
+  @Test
+  void followsStandbyToLeader() throws IOException {
+    URI leader = startServer(exchange -> sendJson(exchange, 200, List.of()));
+    URI standby =
+        startServer(
+            exchange ->
+                sendJson(
+                    exchange,
+                    503,
+                    new ApiError(ErrorCode.NOT_LEADER, "standby", leader.toString())));
+
+    assertThat(createClient(LONG_TIMEOUT, standby).listJobs()).isEmpty();
+  }
+
+  @Test
+  void skipsCoordinatorThatAcceptsButNeverAnswers() throws IOException {
+    URI leader = startServer(exchange -> sendJson(exchange, 200, List.of()));
+
+    assertThat(createClient(LONG_TIMEOUT, startServer(_ -> {}), leader).listJobs()).isEmpty();
+  }
+
+  @Test
+  void repeatsRequestAfterTruncatedReplyAndUnavailableStorage() throws IOException {
+    var requestCount = new AtomicInteger();
+    URI url =
+        startServer(
+            exchange -> {
+              boolean isProbe = exchange.getRequestURI().getPath().startsWith("/health");
+              switch (isProbe ? 0 : requestCount.incrementAndGet()) {
+                case 1 -> {
+                  exchange.sendResponseHeaders(200, 100);
+                  exchange.getResponseBody().write('[');
+                  exchange.getResponseBody().flush();
+                  throw new IOException("closes the connection");
+                }
+                case 2 ->
+                    sendJson(exchange, 503, new ApiError(ErrorCode.UNAVAILABLE, "storage", null));
+                default -> sendJson(exchange, 200, List.of());
+              }
+            });
+
+    assertThat(createClient(LONG_TIMEOUT, url).listJobs()).isEmpty();
+    assertThat(requestCount).hasValue(3);
+  }
+
+  @Test
+  void doesNotRepeatRefusedRequest() throws IOException {
+    var requestCount = new AtomicInteger();
+    URI url =
+        startServer(
+            exchange ->
+                sendJson(
+                    exchange,
+                    409,
+                    new ApiError(
+                        ErrorCode.CONFLICT, "request " + requestCount.incrementAndGet(), null)));
+
+    assertThatThrownBy(() -> createClient(LONG_TIMEOUT, url).cancelJob("a"))
+        .isInstanceOf(RequestRefusedException.class)
+        .hasMessage("request 1");
+  }
+
+  @Test
+  void reportsUnknownOutcomeWithoutLeader() throws IOException {
+    URI url =
+        startServer(exchange -> sendJson(exchange, 502, Map.of("error", "a proxy's own format")));
+
+    assertThatThrownBy(() -> createClient(Duration.ofMillis(50), url).awaitJob("a", 1))
+        .isInstanceOfSatisfying(
+            CommandException.class,
+            e -> assertThat(e.getExitCode()).isEqualTo(ExitCode.UNKNOWN_OUTCOME));
+  }
+
+  private URI startServer(HttpHandler handler) throws IOException {
+    var server =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", handler);
+    servers.add(server);
+    server.start();
+    return URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+  }
+
+  private static ApiClient createClient(Duration retryTimeout, URI... urls) {
+    return new ApiClient(new ClusterAddress(List.of(urls), "token", null), retryTimeout);
+  }
+
+  private static void sendJson(HttpExchange exchange, int status, Object body) throws IOException {
+    try (exchange) {
+      exchange.sendResponseHeaders(status, 0);
+      exchange.getResponseBody().write(Json.formatBytes(body));
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package dev.millrace.systemtests.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.millrace.systemtests.SharedCluster;
+import dev.millrace.systemtests.client.Cli;
+import dev.millrace.systemtests.client.CommandResult;
+import dev.millrace.systemtests.support.Polling;
+import dev.millrace.systemtests.support.Processes;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LocalClusterIT {
+  @TempDir private Path directory;
+
+  @Test
+  void restartsOnlyDeadNodesAndFollowsNewLeader() throws Exception {
+    try (var cluster = new StartedCluster(directory.resolve("cluster"))) {
+      JsonNode before = cluster.startNodes("--workers", 2, "--coordinators", 2);
+      for (String name : List.of("admin.token", "cluster.secret")) {
+        assertThat(Files.getPosixFilePermissions(cluster.directory().resolve("keys/" + name)))
+            .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+      }
+      var job = new GatedJob(directory, "failover");
+      List<Object> arguments = job.createArguments();
+      var run =
+          CompletableFuture.supplyAsync(
+              () -> cluster.runCommand(arguments), Thread::startVirtualThread);
+      job.waitUntilStarted();
+
+      int leaderIndex = before.at("/coordinators/0/leader").asBoolean() ? 0 : 1;
+      killNode(before.get("coordinators").get(leaderIndex));
+      killNode(before.at("/workers/0"));
+      job.openGate();
+
+      run.get().requireSuccess();
+      assertThat(cluster.runClusterCommand("status").at("/workers/0/alive").asBoolean()).isFalse();
+      JsonNode after = cluster.startNodes();
+      assertThat(after.findValuesAsText("url")).isEqualTo(before.findValuesAsText("url"));
+      assertThat(after.findValuesAsText("alive")).containsExactly("true", "true", "true", "true");
+      assertThat(after.findValuesAsText("pid"))
+          .filteredOn(before.findValuesAsText("pid")::contains)
+          .hasSize(2);
+    }
+    assertThat(StartedCluster.findProcesses(directory)).isEmpty();
+  }
+
+  @Test
+  void reportsUnknownOutcomeWhileCoordinatorIsDownAndThenResumes() throws Exception {
+    try (var cluster = new StartedCluster(directory.resolve("cluster"))) {
+      JsonNode status = cluster.startNodes("--workers", 1);
+      var job = new GatedJob(directory, "resumed");
+      assertThat(cluster.runCommand(job.createArguments(), "--detach").stdout())
+          .isEqualTo("resumed\n");
+      killNode(status.at("/coordinators/0"));
+
+      CommandResult unknown = cluster.runCommand("wait", job.id(), "--retry-timeout", "1s");
+      assertThat(unknown.exitCode()).isEqualTo(3);
+      assertThat(unknown.stderr()).contains("the outcome of job resumed is unknown");
+
+      cluster.runClusterCommand("stop");
+      job.openGate();
+      cluster.startNodes();
+      cluster.runCommand("wait", job.id()).requireSuccess();
+    }
+  }
+
+  @Test
+  void sparesProcessThatReusesPidAndFilesOfOthers() throws Exception {
+    var cluster = new StartedCluster(directory);
+    killNode(cluster.startNodes("--workers", 0).at("/coordinators/0"));
+    Files.writeString(directory.resolve("notes.txt"), "not the cluster's");
+    Process bystander = new ProcessBuilder("sleep", "600").start();
+    try {
+      Files.writeString(directory.resolve("nodes/coordinator-0/pid"), bystander.pid() + "\n");
+
+      cluster.runClusterCommand("stop", "--delete");
+
+      assertThat(bystander.isAlive()).isTrue();
+      assertThat(SharedCluster.listNames(directory)).containsExactly("notes.txt");
+    } finally {
+      bystander.destroy();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"TERM", "KILL"})
+  void removesTemporaryClusterAfterSignal(String signal) throws Exception {
+    var job = new GatedJob(directory, "interrupted");
+    Path temporaryDirectory = Files.createDirectory(directory.resolve("tmp"));
+    ProcessBuilder builder = Cli.buildProcess(job.createArguments());
+    builder.environment().put("TMPDIR", temporaryDirectory.toString());
+    builder.environment().put("HOME", directory.toString());
+    Process client = builder.start();
+    job.waitUntilStarted();
+
+    Processes.sendSignal(signal, List.of(client.toHandle()));
+
+    Polling.waitUntil(
+        "the cluster's directory is deleted",
+        () -> temporaryDirectory.toFile().list((_, name) -> name.contains("cluster")).length == 0);
+    Polling.waitUntil(
+        "all processes have ended", () -> StartedCluster.findProcesses(directory).isEmpty());
+    assertThat(job.getOutputDirectory().getParent()).isEmptyDirectory();
+  }
+
+  private static void killNode(JsonNode node) {
+    ProcessHandle.of(node.get("pid").asLong()).orElseThrow().destroyForcibly();
+  }
+}
