@@ -91,7 +91,7 @@ public final class WorkerServer implements AutoCloseable {
     daemon.sendHeartbeats();
   }
 
-  /** Stops the executors and releases the port and the data directory. Map outputs stay on disk. */
+  /** Kills the executors and releases the port and the data directory. Map outputs stay on disk. */
   @Override
   public void close() {
     daemon.close();

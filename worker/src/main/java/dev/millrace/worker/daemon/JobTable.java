@@ -22,6 +22,9 @@ import dev.millrace.worker.shuffle.server.ShuffleServer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,6 +38,8 @@ import org.slf4j.LoggerFactory;
 final class JobTable {
   private static final Logger LOG = LoggerFactory.getLogger(JobTable.class);
 
+  private static final long SHORT_ATTEMPT_MILLIS = 20;
+
   private final Object lock;
   private final DataDirectory disk;
   private final ArtifactCache artifactCache;
@@ -44,6 +49,9 @@ final class JobTable {
   private final boolean isOffLoopback;
   private final Map<JobKey, LocalJob> jobs = new ConcurrentHashMap<>();
   private int leaderEpoch;
+
+  /** What short attempts left until the next heartbeat, so that each does not wake a thread. */
+  private final List<Runnable> deferredDiskWork = new ArrayList<>();
 
   /** Runs inventory writes and deletions in order. */
   private final Executor diskThread;
@@ -144,20 +152,34 @@ final class JobTable {
     AttemptId attempt = ended.getAttempt();
     ByteString record = ended.hasResult() ? addFinishedAttempt(job, ended) : null;
     link.send(WorkerMessage.newBuilder().setAttemptEnded(ended));
-    diskThread.execute(
+    deferredDiskWork.add(
         () -> {
           if (record == null) {
             LocalFiles.deleteRecursively(job.paths.getMapOutputFile(attempt));
           } else if (job.hasMapOutput(attempt)) {
             appendToInventory(job, record);
           }
-          LocalFiles.deleteRecursively(job.paths.getScratchDirectory(attempt));
+          Path scratchDirectory = job.paths.getScratchDirectory(attempt);
+          if (Files.exists(scratchDirectory)) {
+            LocalFiles.deleteRecursively(scratchDirectory);
+          }
         });
+    if (record == null || ended.getElapsedMillis() >= SHORT_ATTEMPT_MILLIS) {
+      startDeferredDiskWork();
+    }
     if (ended.getFailure().getCause() == FailureCause.WORKER_FAULT) {
       job.isPrepared = false; // The fault may have damaged the job's files.
     }
     job.activeAttemptCount--;
     deleteIfUnused(job);
+  }
+
+  void startDeferredDiskWork() {
+    if (!deferredDiskWork.isEmpty()) {
+      List<Runnable> batch = List.copyOf(deferredDiskWork);
+      deferredDiskWork.clear();
+      diskThread.execute(() -> batch.forEach(Runnable::run));
+    }
   }
 
   void discardFinishedAttempt(AttemptId attempt) {
@@ -221,6 +243,7 @@ final class JobTable {
 
   private void deleteIfUnused(LocalJob job) {
     if (job.isRemoved && job.activeAttemptCount == 0 && job.preparation == null) {
+      startDeferredDiskWork();
       diskThread.execute(
           () -> {
             shuffleServer.removeJob(job.getKey());

@@ -16,7 +16,6 @@ import dev.millrace.worker.process.ExecutorProcess;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -199,13 +198,9 @@ final class Slot {
     }
   }
 
-  /** Stops the executor for good. The result completes when it has exited. */
-  CompletableFuture<Void> close() {
+  void close() {
     closed = true;
-    if (state != State.READY || attempt != null) {
-      killExecutor();
-    }
-    return executor.requestExit();
+    killExecutor();
   }
 
   private @Nullable AttemptFailure findTimeout(LocalAttempt current) {

@@ -17,10 +17,10 @@ import dev.millrace.protocol.message.WorkerMessage;
 import dev.millrace.protocol.security.ClusterKeys;
 import dev.millrace.worker.disk.DataDirectory;
 import dev.millrace.worker.process.ExecutorLauncher;
+import dev.millrace.worker.process.HeapTrimmer;
 import dev.millrace.worker.shuffle.server.ShuffleServer;
 import java.io.IOException;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class WorkerDaemon implements AutoCloseable {
   private static final int DEFAULT_HEARTBEAT_INTERVAL_MILLIS = 200;
   private static final int HEARTBEATS_PER_MAINTENANCE = 5;
+  private static final long HEAP_SLACK_BYTES = 16L << 20;
 
   private final Register identity;
   private final DataDirectory disk;
@@ -48,6 +49,7 @@ public final class WorkerDaemon implements AutoCloseable {
           new LinkedBlockingQueue<>(),
           Thread.ofPlatform().daemon().name("disk").factory(),
           new ThreadPoolExecutor.DiscardPolicy());
+  private final HeapTrimmer heapTrimmer = new HeapTrimmer(HEAP_SLACK_BYTES);
   private final JobTable jobs;
   private final AttemptQueue attempts;
   private final LocationRelay locationRelay;
@@ -104,6 +106,7 @@ public final class WorkerDaemon implements AutoCloseable {
             () -> {
               freeDiskBytes = disk.getFreeBytes();
               shuffleServer.closeIdleConnections();
+              heapTrimmer.collectIfGrown();
             });
       }
     }
@@ -111,13 +114,12 @@ public final class WorkerDaemon implements AutoCloseable {
 
   @Override
   public void close() {
-    List<CompletableFuture<Void>> exits;
     synchronized (this) {
       closed = true;
       link.close();
-      exits = attempts.getSlots().stream().map(Slot::close).toList();
+      jobs.startDeferredDiskWork();
+      attempts.getSlots().forEach(Slot::close);
     }
-    exits.forEach(CompletableFuture::join);
     diskThread.close();
   }
 
@@ -131,6 +133,7 @@ public final class WorkerDaemon implements AutoCloseable {
       }
     }
     link.sendHeartbeat(heartbeat.build());
+    jobs.startDeferredDiskWork();
   }
 
   private void startAttempt(StartAttempt start) {

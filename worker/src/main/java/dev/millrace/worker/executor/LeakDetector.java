@@ -36,12 +36,9 @@ final class LeakDetector {
     return Optional.empty();
   }
 
-  /** Runs a full collection. Call it only after releasing the engine's buffers. */
-  Optional<String> findLeakedMemory() {
-    Runtime runtime = Runtime.getRuntime();
-    runtime.gc();
-    long usedBytes = runtime.totalMemory() - runtime.freeMemory();
-    return usedBytes > runtime.maxMemory() / 4 + (16 << 20)
+  /** Judges the live heap, measured after the engine's buffers were released. */
+  Optional<String> findLeakedMemory(long usedBytes) {
+    return usedBytes > Runtime.getRuntime().maxMemory() / 4 + (16 << 20)
         ? Optional.of("jobs left " + ByteSizes.formatBytes(usedBytes) + " on its heap")
         : Optional.empty();
   }

@@ -16,6 +16,8 @@ import dev.millrace.storage.Storage;
 import dev.millrace.worker.disk.JobPaths;
 import dev.millrace.worker.disk.LocalFiles;
 import dev.millrace.worker.process.BoundedOutput;
+import dev.millrace.worker.process.ExecutorJvmOptions;
+import dev.millrace.worker.process.HeapTrimmer;
 import dev.millrace.worker.shuffle.ShuffleLimits;
 import dev.millrace.worker.shuffle.client.ConnectionPool;
 import java.io.PrintStream;
@@ -30,6 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs attempts and unloads ended jobs, in order, on the one thread that calls user code. */
 final class TaskThread {
   private static final long HEAP_RESERVE_BYTES = 256L << 20;
+  private static final long HEAP_SLACK_BYTES = 16L << 20;
 
   private final ExecutorSettings settings;
   private final Consumer<ExecutorReport> reports;
@@ -43,6 +46,7 @@ final class TaskThread {
   private final ChildProcesses children = new ChildProcesses();
   private final LeakDetector leakDetector = new LeakDetector(threadGroup);
   private final AttemptMonitor monitor;
+  private final HeapTrimmer heapTrimmer;
   private TaskMemory memory;
   private boolean hasRunSinceCleanup;
   private volatile @Nullable RunningAttempt latestAttempt;
@@ -53,6 +57,10 @@ final class TaskThread {
     this.reports = reports;
     this.taskOutput = taskOutput;
     memory = createMemory(settings);
+    heapTrimmer =
+        new HeapTrimmer(
+            ExecutorJvmOptions.getYoungGenerationBytes(settings.getTaskMemoryBytes())
+                + HEAP_SLACK_BYTES);
     monitor = new AttemptMonitor(thread, new ResourceLimits(settings, children));
   }
 
@@ -82,6 +90,7 @@ final class TaskThread {
           children.killAll();
           connections.closeIdleConnections(ShuffleLimits.CLIENT_IDLE_TIMEOUT);
           leakDetector.findLeakedThread().ifPresent(this::waitForReplacement);
+          heapTrimmer.collectIfGrown();
         });
   }
 
@@ -167,7 +176,7 @@ final class TaskThread {
     hasRunSinceCleanup = false;
     connections.close();
     memory = createMemory(settings);
-    leakDetector.findLeakedMemory().ifPresent(this::waitForReplacement);
+    leakDetector.findLeakedMemory(heapTrimmer.collectGarbage()).ifPresent(this::waitForReplacement);
   }
 
   /**

@@ -47,7 +47,7 @@ public final class ExecutorLauncher {
     }
     command.addAll(List.of("/bin/sh", "-c", WATCHDOG_SCRIPT, "millrace-watchdog"));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(getJvmOptions(settings.getTaskMemoryBytes()));
+    command.addAll(ExecutorJvmOptions.createOptions(settings.getTaskMemoryBytes()));
     command.addAll(extraOptions);
     String cacheDirectory = System.getProperty("millrace.aot-directory");
     boolean hasCacheOption =
@@ -83,32 +83,6 @@ public final class ExecutorLauncher {
     if (exitCode != SIGKILL_EXIT_CODE) {
       cacheFile = null;
     }
-  }
-
-  private static List<String> getJvmOptions(long taskMemoryBytes) {
-    long heapMebibytes = taskMemoryBytes >> 20;
-    return List.of(
-        "-Xmx" + heapMebibytes + "m",
-        "-Xms" + Math.min(heapMebibytes, 256) + "m",
-        "-Xmn" + Math.clamp(heapMebibytes / 16, 8, 256) + "m",
-        "-XX:+UseSerialGC",
-        "-XX:MaxMetaspaceSize=512m",
-        "-XX:+ExitOnOutOfMemoryError",
-        "-XX:-OmitStackTraceInFastThrow",
-        "-XX:-UsePerfData",
-        "-XX:+ErrorFileToStdout",
-        "-XX:-CreateCoredumpOnCrash",
-        "--add-modules=jdk.incubator.vector",
-        "--enable-native-access=ALL-UNNAMED",
-        "--sun-misc-unsafe-memory-access=allow",
-        "-Djdk.virtualThreadScheduler.parallelism=2",
-        "-Djdk.readPollers=1",
-        "-Djdk.writePollers=1",
-        "-Dfile.encoding=UTF-8",
-        "-Duser.timezone=UTC",
-        "-Duser.language=",
-        "-Duser.country=",
-        "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn");
   }
 
   private static String getAbsoluteClassPath() {

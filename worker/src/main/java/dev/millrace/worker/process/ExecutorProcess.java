@@ -17,8 +17,6 @@ import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -26,9 +24,6 @@ import org.slf4j.LoggerFactory;
 public final class ExecutorProcess {
   private static final Duration FAILED_START_DELAY = Duration.ofSeconds(1);
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(2);
-
-  /** Long enough for a training run to write its ahead-of-time cache. */
-  private static final Duration REQUESTED_EXIT_TIMEOUT = Duration.ofMinutes(2);
 
   /** Called on the executor's reader thread. */
   public interface Listener {
@@ -41,38 +36,21 @@ public final class ExecutorProcess {
 
   // What the JVM itself, or a child process that inherited its descriptors, prints.
   private final BoundedOutput nativeOutput = new BoundedOutput(2048);
-  private final CompletableFuture<Void> exit = new CompletableFuture<>();
+
   private volatile @Nullable MessageSender<ExecutorCommand> sender;
   private @Nullable Process process;
   private boolean killed;
-  private volatile Duration exitTimeout = EXIT_TIMEOUT;
 
   /** Starts the process in the background. */
   public void start(ExecutorLauncher launcher, Listener listener) {
     Thread.ofPlatform()
         .daemon()
         .name("executor-reader")
-        .start(
-            () -> {
-              listener.onExit(superviseProcess(launcher, listener));
-              exit.complete(null);
-            });
+        .start(() -> listener.onExit(superviseProcess(launcher, listener)));
   }
 
   public void send(ExecutorCommand.Builder command) {
     Objects.requireNonNull(sender).send(command.build());
-  }
-
-  /** Ends the stream of commands, upon which the JVM exits normally. */
-  public CompletableFuture<Void> requestExit() {
-    exitTimeout = REQUESTED_EXIT_TIMEOUT;
-    MessageSender<ExecutorCommand> commands = sender;
-    if (commands != null) {
-      commands.closeAfterSending();
-    }
-    CompletableFuture.delayedExecutor(REQUESTED_EXIT_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
-        .execute(this::kill);
-    return exit;
   }
 
   /** Kills the JVM, whose watchdog then kills its child processes. */
@@ -150,7 +128,7 @@ public final class ExecutorProcess {
   }
 
   private int waitForExit(Process started, Thread outputReader) throws InterruptedException {
-    if (!started.waitFor(exitTimeout)) {
+    if (!started.waitFor(EXIT_TIMEOUT)) {
       kill();
     }
     int exitCode = started.waitFor();

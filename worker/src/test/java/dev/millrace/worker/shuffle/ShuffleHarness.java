@@ -10,6 +10,8 @@ import dev.millrace.engine.javajob.JavaProgram;
 import dev.millrace.engine.memory.TaskMemory;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.JobSettings;
+import dev.millrace.engine.segment.CorruptSegmentException;
+import dev.millrace.engine.segment.SegmentSink;
 import dev.millrace.engine.task.MapTask;
 import dev.millrace.engine.task.ReduceTask;
 import dev.millrace.engine.task.TaskDefinition;
@@ -45,6 +47,7 @@ import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Real map and reduce tasks, joined by real shuffle servers and a real fetcher. */
 final class ShuffleHarness implements AutoCloseable, PartitionFetcher.Listener {
@@ -66,6 +69,7 @@ final class ShuffleHarness implements AutoCloseable, PartitionFetcher.Listener {
 
   final DefineJob job;
   final ShuffleKeys keys;
+  final AtomicInteger rejectedSegmentCount = new AtomicInteger();
   final BlockingQueue<OutputLost> losses = new LinkedBlockingQueue<>();
   final BlockingQueue<String> failures = new LinkedBlockingQueue<>();
 
@@ -88,7 +92,11 @@ final class ShuffleHarness implements AutoCloseable, PartitionFetcher.Listener {
   }
 
   Server startServer(String workerId) throws IOException {
-    ShuffleServer server = ShuffleServer.bind(new HostPort("127.0.0.1", 0), workerId, 16 << 10);
+    return startServer(workerId, 16 << 10);
+  }
+
+  Server startServer(String workerId, long cacheBytes) throws IOException {
+    ShuffleServer server = ShuffleServer.bind(new HostPort("127.0.0.1", 0), workerId, cacheBytes);
     servers.add(server);
     server.startAccepting((_, _) -> CoordinatorMessage.getDefaultInstance());
     return new Server(
@@ -152,8 +160,17 @@ final class ShuffleHarness implements AutoCloseable, PartitionFetcher.Listener {
             createResources(reduceMemory),
             job.getMapCount(),
             MapFingerprint::computeTerm);
+    SegmentSink sink =
+        (mapIndex, length, input) -> {
+          try {
+            return task.acceptSegment(mapIndex, length, input);
+          } catch (CorruptSegmentException e) {
+            rejectedSegmentCount.incrementAndGet();
+            throw e;
+          }
+        };
     try (PartitionFetcher fetcher =
-        new PartitionFetcher(partition, locations, pool, keys, task, this)) {
+        new PartitionFetcher(partition, locations, pool, keys, sink, this)) {
       fetcher.start();
       task.run();
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.FetchRequest;
+import dev.millrace.protocol.message.MapAttemptList;
 import dev.millrace.protocol.message.SignedRequest;
 import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.protocol.transport.Frames;
@@ -93,6 +94,31 @@ final class ShuffleTest {
   }
 
   @Test
+  void mergedOutputsYieldExactlyTheNamedAttempts() throws Exception {
+    try (var harness = new ShuffleHarness(directory, 70, 100, false)) {
+      ShuffleHarness.Server server = harness.startServer("a", 1 << 20);
+      List<String> expectedRows = new ArrayList<>();
+      for (int mapIndex = 0; mapIndex < 70; mapIndex++) {
+        List<String> rows = new ArrayList<>();
+        for (int key = mapIndex; key < 300; key += 7) {
+          rows.add(key + "\t" + mapIndex);
+        }
+        expectedRows.addAll(rows);
+        harness.runMap(server, mapIndex, 0, "1\tlosing attempt");
+        harness.runMap(server, mapIndex, 1, String.join("\n", rows));
+        harness.publishLocation(server.source(), mapIndex, 1);
+      }
+      List<String> rows = new ArrayList<>();
+      for (int partition = 0; partition < 100; partition++) {
+        rows.addAll(harness.startReduce(partition).get().lines().toList());
+      }
+      assertThat(rows.stream().sorted().toList())
+          .isEqualTo(expectedRows.stream().sorted().toList());
+      assertThat(harness.rejectedSegmentCount).hasValue(0);
+    }
+  }
+
+  @Test
   void reportsASourceThatStallsMidSegmentAndSwitchesWhenItsMapMoves() throws Exception {
     try (var harness = new ShuffleHarness(directory, 2, 1, false);
         ServerSocket stalled = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
@@ -142,9 +168,13 @@ final class ShuffleTest {
       FetchRequest request =
           FetchRequest.newBuilder()
               .setSourceWorkerId("a")
-              .addMapIndexes(0)
-              .addAttemptEpochs(1)
-              .addAttemptNumbers(0)
+              .setMaps(
+                  MapAttemptList.newBuilder()
+                      .addMapIndexes(0)
+                      .addAttemptEpochs(1)
+                      .addAttemptNumbers(0)
+                      .build()
+                      .toByteString())
               .build();
       byte[] valid = harness.keys.signRequest(request).toByteArray();
       DefineJob otherSecret = Fixtures.createJob(1, 1).setJob(harness.job.getJob()).build();

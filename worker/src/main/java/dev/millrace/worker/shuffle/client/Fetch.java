@@ -3,6 +3,7 @@ package dev.millrace.worker.shuffle.client;
 import dev.millrace.engine.segment.CorruptSegmentException;
 import dev.millrace.engine.segment.SegmentSink;
 import dev.millrace.protocol.message.FetchRequest;
+import dev.millrace.protocol.message.MapAttemptList;
 import dev.millrace.protocol.message.ShuffleSource;
 import dev.millrace.protocol.transport.Closeables;
 import dev.millrace.protocol.transport.Frames;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class Fetch {
   private final ShuffleSource source;
   private final FetchRequest request;
+  private final MapAttemptList maps;
   private final int bufferBytes;
   private final long startNanos = System.nanoTime();
   private final BitSet acceptedIndexes = new BitSet();
@@ -33,9 +35,11 @@ final class Fetch {
   private @Nullable Socket socket;
   private boolean aborted;
 
-  Fetch(ShuffleSource source, FetchRequest request, long expectedBytes) {
+  Fetch(
+      ShuffleSource source, FetchRequest.Builder request, MapAttemptList maps, long expectedBytes) {
     this.source = source;
-    this.request = request;
+    this.request = request.setMaps(maps.toByteString()).build();
+    this.maps = maps;
     bufferBytes = Math.clamp(2 * expectedBytes, 2 << 10, 16 << 10);
   }
 
@@ -70,8 +74,8 @@ final class Fetch {
     return aborted;
   }
 
-  FetchRequest getRequest() {
-    return request;
+  MapAttemptList getMaps() {
+    return maps;
   }
 
   /** Returns whether the sink has the segment at {@code index} of the request. Call after run. */
@@ -136,7 +140,7 @@ final class Fetch {
           "the source refused the request: "
               + refusal.substring(0, Math.min(200, refusal.length())));
     }
-    int mapCount = request.getMapIndexesCount();
+    int mapCount = maps.getMapIndexesCount();
     int count = 0;
     for (int i = 0; i < mapCount; i++) {
       long length = input.readLong();
@@ -144,7 +148,7 @@ final class Fetch {
         throw new CorruptSegmentException("a segment has the length " + length);
       }
       if (length > 0) {
-        sink.acceptSegment(request.getMapIndexes(i), length, stream);
+        sink.acceptSegment(maps.getMapIndexes(i), length, stream);
         acceptedIndexes.set(i);
         acceptedCount.lazySet(++count);
       }

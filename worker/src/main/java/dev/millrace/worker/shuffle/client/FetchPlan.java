@@ -1,6 +1,7 @@
 package dev.millrace.worker.shuffle.client;
 
 import dev.millrace.protocol.message.FetchRequest;
+import dev.millrace.protocol.message.MapAttemptList;
 import dev.millrace.worker.shuffle.ShuffleLimits;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -96,13 +97,13 @@ final class FetchPlan {
         requestTemplate.toBuilder()
             .setSourceWorkerId(source.source.getWorkerId())
             .setVerify(source.needsVerification);
+    MapAttemptList.Builder maps = MapAttemptList.newBuilder();
     for (int i = count - 1; i >= 0; i--) {
-      request
-          .addMapIndexes(mapIndexes[i])
+      maps.addMapIndexes(mapIndexes[i])
           .addAttemptEpochs(locations.getAttemptEpoch(mapIndexes[i]))
           .addAttemptNumbers(locations.getAttemptNumber(mapIndexes[i]));
     }
-    source.fetch = new Fetch(source.source, request.build(), count * getMeanSegmentBytes());
+    source.fetch = new Fetch(source.source, request, maps.build(), count * getMeanSegmentBytes());
     source.observedBytes = 0;
     source.silentTicks = 0;
     return source.fetch;
@@ -111,16 +112,16 @@ final class FetchPlan {
   /** Records what {@code fetch} delivered, and queues its other maps at their current sources. */
   void finishFetch(SourceState source, Fetch fetch, long tick) {
     source.fetch = null;
-    FetchRequest request = fetch.getRequest();
-    for (int i = 0; i < request.getMapIndexesCount(); i++) {
-      int mapIndex = request.getMapIndexes(i);
+    MapAttemptList maps = fetch.getMaps();
+    for (int i = 0; i < maps.getMapIndexesCount(); i++) {
+      int mapIndex = maps.getMapIndexes(i);
       requestedSources[mapIndex] = null;
       isFetched[mapIndex] = fetch.isAccepted(i);
       queueMap(mapIndex);
     }
     fetchedCount += fetch.getAcceptedCount();
     fetchedBytes += fetch.getReceivedBytes();
-    if (fetch.getAcceptedCount() < request.getMapIndexesCount()) {
+    if (fetch.getAcceptedCount() < maps.getMapIndexesCount()) {
       findReadySources(tick);
     } else {
       queueSourceIfReady(source, tick);

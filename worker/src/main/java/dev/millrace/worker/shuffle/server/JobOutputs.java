@@ -4,14 +4,19 @@ import dev.millrace.engine.segment.SegmentEncoding;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.FetchRequest;
+import dev.millrace.protocol.message.MapAttemptList;
 import dev.millrace.protocol.message.OutputLost;
 import dev.millrace.worker.shuffle.ShuffleKeys;
 import java.io.IOException;
+import java.net.ProtocolException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The map outputs of one job that this worker serves. Thread-safe. */
 public final class JobOutputs {
@@ -39,6 +44,7 @@ public final class JobOutputs {
   private final ShuffleKeys keys;
   private final ReadAheadBudget budget;
   private final Consumer<OutputLost> lossListener;
+  private final OutputMerger merger;
   private final Map<OutputKey, StoredOutput> outputs = new ConcurrentHashMap<>();
 
   JobOutputs(
@@ -50,6 +56,7 @@ public final class JobOutputs {
     this.keys = keys;
     this.budget = budget;
     this.lossListener = lossListener;
+    merger = new OutputMerger(definition.getReducerCount(), budget);
   }
 
   /** Starts serving {@code file}. Does no I/O. */
@@ -67,6 +74,7 @@ public final class JobOutputs {
   }
 
   void removeAllOutputs() {
+    merger.close();
     outputs.values().forEach(output -> removeOutput(output.getAttempt()));
   }
 
@@ -76,11 +84,7 @@ public final class JobOutputs {
 
   /** Returns why an authenticated {@code request} cannot be served, if it cannot. */
   Optional<String> findRefusal(FetchRequest request) {
-    int mapCount = request.getMapIndexesCount();
-    if (request.getAttemptEpochsCount() != mapCount
-        || request.getAttemptNumbersCount() != mapCount) {
-      return Optional.of("the request's columns differ in length");
-    }
+
     if (request.getPartition() < 0 || request.getPartition() >= definition.getReducerCount()) {
       return Optional.of("the job has no partition " + request.getPartition());
     }
@@ -91,18 +95,56 @@ public final class JobOutputs {
   }
 
   void writeSegments(FetchRequest request, ResponseWriter response) throws IOException {
-    SegmentEncoding verifiedEncoding = request.getVerify() ? keys.getEncoding() : null;
-    for (int i = 0; i < request.getMapIndexesCount(); i++) {
-      OutputKey key =
+    if (request.getVerify()) {
+      merger.discardWindows();
+      writeMapByMap(parseMaps(request), request.getPartition(), keys.getEncoding(), response);
+    } else if (!merger.tryWriteSegments(request, response)) {
+      List<OutputKey> maps = parseMaps(request);
+      List<StoredOutput> found = new ArrayList<>();
+      for (OutputKey key : maps) {
+        StoredOutput output = outputs.get(key);
+        if (output != null) {
+          found.add(output);
+        }
+      }
+      if (found.size() == maps.size()) {
+        merger.mergeIfUseful(request, found);
+      }
+      if (!merger.tryWriteSegments(request, response)) {
+        writeMapByMap(maps, request.getPartition(), null, response);
+      }
+    }
+  }
+
+  private static List<OutputKey> parseMaps(FetchRequest request) throws IOException {
+    MapAttemptList list = MapAttemptList.parseFrom(request.getMaps());
+    int mapCount = list.getMapIndexesCount();
+    if (list.getAttemptEpochsCount() != mapCount || list.getAttemptNumbersCount() != mapCount) {
+      throw new ProtocolException("the columns of a MapAttemptList differ in length");
+    }
+    List<OutputKey> maps = new ArrayList<>(mapCount);
+    for (int i = 0; i < mapCount; i++) {
+      maps.add(
           new OutputKey(
-              request.getMapIndexes(i), request.getAttemptEpochs(i), request.getAttemptNumbers(i));
+              list.getMapIndexes(i), list.getAttemptEpochs(i), list.getAttemptNumbers(i)));
+    }
+    return maps;
+  }
+
+  private void writeMapByMap(
+      List<OutputKey> maps,
+      int partition,
+      @Nullable SegmentEncoding verifiedEncoding,
+      ResponseWriter response)
+      throws IOException {
+    for (OutputKey key : maps) {
       StoredOutput output = outputs.get(key);
       if (output == null) {
         reportLoss(key, "the worker does not have this map output", response);
         continue;
       }
       try {
-        output.writeSegment(request.getPartition(), verifiedEncoding, response);
+        output.writeSegment(partition, verifiedEncoding, response);
       } catch (StoredOutput.UnreadableException e) {
         reportLoss(key, String.valueOf(e.getMessage()), response);
       }

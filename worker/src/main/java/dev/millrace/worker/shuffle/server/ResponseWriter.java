@@ -73,13 +73,17 @@ final class ResponseWriter {
     if (buffer.length - position < Long.BYTES) {
       flush();
     }
-    for (int i = 0; i < Long.BYTES; i++) {
-      buffer[position + i] = (byte) (length >>> (56 - 8 * i));
-    }
+    encodeLength(length, buffer, position);
     position += Long.BYTES;
   }
 
-  private void writeBytes(byte[] data, int offset, int length) throws IOException {
+  static void encodeLength(long length, byte[] target, int offset) {
+    for (int i = 0; i < Long.BYTES; i++) {
+      target[offset + i] = (byte) (length >>> (56 - 8 * i));
+    }
+  }
+
+  void writeBytes(byte[] data, int offset, int length) throws IOException {
     while (length > 0) {
       if (position == buffer.length) {
         flush();

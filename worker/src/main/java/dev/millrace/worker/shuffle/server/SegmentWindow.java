@@ -4,6 +4,7 @@ import dev.millrace.engine.segment.CorruptSegmentException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.util.List;
 
 /** The segments of consecutive partitions of one map output, in memory. Immutable. */
 final class SegmentWindow {
@@ -33,12 +34,40 @@ final class SegmentWindow {
     return new SegmentWindow(firstPartition, offsets, data.array());
   }
 
+  /** Joins windows of the same partitions. Each partition gets their segments, as in a response. */
+  static SegmentWindow merge(List<SegmentWindow> windows) {
+    SegmentWindow[] inputs = windows.toArray(SegmentWindow[]::new);
+    int[] offsets = new int[inputs[0].offsets.length];
+    for (SegmentWindow input : inputs) {
+      for (int i = 1; i < offsets.length; i++) {
+        offsets[i] += input.offsets[i] + i * Long.BYTES;
+      }
+    }
+    byte[] data = new byte[offsets[offsets.length - 1]];
+    int position = 0;
+    for (int i = 0; i + 1 < offsets.length; i++) {
+      for (SegmentWindow input : inputs) {
+        int length = input.offsets[i + 1] - input.offsets[i];
+        ResponseWriter.encodeLength(length, data, position);
+        System.arraycopy(input.data, input.offsets[i], data, position + Long.BYTES, length);
+        position += Long.BYTES + length;
+      }
+    }
+    return new SegmentWindow(inputs[0].firstPartition, offsets, data);
+  }
+
   boolean containsPartition(int partition) {
     return partition >= firstPartition && partition - firstPartition < offsets.length - 1;
   }
 
   long getMemoryBytes() {
     return data.length + (long) offsets.length * Integer.BYTES;
+  }
+
+  /** Like {@link #writeSegment}, for a window that {@link #merge} returned. */
+  void writeMergedSegments(int partition, ResponseWriter response) throws IOException {
+    int start = offsets[partition - firstPartition];
+    response.writeBytes(data, start, offsets[partition - firstPartition + 1] - start);
   }
 
   void writeSegment(int partition, ResponseWriter response) throws IOException {

@@ -47,6 +47,10 @@ final class StoredOutput {
     budget.addOutputs(1);
   }
 
+  long getLengthBytes() {
+    return lengthBytes;
+  }
+
   AttemptId getAttempt() {
     return attempt;
   }
@@ -95,7 +99,7 @@ final class StoredOutput {
     }
   }
 
-  private MapOutputFile openFile() throws UnreadableException {
+  MapOutputFile openFile() throws UnreadableException {
     try {
       return MapOutputFile.open(path);
     } catch (IOException e) {
@@ -155,7 +159,7 @@ final class StoredOutput {
     }
   }
 
-  private synchronized void discardWindows() {
+  synchronized void discardWindows() {
     budget.release(getMemoryBytes(newerWindow) + getMemoryBytes(olderWindow));
     newerWindow = null;
     olderWindow = null;

@@ -1,0 +1,67 @@
+package dev.millrace.worker.process;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The JVM options of executors. {@code journal/worker-footprint.md} gives the gain of each. */
+public final class ExecutorJvmOptions {
+  private static final long MIN_HUGE_PAGE_HEAP_BYTES = 512L << 20;
+
+  private static final List<String> DETERMINISM =
+      List.of(
+          "-Dfile.encoding=UTF-8",
+          "-Duser.timezone=UTC",
+          "-Duser.language=",
+          "-Duser.country=",
+          "-XX:-OmitStackTraceInFastThrow");
+
+  private static final List<String> FAILURE_HANDLING =
+      List.of(
+          "-XX:MaxMetaspaceSize=512m",
+          "-XX:+ExitOnOutOfMemoryError",
+          "-XX:+ErrorFileToStdout",
+          "-XX:-CreateCoredumpOnCrash",
+          "-Xlog:disable",
+          "-Xlog:all=warning,aot*=off,cds*=off,pagesize=off",
+          "--enable-native-access=ALL-UNNAMED",
+          "--sun-misc-unsafe-memory-access=allow",
+          "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn");
+
+  private static final List<String> FOOTPRINT =
+      List.of(
+          "-XX:+UseSerialGC",
+          "-XX:-ShrinkHeapInSteps",
+          "-XX:-UsePerfData",
+          "-XX:TrimNativeHeapInterval=2000",
+          "-XX:+UnlockDiagnosticVMOptions",
+          "-XX:ArchiveRelocationMode=0", // Lets executors share the pages of the AOT cache.
+          "-XX:-AOTAdapterCaching", // Machine code for one processor model; machines may differ.
+          "-Djdk.virtualThreadScheduler.parallelism=2",
+          "-Djdk.pollerMode=1",
+          "-Djdk.readPollers=1",
+          "-Djdk.writePollers=1");
+
+  private ExecutorJvmOptions() {}
+
+  public static long getYoungGenerationBytes(long heapBytes) {
+    return (long) Math.clamp((heapBytes >> 20) / 16, 8, 256) << 20;
+  }
+
+  static List<String> createOptions(long heapBytes) {
+    List<String> options = new ArrayList<>();
+    options.add("-Xmx" + (heapBytes >> 20) + "m");
+    options.add(
+        "-Xms" + Math.min(heapBytes >> 20, 2 * (getYoungGenerationBytes(heapBytes) >> 20)) + "m");
+    options.add("-Xmn" + (getYoungGenerationBytes(heapBytes) >> 20) + "m");
+    if (heapBytes >= MIN_HUGE_PAGE_HEAP_BYTES
+        && Files.exists(Path.of("/sys/kernel/mm/transparent_hugepage"))) {
+      options.add("-XX:+UseTransparentHugePages");
+    }
+    options.addAll(DETERMINISM);
+    options.addAll(FAILURE_HANDLING);
+    options.addAll(FOOTPRINT);
+    return options;
+  }
+}

@@ -1,0 +1,33 @@
+package dev.millrace.worker.process;
+
+/**
+ * Keeps a process's memory proportional to its live data. The serial collector grows the old
+ * generation to its maximum before it collects it, so garbage there would look like a leak.
+ */
+public final class HeapTrimmer {
+  private final long slackBytes;
+  private long liveBytes;
+
+  /** Creates a trimmer. {@code slackBytes} must exceed the size of the young generation. */
+  public HeapTrimmer(long slackBytes) {
+    this.slackBytes = slackBytes;
+  }
+
+  /** Runs a full collection if the heap has doubled since the last one. */
+  public void collectIfGrown() {
+    if (getUsedBytes() > 2 * liveBytes + slackBytes) {
+      collectGarbage();
+    }
+  }
+
+  /** Runs a full collection, and returns the size of the live data. */
+  public long collectGarbage() {
+    Runtime.getRuntime().gc();
+    liveBytes = getUsedBytes();
+    return liveBytes;
+  }
+
+  private static long getUsedBytes() {
+    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+  }
+}
