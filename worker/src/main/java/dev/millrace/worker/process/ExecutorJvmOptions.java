@@ -1,5 +1,6 @@
 package dev.millrace.worker.process;
 
+import dev.millrace.engine.javajob.JitOptions;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -62,6 +63,7 @@ public final class ExecutorJvmOptions {
     options.addAll(DETERMINISM);
     options.addAll(FAILURE_HANDLING);
     options.addAll(FOOTPRINT);
+    options.addAll(JitOptions.getJvmOptions());
     return options;
   }
 }
