@@ -26,6 +26,13 @@ final class Dialect {
     return dialect >= CSV_FLAG;
   }
 
+  /** Excludes invalid delimiters, and CR, which an index would also find in a CRLF terminator. */
+  static boolean isIndexable(int dialect) {
+    char delimiter = getDelimiter(dialect);
+    return dialect == JSON
+        || (delimiter < 0x80 && delimiter != '\r' && delimiter != '\n' && delimiter != '"');
+  }
+
   static char getDelimiter(int dialect) {
     return (char) dialect;
   }

@@ -11,7 +11,10 @@ final class FileState {
   final String uri;
   final String path;
 
-  /** The dialect that the job last asked for, which the next block is indexed by. Only a hint. */
+  /**
+   * The dialect that the job last used in this block, by which the next one is indexed. Only a
+   * hint.
+   */
   int requestedDialect;
 
   /** Whether the job has read a line as CSV, after which every line must have balanced quotes. */

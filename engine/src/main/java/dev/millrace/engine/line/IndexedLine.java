@@ -52,6 +52,7 @@ final class IndexedLine implements Line {
 
   @Override
   public Text getField(char delimiter, int index) {
+    block.file.requestedDialect = Dialect.ofDelimited(delimiter);
     int fieldStart;
     int fieldEnd;
     if (isIndexed(Dialect.ofDelimited(delimiter), index)) {
@@ -89,6 +90,7 @@ final class IndexedLine implements Line {
   @Override
   public Text getCsvField(char delimiter, int index) {
     block.file.isCsv = true;
+    block.file.requestedDialect = Dialect.ofCsv(delimiter);
     long range =
         isIndexed(Dialect.ofCsv(delimiter), index)
             ? removeQuotes(block, getFieldStart(index), getFieldEnd(index))
@@ -157,6 +159,7 @@ final class IndexedLine implements Line {
   }
 
   private int countFields(int dialect) {
+    block.file.requestedDialect = dialect;
     return block.dialect == dialect
         ? indexedFieldCount
         : block.scanFieldCount(getStart(), end, dialect);

@@ -87,19 +87,14 @@ public final class LineBlock {
         : lineFeed;
   }
 
-  /** Finds a field without the index, and has later blocks indexed by {@code delimiter}. */
+  /** Finds a field without the index. */
   long scanField(int start, int end, char delimiter, int index) {
-    long range = DelimitedFields.findField(bytes, start, end, delimiter, index);
-    // An index of CRs would count the one in a CRLF terminator.
-    file.requestedDialect = delimiter == '\r' ? Dialect.NONE : Dialect.ofDelimited(delimiter);
-    return checkUtf8(range);
+    return checkUtf8(DelimitedFields.findField(bytes, start, end, delimiter, index));
   }
 
   /** Like {@link #scanField}, for CSV. */
   long scanCsvField(int start, int end, char delimiter, int index) {
-    long range = CsvFields.findField(bytes, start, end, delimiter, index);
-    file.requestedDialect = Dialect.ofCsv(delimiter);
-    return checkUtf8(range);
+    return checkUtf8(CsvFields.findField(bytes, start, end, delimiter, index));
   }
 
   int scanFieldCount(int start, int end, int fieldDialect) {

@@ -86,12 +86,20 @@ public final class LineScanner {
     position = start + length;
     int groupCount = Math.ceilDiv(length, Long.SIZE);
     boolean isValid = matcher.isAscii(groupCount) || Utf8.isValid(bytes, start, position);
-    int dialect = isValid ? file.requestedDialect : Dialect.NONE;
+    int dialect =
+        isValid && Dialect.isIndexable(file.requestedDialect)
+            ? file.requestedDialect
+            : Dialect.NONE;
+    file.requestedDialect = Dialect.NONE;
     Quoting quoting = dialect == Dialect.NONE ? Quoting.SIMPLE : matchDelimiters(length, dialect);
     if (quoting == Quoting.IRREGULAR) {
       dialect = Dialect.NONE;
     }
-    index.build(start, lineFeeds, dialect == Dialect.NONE ? lineFeeds : delimiters, groupCount);
+    if (dialect == Dialect.NONE) {
+      index.buildLines(start, lineFeeds, groupCount);
+    } else {
+      index.build(start, lineFeeds, delimiters, groupCount);
+    }
     return new LineBlock(
         bytes,
         baseOffset,

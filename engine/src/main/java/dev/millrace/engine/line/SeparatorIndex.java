@@ -32,11 +32,7 @@ final class SeparatorIndex {
 
   /** Replaces the index by that of the block at {@code start}, given its match masks. */
   void build(int start, long[] lineFeeds, long[] delimiters, int groupCount) {
-    int capacity = groupCount * Long.SIZE + 2 * UNROLLED_COUNT;
-    if (positions.length < capacity) {
-      positions = new int[capacity + capacity / 8];
-      lineBoundaries = new int[positions.length];
-    }
+    reserveGroups(groupCount);
     int[] positions = this.positions;
     int[] lineBoundaries = this.lineBoundaries;
     positions[0] = start - 1;
@@ -67,5 +63,33 @@ final class SeparatorIndex {
       } while (separators != 0);
     }
     lineCount = boundaryCount - 1;
+  }
+
+  /** Like {@link #build}, without delimiters. */
+  void buildLines(int start, long[] lineFeeds, int groupCount) {
+    reserveGroups(groupCount);
+    positions[0] = start - 1;
+    int positionCount = 1;
+    for (int group = 0; group < groupCount; group++) {
+      long mask = lineFeeds[group];
+      int positionIndex = positionCount;
+      positionCount += Long.bitCount(mask);
+      do {
+        positions[positionIndex++] = start + group * Long.SIZE + Long.numberOfTrailingZeros(mask);
+        mask &= mask - 1;
+      } while (mask != 0);
+    }
+    for (int index = 0; index < positionCount; index++) {
+      lineBoundaries[index] = index;
+    }
+    lineCount = positionCount - 1;
+  }
+
+  private void reserveGroups(int groupCount) {
+    int capacity = groupCount * Long.SIZE + 2 * UNROLLED_COUNT;
+    if (positions.length < capacity) {
+      positions = new int[capacity + capacity / 8];
+      lineBoundaries = new int[positions.length];
+    }
   }
 }

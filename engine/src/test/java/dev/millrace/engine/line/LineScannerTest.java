@@ -83,7 +83,13 @@ class LineScannerTest {
     lines.add(5000, "long\t".repeat(10_000));
     lines.add(7000, "x".repeat(2 << 20) + "\tunindexed");
     List<Line> retained = new ArrayList<>();
-    scanLines(lines, false, retained::add);
+    scanLines(
+        lines,
+        false,
+        line -> {
+          assertThat(line.getFieldCount()).isPositive();
+          retained.add(line);
+        });
     lines.removeIf(String::isEmpty);
     for (int index = 0; index < lines.size(); index++) {
       String[] fields = lines.get(index).split("\t", -1);
