@@ -7,6 +7,7 @@ import dev.millrace.bench.coordinator.SchedulerCommand;
 import dev.millrace.bench.faults.FaultsCommand;
 import dev.millrace.bench.faults.NightCommand;
 import dev.millrace.bench.program.ProgramCommand;
+import dev.millrace.bench.soak.SoakCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -19,6 +20,7 @@ import picocli.CommandLine.ScopeType;
     scope = ScopeType.INHERIT,
     subcommands = {
       CompareCommand.class,
+      SoakCommand.class,
       ProgramCommand.class,
       ClusterCommand.class,
       FaultsCommand.class,

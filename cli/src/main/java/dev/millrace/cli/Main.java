@@ -48,7 +48,12 @@ public final class Main {
     System.exit(
         isWorker
             ? WorkerCommand.runWorker(List.of(arguments).subList(1, arguments.length))
-            : createCommandLine(arguments).execute(arguments));
+            : runCommand(arguments));
+  }
+
+  /** Runs a client command in this process, and returns its exit code. */
+  public static int runCommand(String... arguments) {
+    return createCommandLine(arguments).execute(arguments);
   }
 
   /**

@@ -84,7 +84,7 @@ final class TrainingRun {
     String[] all =
         Stream.concat(arguments.stream(), Stream.of("--cluster=" + cluster.getDirectory()))
             .toArray(String[]::new);
-    if (Main.createCommandLine(all).execute(all) != 0) {
+    if (Main.runCommand(all) != 0) {
       throw new CommandException(ExitCode.FAILED, "the training command " + arguments + " failed");
     }
   }
