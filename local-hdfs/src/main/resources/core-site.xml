@@ -1,0 +1,2 @@
+<!-- Hadoop's FsShell does not start without this file. -->
+<configuration/>
