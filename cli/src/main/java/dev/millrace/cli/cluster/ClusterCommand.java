@@ -2,6 +2,7 @@ package dev.millrace.cli.cluster;
 
 import dev.millrace.cli.support.JsonOption;
 import java.io.IOException;
+import java.util.Map;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -35,19 +36,14 @@ public final class ClusterCommand {
     directory.requireCluster();
     try (var _ = directory.acquireLock()) {
       var cluster = new LocalCluster(directory, directory.readSpec());
-      try {
-        if (delete) {
-          cluster.cancelActiveJobs();
-        }
-      } finally {
+      if (delete) {
+        cluster.deleteCluster();
+      } else {
         cluster.stopAllNodes();
       }
-      ClusterStatus status = ClusterStatus.inspectCluster(directory);
-      if (delete) {
-        directory.deleteFiles();
-      }
       json.printResult(
-          status, _ -> (delete ? "Deleted" : "Stopped") + " the cluster in " + directory.path());
+          Map.of("directory", directory.path().toString(), "deleted", delete),
+          _ -> (delete ? "Deleted" : "Stopped") + " the cluster in " + directory.path());
     }
   }
 }

@@ -88,7 +88,7 @@ record ClusterDirectory(Path path) {
    */
   void createDirectory() throws IOException {
     PrivateFiles.createDirectories(path);
-    if (!Files.exists(getLockFile())) {
+    if (!exists() && !Files.exists(getLockFile())) {
       for (Path entry : listOwnedEntries()) {
         if (Files.exists(entry)) {
           throw new CommandException(

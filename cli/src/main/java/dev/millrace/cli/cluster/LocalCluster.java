@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** Starts and stops the processes of a local cluster. The caller holds the directory's lock. */
 final class LocalCluster {
@@ -78,14 +79,11 @@ final class LocalCluster {
   }
 
   /** Cancels active jobs, so that the coordinator deletes their staging directories. */
-  void cancelActiveJobs() throws IOException {
+  private void cancelActiveJobs() throws IOException {
     if (findProcesses(directory.listNodes(spec, NodeRole.COORDINATOR)).isEmpty()) {
       return;
     }
     var client = new ApiClient(directory.readAddress(), CANCEL_TIMEOUT);
-    if (client.findLeader().isEmpty()) {
-      return;
-    }
     for (JobSummary job : client.listJobs()) {
       if (!job.state().isTerminal()) {
         try {
@@ -96,6 +94,31 @@ final class LocalCluster {
         client.awaitJob(job.id(), CANCEL_TIMEOUT.toMillis());
       }
     }
+  }
+
+  /**
+   * Cancels active jobs, ends all nodes and deletes the cluster's files. It kills each JVM once its
+   * work is done, because an orderly JVM exit waits 300 ms for threads that block on sockets.
+   */
+  void deleteCluster() throws IOException {
+    try {
+      cancelActiveJobs();
+    } catch (CommandException e) {
+      System.err.println("Active jobs were not cancelled: " + e.getMessage());
+    }
+    List<ProcessHandle> coordinators =
+        findProcesses(directory.listNodes(spec, NodeRole.COORDINATOR));
+    coordinators.forEach(ProcessHandle::destroy);
+    List<ProcessHandle> processes = findProcesses(directory.listNodes(spec, NodeRole.values()));
+    List<ProcessHandle> executors = Processes.listChildren(processes);
+    Polling.waitUntil(
+        CANCEL_TIMEOUT,
+        () ->
+            coordinators.isEmpty()
+                || spec.coordinators().stream()
+                    .allMatch(ports -> PortAllocator.isFree(ports.httpPort())));
+    Processes.killProcesses(Stream.concat(processes.stream(), executors.stream()).toList());
+    directory.deleteFiles();
   }
 
   void stopAllNodes() throws IOException {

@@ -1,7 +1,6 @@
 package dev.millrace.cli.cluster;
 
 import java.io.IOException;
-import java.net.BindException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.HashSet;
@@ -33,10 +32,10 @@ final class PortAllocator {
     throw new IOException("no free port from " + FIRST_PORT + " to " + END_PORT);
   }
 
-  private static boolean isFree(int port) throws IOException {
+  static boolean isFree(int port) {
     try (var _ = new ServerSocket(port, 1, InetAddress.ofLiteral(ClusterSpec.HOST))) {
       return true;
-    } catch (BindException e) {
+    } catch (IOException e) {
       return false;
     }
   }

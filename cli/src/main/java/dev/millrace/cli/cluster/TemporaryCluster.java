@@ -3,11 +3,14 @@ package dev.millrace.cli.cluster;
 import dev.millrace.cli.client.ApiClient;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.Distribution;
+import dev.millrace.cli.support.ExitCode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * A local cluster that ends with this process. A watchdog shell blocks on a pipe from this process,
@@ -17,6 +20,7 @@ public final class TemporaryCluster implements AutoCloseable {
   private final ClusterDirectory directory;
   private final LocalCluster cluster;
   private final Process watchdog;
+  private final CompletableFuture<Optional<Exception>> startFailure = new CompletableFuture<>();
   private boolean closed;
 
   private TemporaryCluster(int workerCount, Map<String, String> settings) throws IOException {
@@ -46,12 +50,17 @@ public final class TemporaryCluster implements AutoCloseable {
       throws IOException {
     var temporary = new TemporaryCluster(workerCount, settings);
     Runtime.getRuntime().addShutdownHook(new Thread(temporary::close));
-    temporary.startNodes();
+    Thread.ofPlatform().start(temporary::startNodes);
     return temporary;
   }
 
   /** Waits until the cluster is ready, and returns a client for it. */
   public ApiClient getClient() throws IOException {
+    Optional<Exception> failure = startFailure.join();
+    if (failure.isPresent()) {
+      throw new CommandException(
+          ExitCode.FAILED, "cannot start a temporary cluster: " + failure.get(), failure.get());
+    }
     cluster.waitUntilReady();
     return new ApiClient(directory.readAddress(), ConnectionOptions.JOB_RETRY_TIMEOUT);
   }
@@ -71,9 +80,7 @@ public final class TemporaryCluster implements AutoCloseable {
     }
     closed = true;
     try {
-      cluster.cancelActiveJobs();
-      cluster.stopAllNodes();
-      directory.deleteFiles();
+      cluster.deleteCluster();
       watchdog.toHandle().destroyForcibly();
     } catch (IOException | CommandException e) {
       System.err.println(
@@ -81,9 +88,14 @@ public final class TemporaryCluster implements AutoCloseable {
     }
   }
 
-  private synchronized void startNodes() throws IOException {
-    if (!closed) {
-      cluster.startDeadNodes();
+  private synchronized void startNodes() {
+    try {
+      if (!closed) {
+        cluster.startDeadNodes();
+      }
+      startFailure.complete(Optional.empty());
+    } catch (IOException | RuntimeException e) {
+      startFailure.complete(Optional.of(e));
     }
   }
 }

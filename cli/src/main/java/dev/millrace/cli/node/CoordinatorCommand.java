@@ -106,8 +106,9 @@ public final class CoordinatorCommand implements Callable<Integer> {
         .addShutdownHook(
             new Thread(
                 () -> {
-                  api.close();
                   server.close();
+                  api.close(); // Last, because a closed port tells a local cluster that clean-up
+                  // is done.
                 }));
     api.serveRequests(server.getService());
     LoggerFactory.getLogger(CoordinatorCommand.class)

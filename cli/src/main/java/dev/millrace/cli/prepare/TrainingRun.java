@@ -51,6 +51,10 @@ final class TrainingRun {
         new TrainingRun(directory.getPath(), cluster).runJobsAndQueries();
         stopExecutor();
         Files.move(cacheOutput, executorCacheFile, StandardCopyOption.REPLACE_EXISTING);
+        // A node writes its recording only in an orderly exit, which close() does not wait for.
+        for (String command : List.of("start", "status", "stop")) {
+          Main.runCommand("cluster", command, "--dir=" + cluster.getDirectory());
+        }
       }
     }
   }

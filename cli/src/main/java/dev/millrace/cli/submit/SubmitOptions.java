@@ -5,6 +5,7 @@ import dev.millrace.cli.cluster.TemporaryCluster;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.cli.support.JsonOption;
+import dev.millrace.coordinator.http.api.Json;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Mixin;
@@ -35,6 +36,7 @@ public final class SubmitOptions {
    */
   public int runJob(Callable<JobDefinition> definer) throws Exception {
     scheduling.validateOptions();
+    Thread.ofPlatform().daemon().start(() -> Json.preloadJobTypes());
     List<String> arguments = command.commandLine().getParseResult().originalArgs();
     if (connection.isConfigured()) {
       var runner =

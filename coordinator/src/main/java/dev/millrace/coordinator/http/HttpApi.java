@@ -3,6 +3,7 @@ package dev.millrace.coordinator.http;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
+import dev.millrace.coordinator.http.api.Json;
 import dev.millrace.coordinator.server.CoordinatorService;
 import dev.millrace.protocol.config.ConfigKeys;
 import dev.millrace.protocol.config.HostPort;
@@ -42,6 +43,7 @@ public final class HttpApi implements AutoCloseable {
 
   /** Opens the port. Connections wait in its backlog until {@link #serveRequests}. */
   public static HttpApi bindPort(NodeConfig config, ClusterKeys keys) throws IOException {
+    Thread.ofPlatform().daemon().start(() -> Json.preloadJobTypes());
     String adminToken = AccessTokens.readAdminToken(config.get(ConfigKeys.KEY_DIRECTORY));
     InetAddress host = InetAddress.getByName(config.get(ConfigKeys.BIND_HOST));
     int port = config.get(ConfigKeys.HTTP_PORT);

@@ -12,6 +12,7 @@ import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.coordinator.core.view.JobSummary;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The JSON mapping of the API. */
@@ -37,6 +38,14 @@ public final class Json {
   }
 
   private Json() {}
+
+  /** Introspects the types of a submission and its reply. Call it on a spare thread at start-up. */
+  public static void preloadJobTypes() {
+    for (Class<?> type : List.of(JobSubmission.class, JobStatus.class)) {
+      MAPPER.readerFor(type);
+      MAPPER.writerFor(type);
+    }
+  }
 
   /** Parses a reply or a stored file. Fields that a later version added are ignored. */
   public static <T> T parse(byte[] json, Class<T> type) throws IOException {
