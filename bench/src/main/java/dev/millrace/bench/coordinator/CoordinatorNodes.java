@@ -28,6 +28,7 @@ import java.util.Map;
 /** Coordinator processes with a 2 GB heap, in a temporary directory. */
 final class CoordinatorNodes implements AutoCloseable {
   private static final String HOST = "127.0.0.1";
+  private static final String JAVA_OPTIONS = "MILLRACE_JAVA_OPTIONS";
   private static final long SPLIT_BYTES = 1 << 20;
 
   final List<HostPort> controlAddresses = new ArrayList<>();
@@ -55,7 +56,7 @@ final class CoordinatorNodes implements AutoCloseable {
               List.of("--http-port", httpPort, "--control-port", controlPort));
       builder
           .environment()
-          .merge("MILLRACE_JAVA_OPTIONS", "-Xmx2g", (inherited, heap) -> heap + " " + inherited);
+          .put(JAVA_OPTIONS, "-Xmx2g " + System.getenv().getOrDefault(JAVA_OPTIONS, ""));
       NodeProcess process = new NodeProcess(id, builder, directory);
       processes.put(URI.create("http://" + HOST + ":" + httpPort), process);
       controlAddresses.add(new HostPort(HOST, controlPort));

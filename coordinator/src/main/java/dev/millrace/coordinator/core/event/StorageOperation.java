@@ -24,7 +24,10 @@ public sealed interface StorageOperation {
    */
   record VerifyInput(JobKey job, List<InputRange> ranges) implements StorageOperation {}
 
-  /** Creates the staging and attempt directories if they are absent. Ends as Done. */
+  /**
+   * Creates the staging and attempt directories, once and before the job is logged, so that no
+   * paused leader can recreate them after the job has ended. Ends as Done.
+   */
   record CreateStaging(JobKey job, JobPlan plan) implements StorageOperation {}
 
   /**

@@ -18,16 +18,21 @@ import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.JobRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Handles submissions: reattaches by ID, plans the input and reserves the output path. */
+/**
+ * Handles submissions: reattaches by ID, plans the input, reserves the output path and creates the
+ * staging directory.
+ */
 public final class JobAdmission {
   private static final int SHUFFLE_SECRET_BYTES = 32;
 
@@ -43,6 +48,9 @@ public final class JobAdmission {
   private final JobRegistry registry;
   private final JobQueries queries;
   private final Map<String, Candidate> candidates = new HashMap<>();
+
+  /** The output paths of candidates whose staging directory is being created, by job ID. */
+  private final Map<String, String> candidateOutputUris = new LinkedHashMap<>();
 
   public JobAdmission(
       CoreConfig config,
@@ -109,21 +117,33 @@ public final class JobAdmission {
     Candidate candidate =
         new Candidate(key, request, clock.getEpochMillis(), new ArrayList<>(List.of(requestId)));
     candidates.put(request.getJobId(), candidate);
-    dispatcher.startOperation(
+    runStep(
+        candidate,
         new StorageOperation.PlanJob(key, request, config.maxMapCount()),
+        result -> createStaging(candidate, ((StorageResult.Planned) result).plan()));
+  }
+
+  /** Runs one operation, and refuses the submission if it or {@code onSuccess} fails. */
+  private void runStep(
+      Candidate candidate, StorageOperation operation, Consumer<StorageResult> onSuccess) {
+    dispatcher.startOperation(
+        operation,
         result -> {
-          candidates.remove(request.getJobId());
           try {
-            admitJob(candidate, extractPlan(request, result));
+            requireSuccess(candidate.request(), result);
+            onSuccess.accept(result);
           } catch (RequestRejectedException e) {
+            removeCandidate(candidate);
             candidate.requestIds().forEach(id -> queries.sendRejection(e.toCommand(id)));
+            if (operation instanceof StorageOperation.CreateStaging(JobKey key, JobPlan plan)) {
+              registry.deleteUnusedStaging(key, plan);
+            }
           }
         });
   }
 
-  private static JobPlan extractPlan(JobRequest request, StorageResult result) {
-    return switch (result) {
-      case StorageResult.Planned(JobPlan plan) -> plan;
+  private static void requireSuccess(JobRequest request, StorageResult result) {
+    switch (result) {
       case StorageResult.OutputExists() ->
           throw new RequestRejectedException(
               RejectionReason.CONFLICT, "Output " + request.getOutputUri() + " already exists");
@@ -132,11 +152,16 @@ public final class JobAdmission {
               RejectionReason.UNAVAILABLE, "Storage is unavailable: " + message);
       case StorageResult.Failed(String message) ->
           throw new RequestRejectedException(RejectionReason.INVALID, message);
-      default -> throw new IllegalStateException("Unexpected result of PlanJob: " + result);
-    };
+      default -> {}
+    }
   }
 
-  private void admitJob(Candidate candidate, JobPlan plan) {
+  private void removeCandidate(Candidate candidate) {
+    candidates.remove(candidate.request().getJobId());
+    candidateOutputUris.remove(candidate.request().getJobId());
+  }
+
+  private void createStaging(Candidate candidate, JobPlan plan) {
     if (plan.getSplitsCount() > config.maxMapCount()) {
       throw new RequestRejectedException(
           RejectionReason.INVALID,
@@ -155,6 +180,15 @@ public final class JobAdmission {
               + " is reserved: it equals, contains or is inside the output of job "
               + ownerId);
     }
+    candidateOutputUris.put(candidate.request().getJobId(), plan.getOutputUri());
+    runStep(
+        candidate,
+        new StorageOperation.CreateStaging(candidate.key(), plan),
+        _ -> admitJob(candidate, plan));
+  }
+
+  private void admitJob(Candidate candidate, JobPlan plan) {
+    removeCandidate(candidate);
     byte[] shuffleSecret = new byte[SHUFFLE_SECRET_BYTES];
     random.nextBytes(shuffleSecret);
     registry.submitJob(
@@ -180,6 +214,11 @@ public final class JobAdmission {
           && OutputReservations.isOverlapping(
               outputUri, ended.getSubmission().getPlan().getOutputUri())) {
         return ended.getSubmission().getRequest().getJobId();
+      }
+    }
+    for (Map.Entry<String, String> candidate : candidateOutputUris.entrySet()) {
+      if (OutputReservations.isOverlapping(outputUri, candidate.getValue())) {
+        return candidate.getKey();
       }
     }
     return state.getReservations().findOverlappingJob(outputUri);

@@ -64,20 +64,14 @@ final class JobDriver implements JobListener {
 
   void startJob(boolean recovered) {
     scheduler.addJob(ledger, this, recovered);
+    if (!recovered) {
+      onMilestone("started");
+    }
     if (ledger.isCommitDecided()) {
       publishOutput();
-      return;
+    } else if (ledger.isComplete()) {
+      onTasksComplete();
     }
-    storage.runOperation(
-        new StorageOperation.CreateStaging(ledger.getKey(), ledger.getPlan()),
-        result -> {
-          if (result instanceof StorageResult.Done) {
-            // A deposed leader must not fill a directory that its successor has already deleted.
-            outbox.runWhenLeadershipConfirmed(this::startTasks);
-          } else {
-            onFailure("Cannot create the staging directory: " + describeFailure(result));
-          }
-        });
   }
 
   @Override
@@ -127,17 +121,6 @@ final class JobDriver implements JobListener {
   /** Returns the storage error that the job is waiting on. */
   @Nullable String getStorageOutage() {
     return tombstoneFailure != null ? tombstoneFailure : storage.getOutage();
-  }
-
-  private void startTasks() {
-    if (failed) {
-      return;
-    }
-    onMilestone("started");
-    scheduler.enableJob(ledger.getKey());
-    if (ledger.isComplete()) {
-      onTasksComplete();
-    }
   }
 
   private void assembleOutput() {

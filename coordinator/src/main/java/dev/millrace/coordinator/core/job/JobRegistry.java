@@ -16,9 +16,11 @@ import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.log.JobEvicted;
+import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.protocol.log.JobSubmitted;
 import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.log.StagingDeleted;
+import dev.millrace.protocol.message.JobKey;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -69,7 +71,6 @@ public final class JobRegistry {
 
   /** Resumes the jobs and the clean-up that a predecessor left unfinished. */
   public void recoverJobs() {
-    state.getActiveJobs().forEach(ledger -> createDriver(ledger).startJob(true));
     state
         .getHistory()
         .getJobsById()
@@ -80,6 +81,7 @@ public final class JobRegistry {
                     ended.getSubmission(), new StorageSequence(dispatcher, outbox, clock));
               }
             });
+    List.copyOf(state.getActiveJobs()).forEach(ledger -> createDriver(ledger).startJob(true));
   }
 
   /** Logs a new job, which starts and becomes visible to clients once the record is durable. */
@@ -99,6 +101,14 @@ public final class JobRegistry {
                   + ledger.getPlan().getReducerCount()
                   + " reducers");
         });
+  }
+
+  /** Deletes what a refused submission may have created. */
+  void deleteUnusedStaging(JobKey key, JobPlan plan) {
+    new StorageSequence(dispatcher, outbox, clock)
+        .runOperation(
+            new StorageOperation.DeleteStaging(key, plan.toBuilder().clearSplits().build()),
+            _ -> {});
   }
 
   /** Returns the driver of a job whose submission is durable and whose end is not. */

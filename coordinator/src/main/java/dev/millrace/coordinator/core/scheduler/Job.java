@@ -42,9 +42,6 @@ final class Job {
   final Timeline timeline;
   final AttemptTally tally = new AttemptTally();
 
-  /** The staging directory exists, so attempts may start. */
-  boolean enabled;
-
   Hold hold = Hold.NONE;
   int availableOutputCount;
   int relocatingCount;
@@ -105,7 +102,7 @@ final class Job {
 
   /** Returns the stage from which the job's next attempt comes, or null if it needs no slot. */
   @Nullable Stage findRunnableStage() {
-    if (!enabled || hold == Hold.ALL_TASKS) {
+    if (hold == Hold.ALL_TASKS) {
       return null;
     }
     // A lost output is not recomputed while every unfinished reduce has already fetched it.

@@ -102,9 +102,6 @@ final class JobExplainer {
     if (workers.getWorkerCount() == 0) {
       return "workers: none is connected";
     }
-    if (!job.enabled) {
-      return "the staging directory to be created";
-    }
     if (job.hold != Job.Hold.NONE) {
       return "workers to register with the new leading coordinator";
     }

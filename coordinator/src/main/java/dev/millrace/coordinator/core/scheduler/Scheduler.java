@@ -77,10 +77,11 @@ public final class Scheduler {
     assigner = new TaskAssigner(clock, workers, queue, attempts);
   }
 
-  /** Adds a job, whose attempts start after {@link #enableJob}. */
+  /** Adds a job that is new, or {@code recovered} from the log of a previous leader. */
   public void addJob(JobLedger ledger, JobListener listener, boolean recovered) {
     Job job = new Job(ledger, listener, jobCount++);
     jobs.put(ledger.getKey(), job);
+    passDue = true;
     job.possiblySharedMillis = clock.getActiveMillis();
     if (recovered) {
       grace.holdJob(job);
@@ -93,13 +94,6 @@ public final class Scheduler {
       task.nextReason = task.hasWinner() ? AttemptReason.RERUN : AttemptReason.FIRST;
       attempts.refreshTask(task);
     }
-  }
-
-  /** Lets a job start attempts, now that its staging directory exists. */
-  public void enableJob(JobKey key) {
-    getJob(key).enabled = true;
-    queue.markChanged(getJob(key));
-    passDue = true;
   }
 
   /** Stops a job's attempts and deletes its files on all connected workers. */

@@ -198,9 +198,7 @@ final class WinnerSelector {
       job.listener.onFailure(exceededLimit);
     } else if (job.ledger.isComplete()) {
       attempts.cancelAttempts(job.maps.running, "No reducer needs the output any more");
-      if (job.enabled) {
-        job.listener.onTasksComplete();
-      }
+      job.listener.onTasksComplete();
     }
   }
 }
