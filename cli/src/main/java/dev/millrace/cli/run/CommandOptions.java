@@ -4,6 +4,7 @@ import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.cli.support.OptionChecks;
 import dev.millrace.engine.streaming.KeyFields;
+import dev.millrace.engine.streaming.SortOrder;
 import dev.millrace.engine.streaming.StreamingSettings;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,12 @@ final class CommandOptions {
       description = "Allow the reducer to write keys out of order.")
   private boolean unsortedOutput;
 
+  @Option(
+      names = "--sort",
+      paramLabel = "OPTIONS",
+      description = "The key order, such as '-k1,1 -k2,2nr'. Default: by bytes.")
+  private String sortOptions = "";
+
   StreamingSettings createSettings() {
     OptionChecks.requireAtLeast("--key-fields", keyFieldCount, 1);
     OptionChecks.requireAtLeast("--partition-fields", partitionFieldCount, 1);
@@ -66,8 +73,18 @@ final class CommandOptions {
         reducer,
         new KeyFields('\t', keyFieldCount),
         new KeyFields('\t', groupFieldCount),
+        parseSortOrder(),
         new KeyFields('\t', groupFieldCount),
         null,
         unsortedOutput);
+  }
+
+  private SortOrder parseSortOrder() {
+    try {
+      return SortOrder.parseOptions('\t', sortOptions);
+    } catch (IllegalArgumentException e) {
+      throw new CommandException(
+          ExitCode.USAGE, "invalid --sort '" + sortOptions + "': " + e.getMessage(), e);
+    }
   }
 }

@@ -6,6 +6,7 @@ import dev.millrace.engine.output.OutputCompression;
 import dev.millrace.engine.pipe.ShellWords;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.streaming.KeyFields;
+import dev.millrace.engine.streaming.SortOrder;
 import dev.millrace.engine.streaming.StreamingSettings;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +21,15 @@ final class HadoopProgramOptions {
   private static final String NO_REDUCER = "NONE";
   private static final String[] PARTITION_OPTIONS = {
     "mapreduce.partition.keypartitioner.options", "mapred.text.key.partitioner.options"
+  };
+  private static final String[] KEY_FIELD_SEPARATOR = {
+    "mapreduce.map.output.key.field.separator", "map.output.key.field.separator"
+  };
+  private static final String[] COMPARATOR = {
+    "mapreduce.job.output.key.comparator.class", "mapred.output.key.comparator.class"
+  };
+  private static final String[] COMPARATOR_OPTIONS = {
+    "mapreduce.partition.keycomparator.options", "mapred.text.key.comparator.options"
   };
   private static final String[] OUTPUT_CODEC = {
     "mapreduce.output.fileoutputformat.compress.codec", "mapred.output.compression.codec"
@@ -102,6 +112,7 @@ final class HadoopProgramOptions {
                 : toShellCommand("-reducer", reducer),
             mapKey,
             findPartitionKey(properties).orElse(mapKey),
+            getSortOrder(properties),
             outputKey,
             outputSeparator,
             unsortedOutput);
@@ -110,9 +121,7 @@ final class HadoopProgramOptions {
 
   /** As in Hadoop, the options have no effect without the partitioner that reads them. */
   private Optional<KeyFields> findPartitionKey(HadoopProperties properties) {
-    char separator =
-        properties.getSeparator(
-            "mapreduce.map.output.key.field.separator", "map.output.key.field.separator");
+    char separator = properties.getSeparator(KEY_FIELD_SEPARATOR);
     Optional<String> options = properties.findText(PARTITION_OPTIONS);
     Optional<Integer> fieldCount = properties.findCount(1, "num.key.fields.for.partition");
     String configured = properties.findText("mapred.partitioner.class").orElse("HashPartitioner");
@@ -130,6 +139,22 @@ final class HadoopProgramOptions {
       fieldCount = Optional.of(Integer.parseInt(matcher.group(1)));
     }
     return fieldCount.map(count -> new KeyFields(separator, count));
+  }
+
+  private static SortOrder getSortOrder(HadoopProperties properties) {
+    String options = properties.findText(COMPARATOR_OPTIONS).orElse("");
+    Optional<String> className = properties.findText(COMPARATOR);
+    if (className.isEmpty()) {
+      return SortOrder.BYTES;
+    }
+    if (!isHadoopClass(className.get(), "KeyFieldBasedComparator")) {
+      throw properties.createRefusal("use KeyFieldBasedComparator", COMPARATOR);
+    }
+    try {
+      return SortOrder.parseOptions(properties.getSeparator(KEY_FIELD_SEPARATOR), options);
+    } catch (IllegalArgumentException e) {
+      throw properties.createRefusal(String.valueOf(e.getMessage()), COMPARATOR_OPTIONS);
+    }
   }
 
   private static KeyFields getKeyFields(HadoopProperties properties, String phase) {

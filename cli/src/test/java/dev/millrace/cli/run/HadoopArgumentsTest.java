@@ -42,6 +42,18 @@ class HadoopArgumentsTest extends LocalRunFixture {
   }
 
   @Test
+  void sortsWithTheKeyFieldComparator() throws IOException {
+    writeInput("a", "a.9\tx\nb.10\ty\n");
+    assertThat(
+            computeParts(
+                "-Dmapreduce.job.output.key.comparator.class="
+                    + "org.apache.hadoop.mapreduce.lib.partition.KeyFieldBasedComparator",
+                "-Dmapreduce.map.output.key.field.separator=.",
+                "-Dmapreduce.partition.keycomparator.options=-k2,2nr"))
+        .containsExactly("b.10\ty\na.9\tx\n");
+  }
+
+  @Test
   void commandIsSplitWithoutAShell() throws IOException {
     writeInput("a", "b 1\na 2\n");
     assertThat(computeParts("-mapper", "awk \"{print $1}\"", "-reducer", "NONE"))

@@ -88,6 +88,13 @@ class StreamingJobTest extends LocalRunFixture {
   }
 
   @Test
+  void sortOptionsOrderKeysThroughACombiner() throws IOException {
+    writeInput("a", "10\ta\t1\n9\ta\t2\n10\tb\t3\n");
+    assertThat(computeParts("--combiner=cat", "--key-fields=2", "--sort", "-k1,1n -k2,2r"))
+        .containsExactly("9\ta\t2\n10\tb\t3\n10\ta\t1\n");
+  }
+
+  @Test
   void missingCommandIsNamed() throws IOException {
     writeInput("a", "a\n");
     assertThat(captureError(1, "--mapper", "absent.py"))

@@ -1,5 +1,6 @@
 package dev.millrace.engine.streaming;
 
+import dev.millrace.engine.pipe.ByteBlock;
 import dev.millrace.engine.program.PartitionHash;
 import dev.millrace.engine.program.RecordBatch;
 import dev.millrace.engine.program.RecordSink;
@@ -9,13 +10,17 @@ final class RecordParser extends LineConsumer {
   private final KeyFields key;
   private final KeyFields partitionKey;
   private final int partitionCount;
+  private final SortOrder order;
+  private final ByteBlock shuffledKey = new ByteBlock();
   private final RecordSink sink;
   private final RecordBatch batch;
 
-  RecordParser(KeyFields key, KeyFields partitionKey, int partitionCount, RecordSink sink) {
+  RecordParser(
+      KeyFields key, KeyFields partitionKey, SortOrder order, int partitionCount, RecordSink sink) {
     this.key = key;
     this.partitionKey = partitionKey;
     this.partitionCount = partitionCount;
+    this.order = order;
     this.sink = sink;
     batch = new RecordBatch(partitionCount, 0);
   }
@@ -24,7 +29,15 @@ final class RecordParser extends LineConsumer {
   void consumeLine(byte[] bytes, int start, int end) {
     int keyEnd = key.findKeyEnd(bytes, start, end);
     int valueStart = Math.min(keyEnd + 1, end);
-    batch.addRecord(bytes, start, keyEnd - start, bytes, valueStart, end - valueStart);
+    if (order.isByteOrder()) {
+      batch.addRecord(bytes, start, keyEnd - start, bytes, valueStart, end - valueStart);
+    } else {
+      order.encodeSortKey(bytes, start, keyEnd, shuffledKey);
+      shuffledKey.appendByte('\n');
+      shuffledKey.appendBytes(bytes, start, keyEnd);
+      batch.addRecord(
+          shuffledKey.getBytes(), 0, shuffledKey.getLength(), bytes, valueStart, end - valueStart);
+    }
     if (!partitionKey.equals(key)) {
       int length = partitionKey.findKeyEnd(bytes, start, keyEnd) - start;
       batch.setLastPartition(PartitionHash.getPartition(bytes, start, length, partitionCount));

@@ -40,9 +40,10 @@ final class ReducerInput implements PipeProtocol.Producer {
     hasKey = input.nextKey();
     if (hasKey) {
       keyListener.accept(input);
-      int start = input.getKeyOffset();
+      int end = input.getKeyOffset() + input.getKeyLength();
+      int start = SortOrder.findTextStart(input.getKeyBytes(), input.getKeyOffset(), end);
       linePrefix.clear();
-      linePrefix.appendBytes(input.getKeyBytes(), start, start + input.getKeyLength());
+      linePrefix.appendBytes(input.getKeyBytes(), start, end);
       linePrefix.appendByte('\t');
     }
   }

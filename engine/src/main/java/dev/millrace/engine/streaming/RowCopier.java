@@ -14,6 +14,9 @@ final class RowCopier extends LineConsumer {
   private final boolean sorted;
   private final RowSink sink;
   private final ByteBlock previousKey = new ByteBlock();
+  private final SortOrder order;
+  private final ByteBlock sortKey = new ByteBlock();
+  private final ByteBlock previousSortKey = new ByteBlock();
   private final ByteBlock rows = new ByteBlock();
   private int rowCount;
 
@@ -21,6 +24,7 @@ final class RowCopier extends LineConsumer {
     String outputSeparator = settings.outputSeparator();
     this.key = settings.outputKey();
     this.separator = outputSeparator == null ? null : outputSeparator.getBytes(UTF_8);
+    this.order = settings.sortOrder();
     this.sorted = sorted;
     this.sink = sink;
   }
@@ -53,7 +57,8 @@ final class RowCopier extends LineConsumer {
   }
 
   private void checkOrder(byte[] bytes, int start, int end) {
-    if (previousKey.compareBytes(bytes, start, end) > 0) {
+    order.encodeSortKey(bytes, start, end, sortKey);
+    if (previousSortKey.compareBytes(sortKey.getBytes(), 0, sortKey.getLength()) > 0) {
       throw new TaskFailure(
           TaskFailure.Kind.USER_CODE,
           "The reducer's output is not sorted: key \""
@@ -62,6 +67,8 @@ final class RowCopier extends LineConsumer {
               + StreamingProgram.formatKey(previousKey.getBytes(), 0, previousKey.getLength())
               + "\". If that is intended, pass --unsorted-output.");
     }
+    previousSortKey.clear();
+    previousSortKey.appendBytes(sortKey.getBytes(), 0, sortKey.getLength());
     previousKey.clear();
     previousKey.appendBytes(bytes, start, end);
   }

@@ -42,7 +42,11 @@ public final class StreamingProgram implements JobProgram {
         context,
         input,
         new RecordParser(
-            settings.mapKey(), settings.partitionKey(), context.getPartitionCount(), output));
+            settings.mapKey(),
+            settings.partitionKey(),
+            settings.sortOrder(),
+            context.getPartitionCount(),
+            output));
   }
 
   @Override
@@ -66,7 +70,8 @@ public final class StreamingProgram implements JobProgram {
           "combiner",
           Objects.requireNonNull(settings.combiner()),
           new ReducerInput(input, checkedOutput::addSentKey),
-          new RecordParser(key, key, context.getPartitionCount(), checkedOutput));
+          new RecordParser(
+              key, key, settings.sortOrder(), context.getPartitionCount(), checkedOutput));
     }
   }
 
@@ -87,7 +92,7 @@ public final class StreamingProgram implements JobProgram {
 
   @Override
   public String describeKey(byte[] key) {
-    return formatKey(key, 0, key.length);
+    return formatKey(key, SortOrder.findTextStart(key, 0, key.length), key.length);
   }
 
   @Override

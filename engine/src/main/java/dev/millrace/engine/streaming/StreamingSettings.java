@@ -22,6 +22,7 @@ public record StreamingSettings(
     String reducer,
     KeyFields mapKey,
     KeyFields partitionKey,
+    SortOrder sortOrder,
     KeyFields outputKey,
     @Nullable String outputSeparator,
     boolean unsortedOutput) {
@@ -33,6 +34,7 @@ public record StreamingSettings(
   private static final String REDUCER = "streaming.reducer";
   private static final String MAP_KEY = "streaming.mapKey";
   private static final String PARTITION_KEY = "streaming.partitionKey";
+  private static final String SORT_ORDER = "streaming.sortOrder";
   private static final String OUTPUT_KEY = "streaming.outputKey";
   private static final String OUTPUT_SEPARATOR = "streaming.outputSeparator";
   private static final String UNSORTED_OUTPUT = "streaming.unsortedOutput";
@@ -47,6 +49,7 @@ public record StreamingSettings(
           settings.getValue(REDUCER).orElse(IDENTITY_COMMAND),
           parseKeyFields(settings, MAP_KEY),
           parseKeyFields(settings, PARTITION_KEY),
+          settings.getValue(SORT_ORDER).map(SortOrder::parseSetting).orElse(SortOrder.BYTES),
           parseKeyFields(settings, OUTPUT_KEY),
           settings.getValue(OUTPUT_SEPARATOR).orElse(null),
           settings.isEnabled(UNSORTED_OUTPUT));
@@ -62,6 +65,7 @@ public record StreamingSettings(
     values.put(REDUCER, reducer);
     values.put(MAP_KEY, mapKey.formatSetting());
     values.put(PARTITION_KEY, partitionKey.formatSetting());
+    values.put(SORT_ORDER, sortOrder.formatSetting());
     values.put(OUTPUT_KEY, outputKey.formatSetting());
     values.put(UNSORTED_OUTPUT, Boolean.toString(unsortedOutput));
     if (combiner != null) {

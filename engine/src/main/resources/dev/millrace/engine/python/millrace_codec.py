@@ -64,6 +64,9 @@ def _encode_number(number):
 
 
 def decode_key(data):
+    if data[:1] == _TEXT and data[-1] == 0 and data.count(0) == data.count(b"\0\5") + 1:
+        strings = data[1:-1].decode().split("\0\5")
+        return strings[0] if len(strings) == 1 else tuple(strings)
     components = []
     index = 0
     while index < len(data):

@@ -1,0 +1,157 @@
+package dev.millrace.engine.streaming;
+
+import dev.millrace.engine.input.ByteSearch;
+import dev.millrace.engine.pipe.ByteBlock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+
+/**
+ * A key order in the syntax of Hadoop's KeyFieldBasedComparator, such as {@code -k1,1 -k2,2nr}.
+ *
+ * <p>The engine compares only bytes, so a key is shuffled as its sort key, LF and its text. Keys
+ * that the options consider equal are therefore ordered by their text.
+ */
+public final class SortOrder {
+  public static final SortOrder BYTES = new SortOrder('\t', "");
+
+  private static final Pattern OPTION =
+      Pattern.compile("-([nr]+)|-k ?([1-9]\\d{0,5})([nr]*)(?:,([1-9]\\d{0,5})([nr]*))?");
+
+  private record Criterion(KeyFields preceding, KeyFields throughLast, String flags) {}
+
+  private final char separator;
+  private final String options;
+  private final List<Criterion> criteria = new ArrayList<>();
+
+  private SortOrder(char separator, String options) {
+    this.separator = separator;
+    this.options = options;
+  }
+
+  /**
+   * Parses {@code options}; none mean byte order.
+   *
+   * @throws IllegalArgumentException with the accepted syntax
+   */
+  public static SortOrder parseOptions(char separator, String options) {
+    if (!OPTION.matcher(options).replaceAll("").isBlank()) {
+      throw new IllegalArgumentException("use -n, -r and -kFIRST[,LAST][nr] with whole fields");
+    }
+    List<MatchResult> matches = OPTION.matcher(options).results().toList();
+    String globalFlags =
+        matches.stream().map(match -> getGroup(match, 1)).collect(Collectors.joining());
+    var order = new SortOrder(separator, options);
+    for (MatchResult match : matches) {
+      if (match.group(2) != null) {
+        String flags = getGroup(match, 3) + getGroup(match, 5);
+        int lastField =
+            match.group(4) == null ? Integer.MAX_VALUE : Integer.parseInt(match.group(4));
+        order.addCriterion(
+            Integer.parseInt(match.group(2)), lastField, flags.isEmpty() ? globalFlags : flags);
+      }
+    }
+    if (order.criteria.isEmpty() && !globalFlags.isEmpty()) {
+      order.addCriterion(1, Integer.MAX_VALUE, globalFlags);
+    }
+    return order;
+  }
+
+  static SortOrder parseSetting(String setting) {
+    return parseOptions(setting.charAt(0), setting.substring(1));
+  }
+
+  String formatSetting() {
+    return separator + options;
+  }
+
+  /** Returns whether keys are shuffled as their text alone. */
+  boolean isByteOrder() {
+    return criteria.isEmpty();
+  }
+
+  /** Returns where the text starts in the shuffled key {@code bytes[start, end)}, of any order. */
+  static int findTextStart(byte[] bytes, int start, int end) {
+    return Math.max(start, ByteSearch.findLast(bytes, start, end, (byte) '\n') + 1);
+  }
+
+  /** Replaces the content of {@code sortKey} with bytes that order the key {@code [start, end)}. */
+  void encodeSortKey(byte[] bytes, int start, int end, ByteBlock sortKey) {
+    sortKey.clear();
+    if (isByteOrder()) {
+      sortKey.appendBytes(bytes, start, end);
+    }
+    for (Criterion criterion : criteria) {
+      int fieldEnd = criterion.throughLast().findKeyEnd(bytes, start, end);
+      int fieldStart = Math.min(fieldEnd, criterion.preceding().findKeyEnd(bytes, start, end) + 1);
+      int encodedStart = sortKey.getLength();
+      if (criterion.flags().contains("n")) {
+        appendNumber(bytes, fieldStart, fieldEnd, sortKey);
+      } else {
+        appendText(bytes, fieldStart, fieldEnd, sortKey);
+      }
+      if (criterion.flags().contains("r")) {
+        invertBytes(sortKey, encodedStart);
+      }
+    }
+  }
+
+  private void addCriterion(int firstField, int lastField, String flags) {
+    criteria.add(
+        new Criterion(
+            new KeyFields(separator, firstField - 1), new KeyFields(separator, lastField), flags));
+  }
+
+  /** A key holds no LF, so the bytes below it move up and free 0 as a terminator. */
+  private static void appendText(byte[] bytes, int start, int end, ByteBlock sortKey) {
+    for (int index = start; index < end; index++) {
+      int value = Byte.toUnsignedInt(bytes[index]);
+      sortKey.appendByte(value < '\n' ? value + 1 : value);
+    }
+    sortKey.appendByte(0);
+  }
+
+  /** Encodes the leading decimal number, or 0: its count of integer digits, then its digits. */
+  private static void appendNumber(byte[] bytes, int start, int end, ByteBlock sortKey) {
+    boolean negative = start < end && bytes[start] == '-';
+    int integerStart = negative ? start + 1 : start;
+    while (integerStart < end && bytes[integerStart] == '0') {
+      integerStart++;
+    }
+    int integerEnd = skipDigits(bytes, integerStart, end);
+    int fractionStart = integerEnd < end && bytes[integerEnd] == '.' ? integerEnd + 1 : integerEnd;
+    int fractionEnd = skipDigits(bytes, fractionStart, end);
+    while (fractionEnd > fractionStart && bytes[fractionEnd - 1] == '0') {
+      fractionEnd--;
+    }
+    int encodedStart = sortKey.getLength();
+    sortKey.appendInt(Integer.reverseBytes(Integer.MIN_VALUE | (integerEnd - integerStart)));
+    sortKey.appendBytes(bytes, integerStart, integerEnd);
+    sortKey.appendBytes(bytes, fractionStart, fractionEnd);
+    sortKey.appendByte(0);
+    if (negative && (integerEnd > integerStart || fractionEnd > fractionStart)) {
+      invertBytes(sortKey, encodedStart);
+    }
+  }
+
+  private static int skipDigits(byte[] bytes, int index, int end) {
+    while (index < end && bytes[index] >= '0' && bytes[index] <= '9') {
+      index++;
+    }
+    return index;
+  }
+
+  private static void invertBytes(ByteBlock block, int start) {
+    byte[] bytes = block.getBytes();
+    for (int index = start; index < block.getLength(); index++) {
+      bytes[index] = (byte) ~bytes[index];
+    }
+  }
+
+  private static String getGroup(MatchResult match, int groupIndex) {
+    return Objects.requireNonNullElse(match.group(groupIndex), "");
+  }
+}
