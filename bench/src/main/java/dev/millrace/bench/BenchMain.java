@@ -7,6 +7,7 @@ import dev.millrace.bench.coordinator.SchedulerCommand;
 import dev.millrace.bench.faults.FaultsCommand;
 import dev.millrace.bench.faults.NightCommand;
 import dev.millrace.bench.program.ProgramCommand;
+import dev.millrace.bench.shuffle.EncryptionCommand;
 import dev.millrace.bench.soak.SoakCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -27,6 +28,7 @@ import picocli.CommandLine.ScopeType;
       NightCommand.class,
       SchedulerCommand.class,
       FailoverCommand.class,
+      EncryptionCommand.class,
     })
 public final class BenchMain {
   private BenchMain() {}

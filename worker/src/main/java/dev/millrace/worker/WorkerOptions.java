@@ -55,7 +55,7 @@ public record WorkerOptions(
   }
 
   /** Returns one slot for each processor, but leaves a quarter of the memory to the system. */
-  private static int computeDefaultSlotCount(long taskMemoryBytes) {
+  public static int computeDefaultSlotCount(long taskMemoryBytes) {
     long memoryBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     return Math.clamp(
