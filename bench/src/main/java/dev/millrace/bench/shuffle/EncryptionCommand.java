@@ -120,9 +120,11 @@ public final class EncryptionCommand implements Callable<Integer> {
     }
   }
 
-  private static long getCpuNanos() { return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos(); }
+  private static long getCpuNanos() {
+    return ProcessHandle.current().info().totalCpuDuration().orElseThrow().toNanos();
+  }
 
-/** Takes the nonce from the request's HMAC, so that the cost of signing is included. */
+  /** Takes the nonce from the request's HMAC, so that the cost of signing is included. */
   private Cipher createCipher(int mode, byte[] request) throws GeneralSecurityException {
     Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
     cipher.init(
