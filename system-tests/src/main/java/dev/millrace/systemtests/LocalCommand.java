@@ -51,6 +51,13 @@ final class LocalCommand implements Callable<Integer> {
   String taskMemory = "128m";
 
   @Option(
+      names = "--host",
+      paramLabel = "ADDRESS",
+      description =
+          "An address of this machine for the nodes. Off loopback they use TLS and encrypt the shuffle.")
+  String host = "127.0.0.1";
+
+  @Option(
       names = "--faults",
       split = ",",
       paramLabel = "KIND",
@@ -72,6 +79,7 @@ final class LocalCommand implements Callable<Integer> {
     List<FaultKind> kinds = selectKinds(directory);
     ClusterSpec spec =
         ClusterSpec.ofSlots(IntStream.range(0, workerCount).mapToObj(i -> i == 0 ? 1 : 2).toList())
+            .withHost(host)
             .withCoordinators(2)
             .withTaskMemory(taskMemory)
             .withHdfs(storage == Storage.HDFS)

@@ -7,10 +7,14 @@ import dev.millrace.systemtests.cluster.ClusterSpec;
 import dev.millrace.systemtests.cluster.Link;
 import dev.millrace.systemtests.cluster.WorkerNode;
 import dev.millrace.systemtests.cluster.WorkerNode.DiskState;
+import dev.millrace.systemtests.fault.FaultInjector;
+import dev.millrace.systemtests.fault.FaultKind;
+import dev.millrace.systemtests.fault.Phase;
 import dev.millrace.systemtests.probe.Execution;
 import dev.millrace.systemtests.probe.Execution.Point;
 import dev.millrace.systemtests.support.Gates.Gate;
 import dev.millrace.systemtests.support.Polling;
+import dev.millrace.systemtests.workload.Dataset;
 import dev.millrace.systemtests.workload.JobKind;
 import dev.millrace.systemtests.workload.JobRun;
 import dev.millrace.systemtests.workload.JobTemplate;
@@ -62,6 +66,19 @@ class FailureCasesIT extends OwnClusterTestBase {
 
     run.awaitEnd().requireSuccess();
     assertThat(listExecutions(Point.REDUCE_END)).hasSizeGreaterThan(1);
+    assertPromisesHold();
+  }
+
+  @Test
+  void keepsValueOrderThroughSpillsAndAWorkerLoss() throws IOException {
+    startCluster(ClusterSpec.ofWorkers(3, 1).withTaskMemory("48m"));
+    Dataset twoFilesOf40Megabytes = new Dataset(1, 2, 400_000, false);
+    workload.startJob(
+        workload.prepareJob(
+            new JobTemplate(JobKind.LIST_VALUES, twoFilesOf40Megabytes, 40_000_000, 2)));
+
+    new FaultInjector(cluster, workload, 1).injectFault(FaultKind.EMPTY_DISK, Phase.SHUFFLE);
+
     assertPromisesHold();
   }
 

@@ -4,7 +4,6 @@ import dev.millrace.systemtests.support.Gates;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -14,7 +13,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** A TCP proxy on loopback that can partition, slow, reset and corrupt its connections. */
+/** A TCP proxy to a local server that can partition, slow, reset and corrupt its connections. */
 public final class Link implements AutoCloseable {
   public enum Direction {
     TO_SERVER,
@@ -33,7 +32,7 @@ public final class Link implements AutoCloseable {
   private static final Duration PARTITION_POLL_INTERVAL = Duration.ofMillis(20);
 
   private final String workerId;
-  private final int serverPort;
+  private final InetSocketAddress serverAddress;
   private final Gates<Transfer> gates;
   private final Random random;
   private final ServerSocket listener;
@@ -45,12 +44,13 @@ public final class Link implements AutoCloseable {
   private volatile double resetProbability;
   private volatile double corruptionProbability;
 
-  Link(String workerId, int serverPort, Gates<Transfer> gates, long seed) throws IOException {
+  Link(String workerId, InetSocketAddress serverAddress, Gates<Transfer> gates, long seed)
+      throws IOException {
     this.workerId = workerId;
-    this.serverPort = serverPort;
+    this.serverAddress = serverAddress;
     this.gates = gates;
     random = new Random(seed);
-    listener = new ServerSocket(0, BACKLOG, InetAddress.getLoopbackAddress());
+    listener = new ServerSocket(0, BACKLOG, serverAddress.getAddress());
     Thread.startVirtualThread(this::acceptConnections);
   }
 
@@ -108,7 +108,7 @@ public final class Link implements AutoCloseable {
     sockets.add(server);
     try (client;
         server) {
-      server.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), serverPort));
+      server.connect(serverAddress);
       client.setTcpNoDelay(true);
       server.setTcpNoDelay(true);
       Thread.startVirtualThread(() -> forwardStream(client, server, Direction.TO_SERVER));

@@ -8,6 +8,7 @@ import dev.millrace.systemtests.support.Gates;
 import dev.millrace.systemtests.support.Polling;
 import dev.millrace.systemtests.support.Ports;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -37,7 +38,9 @@ public final class TestCluster implements AutoCloseable {
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     try {
       Path keyDirectory = this.directory.resolve("keys");
-      Cli.runCommand("keys", "generate", "--dir", keyDirectory).requireSuccess();
+      Cli.runCommand("keys", "generate", "--dir", keyDirectory, "--host", spec.host())
+          .requireSuccess();
+      boolean usesTls = !InetAddress.getByName(spec.host()).isLoopbackAddress();
       hdfs = spec.hdfs() ? registerCloseable(new HdfsNodes(this.directory)) : null;
       if (hdfs != null) {
         hdfs.start();
@@ -47,7 +50,7 @@ public final class TestCluster implements AutoCloseable {
       for (int i = 0; i < spec.coordinatorCount(); i++) {
         int httpPort = Ports.allocatePort();
         controlPorts.add(Ports.allocatePort());
-        urls.add("http://127.0.0.1:" + httpPort);
+        urls.add((usesTls ? "https://" : "http://") + spec.host() + ":" + httpPort);
         String id = "coordinator-" + i;
         ProcessBuilder builder =
             Cli.buildProcess(
@@ -55,7 +58,7 @@ public final class TestCluster implements AutoCloseable {
                 List.of("--id", id, "--key-directory", keyDirectory),
                 List.of("--state-uri", getStorageUri() + "/state"),
                 List.of("--http-port", httpPort, "--control-port", controlPorts.getLast()),
-                spec.formatSettingOptions());
+                spec.formatNodeOptions());
         coordinators.add(registerCloseable(new NodeProcess(id, builder, this.directory)));
       }
       for (int i = 0; i < spec.slotCounts().size(); i++) {
@@ -63,7 +66,11 @@ public final class TestCluster implements AutoCloseable {
             registerCloseable(
                 new WorkerNode(i, spec, this.directory, controlPorts, transferGates)));
       }
-      client = new ClusterClient(urls, keyDirectory.resolve("admin.token"), null);
+      client =
+          new ClusterClient(
+              urls,
+              keyDirectory.resolve("admin.token"),
+              usesTls ? keyDirectory.resolve("cluster.crt") : null);
       startStoppedNodes();
     } catch (IOException | RuntimeException e) {
       close();

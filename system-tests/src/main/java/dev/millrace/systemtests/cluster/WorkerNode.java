@@ -8,6 +8,7 @@ import dev.millrace.systemtests.support.FileTrees;
 import dev.millrace.systemtests.support.Gates;
 import dev.millrace.systemtests.support.Ports;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,10 +46,12 @@ public final class WorkerNode implements AutoCloseable {
     dataDirectory = diskDirectory.resolve("data");
     snapshotDirectory = clusterDirectory.resolve(id + "-snapshot");
     for (int port : controlPorts) {
-      controlLinks.add(new Link(id, port, new Gates<>(), index));
+      controlLinks.add(
+          new Link(id, new InetSocketAddress(spec.host(), port), new Gates<>(), index));
     }
     int shufflePort = Ports.allocatePort();
-    shuffleLink = new Link(id, shufflePort, transferGates, index);
+    shuffleLink =
+        new Link(id, new InetSocketAddress(spec.host(), shufflePort), transferGates, index);
     ProcessBuilder builder =
         Cli.buildProcess(
             "worker",
@@ -56,13 +59,13 @@ public final class WorkerNode implements AutoCloseable {
             List.of(
                 "--coordinators",
                 controlLinks.stream()
-                    .map(link -> "127.0.0.1:" + link.getPort())
+                    .map(link -> spec.host() + ":" + link.getPort())
                     .collect(joining(","))),
             List.of("--key-directory", clusterDirectory.resolve("keys")),
             List.of("--data-directory", dataDirectory),
             List.of("--slots", spec.slotCounts().get(index), "--task-memory", spec.taskMemory()),
             List.of("--port", shufflePort, "--advertised-port", shuffleLink.getPort()),
-            spec.formatSettingOptions());
+            spec.formatNodeOptions());
     resources = spec.diskBytes() > 0 ? new WorkerResources(diskDirectory, spec.diskBytes()) : null;
     if (resources != null) {
       builder.command(resources.wrapCommand(builder.command()));

@@ -23,7 +23,7 @@ import java.util.function.BooleanSupplier;
 
 /** Injects a fault while a job is in a chosen phase, and records it in the history. */
 public final class FaultInjector {
-  private static final Duration PHASE_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration LEADER_POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration PHASE_POLL_INTERVAL = Duration.ofMillis(3);
   private static final long SLOW_LINK_BYTES_PER_SECOND = 20_000;
   private static final double RESET_PROBABILITY = 0.1;
@@ -41,26 +41,25 @@ public final class FaultInjector {
 
   /** Injects the fault, or throws if no job reaches {@code phase} before the timeout. */
   public ActiveFault injectFault(FaultKind kind, Phase phase) throws IOException {
-    long deadlineNanos = System.nanoTime() + Polling.TIMEOUT.toNanos();
-    Optional<ActiveFault> fault;
-    do {
-      fault = tryInject(kind, phase);
-    } while (fault.isEmpty() && System.nanoTime() - deadlineNanos < 0);
-    return fault.orElseThrow(() -> new IllegalStateException("No job reached the phase " + phase));
+    return tryInject(kind, phase, Polling.TIMEOUT)
+        .orElseThrow(() -> new IllegalStateException("No job reached the phase " + phase));
   }
 
-  /** Injects nothing if there is no leader, or if no job reaches {@code phase} within 5 s. */
-  public Optional<ActiveFault> tryInject(FaultKind kind, Phase phase) throws IOException {
-    ClusterMetrics metrics = cluster.getClient().findMetrics().orElse(null);
+  /** Injects nothing if there is no leader, or if no job reaches {@code phase} in time. */
+  public Optional<ActiveFault> tryInject(FaultKind kind, Phase phase, Duration timeout)
+      throws IOException {
+    ClusterMetrics metrics =
+        Polling.tryWaitFor(timeout, LEADER_POLL_INTERVAL, cluster.getClient()::findMetrics)
+            .orElse(null);
     if (metrics == null) {
       return Optional.empty();
     }
     if (kind == FaultKind.OLD_DISK) {
-      saveDiskSnapshots();
+      saveDiskSnapshots(timeout);
     }
     PhaseTrigger trigger = createTrigger(phase);
     try {
-      PhaseTrigger.Hit hit = awaitHit(trigger).orElse(null);
+      PhaseTrigger.Hit hit = awaitHit(trigger, timeout).orElse(null);
       if (hit == null) {
         return Optional.empty();
       }
@@ -87,15 +86,15 @@ public final class FaultInjector {
         phase, cluster, workload, workers.get(random.nextInt(workers.size())));
   }
 
-  private static Optional<PhaseTrigger.Hit> awaitHit(PhaseTrigger trigger) {
-    return Polling.tryWaitFor(PHASE_TIMEOUT, PHASE_POLL_INTERVAL, trigger.detector());
+  private static Optional<PhaseTrigger.Hit> awaitHit(PhaseTrigger trigger, Duration timeout) {
+    return Polling.tryWaitFor(timeout, PHASE_POLL_INTERVAL, trigger.detector());
   }
 
   /** Copies the disks at a time when they hold map output. */
-  private void saveDiskSnapshots() throws IOException {
+  private void saveDiskSnapshots(Duration timeout) throws IOException {
     PhaseTrigger trigger = createTrigger(Phase.MAP);
     try {
-      if (awaitHit(trigger).isPresent()) {
+      if (awaitHit(trigger, timeout).isPresent()) {
         for (WorkerNode worker : cluster.getWorkers()) {
           worker.saveDiskSnapshot();
         }

@@ -19,6 +19,7 @@ import java.util.random.RandomGenerator;
  */
 public final class RandomFaults {
   private static final List<Phase> PHASES = List.of(Phase.values());
+  private static final Duration PHASE_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_GAP_MILLIS = 2_000;
   private static final int MAX_SHORT_FAULT_MILLIS = 3_000;
 
@@ -66,7 +67,8 @@ public final class RandomFaults {
                   : random.nextInt(MAX_SHORT_FAULT_MILLIS));
       Polling.sleep(Duration.ofMillis(random.nextInt(MAX_GAP_MILLIS)));
       try {
-        Optional<ActiveFault> fault = injector.tryInject(remainingKinds.removeLast(), phase);
+        Optional<ActiveFault> fault =
+            injector.tryInject(remainingKinds.removeLast(), phase, PHASE_TIMEOUT);
         if (fault.isPresent()) {
           Polling.sleep(duration);
           fault.get().heal();

@@ -31,10 +31,15 @@ public record JobTemplate(JobKind kind, Dataset dataset, long splitBytes, int re
     for (int i = 0; i < count; i++) {
       JobKind kind = kinds.get(i % kinds.size());
       Dataset dataset = datasets.get(i % datasets.size());
-      long splitBytes = (long) (dataset.getFileBytes() * random.nextDouble(0.15, 0.7));
+      int taskCountFactor = i % 5 == 3 ? 4 : 1;
+      long splitBytes =
+          (long) (dataset.getFileBytes() * random.nextDouble(0.15, 0.7) / taskCountFactor);
       templates.add(
           new JobTemplate(
-              kind, dataset, splitBytes, kind == JobKind.MAP_ONLY ? 0 : random.nextInt(2, 13)));
+              kind,
+              dataset,
+              splitBytes,
+              kind == JobKind.MAP_ONLY ? 0 : taskCountFactor * random.nextInt(2, 13)));
     }
     return templates;
   }
