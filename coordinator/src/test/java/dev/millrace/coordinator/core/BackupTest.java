@@ -56,6 +56,15 @@ class BackupTest {
   }
 
   @Test
+  void aSlowSourceIsUsedAgainByTheNextJob() {
+    job.segmentBytes = 1 << 20;
+    victim.linkSlowdown = 100;
+    assertThat(cluster.runJob(job).attempts().backups()).isPositive();
+
+    assertThat(cluster.sendRequest(new Request.GetMetrics()).suspectWorkers()).isZero();
+  }
+
+  @Test
   void aFrozenWorkerIsRacedLongBeforeItsTimeout() {
     cluster.scheduleAction(4_500, () -> victim.paused = true);
 

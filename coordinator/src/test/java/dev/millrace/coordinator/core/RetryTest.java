@@ -56,6 +56,17 @@ class RetryTest {
   }
 
   @Test
+  void aTaskThatMeetsAWorkerFaultEverywhereFailsInTheEnd() {
+    failAttempts(FailureCause.WORKER_FAULT, (_, id) -> id.getTaskIndex() == 3);
+    for (int minute = 0; minute < 29; minute++) {
+      cluster.runFor(60_000);
+    }
+
+    assertThat(cluster.getStatus(job).summary().waitingFor()).endsWith("worker fault: injected");
+    assertThat(cluster.awaitEnd(job).summary().failure()).startsWith("Map 3 failed");
+  }
+
+  @Test
   void aTaskThatKeepsKillingItsExecutorFails() {
     failAttempts(FailureCause.EXECUTOR_KILLED, (_, id) -> id.getTaskIndex() == 3);
 

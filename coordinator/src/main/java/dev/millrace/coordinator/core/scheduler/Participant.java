@@ -32,6 +32,9 @@ final class Participant {
   long backoffUntilMillis;
   boolean pathsNotShared;
 
+  /** This job has found the worker's shuffle slow. */
+  boolean slowShuffle;
+
   Participant(Job job, Worker worker) {
     this.job = job;
     this.worker = worker;

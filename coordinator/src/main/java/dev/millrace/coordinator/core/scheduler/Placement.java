@@ -31,7 +31,7 @@ final class Placement {
   private static final int PREFERENCE_WAIT_TASK_DURATIONS = 3;
 
   /** A suspect worker gets a task only while a backup of it would not delay the job. */
-  private static final int PROBE_BACKLOG_WAVES = 3;
+  private static final int PROBE_BACKLOG_WAVES = 2;
 
   final Stage stage;
   private final Job job;

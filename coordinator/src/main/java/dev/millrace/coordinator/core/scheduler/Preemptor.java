@@ -24,7 +24,7 @@ final class Preemptor {
 
   @Nullable Preemption findPreemption(JobQueue.Entry claimant, Placement placement) {
     Job job = claimant.job();
-    if (!claimant.isRunnable()) {
+    if (!claimant.isRunnable() && job.availableOutputCount < job.maps.tasks.size()) {
       return null;
     }
     // A job whose attempts fail on storage would only waste the slots that it takes.
@@ -36,7 +36,7 @@ final class Preemptor {
     if (preemption == null && placement.stage.feedsReducers) {
       preemption = findOwnReducer(job, placement);
     }
-    if (preemption == null && mayPreemptOthers && isStarved(job)) {
+    if (preemption == null && mayPreemptOthers && claimant.isRunnable() && isStarved(job)) {
       Job holder = queue.findJobAboveFairShare(claimant);
       preemption = holder == null ? null : findYoungestAttempt(holder, placement, true);
     }

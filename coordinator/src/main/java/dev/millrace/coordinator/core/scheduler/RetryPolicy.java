@@ -17,6 +17,10 @@ final class RetryPolicy {
   /** A signal from outside is not the task's fault, unless it follows the task around. */
   private static final int FREE_EXECUTOR_KILLS = 8;
 
+  // The same holds for worker faults, which must also outlast a temporary lack of disk space.
+  private static final int FREE_WORKER_FAULTS = 50;
+  private static final long FREE_WORKER_FAULT_MILLIS = 1_800_000;
+
   // How long a job waits for a worker that shares its paths, before and after one has run a task.
   private static final long UNSHARED_TIMEOUT_MILLIS = 3_000;
   private static final long UNSHARED_AFTER_PROGRESS_TIMEOUT_MILLIS = 120_000;
@@ -65,6 +69,7 @@ final class RetryPolicy {
       case WORKER_FAULT -> {
         job.infrastructureFailure = failure;
         workers.reportProblem(attempt.worker, Worker.Problem.FAULTY);
+        countWorkerFault(attempt, message);
       }
       case CANCELLED -> {} // The worker is shutting down.
     }
@@ -116,6 +121,17 @@ final class RetryPolicy {
       job.listener.onFailure(
           "No worker shares the job's file: paths with the coordinator; use a shared mount or HDFS. "
               + job.unsharedMessage);
+    }
+  }
+
+  private void countWorkerFault(Attempt attempt, String message) {
+    Task task = attempt.task;
+    if (task.workerFaultCount++ == 0) {
+      task.firstWorkerFaultMillis = clock.getActiveMillis();
+    }
+    if (task.workerFaultCount > FREE_WORKER_FAULTS
+        && clock.getActiveMillis() - task.firstWorkerFaultMillis > FREE_WORKER_FAULT_MILLIS) {
+      spendAttempt(attempt, message);
     }
   }
 

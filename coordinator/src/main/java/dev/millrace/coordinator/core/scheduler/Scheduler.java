@@ -106,6 +106,10 @@ public final class Scheduler {
     }
     for (Participant participant : job.participants.values()) {
       participant.worker.participants.remove(participant);
+      if (participant.slowShuffle) {
+        // No task probes a link, so the finding would otherwise idle the worker until it expires.
+        workers.clearProblem(participant.worker, Worker.Problem.SLOW_SHUFFLE);
+      }
       outbox.sendMessage(
           participant.worker.connectionId,
           CoordinatorMessage.newBuilder().setRemoveJob(RemoveJob.newBuilder().setJob(key)));
@@ -185,6 +189,7 @@ public final class Scheduler {
       exhaustivePassDue = true;
       grace.releaseJobs();
       liveness.getSilentOutliers().forEach(speculator::onSilence);
+      speculator.relocateOutputsOfSlowWorkers();
       for (Job job : List.copyOf(jobs.values())) {
         if (job.reducersWaitingSinceMillis >= 0) {
           queue.markChanged(job); // The rank of waiting reducers depends on the time.

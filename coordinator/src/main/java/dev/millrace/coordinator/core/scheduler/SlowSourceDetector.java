@@ -10,6 +10,9 @@ final class SlowSourceDetector {
   private static final int QUORUM = 2;
   private static final int MAX_RELOCATIONS = 2;
 
+  /** The fetches go on during a rerun, so a rerun that loses the race delays the job little. */
+  private static final double RERUN_COST_FRACTION = 0.5;
+
   /** A reducer that lacks more than this part of the available outputs has work of its own. */
   private static final double BACKLOG_FRACTION = 0.2;
 
@@ -90,8 +93,8 @@ final class SlowSourceDetector {
         && !holder.worker.isSuspect()) {
       return false;
     }
-    if (estimateRemainingMillis(holder, wait) > estimateRerunMillis(holder)
-        && workers.reportSlowness(holder.worker, Worker.Problem.SLOW_SHUFFLE)) {
+    if (estimateRemainingMillis(holder, wait) > RERUN_COST_FRACTION * estimateRerunMillis(holder)
+        && workers.reportSlowness(holder, Worker.Problem.SLOW_SHUFFLE)) {
       relocateOutputs(holder);
     }
     return true;

@@ -18,8 +18,12 @@ import java.util.Set;
  */
 final class Speculator {
   private static final double SLOW_FACTOR = 3;
+  private static final double RELOCATION_SLOW_FACTOR = 6;
   private static final double PERSISTENT_SLOW_FACTOR = 1.8;
   private static final double RECOVERED_FACTOR = 1.5;
+
+  /** In a stage's last wave a backup delays no other task, so a smaller slowdown justifies it. */
+  private static final double LAST_WAVE_SLOW_FACTOR = 2;
 
   /** A delay below this is scheduling noise, however short the tasks are. */
   private static final long MIN_DELAY_MILLIS = 750;
@@ -131,9 +135,23 @@ final class Speculator {
         requestBackup(attempt.task);
       }
     }
+    relocateOutputsInLastWave(worker);
+  }
+
+  /** Recomputes the outputs of very slow workers before reducers have to wait for them. */
+  void relocateOutputsOfSlowWorkers() {
+    for (Worker worker : workers.getWorkersWithProblem()) {
+      if (worker.problem == Worker.Problem.SLOW && worker.slowdown >= RELOCATION_SLOW_FACTOR) {
+        relocateOutputsInLastWave(worker);
+      }
+    }
+  }
+
+  private void relocateOutputsInLastWave(Worker worker) {
     for (Participant holder : worker.participants) {
-      // While maps are queued anyway, waiting for the worker's return or timeout costs nothing.
+      // While maps are queued anyway, waiting for the worker to recover costs nothing.
       if (holder.job.hasBackupsEnabled()
+          && (worker.silent || !holder.job.maps.winners.isComplete())
           && holder.job.maps.pending.size() < workers.getSlotCount()) {
         slowSources.relocateOutputs(holder);
       }
@@ -143,7 +161,7 @@ final class Speculator {
   private void finishFetchStep(Attempt reducer, long sizeBytes, long endMillis) {
     if (!reducer.adopted && reducer.worker.problem == null) {
       reducer.job.fetchDurations.addFinishedStep(
-          computeStepMillis(reducer, endMillis), sizeBytes, false);
+          computeStepMillis(reducer, endMillis), sizeBytes, reducer.cold);
     }
     reducer.excludedMillis = endMillis - reducer.startMillis;
     attempts.finishFetching(reducer);
@@ -157,16 +175,21 @@ final class Speculator {
     }
     double stepMillis = (double) computeStepMillis(attempt, nowMillis);
     double remainingMillis = meter.estimateRemainingMillis(nowMillis);
+    if (meter.getPhase() == AttemptPhase.STARTING) {
+      remainingMillis += expectedMillis;
+    }
     double slowdown =
         Math.max(meter.getPhaseMillis(), stepMillis + remainingMillis) / expectedMillis;
     if (slowdown < RECOVERED_FACTOR && meter.getPhase() == attempt.slowPhase) {
       clearSlowness(attempt, slowdown);
     }
-    if (slowdown < SLOW_FACTOR
+    Stage stage = attempt.task.stage;
+    boolean lastWave = stage.pending.size() < stage.running.size();
+    if (slowdown < (lastWave ? LAST_WAVE_SLOW_FACTOR : SLOW_FACTOR)
         || stepMillis < MIN_DELAY_MILLIS + meter.getFraction() * expectedMillis) {
       return;
     }
-    if (meter.getPhase() != AttemptPhase.STARTING) {
+    if (slowdown >= SLOW_FACTOR && meter.getPhase() != AttemptPhase.STARTING) {
       attempt.slowPhase = meter.getPhase();
       markSlow(attempt, slowdown);
     }
@@ -183,7 +206,7 @@ final class Speculator {
 
   private void markSlow(Attempt attempt, double slowdown) {
     attempt.worker.slowdown = slowdown;
-    workers.reportSlowness(attempt.worker, getProblem(attempt));
+    workers.reportSlowness(attempt.participant, getProblem(attempt));
   }
 
   private static Worker.Problem getProblem(Attempt attempt) {

@@ -48,6 +48,8 @@ final class Task {
   boolean anchored;
 
   int killedExecutorCount;
+  int workerFaultCount;
+  long firstWorkerFaultMillis;
 
   Task(Stage stage, int index, long inputBytes, List<String> hosts) {
     this.stage = stage;

@@ -56,6 +56,10 @@ final class WorkerPool {
     return byId.values();
   }
 
+  Set<Worker> getWorkersWithProblem() {
+    return withProblem;
+  }
+
   int getWorkerCount() {
     return byId.size();
   }
@@ -103,7 +107,9 @@ final class WorkerPool {
    * Reports a kind of slowness, which is relative and so cannot affect much of the cluster. Returns
    * whether the worker is avoided now.
    */
-  boolean reportSlowness(Worker worker, Worker.Problem problem) {
+  boolean reportSlowness(Participant participant, Worker.Problem problem) {
+    Worker worker = participant.worker;
+    participant.slowShuffle |= problem == Worker.Problem.SLOW_SHUFFLE;
     boolean withinLimit =
         withProblem.size() < MAX_SLOW_FRACTION * getWorkerCount() && healthy.size() > 1;
     if (worker.problem == problem || (worker.problem == null && withinLimit)) {
