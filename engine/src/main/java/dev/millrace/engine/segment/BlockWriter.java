@@ -11,7 +11,10 @@ final class BlockWriter {
   static final int MAX_TRAILER_BYTES = 1 + 10 + 5 + Long.BYTES;
 
   /** Compressing a shorter block costs more time than sending the bytes that it saves. */
-  private static final int MIN_COMPRESSED_BLOCK_BYTES = 512;
+  private static final int MIN_COMPRESSED_BLOCK_BYTES = 256;
+
+  /** Zstandard builds entropy tables for each block, which takes about 10 microseconds. */
+  private static final int MIN_ZSTD_BLOCK_BYTES = 8 << 10;
 
   private final SegmentCodec codec;
   private final ByteSink output;
@@ -43,12 +46,13 @@ final class BlockWriter {
 
   /** Writes the {@code length} bytes at {@link #HEADER_BYTES}, and overwrites {@code block}. */
   void writeBlock(byte[] block, int length) {
-    SegmentCompression compression = codec.getCompression();
-    if (compression != SegmentCompression.NONE && length >= MIN_COMPRESSED_BLOCK_BYTES) {
+    SegmentCompression compression = chooseCompression(length);
+    if (compression != SegmentCompression.NONE) {
       byte[] compressed =
           codec.getTransientBuffer(
               HEADER_BYTES + SegmentCodec.MAX_COMPRESSED_BYTES + UnitSealer.MAX_TAG_BYTES);
-      int storedLength = codec.compressBlock(block, HEADER_BYTES, length, compressed, HEADER_BYTES);
+      int storedLength =
+          codec.compressBlock(compression, block, HEADER_BYTES, length, compressed, HEADER_BYTES);
       if (storedLength < length) {
         int headerLength =
             ByteArrays.writeVarint(unitBuffer, 0, (long) storedLength << 2 | compression.getCode());
@@ -72,6 +76,14 @@ final class BlockWriter {
     int length = encodeTrailer(digest);
     sealer.sealUnit(chain, unitBuffer, 0, length, length);
     target.writeBytes(unitBuffer, 0, length + sealer.getTagBytes());
+  }
+
+  private SegmentCompression chooseCompression(int length) {
+    SegmentCompression preferred = codec.getCompression();
+    if (preferred == SegmentCompression.NONE || length < MIN_COMPRESSED_BLOCK_BYTES) {
+      return SegmentCompression.NONE;
+    }
+    return length < MIN_ZSTD_BLOCK_BYTES ? SegmentCompression.LZ4 : preferred;
   }
 
   private int encodeTrailer(long digest) {

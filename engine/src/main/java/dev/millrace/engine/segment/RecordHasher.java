@@ -9,7 +9,7 @@ import dev.millrace.engine.memory.ByteArrays;
  * record's partition, key and value.
  */
 public final class RecordHasher {
-  private static final Hasher64 HASHER = Hashing.komihash5_0();
+  private static final Hasher64 HASHER = Hashing.rapidhashV3();
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private long keyHash;

@@ -59,8 +59,14 @@ public final class SegmentCodec implements AutoCloseable {
   }
 
   /** Compresses a block into at most {@link #MAX_COMPRESSED_BYTES}; returns the new length. */
-  int compressBlock(byte[] source, int offset, int length, byte[] target, int targetOffset) {
-    return switch (encoding.compression()) {
+  int compressBlock(
+      SegmentCompression compression,
+      byte[] source,
+      int offset,
+      int length,
+      byte[] target,
+      int targetOffset) {
+    return switch (compression) {
       case NONE -> copyBlock(source, offset, length, target, targetOffset);
       case LZ4 ->
           Lz4.FACTORY

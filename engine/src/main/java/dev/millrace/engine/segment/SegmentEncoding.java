@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How a job's segments are stored.
  *
- * @param compression used by writers only, so it may differ between workers
+ * @param compression the strongest that writers use; readers accept any
  * @param key the job's AES key, or null for clear text; writers and readers must agree on it
  */
 public record SegmentEncoding(SegmentCompression compression, @Nullable SecretKey key) {

@@ -50,6 +50,18 @@ final class KeyEntries {
     return getSortKeyLength(arena.getPage(address), PageArena.getOffset(address));
   }
 
+  /** Returns how many bytes, at most {@code maxLength}, two sort keys share after {@code depth}. */
+  int countSharedBytes(int entryIndex, int otherIndex, int depth, int maxLength) {
+    int address = addresses[entryIndex];
+    int otherAddress = addresses[otherIndex];
+    return ByteArrays.countSharedBytes(
+        arena.getPage(address),
+        PageArena.getOffset(address) + SORT_KEY_OFFSET + depth,
+        arena.getPage(otherAddress),
+        PageArena.getOffset(otherAddress) + SORT_KEY_OFFSET + depth,
+        Math.min(maxLength, getSortKeyLength(otherIndex) - depth));
+  }
+
   /** Returns whether the entry at {@code address} has the given padded key. */
   boolean hasKey(int address, byte[] key, int offset, int length) {
     byte[] page = arena.getPage(address);

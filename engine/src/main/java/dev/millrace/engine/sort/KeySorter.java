@@ -25,7 +25,7 @@ final class KeySorter {
   private final PrefixExtractor prefixes;
   private final RadixSorter radixSorter = new RadixSorter();
   private final ArrayDeque<Range> pendingRanges = new ArrayDeque<>();
-  private final int[] tiedEntries = new int[PREFETCH_COUNT + 1];
+  private final int[] blockEntries = new int[PREFETCH_COUNT + 1];
   private long[] elements = new long[0];
   private int[] order = new int[0];
   private int indexBits;
@@ -79,6 +79,7 @@ final class KeySorter {
         markDuplicates(start, end);
         return;
       }
+      depth += countSharedBytes(start, end, depth);
       varyingBits = prefixes.findVaryingBits(elements, start, end, indexBits, depth);
     }
     int prefixBits = Math.min(varyingBits, Long.SIZE - 1 - indexBits);
@@ -87,6 +88,27 @@ final class KeySorter {
     for (int position = start; position < end - 1; ) {
       position = resolveTies(position, end, depth, prefixBits == varyingBits);
     }
+  }
+
+  /** Returns a number of bytes after {@code depth} that all keys of a range have in common. */
+  private int countSharedBytes(int start, int end, int depth) {
+    int firstEntry = getEntryIndex(start);
+    int sharedLength = entries.getSortKeyLength(firstEntry) - depth;
+    for (int blockStart = start + 1; blockStart < end; blockStart += PREFETCH_COUNT) {
+      int count = Math.min(PREFETCH_COUNT, end - blockStart);
+      for (int index = 0; index < count; index++) {
+        blockEntries[index] = getEntryIndex(blockStart + index);
+      }
+      entries.prefetchEntries(blockEntries, 0, count);
+      for (int index = 0; index < count; index++) {
+        sharedLength =
+            entries.countSharedBytes(firstEntry, blockEntries[index], depth, sharedLength);
+        if (sharedLength < PrefixExtractor.WINDOW_BYTES) {
+          return 0; // The next window has varying bits, so finishing this pass would save none.
+        }
+      }
+    }
+    return sharedLength;
   }
 
   /** Sorts or queues the runs of ties that begin in one block; returns the position after them. */
@@ -116,11 +138,11 @@ final class KeySorter {
     for (int position = start; position < end; position++) {
       long difference = (elements[position] ^ elements[position + 1]) >>> indexBits;
       int tiesWithNext = (int) ((difference - 1) >>> 63);
-      tiedEntries[tiedCount] = getEntryIndex(position);
+      blockEntries[tiedCount] = getEntryIndex(position);
       tiedCount += tiesWithPrevious | tiesWithNext;
       tiesWithPrevious = tiesWithNext;
     }
-    entries.prefetchEntries(tiedEntries, 0, tiedCount);
+    entries.prefetchEntries(blockEntries, 0, tiedCount);
   }
 
   private void markDuplicates(int start, int end) {

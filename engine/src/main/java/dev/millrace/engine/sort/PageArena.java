@@ -19,7 +19,7 @@ final class PageArena {
   private static final int CACHE_LINE_BYTES = 64;
 
   /** The hardware prefetcher takes over in longer ranges. */
-  private static final int MAX_PREFETCH_BYTES = 8 * CACHE_LINE_BYTES;
+  private static final int MAX_PREFETCH_BYTES = 16 * CACHE_LINE_BYTES;
 
   private final TaskMemory memory;
   private final int pageBytes;
