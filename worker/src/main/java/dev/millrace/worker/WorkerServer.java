@@ -55,6 +55,7 @@ public final class WorkerServer implements AutoCloseable {
             .setScratchLimitBytes(
                 options.scratchLimitBytes().orElseGet(disk::computeDefaultScratchLimit))
             .setOffLoopback(isOffLoopback)
+            .setSlotCount(options.slotCount())
             .build();
     Register identity =
         Register.newBuilder()

@@ -136,6 +136,10 @@ final class TestWorker implements AutoCloseable {
   }
 
   AttemptId startMap(DefineJob job, int mapIndex, String input) throws IOException {
+    return startMap(Fixtures.createAttempt(job, TaskKind.MAP, mapIndex, 0), input);
+  }
+
+  AttemptId startMap(AttemptId attempt, String input) throws IOException {
     StoragePath path =
         StoragePath.of(Files.writeString(Files.createTempFile(directory, "input", ""), input));
     FileStatus status = new RoutingStorage().findStatus(path).orElseThrow();
@@ -146,7 +150,7 @@ final class TestWorker implements AutoCloseable {
             .setFileLength(status.length())
             .setModificationTimeNanos(status.modificationTimeNanos())
             .setLength(status.length());
-    AttemptId attempt = Fixtures.createAttempt(job, TaskKind.MAP, mapIndex, 0);
+
     coordinator.send(
         CoordinatorMessage.newBuilder()
             .setStartAttempt(StartAttempt.newBuilder().setAttempt(attempt).addSplit(range)));

@@ -83,12 +83,19 @@ final class WorkerRecoveryTest {
   }
 
   @Test
-  void cancelledOutputLeavesTheDiskAndTheInventory() throws Exception {
-    AttemptId map = worker.runMap(job, 0, "a\n").getAttempt();
-    assertThat(worker.getPaths(job).getMapOutputFile(map)).exists();
-    worker.cancelAttempt(map);
-    Fixtures.waitUntil(() -> !Files.exists(worker.getPaths(job).getMapOutputFile(map)));
-    assertThat(worker.restartWorker().getFinishedList()).isEmpty();
+  void attemptsOfOneMapOwnSeparateFilesAndCancellingOneKeepsTheOther() throws Exception {
+    AttemptId loser = worker.runMap(job, 0, "loser\n").getAttempt();
+    AttemptEnded winner =
+        coordinator.takeEnd(worker.startMap(loser.toBuilder().setNumber(1).build(), "winner\n"));
+    assertThat(worker.getPaths(job).getMapOutputFile(loser)).exists();
+    worker.cancelAttempt(loser);
+    Fixtures.waitUntil(() -> !Files.exists(worker.getPaths(job).getMapOutputFile(loser)));
+    assertThat(worker.restartWorker().getFinishedList()).containsExactly(winner);
+
+    sendLocation(coordinator, 0, winner);
+    sendLocation(coordinator, 1, worker.runMap(job, 1, ""));
+    assertThat(TestWorker.readOutput(job, coordinator.takeEnd(worker.startReduce(job))))
+        .isEqualTo("winner\t1\n");
   }
 
   @Test

@@ -29,7 +29,8 @@ final class LeakDetector {
   Optional<String> findLeakedThread() {
     for (Thread thread : ThreadStacks.listThreads(taskThreads)) {
       if (!thread.equals(Thread.currentThread())
-          && Arrays.stream(thread.getStackTrace()).anyMatch(ThreadStacks::isUserFrame)) {
+          && (!thread.isDaemon()
+              || Arrays.stream(thread.getStackTrace()).anyMatch(ThreadStacks::isUserFrame))) {
         return Optional.of("a job left a thread running");
       }
     }

@@ -41,7 +41,7 @@ final class TaskThread {
   private final ThreadGroup threadGroup = new ThreadGroup("task");
   private final Thread thread = createThread(threadGroup, "task", this::runActions);
   private final Storage storage = new RoutingStorage();
-  private final ConnectionPool connections = new ConnectionPool();
+  private final ConnectionPool connections;
   private final ProgramCache programs = new ProgramCache();
   private final ChildProcesses children = new ChildProcesses();
   private final LeakDetector leakDetector = new LeakDetector(threadGroup);
@@ -57,6 +57,8 @@ final class TaskThread {
     this.reports = reports;
     this.taskOutput = taskOutput;
     memory = createMemory(settings);
+    connections =
+        new ConnectionPool(ShuffleLimits.MAX_IDLE_CONNECTIONS_PER_WORKER / settings.getSlotCount());
     heapTrimmer =
         new HeapTrimmer(
             ExecutorJvmOptions.getYoungGenerationBytes(settings.getTaskMemoryBytes())

@@ -1,5 +1,7 @@
 package dev.millrace.worker.process;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.millrace.protocol.transport.Closeables;
 import dev.millrace.worker.disk.LocalFiles;
 import java.io.IOException;
@@ -15,7 +17,9 @@ import java.nio.file.Path;
  * directory, because the data directory's path can exceed the limit of about 100 bytes.
  */
 final class ExecutorSocket implements AutoCloseable {
-  private final Path directory = Files.createTempDirectory("millrace-");
+  private static final int MAX_PARENT_BYTES = 60;
+
+  private final Path directory = Files.createTempDirectory(selectParentDirectory(), "millrace-");
   private final ServerSocketChannel channel = ServerSocketChannel.open(StandardProtocolFamily.UNIX);
 
   ExecutorSocket() throws IOException {
@@ -25,6 +29,11 @@ final class ExecutorSocket implements AutoCloseable {
       close();
       throw e;
     }
+  }
+
+  private static Path selectParentDirectory() {
+    String configured = System.getProperty("java.io.tmpdir");
+    return Path.of(configured.getBytes(UTF_8).length <= MAX_PARENT_BYTES ? configured : "/tmp");
   }
 
   Path getFile() {

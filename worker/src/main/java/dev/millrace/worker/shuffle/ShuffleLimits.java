@@ -9,8 +9,14 @@ public final class ShuffleLimits {
   /** Holds three five-byte integers for each of {@link #MAX_MAPS_PER_REQUEST} maps. */
   public static final int MAX_REQUEST_BYTES = 256 << 10;
 
+  /** The server closes its longest idle connection to accept one beyond this. */
+  public static final int MAX_SERVER_CONNECTIONS = 2048;
+
+  /** What one worker's executors keep open in all, and hence what a server holds on average. */
+  public static final int MAX_IDLE_CONNECTIONS_PER_WORKER = 1280;
+
   /** A client closes a connection that it has not used for this long. */
-  public static final Duration CLIENT_IDLE_TIMEOUT = Duration.ofSeconds(20);
+  public static final Duration CLIENT_IDLE_TIMEOUT = Duration.ofSeconds(60);
 
   /** The server closes a connection on which no byte has moved for this long. */
   public static final Duration SERVER_IDLE_TIMEOUT = Duration.ofMinutes(2);

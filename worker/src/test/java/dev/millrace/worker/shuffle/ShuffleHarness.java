@@ -79,7 +79,7 @@ final class ShuffleHarness implements AutoCloseable, PartitionFetcher.Listener {
   private final TaskMemory mapMemory = new TaskMemory(32 << 20);
   private final TaskMemory reduceMemory = new TaskMemory(32 << 20);
   private final LocationTable locations;
-  private final ConnectionPool pool = new ConnectionPool();
+  private final ConnectionPool pool = new ConnectionPool(1);
   private final List<ShuffleServer> servers = new ArrayList<>();
   private int entryCount;
 
@@ -129,6 +129,10 @@ final class ShuffleHarness implements AutoCloseable, PartitionFetcher.Listener {
             source));
   }
 
+  PartitionFetcher createFetcher(int partition, SegmentSink sink) {
+    return new PartitionFetcher(partition, locations, pool, keys, sink, this);
+  }
+
   /** Runs a reducer in the background, and returns its rows. */
   CompletableFuture<String> startReduce(int partition) {
     return CompletableFuture.supplyAsync(
@@ -169,8 +173,7 @@ final class ShuffleHarness implements AutoCloseable, PartitionFetcher.Listener {
             throw e;
           }
         };
-    try (PartitionFetcher fetcher =
-        new PartitionFetcher(partition, locations, pool, keys, sink, this)) {
+    try (PartitionFetcher fetcher = createFetcher(partition, sink)) {
       fetcher.start();
       task.run();
     }

@@ -11,6 +11,7 @@ import dev.millrace.protocol.message.SignedRequest;
 import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.protocol.transport.Frames;
 import dev.millrace.worker.Fixtures;
+import dev.millrace.worker.shuffle.client.PartitionFetcher;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -139,6 +140,32 @@ final class ShuffleTest {
         harness.publishLocation(server.source(), 0, 1);
         assertThat(rows.get()).isEqualTo("key\tfirst\nkey\tsecond\n");
       }
+    }
+  }
+
+  @Test
+  void cancellingMidFetchIsNotReportedAsAFailure() throws Exception {
+    try (var harness = new ShuffleHarness(directory, 1, 1, false);
+        ServerSocket source = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      harness.publishLocation(Fixtures.createSource("a", source.getLocalPort()), 0, 0);
+      CompletableFuture<Thread> fetchThread = new CompletableFuture<>();
+      PartitionFetcher fetcher =
+          harness.createFetcher(
+              0,
+              (_, _, input) -> {
+                fetchThread.complete(Thread.currentThread());
+                return input.read();
+              });
+      fetcher.start();
+      try (Socket socket = source.accept()) {
+        socket
+            .getOutputStream()
+            .write(ByteBuffer.allocate(10).putShort((short) 0).putLong(100).array());
+        Thread thread = fetchThread.get();
+        fetcher.close();
+        thread.join();
+      }
+      assertThat(harness.failures).noneMatch(text -> text.contains("Exception"));
     }
   }
 

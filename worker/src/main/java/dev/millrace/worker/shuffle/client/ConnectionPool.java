@@ -11,20 +11,25 @@ import org.jspecify.annotations.Nullable;
 
 /** An executor's idle shuffle connections: at most one for each source. Thread-safe. */
 public final class ConnectionPool implements AutoCloseable {
-  // Every reducer visits every source, so replacing old connections by new ones would gain nothing.
-  private static final int MAX_IDLE_CONNECTIONS = 128;
 
   private record IdleConnection(Socket socket, long idleSinceNanos) {}
 
   private final Map<ShuffleSource, IdleConnection> connections = new HashMap<>();
+
+  private final int capacity;
+
+  public ConnectionPool(int capacity) {
+    this.capacity = capacity;
+  }
 
   synchronized @Nullable Socket takeConnection(ShuffleSource source) {
     IdleConnection connection = connections.remove(source);
     return connection == null ? null : connection.socket();
   }
 
+  /** Every reducer visits every source, so a full pool would gain nothing by evicting. */
   synchronized void returnConnection(ShuffleSource source, Socket socket) {
-    if (connections.size() >= MAX_IDLE_CONNECTIONS
+    if (connections.size() >= capacity
         || connections.putIfAbsent(source, new IdleConnection(socket, System.nanoTime())) != null) {
       Closeables.closeQuietly(socket);
     }

@@ -36,7 +36,7 @@ import org.slf4j.LoggerFactory;
 /** Accepts reducers' connections, authenticates each request and answers it. Thread-safe. */
 public final class ShuffleServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ShuffleServer.class);
-  private static final int MAX_CONNECTIONS = 2048;
+
   private static final int BACKLOG = 4096;
   private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
 
@@ -135,7 +135,7 @@ public final class ShuffleServer implements AutoCloseable {
     while (serverChannel.isOpen()) {
       try {
         Connection connection = new Connection(serverChannel.accept());
-        if (connections.size() >= MAX_CONNECTIONS) {
+        if (connections.size() >= ShuffleLimits.MAX_SERVER_CONNECTIONS) {
           connections.stream()
               .min(Comparator.comparingLong(candidate -> candidate.lastProgressNanos))
               .ifPresent(this::closeConnection);
