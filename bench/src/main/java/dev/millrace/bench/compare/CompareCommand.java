@@ -35,7 +35,7 @@ import picocli.CommandLine.Parameters;
     name = "compare",
     description = "Compare Millrace with its peers on one machine, on new data.")
 public final class CompareCommand implements Callable<Integer> {
-  private static final int FILE_COUNT = 64;
+
   private static final long TINY_BYTES = 1_000_000;
 
   @Parameters(paramLabel = "WORKLOAD", description = "${COMPLETION-CANDIDATES}")
@@ -46,6 +46,21 @@ public final class CompareCommand implements Callable<Integer> {
 
   @Option(names = "--size", converter = ByteSizeConverter.class, description = "Input size as TSV.")
   private long inputBytes = 8_000_000_000L;
+
+  @Option(names = "--files", description = "The number of input files.")
+  private int inputFileCount = 64;
+
+  @Option(names = "--shape", description = "For TSV input: ${COMPLETION-CANDIDATES}")
+  private DataShape shape = DataShape.EVENTS;
+
+  @Option(
+      names = "--split-size",
+      converter = ByteSizeConverter.class,
+      description = "For Millrace.")
+  private @Nullable Long splitBytes;
+
+  @Option(names = "--preceding-jobs", description = "Other jobs that Millrace runs first.")
+  private int precedingJobCount;
 
   @Option(names = "--seed", description = "Default: the clock.")
   private long seed = System.currentTimeMillis();
@@ -90,8 +105,12 @@ public final class CompareCommand implements Callable<Integer> {
           if (workload.inputKind != generatedKind) {
             generatedKind = workload.inputKind;
             storage.deleteRecursively(input);
-            new DatasetWriter(dataset, generatedKind.format, storage)
-                .writeFiles(input, generatedKind == InputKind.GZIP);
+            if (shape == DataShape.EVENTS) {
+              new DatasetWriter(dataset, generatedKind.format, storage)
+                  .writeFiles(input, generatedKind == InputKind.GZIP);
+            } else {
+              new ShapedInput(shape, dataset).writeFiles(Path.of(input.path()));
+            }
           }
           rows.addAll(
               runWorkload(
@@ -99,7 +118,9 @@ public final class CompareCommand implements Callable<Integer> {
                   directory,
                   storage,
                   input,
-                  ExpectedOutput.computeSummary(workload, dataset)));
+                  shape == DataShape.EVENTS
+                      ? ExpectedOutput.computeSummary(workload, dataset)
+                      : new ShapedInput(shape, dataset).computeSummary(workload)));
         }
       } finally {
         storage.deleteRecursively(input);
@@ -111,9 +132,10 @@ public final class CompareCommand implements Callable<Integer> {
   }
 
   private Dataset createDataset(InputKind kind) {
-    int fileCount = kind == InputKind.TINY ? 1 : FILE_COUNT;
+    int fileCount = kind == InputKind.TINY ? 1 : inputFileCount;
     long eventsPerFile =
-        Dataset.computeEventsPerFile(kind == InputKind.TINY ? TINY_BYTES : inputBytes, fileCount);
+        Dataset.computeEventsPerFile(
+            kind == InputKind.TINY ? TINY_BYTES : shape.computeEventBytes(inputBytes), fileCount);
     return new Dataset(
         fileCount, eventsPerFile, Dataset.DEFAULT_CAMPAIGN_COUNT, Dataset.DEFAULT_SKEW, seed);
   }
@@ -173,6 +195,7 @@ public final class CompareCommand implements Callable<Integer> {
     }
     ApiClient client =
         CommandLine.populateCommand(new ConnectionOptions(), clusterOption).createClient();
+    PrecedingJobs.runJobs(precedingJobCount, client, input, coreCount, directory);
     return new MillraceEngine(
         client,
         processes,
@@ -186,7 +209,7 @@ public final class CompareCommand implements Callable<Integer> {
   private @Nullable Long chooseSplitBytes(Workload workload) {
     return workload == Workload.MANY_TASKS
         ? Long.valueOf(inputBytes / Workload.MANY_TASKS_MAP_COUNT)
-        : null;
+        : splitBytes;
   }
 
   private List<ProcessHandle> startCluster(Path directory)
