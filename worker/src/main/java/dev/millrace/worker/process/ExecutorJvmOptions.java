@@ -1,6 +1,7 @@
 package dev.millrace.worker.process;
 
 import dev.millrace.engine.javajob.JitOptions;
+import dev.millrace.engine.task.DataPathJitOptions;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -64,6 +65,7 @@ public final class ExecutorJvmOptions {
     options.addAll(FAILURE_HANDLING);
     options.addAll(FOOTPRINT);
     options.addAll(JitOptions.getJvmOptions());
+    options.addAll(DataPathJitOptions.getJvmOptions());
     return options;
   }
 }

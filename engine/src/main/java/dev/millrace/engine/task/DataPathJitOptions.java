@@ -1,0 +1,34 @@
+package dev.millrace.engine.task;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The inlining directives of a JVM that runs tasks ({@code journal/data-path-warm-up.md}). */
+public final class DataPathJitOptions {
+  private DataPathJitOptions() {}
+
+  /**
+   * Returns options that keep C2 from compiling the same large callees again for each caller and
+   * each job. They run once for a block of records, or are long enough to hide the cost of a call.
+   */
+  public static List<String> getJvmOptions() {
+    return Stream.of(
+            "sun.nio.ch.*::*",
+            "sun.nio.fs.*::*",
+            "javax.crypto.*::*",
+            "dev.millrace.storage.*::*",
+            "dev.millrace.engine.input.SplitReader::*",
+            "dev.millrace.engine.input.RangeReader::*",
+            "dev.millrace.engine.input.LineChunker::*",
+            "dev.millrace.engine.scratch.*::*",
+            "dev.millrace.engine.segment.*::*Block",
+            "dev.millrace.engine.segment.*::*Unit",
+            "dev.millrace.engine.segment.RecordWriter::writeKey",
+            "dev.millrace.engine.sort.*::prefetch*",
+            "dev.millrace.engine.merge.LoserTree::advanceWinner",
+            "dev.millrace.engine.merge.RunStore::*",
+            "com.dynatrace.hash4j.*::hashBytesToLong")
+        .map(pattern -> "-XX:CompileCommand=dontinline," + pattern)
+        .toList();
+  }
+}
