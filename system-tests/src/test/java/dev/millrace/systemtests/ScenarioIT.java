@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.coordinator.core.view.AttemptState;
 import dev.millrace.coordinator.core.view.AttemptView;
-import dev.millrace.coordinator.core.view.JobState;
 import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.systemtests.cluster.ClusterSpec;
 import dev.millrace.systemtests.cluster.Link;
@@ -38,7 +37,7 @@ class ScenarioIT extends OwnClusterTestBase {
   @ParameterizedTest
   @EnumSource(names = {"LIST_VALUES", "STAMP_ATTEMPT"})
   void s1WorkerDiesWithFortyFinishedMapsWhileReducersAreMidFetch(JobKind kind) throws IOException {
-    startCluster(ClusterSpec.ofSlots(List.of(1, 2, 2, 2)));
+    startCluster(ClusterSpec.ofWorkers(6, 1));
     WorkerNode victim = cluster.getWorkers().getFirst();
     Gate<Link.Transfer> midFetch =
         cluster
@@ -51,8 +50,20 @@ class ScenarioIT extends OwnClusterTestBase {
     JobRun run = finishFortyMapsOn(victim, kind);
     midFetch.awaitArrivals(3);
     waitUntilJob(
-        run, "a reducer has committed the old attempts", job -> job.reduces().finished() > 0);
-    assertThat(client.getStatus(run.getId()).summary().state()).isEqualTo(JobState.RUNNING);
+        run,
+        "three reducers have committed the old attempts",
+        job -> job.reduces().finished() == 3);
+    List<AttemptView> fetchingReducers =
+        listAttempts(run, TaskKind.REDUCE).stream()
+            .filter(
+                attempt ->
+                    attempt.state() == AttemptState.RUNNING
+                        && !attempt.workerId().equals(victim.getId()))
+            .toList();
+    assertThat(fetchingReducers).hasSizeGreaterThan(1);
+    // The reruns would otherwise displace these reducers, which would then fetch everything again.
+    fetchingReducers.forEach(
+        reducer -> client.runCommand("drain", reducer.workerId()).requireSuccess());
 
     victim.destroy();
     midFetch.open();
@@ -65,6 +76,17 @@ class ScenarioIT extends OwnClusterTestBase {
         listAttempts(run, TaskKind.REDUCE).stream()
             .anyMatch(attempt -> attempt.state() == AttemptState.OUTPUT_LOST);
     assertThat(reduceRevoked).isEqualTo(kind == JobKind.STAMP_ATTEMPT);
+    if (kind == JobKind.LIST_VALUES) {
+      for (AttemptView reducer : fetchingReducers) {
+        assertThat(listAttempts(run, TaskKind.REDUCE))
+            .filteredOn(
+                attempt ->
+                    attempt.taskIndex() == reducer.taskIndex()
+                        && attempt.number() == reducer.number())
+            .extracting(AttemptView::state)
+            .containsExactly(AttemptState.SUCCEEDED);
+      }
+    }
     assertPromisesHold();
   }
 

@@ -27,6 +27,7 @@ public final class Link implements AutoCloseable {
   public record Transfer(String workerId, long deliveredBytes) {}
 
   private static final int BUFFER_BYTES = 32 * 1024;
+  private static final Duration KEEP_ALIVE_INTERVAL = Duration.ofMillis(100);
   private static final int BACKLOG = 1024;
   private static final long BURST_NANOS = 10_000_000;
   private static final Duration PARTITION_POLL_INTERVAL = Duration.ofMillis(20);
@@ -148,7 +149,15 @@ public final class Link implements AutoCloseable {
       int headLength = length / 2;
       output.write(buffer, 0, headLength);
       if (direction == Direction.TO_CLIENT) {
-        gates.passThrough(new Transfer(workerId, deliveredBytes + headLength));
+        for (var gate :
+            gates.registerArrival(new Transfer(workerId, deliveredBytes + headLength))) {
+          // Single bytes keep the held fetch from timing out before the fault begins.
+          while (!gate.awaitOpen(KEEP_ALIVE_INTERVAL)) {
+            if (headLength + 1 < length) {
+              output.write(buffer[headLength++]);
+            }
+          }
+        }
         waitWhileBlocked(direction);
       }
       if (drawImpairment(resetProbability)) {

@@ -1,9 +1,11 @@
 package dev.millrace.systemtests.support;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /**
@@ -29,11 +31,16 @@ public final class Gates<T> {
 
   /** Blocks while a gate holds {@code arrival}. */
   public void passThrough(T arrival) throws InterruptedException {
-    for (Gate<T> gate : closedGates) {
-      if (gate.tryHold(arrival)) {
-        gate.opened.await();
-      }
+    for (Gate<T> gate : registerArrival(arrival)) {
+      gate.opened.await();
     }
+  }
+
+  /**
+   * Returns the gates that hold {@code arrival}, for a caller that has work to do while it waits.
+   */
+  public List<Gate<T>> registerArrival(T arrival) {
+    return closedGates.stream().filter(gate -> gate.tryHold(arrival)).toList();
   }
 
   public void openAll() {
@@ -70,6 +77,10 @@ public final class Gates<T> {
 
     public T awaitFirstArrival() {
       return awaitArrivals(1).getFirst();
+    }
+
+    public boolean awaitOpen(Duration timeout) throws InterruptedException {
+      return opened.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
     }
 
     public void open() {
