@@ -41,7 +41,7 @@ final class Attempt {
   @Nullable ProgressMeter progress;
 
   /** The sources that a reduce attempt currently fails to fetch from, by worker ID. */
-  @Nullable Map<String, BlameWindow> failingSources;
+  @Nullable Map<String, ReportWindow> failingSources;
 
   /** The length of a finished map's output file. */
   long storedBytes;
@@ -61,6 +61,22 @@ final class Attempt {
 
   boolean isSpeculative() {
     return reason == AttemptReason.BACKUP || reason == AttemptReason.SLOW_SOURCE;
+  }
+
+  /** Returns the time that the current step (map, fetch or reduce) has taken. */
+  long computeStepMillis(long nowMillis) {
+    return nowMillis - startMillis - excludedMillis;
+  }
+
+  /** Returns when a fetching reducer last received anything. */
+  long getLastReceiptMillis() {
+    return progress == null ? startMillis : progress.getLastReceiptMillis();
+  }
+
+  /** Returns a third of a reducer's projected fetch time. A shorter wait for a source is normal. */
+  long computeSignificantWaitMillis(long nowMillis) {
+    int fetchedCount = progress == null ? 0 : progress.getFetchedMapCount();
+    return computeStepMillis(nowMillis) * job.availableOutputCount / Math.max(1, fetchedCount) / 3;
   }
 
   AttemptView toView() {

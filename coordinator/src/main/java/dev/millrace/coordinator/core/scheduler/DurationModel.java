@@ -2,6 +2,9 @@ package dev.millrace.coordinator.core.scheduler;
 
 /** Estimates how long one step of a job's attempts (map, fetch or reduce) takes when healthy. */
 final class DurationModel {
+  /** A wider spread between peers than this raises the estimate, so noise makes no stragglers. */
+  private static final double NORMAL_SPREAD = 1.25;
+
   /** Durations, and the sizes of the tasks that they belong to. */
   private static final class Samples {
     private final SampleWindow millis = new SampleWindow();
@@ -16,7 +19,7 @@ final class DurationModel {
 
     /** A smaller task is not expected to be faster, because part of the duration is fixed. */
     private double estimateMillis(long sizeBytes) {
-      return millis.getMedian()
+      return Math.max(millis.getMedian(), millis.getUpperQuantile() / NORMAL_SPREAD)
           * (bytes.isEmpty() ? 1 : Math.max(1, (double) sizeBytes / bytes.getMedian()));
     }
   }

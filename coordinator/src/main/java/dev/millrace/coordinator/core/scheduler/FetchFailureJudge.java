@@ -3,6 +3,7 @@ package dev.millrace.coordinator.core.scheduler;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.coordinator.core.state.LogicalClock;
+import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.coordinator.core.view.AttemptState;
 import dev.millrace.protocol.message.FetchFailed;
 import java.util.HashMap;
@@ -11,18 +12,23 @@ import java.util.List;
 /**
  * Decides from failed fetches whether the source or the reducer is at fault.
  *
- * <p>A source that several workers cannot reach loses all of its outputs at once. A reducer that is
- * stuck alone is moved, and if that does not help, the source's maps rerun beside it. Tasks that
- * keep being escalated gather on one worker, the job's anchor, so a job finishes even when no two
- * workers can reach each other.
+ * <p>The maps of a source that several workers cannot reach rerun together. A reducer that is stuck
+ * alone is moved, and if that does not help, the source's maps rerun. Tasks that keep being
+ * escalated gather on one worker, the job's anchor, so a job finishes even when no two workers can
+ * reach each other.
+ *
+ * <p>An overloaded cluster also fails fetches, and every reaction adds load. So a failure counts
+ * only if it is long relative to the reducer's whole fetch, only a reducer that receives nothing is
+ * stuck, timeouts double as a job replaces sources, and an output stays until its rerun finishes.
  */
 final class FetchFailureJudge {
   private static final int QUORUM = 3;
   private static final int MIN_QUORUM = 2;
-  private static final long QUORUM_DURATION_MILLIS = 900;
-  private static final long STUCK_TIMEOUT_MILLIS = 3_500;
+  private static final long MIN_FAILURE_MILLIS = 900;
+  private static final long MIN_STUCK_MILLIS = 3_500;
   private static final int MAX_REDUCER_MOVES = 2;
   private static final int MAX_UNANCHORED_RERUNS = 2;
+  private static final long MIN_ANCHOR_MILLIS = 20_000;
 
   /** A reducer that fails on more sources than this, and on most workers, is not counted. */
   private static final int MAX_CREDIBLE_SOURCES = 2;
@@ -52,51 +58,50 @@ final class FetchFailureJudge {
     if (reducer == null || source == null || !reducer.job.fetchingReducers.contains(reducer)) {
       return;
     }
-    Participant holder = reducer.job.participants.get(source);
-    if (holder == null || holder.outputs.isEmpty()) {
+    Job job = reducer.job;
+    Participant holder = job.participants.get(source);
+    if (holder == null || holder.outputs.stream().allMatch(output -> output.task.relocating)) {
       return;
     }
     long nowMillis = clock.getActiveMillis();
     if (reducer.failingSources == null) {
       reducer.failingSources = new HashMap<>();
     }
-    BlameWindow ownReports =
-        reducer.failingSources.computeIfAbsent(source.id, _ -> new BlameWindow());
+    ReportWindow ownReports =
+        reducer.failingSources.computeIfAbsent(source.id, _ -> new ReportWindow());
     ownReports.addReport(worker, nowMillis);
-    boolean credible =
-        worker.problem != Worker.Problem.CANNOT_FETCH
-            && reducer.failingSources.size()
-                <= Math.max(MAX_CREDIBLE_SOURCES, workers.getWorkerCount() / 2);
-    // A single reset is not evidence: only a failure that outlasts the reducer's retries counts.
-    boolean persistent = ownReports.getDurationMillis(nowMillis) >= QUORUM_DURATION_MILLIS;
+    long failingMillis = ownReports.getDurationMillis(nowMillis);
+    long stalledMillis = Math.min(failingMillis, nowMillis - reducer.getLastReceiptMillis());
+    int timeoutFactor = job.computeFetchTimeoutFactor();
     String message = "Cannot fetch from worker " + source.id + ": " + report.getMessage();
-    if (credible
-        && persistent
-        && !source.equals(reducer.job.anchor)
-        && source.fetchFailureReporters.addReport(worker, nowMillis)
-            >= computeQuorum(reducer.job)) {
-      discardSource(source, message);
-    } else if (ownReports.getDurationMillis(nowMillis) >= STUCK_TIMEOUT_MILLIS) {
+    if (failingMillis
+            >= timeoutFactor
+                * Math.max(MIN_FAILURE_MILLIS, reducer.computeSignificantWaitMillis(nowMillis))
+        && isConfirmedByQuorum(reducer, source)) {
+      source.fetchFailureReporters.clear();
+      replaceOutputs(holder, false, message);
+    } else if (stalledMillis
+        >= Math.max(timeoutFactor * MIN_STUCK_MILLIS, reducer.computeStepMillis(nowMillis) / 2)) {
       ownReports.clear();
       escalateStuckFetch(reducer, holder, message);
     }
   }
 
-  private int computeQuorum(Job job) {
-    return Math.clamp(
-        Math.min(job.locations.getSubscriberCount(), workers.getWorkerCount() - 1),
-        MIN_QUORUM,
-        QUORUM);
-  }
-
-  private void discardSource(Worker source, String message) {
-    workers.reportProblem(source, Worker.Problem.UNREACHABLE);
-    source.fetchFailureReporters.clear();
-    for (Participant holder : source.participants) {
-      if (!source.equals(holder.job.anchor)) {
-        discardOutputs(holder, false, message);
-      }
-    }
+  private boolean isConfirmedByQuorum(Attempt reducer, Worker source) {
+    Job job = reducer.job;
+    boolean credible =
+        reducer.worker.problem != Worker.Problem.CANNOT_FETCH
+            && requireNonNull(reducer.failingSources).size()
+                <= Math.max(MAX_CREDIBLE_SOURCES, workers.getWorkerCount() / 2);
+    int quorum =
+        Math.clamp(
+            Math.min(job.locations.getSubscriberCount(), workers.getWorkerCount() - 1),
+            MIN_QUORUM,
+            QUORUM);
+    return credible
+        && !source.equals(job.anchor)
+        && source.fetchFailureReporters.addReport(reducer.worker, clock.getActiveMillis()) >= quorum
+        && workers.reportProblem(source, Worker.Problem.UNREACHABLE);
   }
 
   private void escalateStuckFetch(Attempt reducer, Participant holder, String message) {
@@ -107,9 +112,9 @@ final class FetchFailureJudge {
       if (reducer.worker.equals(job.anchor)) {
         job.anchor = null;
       }
-      discardSource(holder.worker, message);
+      replaceOutputs(holder, false, message);
     } else if (holder.worker.equals(job.anchor) && holder.worker.isUsable()) {
-      task.anchored = true;
+      anchorTask(task);
       attempts.cancelAttempt(reducer, AttemptState.PREEMPTED, message);
     } else if (!task.anchored
         && task.fetchEscalationCount < Math.min(MAX_REDUCER_MOVES, workers.getWorkerCount() - 1)) {
@@ -122,22 +127,42 @@ final class FetchFailureJudge {
       }
       attempts.cancelAttempt(reducer, AttemptState.PREEMPTED, message);
     } else {
-      if (job.anchor == null || !job.anchor.isUsable()) {
+      // The first time, the maps rerun in parallel on any other worker.
+      boolean anchored =
+          task.fetchEscalationCount++ > MAX_REDUCER_MOVES
+              && holder.outputs.stream().anyMatch(output -> output.task.fetchEscalationCount > 0);
+      if (anchored && (job.anchor == null || !job.anchor.isUsable())) {
         job.anchor = reducer.worker;
       }
-      workers.reportProblem(holder.worker, Worker.Problem.UNREACHABLE);
-      // The first time, the maps rerun in parallel on any other worker.
-      discardOutputs(holder, task.fetchEscalationCount++ > MAX_REDUCER_MOVES, message);
+      replaceOutputs(holder, anchored || task.anchored, message);
     }
   }
 
-  private void discardOutputs(Participant holder, boolean anchored, String message) {
+  private void replaceOutputs(Participant holder, boolean anchored, String message) {
+    workers.reportProblem(holder.worker, Worker.Problem.UNREACHABLE);
+    holder.job.replacedSourceCount++;
     for (Attempt output : List.copyOf(holder.outputs)) {
       Task map = output.task;
-      map.fetchEscalationCount++;
-      map.anchored |= anchored || map.fetchEscalationCount > MAX_UNANCHORED_RERUNS;
+      if (++map.fetchEscalationCount > MAX_UNANCHORED_RERUNS || anchored) {
+        anchorTask(map);
+      }
       map.avoidWorker(holder.worker);
-      outputs.loseOutput(output, message);
+      if (holder.job.ledger.hasNondeterministicMaps()) {
+        outputs.loseOutput(output, message); // A different version is accepted only for a lost one.
+      } else if (!map.relocating) {
+        output.message = message;
+        outputs.startRelocation(map, AttemptReason.RERUN);
+      }
+    }
+  }
+
+  /** The anchor binds for periods that double, so a healed network is soon used again. */
+  private void anchorTask(Task task) {
+    Job job = task.stage.job;
+    task.anchored = true;
+    if (clock.getActiveMillis() >= job.anchorExpiryMillis) {
+      job.anchorPeriodMillis = Math.max(MIN_ANCHOR_MILLIS, 2 * job.anchorPeriodMillis);
+      job.anchorExpiryMillis = clock.getActiveMillis() + job.anchorPeriodMillis;
     }
   }
 }

@@ -20,6 +20,9 @@ final class Job {
     NONE
   }
 
+  private static final int MIN_SOURCES_PER_DOUBLING = 20;
+  private static final int MAX_TIMEOUT_DOUBLINGS = 4;
+
   final JobLedger ledger;
   final JobListener listener;
 
@@ -60,6 +63,15 @@ final class Job {
 
   /** The worker on which tasks gather when fetches between workers keep failing. */
   @Nullable Worker anchor;
+
+  long anchorExpiryMillis;
+  long anchorPeriodMillis;
+
+  /** How often failed fetches have made a source's maps rerun. */
+  int replacedSourceCount;
+
+  /** How many maps have been rerun only because their holder was slow. */
+  int speculativeRerunCount;
 
   /** The latest failure that spent no attempt, until an attempt succeeds. */
   @Nullable AttemptFailure infrastructureFailure;
@@ -112,6 +124,14 @@ final class Job {
       return maps;
     }
     return reduces.pending.isEmpty() ? null : reduces;
+  }
+
+  /** Returns a factor that doubles each time a fifth of the job's workers have been replaced. */
+  int computeFetchTimeoutFactor() {
+    return 1
+        << Math.min(
+            replacedSourceCount / Math.max(MIN_SOURCES_PER_DOUBLING, participants.size() / 5),
+            MAX_TIMEOUT_DOUBLINGS);
   }
 
   boolean hasBackupsEnabled() {

@@ -17,10 +17,15 @@ final class LivenessMonitor {
   private static final int SILENT_HEARTBEAT_COUNT = 6;
   private static final double GAP_SMOOTHING = 0.01;
 
-  /** Lengthens the timeout while most workers are silent, which points at overload or our link. */
+  /** Lengthens the timeout while many workers are silent, which points at overload or our link. */
   private static final int MASS_SILENCE_TIMEOUT_FACTOR = 3;
 
   private static final int MIN_MASS_SILENCE_COUNT = 3;
+
+  // The cluster counts as overloaded for some time after this many workers were silent and came
+  // back.
+  private static final double OVERLOAD_RECOVERED_FRACTION = 0.06;
+  private static final long OVERLOAD_MILLIS = 20_000;
 
   private final CoreConfig config;
   private final LogicalClock clock;
@@ -32,6 +37,9 @@ final class LivenessMonitor {
 
   /** The moving mean of the time between a worker's messages, which grows under overload. */
   private double meanGapMillis;
+
+  private final ReportWindow recoveredWorkers = new ReportWindow(OVERLOAD_MILLIS);
+  private long overloadUntilMillis;
 
   LivenessMonitor(CoreConfig config, LogicalClock clock, WorkerPool workers) {
     this.config = config;
@@ -58,6 +66,11 @@ final class LivenessMonitor {
       worker.silent = false;
       silent.remove(worker);
       workers.reindexHealth(worker);
+      if (recoveredWorkers.addReport(worker, nowMillis)
+          >= Math.max(
+              MIN_MASS_SILENCE_COUNT, OVERLOAD_RECOVERED_FRACTION * workers.getWorkerCount())) {
+        overloadUntilMillis = nowMillis + OVERLOAD_MILLIS;
+      }
     }
   }
 
@@ -92,8 +105,10 @@ final class LivenessMonitor {
     return isMassSilence() ? Set.of() : silent;
   }
 
-  private boolean isMassSilence() {
-    return silent.size() >= MIN_MASS_SILENCE_COUNT && silent.size() > responsive.size();
+  /** Returns whether so many workers are or were silent that overload is the likely cause. */
+  boolean isMassSilence() {
+    return clock.getActiveMillis() < overloadUntilMillis
+        || (silent.size() >= MIN_MASS_SILENCE_COUNT && silent.size() > responsive.size());
   }
 
   private long getSilenceMillis(Worker worker) {

@@ -44,7 +44,6 @@ final class OutputTracker {
   void loseOutput(Attempt output, String message) {
     Task task = output.task;
     detachOutput(task);
-    output.state = AttemptState.OUTPUT_LOST;
     output.message = message;
     output.job.locations.appendLoss(output);
     task.outputLostMillis = clock.getActiveMillis();
@@ -56,10 +55,10 @@ final class OutputTracker {
   }
 
   /** Reruns a map elsewhere while reducers go on fetching its current output. */
-  void startRelocation(Task task) {
+  void startRelocation(Task task, AttemptReason reason) {
     task.relocating = true;
     task.stage.job.relocatingCount++;
-    task.nextReason = AttemptReason.SLOW_SOURCE;
+    task.nextReason = reason;
     attempts.refreshTask(task);
   }
 
@@ -76,6 +75,7 @@ final class OutputTracker {
     if (task.output != null) {
       task.output.participant.outputs.remove(task.output);
       task.output.participant.storedBytes -= task.output.storedBytes;
+      task.output.state = AttemptState.OUTPUT_LOST;
       task.output = null;
       task.stage.job.availableOutputCount--;
     }

@@ -22,10 +22,10 @@ final class Placement {
 
   private static final int MAX_SCANNED_TASKS = 16;
 
-  /** A 1 Gbit/s link, which prices a remote read against waiting for a local slot. */
-  private static final long REMOTE_READ_BYTES_PER_MILLI = 100_000;
+  /** A busy 1 Gbit/s link, which prices a remote read against waiting for a local slot. */
+  private static final long REMOTE_READ_BYTES_PER_MILLI = 30_000;
 
-  private static final long MAX_LOCALITY_WAIT_MILLIS = 3_000;
+  private static final long MAX_LOCALITY_WAIT_MILLIS = 30_000;
   private static final long MIN_HEALTHY_WORKER_WAIT_MILLIS = 1_000;
   private static final long MIN_PREFERRED_WORKER_WAIT_MILLIS = 5_000;
   private static final int PREFERENCE_WAIT_TASK_DURATIONS = 3;
@@ -56,7 +56,7 @@ final class Placement {
             || blockedMillis > Math.max(MIN_HEALTHY_WORKER_WAIT_MILLIS, preferenceMillis);
     allowAvoided = blockedMillis > Math.max(MIN_PREFERRED_WORKER_WAIT_MILLIS, preferenceMillis);
     allowProbe = stage.pending.size() > PROBE_BACKLOG_WAVES * workers.getSlotCount();
-    allowRemote = isRemoteReadFaster(stage, nowMillis);
+    allowRemote = isRemoteReadFaster();
   }
 
   /** Returns a match on a worker with a free slot: a local one, a warm one, or any. */
@@ -93,13 +93,17 @@ final class Placement {
   }
 
   /** Compares the cost of a remote read with the past and the expected wait for a local slot. */
-  private static boolean isRemoteReadFaster(Stage stage, long nowMillis) {
+  private boolean isRemoteReadFaster() {
     long typicalMillis = stage.durations.getTypicalMillis();
     long penaltyMillis =
         Math.min(
             stage.pending.all.getFirst().inputBytes / REMOTE_READ_BYTES_PER_MILLI,
             MAX_LOCALITY_WAIT_MILLIS);
-    long backlogMillis = typicalMillis * stage.pending.size() / Math.max(1, stage.running.size());
+    long localSlotCount =
+        (long) stage.pending.byHost.getHosts().size()
+            * workers.getSlotCount()
+            / Math.max(1, workers.healthyByHost.getHosts().size());
+    long backlogMillis = typicalMillis * stage.pending.size() / Math.max(1, localSlotCount);
     long waitedMillis =
         stage.job.localityWaitSinceMillis < 0 ? 0 : nowMillis - stage.job.localityWaitSinceMillis;
     return waitedMillis >= penaltyMillis || backlogMillis > penaltyMillis + typicalMillis;
@@ -141,15 +145,36 @@ final class Placement {
     return worker.problem == null || allowSuspects || probed || worker.equals(job.anchor);
   }
 
+  /** Prefers a repeated attempt, then the task whose other hosts have the longest queues. */
   private @Nullable Task findAllowedTask(SequencedSet<Task> tasks, Worker worker) {
+    Task best = null;
+    int bestBacklog = -1;
     Iterator<Task> iterator = tasks.iterator();
-    for (int scanned = 0; scanned < MAX_SCANNED_TASKS && iterator.hasNext(); scanned++) {
+    for (int scanned = 0;
+        scanned < MAX_SCANNED_TASKS && iterator.hasNext() && bestBacklog < Integer.MAX_VALUE;
+        scanned++) {
       Task task = iterator.next();
-      if (isTaskAllowed(task, worker)) {
-        return task;
+      int backlog =
+          task.nextReason == AttemptReason.FIRST
+              ? computeAlternativeBacklog(task, worker)
+              : Integer.MAX_VALUE;
+      if (backlog > bestBacklog && isTaskAllowed(task, worker)) {
+        best = task;
+        bestBacklog = backlog;
       }
     }
-    return null;
+    return best;
+  }
+
+  /** Returns the shortest queue among the other hosts that store the task's input. */
+  private int computeAlternativeBacklog(Task task, Worker worker) {
+    int backlog = Integer.MAX_VALUE;
+    for (String host : task.hosts) {
+      if (!host.equals(worker.host)) {
+        backlog = Math.min(backlog, stage.pending.byHost.getElements(host).size());
+      }
+    }
+    return backlog;
   }
 
   private boolean isTaskAllowed(Task task, Worker worker) {
@@ -158,7 +183,10 @@ final class Placement {
         return false;
       }
     }
-    if (task.anchored && job.anchor != null && isWorkerAllowed(job.anchor)) {
+    if (task.anchored
+        && nowMillis < job.anchorExpiryMillis
+        && job.anchor != null
+        && isWorkerAllowed(job.anchor)) {
       return worker.equals(job.anchor);
     }
     if (worker.problem != null && !allowSuspects && task.nextReason != AttemptReason.FIRST) {

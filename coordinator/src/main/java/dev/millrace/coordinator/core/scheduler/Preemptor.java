@@ -2,6 +2,7 @@ package dev.millrace.coordinator.core.scheduler;
 
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.protocol.message.FailureCause;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the attempt that gives up its slot when a job finds no free one. */
@@ -15,9 +16,11 @@ final class Preemptor {
   private static final long FAIR_SHARE_TIMEOUT_MILLIS = 5_000;
 
   private final JobQueue queue;
+  private final WorkerPool workers;
   private final LogicalClock clock;
 
-  Preemptor(JobQueue queue, LogicalClock clock) {
+  Preemptor(JobQueue queue, WorkerPool workers, LogicalClock clock) {
+    this.workers = workers;
     this.queue = queue;
     this.clock = clock;
   }
@@ -33,6 +36,9 @@ final class Preemptor {
             || job.infrastructureFailure.getCause() != FailureCause.STORAGE_UNAVAILABLE;
     Preemption preemption =
         mayPreemptOthers ? findLowerRank(claimant.demandRank(), placement) : null;
+    if (preemption == null && mayPreemptOthers && queue.hasAttemptsBelow(claimant.demandRank())) {
+      preemption = findLocalVictim(job, placement);
+    }
     if (preemption == null && placement.stage.feedsReducers) {
       preemption = findOwnReducer(job, placement);
     }
@@ -61,6 +67,22 @@ final class Preemptor {
     return BoundedScan.findFirst(
         queue.listWaitingJobsBelow(rank, MAX_SCANNED_JOBS),
         job -> findVictim(job.fetchingReducers.reversed(), placement, false));
+  }
+
+  /** Searches the hosts that store the next map's input, which a search by age can miss. */
+  private @Nullable Preemption findLocalVictim(Job job, Placement placement) {
+    List<Attempt> candidates =
+        placement.stage.pending.all.getFirst().hosts.stream()
+            .flatMap(host -> workers.healthyByHost.getElements(host).stream())
+            .flatMap(worker -> worker.attempts.stream())
+            .limit(BoundedScan.LIMIT)
+            .filter(
+                attempt ->
+                    job.fetchingReducers.contains(attempt)
+                        || (attempt.isRunning()
+                            && attempt.job.ledger.getPriority() < job.ledger.getPriority()))
+            .toList();
+    return findVictim(candidates, placement, false);
   }
 
   /** Unlike the searches by age, this one reaches every reducer in time, so a map always runs. */

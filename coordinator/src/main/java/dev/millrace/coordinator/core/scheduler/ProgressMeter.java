@@ -16,9 +16,12 @@ final class ProgressMeter {
   private double windowStartFraction;
   private double phaseMillis;
   private long lastReportMillis;
+  private long processedBytes;
+  private long lastReceiptMillis;
 
   ProgressMeter(long startMillis) {
     lastReportMillis = startMillis;
+    lastReceiptMillis = startMillis;
     lastAdvanceMillis = startMillis;
     windowStartMillis = startMillis;
   }
@@ -26,6 +29,11 @@ final class ProgressMeter {
   /** Applies a heartbeat, and returns whether it completed a measurement of the speed. */
   boolean recordProgress(AttemptProgress report, int mapCount, long windowMillis, long nowMillis) {
     lastReportMillis = nowMillis;
+    if (report.getFetchedMapCount() > fetchedMapCount
+        || report.getProcessedBytes() > processedBytes) {
+      lastReceiptMillis = nowMillis;
+    }
+    processedBytes = Math.max(processedBytes, report.getProcessedBytes());
     fetchedMapCount = report.getFetchedMapCount();
     if (report.getPhase() == AttemptPhase.FETCHING && fetchedMapCount > 0) {
       sizeBytes = (long) (report.getProcessedBytes() / divide(fetchedMapCount, mapCount));
@@ -80,6 +88,10 @@ final class ProgressMeter {
   /** Returns the finished part of the current phase, from 0 to 1. */
   double getFraction() {
     return fraction;
+  }
+
+  long getLastReceiptMillis() {
+    return lastReceiptMillis;
   }
 
   long getLastReportMillis() {

@@ -2,7 +2,7 @@ package dev.millrace.coordinator.core.scheduler;
 
 import java.util.Arrays;
 
-/** The median of the latest samples of one quantity. */
+/** Quantiles of the latest samples of one quantity. */
 final class SampleWindow {
   private static final int CAPACITY = 31;
 
@@ -10,6 +10,7 @@ final class SampleWindow {
   private long sampleCount;
   private long sortedSampleCount;
   private double median;
+  private double upperQuantile;
 
   void addSample(double value) {
     samples[(int) (sampleCount++ % CAPACITY)] = value;
@@ -21,12 +22,23 @@ final class SampleWindow {
 
   /** Returns the lower median, or 0 without samples. */
   double getMedian() {
+    sortSamples();
+    return median;
+  }
+
+  /** Returns the 85th percentile, or 0 without samples. */
+  double getUpperQuantile() {
+    sortSamples();
+    return upperQuantile;
+  }
+
+  private void sortSamples() {
     if (sortedSampleCount != sampleCount) {
       sortedSampleCount = sampleCount;
       double[] sorted = Arrays.copyOf(samples, (int) Math.min(sampleCount, CAPACITY));
       Arrays.sort(sorted);
       median = sorted[(sorted.length - 1) / 2];
+      upperQuantile = sorted[(sorted.length - 1) * 85 / 100];
     }
-    return median;
   }
 }

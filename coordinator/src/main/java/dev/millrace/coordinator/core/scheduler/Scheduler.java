@@ -72,7 +72,7 @@ public final class Scheduler {
     membership =
         new WorkerMembership(state, outbox, jobs, workers, liveness, attempts, outputs, winners);
     fetchFailures = new FetchFailureJudge(clock, workers, attempts, outputs);
-    speculator = new Speculator(clock, workers, attempts, outputs);
+    speculator = new Speculator(clock, workers, liveness, attempts, outputs);
     grace = new FailoverGrace(config, clock, attempts, queue);
     assigner = new TaskAssigner(clock, workers, queue, attempts);
   }

@@ -1,6 +1,7 @@
 package dev.millrace.coordinator.core.scheduler;
 
 import dev.millrace.coordinator.core.state.LogicalClock;
+import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.protocol.message.AttemptProgress;
 import dev.millrace.protocol.message.SourceWait;
 
@@ -21,25 +22,31 @@ final class SlowSourceDetector {
    */
   private static final double OUTLIER_RATE_FACTOR = 50;
 
-  /** At most this part of a job's maps is recomputed at a time, but always one worker's. */
-  private static final double MAX_RELOCATING_FRACTION = 0.2;
+  /** At most this part of a job's maps is ever recomputed for speed, but always one worker's. */
+  private static final double MAX_RERUN_FRACTION = 0.2;
 
   private final LogicalClock clock;
   private final WorkerPool workers;
+  private final LivenessMonitor liveness;
   private final OutputTracker outputs;
 
-  SlowSourceDetector(LogicalClock clock, WorkerPool workers, OutputTracker outputs) {
+  SlowSourceDetector(
+      LogicalClock clock, WorkerPool workers, LivenessMonitor liveness, OutputTracker outputs) {
+    this.liveness = liveness;
     this.clock = clock;
     this.workers = workers;
     this.outputs = outputs;
   }
 
   /**
-   * Judges the sources in a heartbeat of a reducer that has been fetching for {@code fetchMillis}.
-   * Returns whether it waits only for unfinished maps, or for sources that others also find slow.
+   * Judges the sources in a heartbeat of a fetching reducer. Returns whether it waits only for
+   * unfinished maps, or for sources that others also find slow.
    */
-  boolean judgeFetch(Attempt reducer, AttemptProgress report, long fetchMillis) {
+  boolean judgeFetch(Attempt reducer, AttemptProgress report) {
     Job job = reducer.job;
+    long fetchMillis = reducer.computeStepMillis(clock.getActiveMillis());
+    long minWaitMillis =
+        Math.max(MIN_WAIT_MILLIS, reducer.computeSignificantWaitMillis(clock.getActiveMillis()));
     int backlog = job.availableOutputCount - job.relocatingCount - report.getFetchedMapCount();
     boolean hasBacklog = backlog > BACKLOG_FRACTION * job.availableOutputCount;
     boolean blocked = !hasBacklog && job.countAwaitedMaps() > 0;
@@ -50,7 +57,7 @@ final class SlowSourceDetector {
     for (SourceWait wait : report.getSourceWaitsList()) {
       Worker source = workers.findById(wait.getWorkerId());
       Participant holder = source == null ? null : job.participants.get(source);
-      if (holder == null || holder.outputs.isEmpty() || wait.getElapsedMillis() < MIN_WAIT_MILLIS) {
+      if (holder == null || holder.outputs.isEmpty() || wait.getElapsedMillis() < minWaitMillis) {
         continue;
       }
       boolean isLast = !hasBacklog || backlog < 2 * holder.outputs.size();
@@ -68,9 +75,10 @@ final class SlowSourceDetector {
   void relocateOutputs(Participant holder) {
     Job job = holder.job;
     if (workers.getHealthyCount() == 0
+        || liveness.isMassSilence()
         || job.ledger.hasNondeterministicMaps()
         || holder.worker.equals(job.anchor)
-        || job.relocatingCount > MAX_RELOCATING_FRACTION * job.maps.tasks.size()) {
+        || job.speculativeRerunCount > MAX_RERUN_FRACTION * job.maps.tasks.size()) {
       return;
     }
     for (Attempt output : holder.outputs) {
@@ -80,7 +88,8 @@ final class SlowSourceDetector {
           && output.task.relocationCount < MAX_RELOCATIONS) {
         output.task.relocationCount++;
         output.task.avoidWorker(holder.worker);
-        outputs.startRelocation(output.task);
+        job.speculativeRerunCount++;
+        outputs.startRelocation(output.task, AttemptReason.SLOW_SOURCE);
       }
     }
   }
@@ -93,7 +102,10 @@ final class SlowSourceDetector {
         && !holder.worker.isSuspect()) {
       return false;
     }
-    if (estimateRemainingMillis(holder, wait) > RERUN_COST_FRACTION * estimateRerunMillis(holder)
+    // A rerun may displace a reducer, which then repeats its fetch.
+    double costMillis =
+        estimateRerunMillis(holder) + (double) reducer.computeStepMillis(clock.getActiveMillis());
+    if (estimateRemainingMillis(holder, wait) > RERUN_COST_FRACTION * costMillis
         && workers.reportSlowness(holder, Worker.Problem.SLOW_SHUFFLE)) {
       relocateOutputs(holder);
     }

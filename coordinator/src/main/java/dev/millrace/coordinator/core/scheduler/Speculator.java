@@ -7,6 +7,7 @@ import dev.millrace.protocol.message.AttemptPhase;
 import dev.millrace.protocol.message.AttemptProgress;
 import dev.millrace.protocol.message.AttemptResult;
 import dev.millrace.protocol.message.TaskKind;
+import java.util.Collections;
 import java.util.Set;
 
 /**
@@ -30,6 +31,8 @@ final class Speculator {
 
   private static final int MIN_BACKUP_BUDGET = 2;
   private static final double BACKUP_SLOT_FRACTION = 0.15;
+  private static final int MIN_TOTAL_BACKUPS = 4;
+  private static final double TOTAL_BACKUP_FRACTION = 0.15;
   private static final int MAX_CONCURRENT_ATTEMPTS = 3;
   private static final int SPEED_WINDOWS_PER_TASK = 8;
   private static final long NANOS_PER_MILLI = 1_000_000;
@@ -40,11 +43,15 @@ final class Speculator {
   private final SlowSourceDetector slowSources;
 
   Speculator(
-      LogicalClock clock, WorkerPool workers, AttemptTracker attempts, OutputTracker outputs) {
+      LogicalClock clock,
+      WorkerPool workers,
+      LivenessMonitor liveness,
+      AttemptTracker attempts,
+      OutputTracker outputs) {
     this.clock = clock;
     this.workers = workers;
     this.attempts = attempts;
-    slowSources = new SlowSourceDetector(clock, workers, outputs);
+    slowSources = new SlowSourceDetector(clock, workers, liveness, outputs);
   }
 
   /** Records a running attempt's heartbeat, and judges the attempt by it. */
@@ -67,8 +74,7 @@ final class Speculator {
             || report.getPhase() == AttemptPhase.FINISHING)) {
       finishFetchStep(attempt, meter.getSizeBytes(), nowMillis);
     }
-    if (isFetching(attempt)
-        && slowSources.judgeFetch(attempt, report, computeStepMillis(attempt, nowMillis))) {
+    if (isFetching(attempt) && slowSources.judgeFetch(attempt, report)) {
       attempt.excludedMillis += intervalMillis;
       meter.restartMeasurement(nowMillis);
       return;
@@ -78,7 +84,7 @@ final class Speculator {
           .addProjection(
               Math.max(
                   meter.getPhaseMillis(),
-                  (double) computeStepMillis(attempt, nowMillis)
+                  (double) attempt.computeStepMillis(nowMillis)
                       + meter.estimateRemainingMillis(nowMillis)),
               getSizeBytes(attempt, meter));
     }
@@ -93,7 +99,7 @@ final class Speculator {
     boolean isMap = attempt.task.stage.kind == TaskKind.MAP;
     long sizeBytes = attempt.task.inputBytes;
     long durationMillis =
-        attempt.adopted ? ended.getElapsedMillis() : computeStepMillis(attempt, nowMillis);
+        attempt.adopted ? ended.getElapsedMillis() : attempt.computeStepMillis(nowMillis);
     if (!isMap) {
       AttemptResult result = ended.getResult();
       sizeBytes =
@@ -131,7 +137,9 @@ final class Speculator {
   /** Races the attempts of a worker that has stopped answering, and recomputes its outputs. */
   void onSilence(Worker worker) {
     for (Attempt attempt : worker.attempts) {
-      if (attempt.isRunning() && attempt.job.hasBackupsEnabled()) {
+      if (attempt.isRunning()
+          && attempt.job.hasBackupsEnabled()
+          && isSilenceSignificant(worker, attempt.job)) {
         requestBackup(attempt.task);
       }
     }
@@ -151,17 +159,23 @@ final class Speculator {
     for (Participant holder : worker.participants) {
       // While maps are queued anyway, waiting for the worker to recover costs nothing.
       if (holder.job.hasBackupsEnabled()
-          && (worker.silent || !holder.job.maps.winners.isComplete())
+          && (!holder.job.maps.winners.isComplete()
+              || (worker.silent && isSilenceSignificant(worker, holder.job)))
           && holder.job.maps.pending.size() < workers.getSlotCount()) {
         slowSources.relocateOutputs(holder);
       }
     }
   }
 
+  private boolean isSilenceSignificant(Worker worker, Job job) {
+    return clock.getActiveMillis() - worker.lastHeardMillis
+        > job.fetchDurations.getTypicalMillis() / 3;
+  }
+
   private void finishFetchStep(Attempt reducer, long sizeBytes, long endMillis) {
     if (!reducer.adopted && reducer.worker.problem == null) {
       reducer.job.fetchDurations.addFinishedStep(
-          computeStepMillis(reducer, endMillis), sizeBytes, reducer.cold);
+          reducer.computeStepMillis(endMillis), sizeBytes, reducer.cold);
     }
     reducer.excludedMillis = endMillis - reducer.startMillis;
     attempts.finishFetching(reducer);
@@ -173,7 +187,7 @@ final class Speculator {
     if (expectedMillis == 0) {
       return;
     }
-    double stepMillis = (double) computeStepMillis(attempt, nowMillis);
+    double stepMillis = (double) attempt.computeStepMillis(nowMillis);
     double remainingMillis = meter.estimateRemainingMillis(nowMillis);
     if (meter.getPhase() == AttemptPhase.STARTING) {
       remainingMillis += expectedMillis;
@@ -205,6 +219,11 @@ final class Speculator {
   }
 
   private void markSlow(Attempt attempt, double slowdown) {
+    if (!attempt.task.hosts.isEmpty()
+        && !attempt.task.hosts.contains(attempt.worker.host)
+        && !Collections.disjoint(workers.healthyByHost.getHosts(), attempt.task.hosts)) {
+      return; // A remote read among local ones says nothing about the worker.
+    }
     attempt.worker.slowdown = slowdown;
     workers.reportSlowness(attempt.participant, getProblem(attempt));
   }
@@ -224,20 +243,21 @@ final class Speculator {
         backedUp.contains(task)
             || backedUp.size()
                 < Math.max(MIN_BACKUP_BUDGET, BACKUP_SLOT_FRACTION * workers.getSlotCount());
+    boolean withinTotal =
+        task.stage.backupCount
+            < MIN_TOTAL_BACKUPS + TOTAL_BACKUP_FRACTION * task.stage.tasks.size();
     if (withinBudget
+        && withinTotal
         && !task.anchored
         && !task.backupRequested
         && task.running.size() < Math.min(MAX_CONCURRENT_ATTEMPTS, workers.getWorkerCount())
         && task.running.stream().allMatch(attempt -> attempt.straggling || attempt.worker.silent)) {
+      task.stage.backupCount++;
       task.backupRequested = true;
       task.nextReason = AttemptReason.BACKUP;
       task.running.forEach(attempt -> task.avoidWorker(attempt.worker));
       attempts.refreshTask(task);
     }
-  }
-
-  private static long computeStepMillis(Attempt attempt, long endMillis) {
-    return endMillis - attempt.startMillis - attempt.excludedMillis;
   }
 
   private static DurationModel getStepModel(Attempt attempt) {

@@ -30,6 +30,7 @@ final class Stage {
 
   final DurationModel durations = new DurationModel();
   int durableWinnerCount;
+  int backupCount;
 
   Stage(Job job, JobLedger ledger, TaskKind kind) {
     this.job = job;

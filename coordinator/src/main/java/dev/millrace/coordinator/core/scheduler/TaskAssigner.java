@@ -35,7 +35,7 @@ final class TaskAssigner {
     this.workers = workers;
     this.queue = queue;
     this.attempts = attempts;
-    preemptor = new Preemptor(queue, clock);
+    preemptor = new Preemptor(queue, workers, clock);
   }
 
   /** Notes that an attempt's executor is now warm for its job. */
@@ -97,14 +97,14 @@ final class TaskAssigner {
       return false;
     }
     attempts.startAttempt(match.task(), match.worker());
-    if (match.task().anchored) {
+    if (match.task().anchored && clock.getActiveMillis() < job.anchorExpiryMillis) {
       job.anchor = match.worker();
     }
     if (match.task().hosts.contains(match.worker().host)) {
       job.localityWaitSinceMillis = -1;
     }
-    // A starved job goes on preempting until it has half of its fair share.
-    if (preemption == null || !preemption.forFairShare()) {
+    // A job that has to preempt for its fair share, or to use suspect workers, is still blocked.
+    if (match.worker().isHealthy() && (preemption == null || !preemption.forFairShare())) {
       job.blockedSinceMillis = clock.getActiveMillis();
     }
     return true;

@@ -38,8 +38,8 @@ final class Worker {
   final List<Attempt> attempts = new ArrayList<>();
 
   final Set<Participant> participants = new LinkedHashSet<>();
-  final BlameWindow fetchFailureReporters = new BlameWindow();
-  final BlameWindow slowFetchReporters = new BlameWindow();
+  final ReportWindow fetchFailureReporters = new ReportWindow();
+  final ReportWindow slowFetchReporters = new ReportWindow();
 
   boolean connected = true;
   boolean draining;

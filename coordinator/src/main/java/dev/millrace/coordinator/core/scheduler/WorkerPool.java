@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** The connected workers, indexed by connection, host, health and free slots. */
 final class WorkerPool {
   private static final long PROBLEM_DURATION_MILLIS = 60_000;
-  private static final double MAX_SLOW_FRACTION = 0.2;
+  private static final double MAX_AVOIDED_FRACTION = 0.12;
 
   /** Healthy workers with a free slot. */
   final HostIndex<Worker> idle = new HostIndex<>();
@@ -92,27 +92,29 @@ final class WorkerPool {
     reindexHealth(worker);
   }
 
-  /** Avoids a worker until it proves healthy or the problem expires. */
-  void reportProblem(Worker worker, Worker.Problem problem) {
+  /**
+   * Avoids a worker until it proves healthy or the problem expires, and returns true, unless too
+   * many are avoided already: a problem that affects much of the cluster is not the workers' own.
+   */
+  boolean reportProblem(Worker worker, Worker.Problem problem) {
     if (worker.problem == null) {
+      if (withProblem.size() >= MAX_AVOIDED_FRACTION * getWorkerCount()) {
+        return false;
+      }
       outbox.logWarning("Avoiding worker " + worker.id + ": " + problem.description);
     }
     worker.problem = problem;
     worker.problemExpiryMillis = clock.getActiveMillis() + PROBLEM_DURATION_MILLIS;
     withProblem.addLast(worker);
     reindexHealth(worker);
+    return true;
   }
 
-  /**
-   * Reports a kind of slowness, which is relative and so cannot affect much of the cluster. Returns
-   * whether the worker is avoided now.
-   */
+  /** Reports a kind of slowness, and returns whether the worker is avoided now. */
   boolean reportSlowness(Participant participant, Worker.Problem problem) {
     Worker worker = participant.worker;
     participant.slowShuffle |= problem == Worker.Problem.SLOW_SHUFFLE;
-    boolean withinLimit =
-        withProblem.size() < MAX_SLOW_FRACTION * getWorkerCount() && healthy.size() > 1;
-    if (worker.problem == problem || (worker.problem == null && withinLimit)) {
+    if (worker.problem == problem || (worker.problem == null && healthy.size() > 1)) {
       reportProblem(worker, problem);
     }
     return worker.isSuspect();

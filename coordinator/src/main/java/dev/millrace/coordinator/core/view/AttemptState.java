@@ -7,7 +7,7 @@ public enum AttemptState {
   FAILED,
   /** Its worker was lost while it ran. */
   LOST,
-  /** It succeeded, but its output was later lost or revoked. */
+  /** It succeeded, but its output was later lost, replaced or revoked. */
   OUTPUT_LOST,
   /** It gave up its slot to other work. */
   PREEMPTED,

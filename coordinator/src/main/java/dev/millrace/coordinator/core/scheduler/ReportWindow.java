@@ -3,17 +3,26 @@ package dev.millrace.coordinator.core.scheduler;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 
-/** The distinct workers that have recently complained about one source. */
-final class BlameWindow {
-  private static final long WINDOW_MILLIS = 3_000;
+/** The distinct workers that have recently reported one condition. */
+final class ReportWindow {
+  private static final long FETCH_WINDOW_MILLIS = 3_000;
 
   private final SequencedMap<String, Long> lastReportMillis = new LinkedHashMap<>();
+  private final long windowMillis;
   private long firstReportMillis;
+
+  ReportWindow() {
+    this(FETCH_WINDOW_MILLIS);
+  }
+
+  ReportWindow(long windowMillis) {
+    this.windowMillis = windowMillis;
+  }
 
   /** Records a report, and returns the number of distinct reporters in the window. */
   int addReport(Worker reporter, long nowMillis) {
     while (!lastReportMillis.isEmpty()
-        && nowMillis - lastReportMillis.firstEntry().getValue() > WINDOW_MILLIS) {
+        && nowMillis - lastReportMillis.firstEntry().getValue() > windowMillis) {
       lastReportMillis.pollFirstEntry();
     }
     if (lastReportMillis.isEmpty()) {
