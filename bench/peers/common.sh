@@ -4,6 +4,7 @@
 # prints "ready", reads an output directory from stdin, runs the job, prints "done SECONDS", and
 # repeats until stdin ends. `serve --build` only builds.
 set -euo pipefail
+unset PYTHONUNBUFFERED # Millrace removes it too: it costs a system call for each line.
 peer_directory=$(cd "$(dirname "$0")" && pwd)
 root_directory=$(cd "$peer_directory/../../.." && pwd)
 : "${JAVA_HOME:?set JAVA_HOME to a JDK 25}"

@@ -76,12 +76,11 @@ enum Workload {
                   "rdd-rollup",
                   "-Dpeers.splitCount=" + MANY_TASKS_MAP_COUNT,
                   "-Dspark.shuffle.file.buffer=32k"));
-      case STREAMING, PYTHON ->
-          List.of(
-              new Peer(
-                  "spark",
-                  "pipe-rollup",
-                  "-Dpeers.scripts=" + Checkout.resolvePath("examples/streaming")));
+      case STREAMING, PYTHON -> {
+        String scripts = "-Dpeers.scripts=" + Checkout.resolvePath("examples/streaming");
+        yield List.of(
+            new Peer("spark", "pipe-rollup", scripts), new Peer("hadoop", "pipe-rollup", scripts));
+      }
       case TINY_CLI -> List.of();
       case CSV -> List.of(new Peer("spark", "csv-rollup"));
       case JSON -> List.of(new Peer("spark", "json-rollup"));

@@ -1,31 +1,49 @@
 package dev.millrace.cli.sequential;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.millrace.cli.submit.JobDefinition;
+import dev.millrace.cli.support.CommandException;
+import dev.millrace.cli.support.ExitCode;
+import dev.millrace.cli.support.Formats;
+import dev.millrace.engine.program.TaskFailure;
+import java.io.File;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Repeats this command in a JVM that waits for a debugger on a loopback port. */
-final class JavaDebugger {
-  private static final String AGENT_OPTION = "-agentlib:jdwp=";
-
+/**
+ * Replays a split in a new JVM that waits for a debugger on a loopback port. That JVM receives the
+ * compiled job, because jdb sets a breakpoint only in the first loaded copy of a class.
+ */
+public final class JavaDebugger {
   private JavaDebugger() {}
 
-  static boolean isAgentLoaded() {
-    return getJvmOptions().stream().anyMatch(option -> option.startsWith(AGENT_OPTION));
+  /** Takes a file with a job definition, and the location of a record. */
+  public static void main(String[] arguments) throws IOException {
+    var definition = new ObjectMapper().readValue(new File(arguments[0]), JobDefinition.class);
+    try (var job = new LocalJob(definition)) {
+      System.err.print(
+          Formats.escapeControlCharacters(SplitReplay.replaySplit(job, arguments[1]).formatText()));
+    } catch (TaskFailure | CommandException e) {
+      System.err.println(Formats.escapeControlCharacters("millrace: " + e.getMessage()));
+      System.exit(ExitCode.FAILED.getValue());
+    }
   }
 
-  /** Returns the exit status of {@code millrace arguments}. */
-  static int runWithAgent(List<String> arguments) throws IOException, InterruptedException {
+  /** Returns the exit status of the new JVM. */
+  static int debugSplit(LocalJob job, String location) throws IOException, InterruptedException {
+    Path definitionFile = job.getScratchDirectory().resolve("job.json");
+    new ObjectMapper().writeValue(definitionFile.toFile(), job.definition);
     Path binaries = Path.of(System.getProperty("java.home"), "bin");
     List<String> command = new ArrayList<>();
     command.add(binaries.resolve("java").toString());
     // A JVM with the debugging agent cannot use an ahead-of-time cache.
     getJvmOptions().stream().filter(option -> !option.startsWith("-XX:AOT")).forEach(command::add);
-    command.add(AGENT_OPTION + "transport=dt_socket,server=y,suspend=y,address=127.0.0.1:0");
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), "dev.millrace.cli.Main"));
-    command.addAll(arguments);
+    command.add("-agentlib:jdwp=transport=dt_socket,server=y,suspend=y,address=127.0.0.1:0");
+    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
+    command.addAll(List.of(JavaDebugger.class.getName(), definitionFile.toString(), location));
     System.err.println(
         "Attach your IDE to the port below, or run: "
             + binaries.resolve("jdb")

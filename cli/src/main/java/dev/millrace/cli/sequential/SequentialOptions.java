@@ -47,7 +47,7 @@ public final class SequentialOptions {
   public int runOrSubmitJob(Callable<JobDefinition> definer, SubmitOptions submission)
       throws Exception {
     OptionChecks.requireAtLeast("--sample", sampleRecordCount, 1);
-    if (debug && !JavaDebugger.isAgentLoaded()) {
+    if (debug) {
       return debugJob(definer);
     }
     if (!sequential && sampleRecordCount == null && replayLocation == null) {
@@ -75,7 +75,7 @@ public final class SequentialOptions {
       throw new CommandException(ExitCode.USAGE, "--debug needs --replay FILE:OFFSET");
     }
     try (var job = new LocalJob(definer.call())) {
-      return SplitReplay.debugSplit(job, replayLocation, getArguments());
+      return SplitReplay.debugSplit(job, replayLocation);
     } catch (TaskFailure e) {
       throw new CommandException(ExitCode.FAILED, e.getMessage(), e);
     }

@@ -10,7 +10,6 @@ import dev.millrace.storage.Compression;
 import dev.millrace.storage.InputSplit;
 import dev.millrace.storage.StoragePath;
 import java.io.IOException;
-import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -35,11 +34,10 @@ final class SplitReplay {
   }
 
   /** Replays the split under pdb or in a JVM that waits for a debugger. Returns the exit code. */
-  static int debugSplit(LocalJob job, String location, List<String> arguments)
-      throws IOException, InterruptedException {
+  static int debugSplit(LocalJob job, String location) throws IOException, InterruptedException {
     int splitIndex = findSplitIndex(job, location);
     if (!(job.loadProgram() instanceof PythonProgram python)) {
-      return JavaDebugger.runWithAgent(arguments);
+      return JavaDebugger.debugSplit(job, location);
     }
     try (SplitReader input = job.openSplit(splitIndex)) {
       var context =
