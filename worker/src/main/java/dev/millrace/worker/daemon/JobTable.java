@@ -256,7 +256,7 @@ final class JobTable {
    * Runs on a virtual thread, which must not take the lock: a stalled disk can block its carrier.
    */
   private void reportLostOutput(OutputLost lost) {
-    link.send(WorkerMessage.newBuilder().setOutputLost(lost));
+
     diskThread.execute(
         () -> {
           LOG.warn(
@@ -264,7 +264,10 @@ final class JobTable {
               JobPaths.formatAttemptName(lost.getAttempt()),
               lost.getMessage());
           synchronized (lock) {
+            // Under the lock, so that a connection gets either this or a Register without the
+            // output.
             discardFinishedAttempt(lost.getAttempt());
+            link.send(WorkerMessage.newBuilder().setOutputLost(lost));
           }
         });
   }

@@ -101,12 +101,12 @@ public final class WorkerDaemon implements AutoCloseable {
         throw failure;
       }
       sendHeartbeat(intervalMillis);
+      heapTrimmer.collectIfGrown();
       if (count % HEARTBEATS_PER_MAINTENANCE == 0) {
         diskThread.execute(
             () -> {
               freeDiskBytes = disk.getFreeBytes();
               shuffleServer.closeIdleConnections();
-              heapTrimmer.collectIfGrown();
             });
       }
     }

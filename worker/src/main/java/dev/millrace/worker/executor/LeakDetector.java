@@ -23,9 +23,7 @@ final class LeakDetector {
         : Optional.empty();
   }
 
-  /**
-   * Looks for a thread that is inside user code. Storage clients keep threads too, legitimately.
-   */
+  /** Looks for a thread of user code. Storage clients legitimately keep daemon threads. */
   Optional<String> findLeakedThread() {
     for (Thread thread : ThreadStacks.listThreads(taskThreads)) {
       if (!thread.equals(Thread.currentThread())

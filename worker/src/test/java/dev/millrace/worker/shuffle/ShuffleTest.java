@@ -95,6 +95,21 @@ final class ShuffleTest {
   }
 
   @Test
+  void reportsAnUnknownOutputOnceAndACancelledOutputNever() throws Exception {
+    try (var harness = new ShuffleHarness(directory, 2, 1, false)) {
+      ShuffleHarness.Server server = harness.startServer("a");
+      harness.runMap(server, 0, 0, "key\tvalue");
+      server.outputs().removeOutput(Fixtures.createAttempt(harness.job, TaskKind.MAP, 0, 0));
+      for (int i = 0; i < 6; i++) {
+        sendRequest(server, harness.keys.signRequest(createRequest(i % 2)).toByteArray());
+      }
+      assertThat(harness.losses)
+          .extracting(lost -> lost.getAttempt().getTaskIndex())
+          .containsExactly(1);
+    }
+  }
+
+  @Test
   void mergedOutputsYieldExactlyTheNamedAttempts() throws Exception {
     try (var harness = new ShuffleHarness(directory, 70, 100, false)) {
       ShuffleHarness.Server server = harness.startServer("a", 1 << 20);
@@ -192,17 +207,7 @@ final class ShuffleTest {
     try (var harness = new ShuffleHarness(directory, 1, 1, false)) {
       ShuffleHarness.Server server = harness.startServer("a");
       harness.runMap(server, 0, 0, "key\tconfidential");
-      FetchRequest request =
-          FetchRequest.newBuilder()
-              .setSourceWorkerId("a")
-              .setMaps(
-                  MapAttemptList.newBuilder()
-                      .addMapIndexes(0)
-                      .addAttemptEpochs(1)
-                      .addAttemptNumbers(0)
-                      .build()
-                      .toByteString())
-              .build();
+      FetchRequest request = createRequest(0);
       byte[] valid = harness.keys.signRequest(request).toByteArray();
       DefineJob otherSecret = Fixtures.createJob(1, 1).setJob(harness.job.getJob()).build();
       assertThat(
@@ -229,6 +234,16 @@ final class ShuffleTest {
       assertThat(sendRequest(server, valid)).contains("confidential");
       assertThat(harness.losses).isEmpty();
     }
+  }
+
+  private static FetchRequest createRequest(int mapIndex) {
+    MapAttemptList maps =
+        MapAttemptList.newBuilder()
+            .addMapIndexes(mapIndex)
+            .addAttemptEpochs(1)
+            .addAttemptNumbers(0)
+            .build();
+    return FetchRequest.newBuilder().setSourceWorkerId("a").setMaps(maps.toByteString()).build();
   }
 
   private static void sendRandomResponses(ServerSocket server, Random random) {

@@ -12,7 +12,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.net.Proxy;
 import java.net.Socket;
@@ -34,6 +33,7 @@ final class Fetch {
   private volatile @Nullable ResponseStream response;
   private @Nullable Socket socket;
   private boolean aborted;
+  private long latencyMillis;
 
   Fetch(
       ShuffleSource source, FetchRequest.Builder request, MapAttemptList maps, long expectedBytes) {
@@ -91,6 +91,11 @@ final class Fetch {
     return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
   }
 
+  /** Returns the time until the response started. Call after run. */
+  long getLatencyMillis() {
+    return latencyMillis;
+  }
+
   long getReceivedBytes() {
     ResponseStream stream = response;
     return stream == null ? 0 : stream.getReceivedBytes();
@@ -108,10 +113,7 @@ final class Fetch {
     try {
       setSocket(connection);
       if (!connection.isConnected()) {
-        connection.setTcpNoDelay(true);
-        // Closing with a reset leaves no TIME_WAIT entry, of which a job would create millions.
-        connection.setSoLinger(true, 0);
-        connection.connect(new InetSocketAddress(source.getHost(), source.getPort()));
+        ConnectionPool.connectSocket(connection, source, 0);
       }
       frame.writeTo(connection.getOutputStream());
       ResponseStream stream = new ResponseStream(connection.getInputStream(), bufferBytes);
@@ -135,6 +137,7 @@ final class Fetch {
   private void readResponse(ResponseStream stream, SegmentSink sink) throws IOException {
     DataInputStream input = new DataInputStream(stream);
     String refusal = input.readUTF();
+    latencyMillis = getElapsedMillis();
     if (!refusal.isEmpty()) {
       throw new ProtocolException(
           "the source refused the request: "
@@ -154,8 +157,7 @@ final class Fetch {
       }
     }
     if (count < mapCount) {
-      throw new ProtocolException(
-          "the source lacks " + (mapCount - count) + " requested map outputs");
+      throw new MissingOutputException(mapCount - count);
     }
   }
 }

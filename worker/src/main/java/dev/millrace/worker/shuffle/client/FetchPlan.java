@@ -49,7 +49,10 @@ final class FetchPlan {
       int mapIndex = changedMaps.get(appliedChangeCount);
       SourceState requested = requestedSources[mapIndex];
       if (requested == null) {
-        queueMap(mapIndex);
+        SourceState source = queueMap(mapIndex);
+        if (source != null) {
+          source.retryTick = 0; // It has just finished a map, so it is worth another try.
+        }
       } else if (requested.fetch != null && requested.id != locations.getSourceId(mapIndex)) {
         requested.fetch.abort();
       }
@@ -128,15 +131,18 @@ final class FetchPlan {
     }
   }
 
-  private void queueMap(int mapIndex) {
+  /** Returns the source from which the map is now needed, if any. */
+  private @Nullable SourceState queueMap(int mapIndex) {
     int sourceId = locations.getSourceId(mapIndex);
     if (isFetched[mapIndex] || sourceId == LocationTable.NO_SOURCE) {
-      return;
+      return null;
     }
     for (int id = sourcesById.size(); id <= sourceId; id++) {
       sourcesById.add(new SourceState(id, locations.getSource(id)));
     }
-    sourcesById.get(sourceId).pendingMaps.add(mapIndex);
+    SourceState source = sourcesById.get(sourceId);
+    source.pendingMaps.add(mapIndex);
+    return source;
   }
 
   private void queueSourceIfReady(SourceState source, long tick) {

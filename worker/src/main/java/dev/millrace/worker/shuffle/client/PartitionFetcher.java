@@ -15,13 +15,13 @@ import java.util.Map;
  * reports a failing source until the coordinator moves the maps or cancels the reducer.
  */
 public final class PartitionFetcher implements AutoCloseable {
-  private static final int TICKS_PER_SECOND = 5;
-  private static final int STALL_TICKS = 2;
-  private static final int SILENCE_REPORT_TICKS = 2 * TICKS_PER_SECOND;
-  private static final int SILENCE_TIMEOUT_TICKS = 8 * TICKS_PER_SECOND;
+  private static final int TICKS_PER_SECOND = SilencePolicy.TICKS_PER_SECOND;
+
+  /** The source reports missing outputs itself, so the reducer does only if that has no effect. */
+  private static final int MAX_UNREPORTED_MISSES = 3;
 
   // Small requests are bound by round trips. Large ones fill the link, and more would cause incast.
-  private static final int SMALL_REQUEST_CONCURRENCY = 32;
+  private static final int SMALL_REQUEST_CONCURRENCY = 16;
   private static final int LARGE_REQUEST_CONCURRENCY = 6;
   private static final long LARGE_SEGMENT_BYTES = 64 << 10;
 
@@ -45,6 +45,7 @@ public final class PartitionFetcher implements AutoCloseable {
   private final SegmentSink sink;
   private final Listener listener;
   private final FetchPlan plan;
+  private final SilencePolicy silencePolicy = new SilencePolicy();
   private final Thread timer = Thread.ofVirtual().unstarted(this::runTimer);
   private final Map<SourceState, Fetch> fetches = new LinkedHashMap<>(); // Oldest first.
   private int stalledCount;
@@ -153,10 +154,12 @@ public final class PartitionFetcher implements AutoCloseable {
     }
     synchronized (locations) {
       fetches.remove(source);
-      if (source.silentTicks >= STALL_TICKS) {
+      if (source.isStalled) {
+        source.isStalled = false;
         stalledCount--;
       }
       if (failure == null) {
+        silencePolicy.recordLatency(fetch.getLatencyMillis());
         source.failureCount = 0;
         source.needsVerification = false;
       } else if (!fetch.isAborted()) {
@@ -173,8 +176,13 @@ public final class PartitionFetcher implements AutoCloseable {
       return;
     }
     source.failureCount++;
-    source.retryTick = tick + Math.min(source.failureCount, TICKS_PER_SECOND);
-    reportSource(source, failure.toString());
+    boolean isMissing = failure instanceof MissingOutputException;
+    source.retryTick =
+        tick
+            + Math.min(source.failureCount, TICKS_PER_SECOND) * (isMissing ? TICKS_PER_SECOND : 1L);
+    if (!isMissing || source.failureCount > MAX_UNREPORTED_MISSES) {
+      reportSource(source, failure.toString());
+    }
   }
 
   private void reportSource(SourceState source, String message) {
@@ -194,7 +202,8 @@ public final class PartitionFetcher implements AutoCloseable {
           }
           tick++;
           stalledCount = 0;
-          fetches.forEach(this::checkSilence);
+          fetches.forEach(this::measureSilence);
+          fetches.forEach(this::handleSilence);
           plan.findReadySources(tick);
           startFetches();
         }
@@ -204,20 +213,24 @@ public final class PartitionFetcher implements AutoCloseable {
     }
   }
 
-  private void checkSilence(SourceState source, Fetch fetch) {
+  private void measureSilence(SourceState source, Fetch fetch) {
     long receivedBytes = fetch.getReceivedBytes();
     boolean isSilent = receivedBytes == source.observedBytes && fetch.isWaitingForSource();
     source.observedBytes = receivedBytes;
     source.silentTicks = isSilent ? source.silentTicks + 1 : 0;
-    if (source.silentTicks >= STALL_TICKS) {
+    source.isStalled = source.silentTicks >= silencePolicy.getStallTicks();
+    if (source.isStalled) {
       stalledCount++;
     }
-    if (source.silentTicks >= (source.failureCount == 0 ? SILENCE_REPORT_TICKS : STALL_TICKS)) {
+  }
+
+  private void handleSilence(SourceState source, Fetch fetch) {
+    if (source.silentTicks >= silencePolicy.getReportTicks()
+        || (source.isStalled && source.nextReportTick > 0 && source.failureCount > 0)) {
       reportSource(
           source, "no bytes arrived for " + 1000L * source.silentTicks / TICKS_PER_SECOND + " ms");
     }
-    // A new connection escapes TCP's backoff. The timeout grows so that a slow source can finish.
-    if (source.silentTicks >= SILENCE_TIMEOUT_TICKS * (source.failureCount + 1)) {
+    if (source.silentTicks >= silencePolicy.getReconnectTicks(stalledCount, source.failureCount)) {
       source.failureCount++;
       fetch.abort();
     }

@@ -14,7 +14,6 @@ import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.net.ProtocolException;
 import java.net.Proxy;
 import java.net.Socket;
@@ -39,10 +38,9 @@ public final class RelayClient implements AutoCloseable {
   /** Returns the reply, which has no body if the peer does not have the data. */
   public CoordinatorMessage sendRequest(RelayRequest request) throws IOException {
     if (!socket.isConnected()) {
-      socket.setTcpNoDelay(true);
-      socket.setSoLinger(true, 0);
+
       socket.setSoTimeout(timeoutMillis);
-      socket.connect(new InetSocketAddress(peer.getHost(), peer.getPort()), timeoutMillis);
+      ConnectionPool.connectSocket(socket, peer, timeoutMillis);
     }
     byte[] sealed = cipher.encryptMessage(request, new byte[0]);
     DataOutputStream output =

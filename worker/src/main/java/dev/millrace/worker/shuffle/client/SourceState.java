@@ -16,6 +16,7 @@ final class SourceState {
 
   @Nullable Fetch fetch;
   boolean isQueued;
+  boolean isStalled;
   boolean needsVerification;
   int failureCount;
   long retryTick;

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,9 @@ public final class JobOutputs {
   private final OutputMerger merger;
   private final Map<OutputKey, StoredOutput> outputs = new ConcurrentHashMap<>();
 
+  /** Outputs that the coordinator cancelled, or was told are lost. */
+  private final Set<OutputKey> removedOutputs = ConcurrentHashMap.newKeySet();
+
   JobOutputs(
       DefineJob definition,
       ShuffleKeys keys,
@@ -67,6 +71,7 @@ public final class JobOutputs {
 
   /** Stops serving the output of {@code attempt}. May wait for a read of that file. */
   public void removeOutput(AttemptId attempt) {
+    removedOutputs.add(OutputKey.of(attempt));
     StoredOutput output = outputs.remove(OutputKey.of(attempt));
     if (output != null) {
       output.release();
@@ -160,8 +165,10 @@ public final class JobOutputs {
             .setEpoch(key.epoch())
             .setNumber(key.number())
             .build();
-    removeOutput(attempt);
-    lossListener.accept(OutputLost.newBuilder().setAttempt(attempt).setMessage(message).build());
+    if (removedOutputs.add(key)) {
+      removeOutput(attempt);
+      lossListener.accept(OutputLost.newBuilder().setAttempt(attempt).setMessage(message).build());
+    }
     response.writeMissingSegment();
   }
 }

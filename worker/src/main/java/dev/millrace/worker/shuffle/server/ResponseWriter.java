@@ -10,7 +10,7 @@ import java.nio.channels.SocketChannel;
 
 /** Writes one response in the format of {@code shuffle.proto}, coalescing small segments. */
 final class ResponseWriter {
-  static final int BUFFER_BYTES = 64 << 10;
+  static final int BUFFER_BYTES = 32 << 10;
 
   private final SocketChannel channel;
   private final byte[] buffer;

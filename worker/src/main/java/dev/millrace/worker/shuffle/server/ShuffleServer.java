@@ -30,6 +30,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import jdk.net.ExtendedSocketOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,7 +65,7 @@ public final class ShuffleServer implements AutoCloseable {
   private final ReadAheadBudget budget;
   private final Map<JobKey, JobOutputs> jobs = new ConcurrentHashMap<>();
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
-  private final Queue<byte[]> freeBuffers = new ArrayBlockingQueue<>(16);
+  private final Queue<byte[]> freeBuffers = new ArrayBlockingQueue<>(32);
 
   private ShuffleServer(ServerSocketChannel serverChannel, String workerId, long cacheBytes) {
     this.serverChannel = serverChannel;
@@ -79,6 +80,10 @@ public final class ShuffleServer implements AutoCloseable {
     try {
       channel.setOption(StandardSocketOptions.SO_REUSEADDR, true);
       channel.socket().bind(address.resolveAddress(), BACKLOG);
+      if (channel.supportedOptions().contains(ExtendedSocketOptions.TCP_QUICKACK)) {
+        // Connections inherit this, so the response carries the request's acknowledgement.
+        channel.setOption(ExtendedSocketOptions.TCP_QUICKACK, false);
+      }
     } catch (IOException e) {
       Closeables.closeQuietly(channel);
       throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);

@@ -1,0 +1,39 @@
+package dev.millrace.worker.shuffle.client;
+
+/**
+ * Decides how long a source may be silent, in ticks of the fetcher's timer. Limits grow with the
+ * time that this reducer's other requests take to start answering, so that an overloaded cluster
+ * gets neither more requests nor more complaints.
+ */
+final class SilencePolicy {
+  static final int TICKS_PER_SECOND = 5;
+
+  /** When more requests than this are stalled, the cause is unlikely to be their connections. */
+  private static final int MAX_ISOLATED_STALLS = 3;
+
+  private double meanLatencyTicks;
+
+  void recordLatency(long latencyMillis) {
+    meanLatencyTicks += (latencyMillis * TICKS_PER_SECOND / 1000.0 - meanLatencyTicks) / 8;
+  }
+
+  /** Returns the silence after which a request no longer counts toward the concurrency limit. */
+  int getStallTicks() {
+    return Math.clamp((long) (6 * meanLatencyTicks), 2, 10 * TICKS_PER_SECOND);
+  }
+
+  /** Returns the silence after which the coordinator is told. */
+  int getReportTicks() {
+    return Math.clamp((long) (12 * meanLatencyTicks), 2 * TICKS_PER_SECOND, 20 * TICKS_PER_SECOND);
+  }
+
+  /**
+   * Returns the silence after which a new connection is tried, which escapes TCP's backoff but
+   * loses the request's position at the source. It grows with each failure, so a slow source can
+   * finish.
+   */
+  long getReconnectTicks(int stalledCount, int failureCount) {
+    long baseTicks = stalledCount > MAX_ISOLATED_STALLS ? 40L * TICKS_PER_SECOND : 0;
+    return (baseTicks + 5L * getReportTicks()) * (failureCount + 1);
+  }
+}
