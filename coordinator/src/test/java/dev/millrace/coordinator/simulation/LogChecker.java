@@ -38,7 +38,8 @@ final class LogChecker {
       Invariant.LOG_IS_LINEAR.check(
           batch.getPosition().equals(expected), () -> "a batch does not follow the last one");
       Invariant.LOG_IS_LINEAR.check(
-          last.getLeader().getNonce() == leader || !writtenCountsByLeader.containsKey(leader),
+          last.getLeader().getNonce() == leader
+              || batches.stream().noneMatch(earlier -> earlier.getLeader().getNonce() == leader),
           () -> "a fenced leader wrote a batch");
     }
     batches.add(batch);
