@@ -55,6 +55,11 @@ public final class PipeTasks {
     }
   }
 
+  private static void writeText(OutputStream stdin, Text text, char terminator) throws IOException {
+    stdin.write(text.getBytes(), 0, text.getLength());
+    stdin.write(terminator);
+  }
+
   private static void runScript(
       String name, TaskInputOutputContext<?, ?, Text, Text> context, InputWriter writer)
       throws IOException, InterruptedException {
