@@ -52,7 +52,9 @@ final class Leader {
     switch (event) {
       case Event.Tick() -> {
         clock.onTick();
-        scheduler.onTick();
+        if (outbox.isEpochDurable()) {
+          scheduler.onTick();
+        }
       }
       case Event.LogDurable(long recordCount) -> outbox.onLogDurable(recordCount);
       case Event.MessageReceived(long connectionId, WorkerMessage message) ->
@@ -66,7 +68,10 @@ final class Leader {
   }
 
   Effects takeEffects() {
-    scheduler.assignTasks();
+    // An assignment that the outbox held back could be stale by the time it is sent.
+    if (outbox.isEpochDurable()) {
+      scheduler.assignTasks();
+    }
     return outbox.takeEffects();
   }
 }

@@ -24,6 +24,7 @@ final class FailoverGrace {
   private final Set<Job> heldJobs = new LinkedHashSet<>();
   private final Set<String> absentWorkerIds = new HashSet<>();
   private int returnedWorkerCount;
+  private long startMillis = Long.MAX_VALUE;
   private long lastRegistrationMillis = -1;
 
   FailoverGrace(CoreConfig config, LogicalClock clock, AttemptTracker attempts, JobQueue queue) {
@@ -49,13 +50,14 @@ final class FailoverGrace {
   }
 
   void releaseJobs() {
+    startMillis = Math.min(startMillis, clock.getActiveMillis());
     if (heldJobs.isEmpty() || lastRegistrationMillis < 0) {
       return;
     }
     long quietMillis = clock.getActiveMillis() - lastRegistrationMillis;
     boolean settled = quietMillis >= QUIET_MILLIS && returnedWorkerCount >= absentWorkerIds.size();
     if ((settled && (absentWorkerIds.isEmpty() || quietMillis >= ABSENT_WORKER_QUIET_MILLIS))
-        || clock.getActiveMillis() >= config.workerTimeoutMillis()) {
+        || clock.getActiveMillis() - startMillis >= config.workerTimeoutMillis()) {
       for (Job job : heldJobs) {
         setHold(job, Job.Hold.NONE);
         job.maps.tasks.stream().filter(Task::needsResult).forEach(attempts::refreshTask);

@@ -89,7 +89,12 @@ public final class Outbox {
     emitCommand(new Command.LogDiagnostic(true, message));
   }
 
-  /** Returns no command until the first record, which claims this leader's epoch, is durable. */
+  /** Returns whether the first record, which claims this leader's epoch, is durable. */
+  public boolean isEpochDurable() {
+    return durableCount > 0;
+  }
+
+  /** Returns no command until the epoch is durable. */
   public Effects takeEffects() {
     List<LogRecord> takenRecords = List.of();
     if (!records.isEmpty()) {
@@ -98,7 +103,7 @@ public final class Outbox {
       records = new ArrayList<>();
     }
     List<Command> takenCommands = List.of();
-    if (durableCount > 0 && !commands.isEmpty()) {
+    if (isEpochDurable() && !commands.isEmpty()) {
       takenCommands = commands;
       commands = new ArrayList<>();
     }
