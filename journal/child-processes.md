@@ -1,0 +1,41 @@
+# Streaming commands and Python jobs
+
+## Pipes
+
+Spark's pipes have ignored exit statuses and feeder errors, and leaked threads. Here three helper threads only move blocks of
+64 KiB, and the task's thread handles their events and makes every call into the engine. The alternative, parsing output
+on a helper thread as Hadoop does, saves a hand-over for each block but makes the sorter multi-threaded. It was not built:
+a script spends about a hundred times longer on a block than the hand-over takes.
+
+A small bash supervisor gives the command its own process group. `setsid` was rejected because the worker measures and
+kills a task's processes by session. The supervisor outlives the command and reports the status on stderr, because the JDK
+drains and closes a child's pipes when it exits, which would cut off a background writer without an error.
+
+| Case | Options | Choice |
+|---|---|---|
+| Exit 0 with input unread | Accept, like a shell; fail | Fail: a script that swallows an exception would lose records. Input that fits in the pipe is exempt, since the outcome would depend on timing |
+| A background process holds stdout | Kill it and succeed; wait; fail | Read while it writes, and fail after 5 idle seconds. Killing could drop rows |
+| Small files packed into a split | One mapper; one for each file | One for each file, or `mapreduce_map_input_file` would be wrong in joins |
+| Combiner | One process for each partition; for each split | For each split: 2,000 interpreter starts would cost more than the map. Its keys are checked against a file of the keys sent |
+
+## Comparison with Hadoop
+
+The `hadoop-streaming` artifact was not obtainable (3.5.0 and 3.4.1), so the protocol follows its source: `PipeMapRed`,
+`PipeReducer`, `TextOutputReader` and `StreamJob`. As a stand-in, `bench/peers/hadoop` pipes the example scripts through real
+Hadoop MapReduce with tasks of our own; on 200,000 events its output was byte-identical to Millrace's.
+`SortOrderTest` runs Hadoop's real `KeyFieldBasedComparator`. Its first version failed on numbers of equal value: Hadoop orders
+`7` before `007`, and with a bare `-n` compares on into the next field after a fraction. Millrace orders such ties by bytes.
+
+## Python jobs
+
+Lines of text would force `repr` or JSON on every value and sort numbers as text. Python jobs instead exchange binary frames,
+with an order-preserving key encoding and pickled values. CPU time on a loaded machine, Python 3.11:
+
+| Option | ns | Choice |
+|---|---|---|
+| `marshal` dump / load of a three-integer tuple | 126 / 126 | No: it turns any object with a buffer into `bytes`, and rejects `Decimal` |
+| `pickle` dump / load | 347 / 234 | Yes |
+| Grouping values by key in Python before encoding | not built | No: a value that the job mutates after `yield` would change |
+| One `split` to decode keys of strings, for each record in reduce | 2,190 and 2,260 before; 2,020 and 1,460 after | Yes |
+
+The rollup's map costs 2,870 ns a record, of which the user's function is 1,250.
