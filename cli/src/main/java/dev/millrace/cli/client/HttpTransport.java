@@ -6,12 +6,21 @@ import dev.millrace.coordinator.http.api.Json;
 import dev.millrace.protocol.security.ClusterCertificate;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.Proxy;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class HttpTransport {
   private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
+  private static final int CHUNK_BYTES = 256 << 10;
 
   /** A request body that can be sent more than once. */
   interface Body {
@@ -39,7 +49,7 @@ final class HttpTransport {
       return connection -> {
         connection.setRequestProperty("Content-Type", "application/octet-stream");
         connection.setFixedLengthStreamingMode(length);
-        Files.copy(file, connection.getOutputStream());
+        copyWithTimeout(file, connection.getOutputStream(), connection.getReadTimeout());
       };
     }
   }
@@ -98,6 +108,35 @@ final class HttpTransport {
         throw new IOException("the connection closed in the middle of the response");
       }
       return new Response(status, body);
+    }
+  }
+
+  /**
+   * Copies a file, and fails if the peer stops reading. A socket has no write timeout, but
+   * interrupting a virtual thread that is blocked on one closes it.
+   */
+  private static void copyWithTimeout(Path file, OutputStream output, int chunkTimeoutMillis)
+      throws IOException {
+    try (InputStream input = Files.newInputStream(file);
+        ExecutorService writer = Executors.newVirtualThreadPerTaskExecutor()) {
+      Callable<Integer> copyChunk =
+          () -> {
+            byte[] chunk = input.readNBytes(CHUNK_BYTES);
+            output.write(chunk);
+            return chunk.length;
+          };
+      int copiedBytes;
+      do {
+        copiedBytes =
+            writer.invokeAny(List.of(copyChunk), chunkTimeoutMillis, TimeUnit.MILLISECONDS);
+      } while (copiedBytes == CHUNK_BYTES);
+    } catch (TimeoutException e) {
+      throw new SocketTimeoutException("the upload of " + file + " stalled");
+    } catch (ExecutionException e) {
+      throw new IOException("cannot upload " + file + ": " + e.getMessage(), e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException("interrupted", e);
     }
   }
 }

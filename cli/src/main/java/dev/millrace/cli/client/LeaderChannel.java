@@ -24,6 +24,7 @@ final class LeaderChannel {
   private static final int PROBE_TIMEOUT_MILLIS = 1_000;
   private static final int FIRST_RESPONSE_TIMEOUT_MILLIS = 5_000;
   private static final int MAX_RESPONSE_TIMEOUT_MILLIS = 300_000;
+  private static final Duration NOTICE_DELAY = Duration.ofSeconds(3);
   private static final Call PROBE = new Call("GET", "/health/leader", null, 0);
 
   private final ClusterAddress address;
@@ -56,6 +57,7 @@ final class LeaderChannel {
   byte[] sendToLeader(Call call) {
     int responseTimeoutMillis = FIRST_RESPONSE_TIMEOUT_MILLIS;
     long startNanos = System.nanoTime() + call.waitMillis() * 1_000_000;
+    boolean hasPrintedNotice = false;
     while (true) {
       URI url = leaderUrl;
       try {
@@ -88,6 +90,11 @@ final class LeaderChannel {
                   + ": "
                   + failure.getMessage(),
               failure);
+        }
+        if (elapsed.compareTo(NOTICE_DELAY) >= 0 && !hasPrintedNotice) {
+          System.err.println(
+              "Waiting for a leading coordinator at " + address + ": " + failure.getMessage());
+          hasPrintedNotice = true;
         }
         Polling.sleepBeforeRetry(elapsed.plusMillis(call.waitMillis()));
       }

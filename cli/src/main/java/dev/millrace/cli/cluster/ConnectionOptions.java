@@ -97,6 +97,12 @@ public final class ConnectionOptions {
               + directory.path()
               + "; start one with 'millrace cluster start', or pass --cluster D|URL");
     }
+    if (directory.listNodes(directory.readSpec(), NodeRole.COORDINATOR).stream()
+        .allMatch(node -> node.findProcess().isEmpty())) {
+      System.err.println(
+          "No coordinator is running. To restart it: millrace cluster start --dir "
+              + directory.path());
+    }
     ClusterAddress local = directory.readAddress();
     return new ClusterAddress(local.urls(), token.orElse(local.token()), null);
   }

@@ -40,6 +40,7 @@ final class LocalCluster {
     ClusterKeys.generateSecretIfAbsent(directory.getKeyDirectory());
     AccessTokens.generateAdminTokenIfAbsent(directory.getKeyDirectory());
     directory.writeSpec(spec);
+    startedProcesses.values().removeIf(process -> !process.isAlive());
     var launcher = new NodeLauncher(directory, spec);
     List<LocalNode> hdfsNodes = directory.listNodes(spec, NodeRole.NAMENODE, NodeRole.DATANODE);
     startedProcesses.putAll(launcher.startDeadNodes(hdfsNodes));
@@ -49,6 +50,11 @@ final class LocalCluster {
     startedProcesses.putAll(
         launcher.startDeadNodes(directory.listNodes(spec, NodeRole.COORDINATOR)));
     startedProcesses.putAll(launcher.startDeadNodes(directory.listNodes(spec, NodeRole.WORKER)));
+  }
+
+  /** Returns whether a node that this object started has exited. */
+  boolean hasDeadNode() {
+    return !startedProcesses.values().stream().allMatch(Process::isAlive);
   }
 
   int getStartedNodeCount() {

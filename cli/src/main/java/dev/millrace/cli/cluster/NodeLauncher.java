@@ -6,7 +6,9 @@ import dev.millrace.cli.support.Distribution;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.protocol.config.ConfigKey;
 import dev.millrace.protocol.config.ConfigKeys;
+import dev.millrace.protocol.config.NodeConfig;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.worker.WorkerOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -84,8 +86,12 @@ final class NodeLauncher {
   private ProcessBuilder createMillraceBuilder(
       LocalNode node, Map<ConfigKey<?>, Object> nodeSettings) {
     Map<String, String> settings = new TreeMap<>(spec.settings());
-    settings.putIfAbsent(
-        ConfigKeys.WORKER_SLOTS.name(), Integer.toString(LocalSizing.computeSlotCount(spec)));
+    if (node.role() == NodeRole.WORKER && spec.workerCount() > 1) {
+      long taskMemoryBytes = NodeConfig.of(settings).get(ConfigKeys.WORKER_TASK_MEMORY);
+      int slotShare = WorkerOptions.computeDefaultSlotCount(taskMemoryBytes) / spec.workerCount();
+      settings.putIfAbsent(
+          ConfigKeys.WORKER_SLOTS.name(), Integer.toString(Math.max(1, slotShare)));
+    }
     settings.put(ConfigKeys.KEY_DIRECTORY.name(), directory.getKeyDirectory().toString());
     settings.put(ConfigKeys.BIND_HOST.name(), ClusterSpec.HOST);
     nodeSettings.forEach((key, value) -> settings.put(key.name(), value.toString()));

@@ -5,6 +5,7 @@ import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.Distribution;
 import dev.millrace.cli.support.ExitCode;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -17,6 +18,8 @@ import java.util.concurrent.CompletableFuture;
  * and runs {@code cluster stop --delete} if the pipe closes first, as it does after SIGKILL.
  */
 public final class TemporaryCluster implements AutoCloseable {
+  private static final long RESTART_INTERVAL_MILLIS = 2_000;
+
   private final ClusterDirectory directory;
   private final LocalCluster cluster;
   private final Process watchdog;
@@ -62,6 +65,7 @@ public final class TemporaryCluster implements AutoCloseable {
           ExitCode.FAILED, "cannot start a temporary cluster: " + failure.get(), failure.get());
     }
     cluster.waitUntilReady();
+    Thread.startVirtualThread(this::restartDeadNodes);
     return new ApiClient(directory.readAddress(), ConnectionOptions.JOB_RETRY_TIMEOUT);
   }
 
@@ -96,6 +100,23 @@ public final class TemporaryCluster implements AutoCloseable {
       startFailure.complete(Optional.empty());
     } catch (IOException | RuntimeException e) {
       startFailure.complete(Optional.of(e));
+    }
+  }
+
+  /** Acts as the service manager, without which a job would wait forever for its only worker. */
+  private synchronized void restartDeadNodes() {
+    try {
+      while (!closed) {
+        if (cluster.hasDeadNode()) {
+          System.err.println("A node of the temporary cluster has exited; restarting it.");
+          cluster.startDeadNodes();
+        }
+        wait(RESTART_INTERVAL_MILLIS);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
     }
   }
 }

@@ -12,9 +12,12 @@ import dev.millrace.coordinator.http.api.ApiError;
 import dev.millrace.coordinator.http.api.ErrorCode;
 import dev.millrace.coordinator.http.api.Json;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +26,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the client against scripted coordinators on loopback. */
 @Timeout(120)
@@ -79,6 +83,34 @@ class ApiClientTest {
 
     assertThat(createClient(LONG_TIMEOUT, url).listJobs()).isEmpty();
     assertThat(requestCount).hasValue(3);
+  }
+
+  @Test
+  void repeatsUploadThatPausedLeaderStopsReading(@TempDir Path directory) throws IOException {
+    Path file = Files.write(directory.resolve("side-file"), new byte[64 << 20]);
+    var receivedBytes = new AtomicInteger();
+    HttpHandler leader =
+        exchange -> {
+          receivedBytes.addAndGet(
+              (int) exchange.getRequestBody().transferTo(OutputStream.nullOutputStream()));
+          boolean isCheck =
+              exchange.getRequestMethod().equals("GET")
+                  && exchange.getRequestURI().getPath().contains("artifacts");
+          sendJson(exchange, isCheck ? 404 : 200, new ApiError(ErrorCode.NOT_FOUND, "", null));
+        };
+    HttpHandler pausedLeader =
+        exchange -> {
+          if (exchange.getRequestMethod().equals("PUT")) {
+            exchange.getHttpContext().getAttributes().put("paused", true);
+          }
+          if (!exchange.getHttpContext().getAttributes().containsKey("paused")) {
+            leader.handle(exchange);
+          }
+        };
+
+    createClient(LONG_TIMEOUT, startServer(pausedLeader), startServer(leader)).uploadArtifact(file);
+
+    assertThat(receivedBytes).hasValue(64 << 20);
   }
 
   @Test

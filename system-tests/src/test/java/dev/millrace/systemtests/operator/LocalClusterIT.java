@@ -98,7 +98,6 @@ class LocalClusterIT {
     Path temporaryDirectory = Files.createDirectory(directory.resolve("tmp"));
     ProcessBuilder builder = Cli.buildProcess(job.createArguments());
     builder.environment().put("TMPDIR", temporaryDirectory.toString());
-    builder.environment().put("HOME", directory.toString());
     Process client = builder.start();
     job.waitUntilStarted();
 
@@ -110,6 +109,32 @@ class LocalClusterIT {
     Polling.waitUntil(
         "all processes have ended", () -> StartedCluster.findProcesses(directory).isEmpty());
     assertThat(job.getOutputDirectory().getParent()).isEmptyDirectory();
+  }
+
+  @Test
+  void restartsKilledNodesOfTemporaryCluster() throws Exception {
+    var job = new GatedJob(directory, "survivor");
+    ProcessBuilder builder = Cli.buildProcess(job.createArguments());
+    builder.environment().put("TMPDIR", directory.toString());
+    var run =
+        CompletableFuture.supplyAsync(() -> Cli.runProcess(builder), Thread::startVirtualThread);
+    job.waitUntilStarted();
+
+    List<ProcessHandle> nodes =
+        StartedCluster.findProcesses(directory).stream()
+            .filter(
+                process ->
+                    process
+                        .info()
+                        .commandLine()
+                        .orElse("")
+                        .matches(".*Main (worker|coordinator) .*"))
+            .toList();
+    nodes.forEach(ProcessHandle::destroyForcibly);
+    job.openGate();
+
+    assertThat(nodes).hasSize(2);
+    assertThat(run.get().requireSuccess().stderr()).contains("restarting");
   }
 
   private static void killNode(JsonNode node) {
