@@ -107,6 +107,11 @@ final class Job {
         : null;
   }
 
+  /** Returns whether some map has no output to fetch, not even from a slow worker. */
+  boolean isOutputMissing() {
+    return availableOutputCount < maps.tasks.size();
+  }
+
   /** Returns the number of maps that reducers have to wait for. */
   int countAwaitedMaps() {
     return maps.tasks.size() - availableOutputCount + relocatingCount;

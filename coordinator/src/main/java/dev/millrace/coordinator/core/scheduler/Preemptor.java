@@ -27,7 +27,7 @@ final class Preemptor {
 
   @Nullable Preemption findPreemption(JobQueue.Entry claimant, Placement placement) {
     Job job = claimant.job();
-    if (!claimant.isRunnable() && job.availableOutputCount < job.maps.tasks.size()) {
+    if (!claimant.isRunnable() && job.isOutputMissing()) {
       return null;
     }
     // A job whose attempts fail on storage would only waste the slots that it takes.

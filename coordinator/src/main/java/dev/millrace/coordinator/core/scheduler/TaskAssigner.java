@@ -74,6 +74,7 @@ final class TaskAssigner {
   private boolean startNextAttempt(JobQueue.Entry entry, boolean firstInLine) {
     Job job = entry.job();
     if (!entry.isRunnable()
+        && job.isOutputMissing()
         && queue.countWaitingReducers() + 1
             > MAX_WAITING_REDUCER_SLOT_FRACTION * workers.getSlotCount()) {
       job.blockedSinceMillis = clock.getActiveMillis();
