@@ -126,7 +126,8 @@ public final class Text implements Comparable<Text> {
   }
 
   public Text getCsvField(char delimiter, int index) {
-    return wrapCsvField(bytes, CsvFields.findField(bytes, start, end, delimiter, index));
+    long[] ranges = CsvFields.findFields(bytes, start, end, delimiter);
+    return wrapCsvField(bytes, CsvFields.selectField(ranges, delimiter, index));
   }
 
   /** Returns all CSV fields, unquoted. */

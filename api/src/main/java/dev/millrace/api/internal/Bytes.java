@@ -84,6 +84,25 @@ public final class Bytes {
     return matches != 0;
   }
 
+  public static int countByte(byte[] bytes, int start, int end, byte target) {
+    int count = 0;
+    for (int index = start; index < end; index += Long.BYTES) {
+      long difference = readPaddedWord(bytes, index) ^ (LOW_BITS * (target & 0xFF));
+      count += Long.bitCount(matchAllZeros(difference) & getRangeMask(index, end));
+    }
+    return count;
+  }
+
+  /** Returns a word with the high bit set in exactly those bytes that are zero in {@code word}. */
+  public static long matchAllZeros(long word) {
+    return ~(((word & ~HIGH_BITS) + ~HIGH_BITS) | word) & HIGH_BITS;
+  }
+
+  /** Returns the mask of those bytes of the word at {@code index} that precede {@code end}. */
+  private static long getRangeMask(int index, int end) {
+    return -1L >>> (8 * Math.max(0, index + Long.BYTES - end));
+  }
+
   public static boolean contains(byte[] bytes, int start, int end, byte[] target) {
     if (target.length == 0) {
       return true;
@@ -102,8 +121,7 @@ public final class Bytes {
   public static int computeHash(byte[] bytes, int start, int end) {
     long hash = (long) end - start;
     for (int index = start; index < end; index += Long.BYTES) {
-      int excessBytes = Math.max(0, index + Long.BYTES - end);
-      long word = readPaddedWord(bytes, index) & (-1L >>> (8 * excessBytes));
+      long word = readPaddedWord(bytes, index) & getRangeMask(index, end);
       hash = (hash ^ word) * 0x9E3779B97F4A7C15L;
       hash ^= hash >>> 32;
     }

@@ -11,9 +11,8 @@ public final class CsvFields {
 
   private CsvFields() {}
 
-  /** Returns the {@link ByteRange} of the content of the field at {@code index}. */
-  public static long findField(byte[] bytes, int start, int end, char delimiter, int index) {
-    long[] ranges = findFields(bytes, start, end, delimiter);
+  /** Returns the range at {@code index} of a result of {@link #findFields}. */
+  public static long selectField(long[] ranges, char delimiter, int index) {
     if (index < 0 || index >= ranges.length) {
       throw DelimitedFields.createAbsentFieldError(index, ranges.length, (byte) delimiter);
     }
@@ -89,12 +88,6 @@ public final class CsvFields {
   }
 
   private static boolean hasOddQuoteCount(byte[] bytes, int start, int end) {
-    boolean isOdd = false;
-    int index = Bytes.findByte(bytes, start, end, QUOTE);
-    while (index < end) {
-      isOdd = !isOdd;
-      index = Bytes.findByte(bytes, index + 1, end, QUOTE);
-    }
-    return isOdd;
+    return Bytes.countByte(bytes, start, end, QUOTE) % 2 != 0;
   }
 }

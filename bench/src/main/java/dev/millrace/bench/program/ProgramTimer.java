@@ -15,7 +15,9 @@ import dev.millrace.storage.StoragePath;
 import java.io.IOException;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
+import java.lang.ref.Reference;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +27,10 @@ import java.util.function.Consumer;
 public final class ProgramTimer {
   private static final int PARTITION_COUNT = 1;
 
-  private ProgramTimer() {}
+  /** Keeps earlier jobs loaded, as an executor does; unloading would erase their type profiles. */
+private static final List<ProgramLoader> loaders = new ArrayList<>();
+
+private ProgramTimer() {}
 
   /**
    * Arguments: input file, header flag, pass count, and artifact directories named after their job
@@ -40,12 +45,14 @@ public final class ProgramTimer {
     var split = new InputSplit(List.of(new InputSplit.Range(file, 0, file.length())));
     boolean hasHeader = Boolean.parseBoolean(arguments[1]);
     int passCount = Integer.parseInt(arguments[2]);
+    
     for (String argument : Arrays.copyOfRange(arguments, 3, arguments.length)) {
       Path directory = Path.of(argument);
       String className = String.valueOf(directory.getFileName());
       var context = new TaskContext(0, PARTITION_COUNT, directory);
+      loaders.add(new ProgramLoader());
       try (JobProgram program =
-          new ProgramLoader().loadProgram(JobSettings.forJavaJob(className), Map.of(), directory)) {
+          loaders.getLast().loadProgram(JobSettings.forJavaJob(className), Map.of(), directory)) {
         Consumer<RecordSink> mapper =
             sink -> {
               try (var reader = new SplitReader(storage, split, hasHeader)) {
@@ -60,6 +67,7 @@ public final class ProgramTimer {
         System.out.printf("%s: map %s; reduce %s%n", className, mapTimes, reduceTimes);
       }
     }
+    
   }
 
   /**

@@ -13,6 +13,8 @@ public final class JitOptions {
         // and views would then be allocated or not, depending on the order of compilation.
         "-XX:CompileCommand=inline,dev.millrace.engine.javajob.MapLoop*::emit",
         "-XX:CompileCommand=inline,dev.millrace.engine.codec.GeneratedCodec*::*",
+        "-XX:CompileCommand=inline,dev.millrace.engine.line.IndexedLine::*Field",
+        "-XX:CompileCommand=inline,dev.millrace.api.Text::substring",
         // These run once for each block or on slow paths. Inlining would only compile them again
         // for each caller and each job.
         "-XX:CompileCommand=dontinline,dev.millrace.engine.line.ByteMatcher::*",

@@ -56,6 +56,7 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
     for (LineBlock block = scanner.readBlock(); block != null; block = scanner.readBlock()) {
       context.checkCancelled();
       mapBlock(block);
+      context.reportProgress();
     }
     context.addInputRecords(inputRecordCount);
     isBatchDiscardable = false;

@@ -63,6 +63,9 @@ final class TaskGuard {
   void throwIfEngineFault(Throwable thrown) {
     throwIfFailed();
     context.checkCancelled();
+    if (thrown instanceof TaskFailure engineFailure) {
+      throw engineFailure;
+    }
     if (thrown instanceof OutOfMemoryError error) {
       throw error;
     }

@@ -57,9 +57,8 @@ final class ByteMatcher {
 
   private static void matchWords(long[] words, int wordCount, long pattern, byte[] wordMasks) {
     for (int index = 0; index < wordCount; index++) {
-      long difference = words[index] ^ pattern;
-      long nonZeroBytes = ((difference & ~Bytes.HIGH_BITS) + ~Bytes.HIGH_BITS) | difference;
-      wordMasks[index] = (byte) (((~nonZeroBytes & Bytes.HIGH_BITS) * GATHER_HIGH_BITS) >>> 56);
+      long matches = Bytes.matchAllZeros(words[index] ^ pattern);
+      wordMasks[index] = (byte) ((matches * GATHER_HIGH_BITS) >>> 56);
     }
   }
 

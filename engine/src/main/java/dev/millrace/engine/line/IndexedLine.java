@@ -5,6 +5,7 @@ import dev.millrace.api.Text;
 import dev.millrace.api.TextAccess;
 import dev.millrace.api.internal.ByteRange;
 import dev.millrace.api.internal.Bytes;
+import dev.millrace.api.internal.CsvFields;
 import dev.millrace.api.internal.JsonObject;
 import java.util.Arrays;
 import java.util.Optional;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * A line that reads its fields from its block's index, or scans for them if that does not apply.
  */
 final class IndexedLine implements Line {
+  @SuppressWarnings("ArrayRecordComponent") // Never modified or compared.
+  private record CsvRecord(char delimiter, long[] fieldRanges) {}
+
   private final LineBlock block;
 
   /** The index, in the block's positions, of the separator before the line. */
@@ -21,7 +25,9 @@ final class IndexedLine implements Line {
 
   private final int indexedFieldCount;
   private final int end;
-  private @Nullable JsonObject jsonObject;
+
+  /** The latest JsonObject or CsvRecord. One field serves both, to keep a line at 32 bytes. */
+  private @Nullable Object parsedForm;
 
   IndexedLine(LineBlock block, int firstSeparator, int indexedFieldCount, int end) {
     this.block = block;
@@ -94,7 +100,7 @@ final class IndexedLine implements Line {
     long range =
         isIndexed(Dialect.ofCsv(delimiter), index)
             ? removeQuotes(block, getFieldStart(index), getFieldEnd(index))
-            : block.scanCsvField(getStart(), end, delimiter, index);
+            : block.checkUtf8(CsvFields.selectField(getCsvRanges(delimiter), delimiter, index));
     return TextAccess.wrapCsvField(block.bytes, range);
   }
 
@@ -121,17 +127,26 @@ final class IndexedLine implements Line {
   }
 
   private JsonObject getJsonObject() {
-    JsonObject parsed = jsonObject;
-    if (parsed == null) {
-      block.file.requestedDialect = Dialect.JSON;
-      parsed =
-          block.dialect == Dialect.JSON
-              ? JsonObject.parseIndexedLine(
-                  block.bytes, getStart(), end, block.positions, firstSeparator + 1)
-              : JsonObject.parse(block.bytes, getStart(), end);
-      jsonObject = parsed;
+    if (parsedForm instanceof JsonObject cached) {
+      return cached;
     }
+    block.file.requestedDialect = Dialect.JSON;
+    JsonObject parsed =
+        block.dialect == Dialect.JSON
+            ? JsonObject.parseIndexedLine(
+                block.bytes, getStart(), end, block.positions, firstSeparator + 1)
+            : JsonObject.parse(block.bytes, getStart(), end);
+    parsedForm = parsed;
     return parsed;
+  }
+
+  private long[] getCsvRanges(char delimiter) {
+    if (parsedForm instanceof CsvRecord cached && cached.delimiter() == delimiter) {
+      return cached.fieldRanges();
+    }
+    long[] ranges = block.scanCsvFields(getStart(), end, delimiter);
+    parsedForm = new CsvRecord(delimiter, ranges);
+    return ranges;
   }
 
   @Override
@@ -160,9 +175,13 @@ final class IndexedLine implements Line {
 
   private int countFields(int dialect) {
     block.file.requestedDialect = dialect;
-    return block.dialect == dialect
-        ? indexedFieldCount
-        : block.scanFieldCount(getStart(), end, dialect);
+    if (block.dialect == dialect) {
+      return indexedFieldCount;
+    }
+    char delimiter = Dialect.getDelimiter(dialect);
+    return Dialect.isCsv(dialect)
+        ? getCsvRanges(delimiter).length
+        : block.scanFieldCount(getStart(), end, delimiter);
   }
 
   private boolean isIndexed(int dialect, int index) {

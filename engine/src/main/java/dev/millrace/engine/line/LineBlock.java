@@ -2,6 +2,7 @@ package dev.millrace.engine.line;
 
 import dev.millrace.api.Line;
 import dev.millrace.api.internal.ByteRange;
+import dev.millrace.api.internal.Bytes;
 import dev.millrace.api.internal.CsvFields;
 import dev.millrace.api.internal.DelimitedFields;
 import dev.millrace.api.internal.UnbalancedQuoteException;
@@ -92,21 +93,12 @@ public final class LineBlock {
     return checkUtf8(DelimitedFields.findField(bytes, start, end, delimiter, index));
   }
 
-  /** Like {@link #scanField}, for CSV. */
-  long scanCsvField(int start, int end, char delimiter, int index) {
-    return checkUtf8(CsvFields.findField(bytes, start, end, delimiter, index));
+  long[] scanCsvFields(int start, int end, char delimiter) {
+    return CsvFields.findFields(bytes, start, end, delimiter);
   }
 
-  int scanFieldCount(int start, int end, int fieldDialect) {
-    char delimiter = Dialect.getDelimiter(fieldDialect);
-    if (Dialect.isCsv(fieldDialect)) {
-      return CsvFields.findFields(bytes, start, end, delimiter).length;
-    }
-    int fieldCount = 1;
-    for (int index = start; index < end; index++) {
-      fieldCount += bytes[index] == delimiter ? 1 : 0;
-    }
-    return fieldCount;
+  int scanFieldCount(int start, int end, char delimiter) {
+    return 1 + Bytes.countByte(bytes, start, end, DelimitedFields.checkDelimiter(delimiter));
   }
 
   /** Returns {@code range}, or throws if its content is not valid UTF-8. */
