@@ -15,7 +15,6 @@ import dev.millrace.storage.StoragePath;
 import java.io.IOException;
 import java.lang.management.CompilationMXBean;
 import java.lang.management.ManagementFactory;
-import java.lang.ref.Reference;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,9 +27,9 @@ public final class ProgramTimer {
   private static final int PARTITION_COUNT = 1;
 
   /** Keeps earlier jobs loaded, as an executor does; unloading would erase their type profiles. */
-private static final List<ProgramLoader> loaders = new ArrayList<>();
+  private static final List<ProgramLoader> loaders = new ArrayList<>();
 
-private ProgramTimer() {}
+  private ProgramTimer() {}
 
   /**
    * Arguments: input file, header flag, pass count, and artifact directories named after their job
@@ -45,7 +44,7 @@ private ProgramTimer() {}
     var split = new InputSplit(List.of(new InputSplit.Range(file, 0, file.length())));
     boolean hasHeader = Boolean.parseBoolean(arguments[1]);
     int passCount = Integer.parseInt(arguments[2]);
-    
+
     for (String argument : Arrays.copyOfRange(arguments, 3, arguments.length)) {
       Path directory = Path.of(argument);
       String className = String.valueOf(directory.getFileName());
@@ -67,7 +66,6 @@ private ProgramTimer() {}
         System.out.printf("%s: map %s; reduce %s%n", className, mapTimes, reduceTimes);
       }
     }
-    
   }
 
   /**
