@@ -1,5 +1,6 @@
 package dev.millrace.engine.memory;
 
+import java.lang.ref.SoftReference;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -28,9 +29,12 @@ public final class TaskMemory {
 
   private final long budgetBytes;
   private final int pageBytes;
-  private final ArrayDeque<byte[]> freePages = new ArrayDeque<>();
+
   private final Map<Class<?>, Object> workspaces = new HashMap<>();
   private long reservedBytes;
+
+  /** Soft, so that the heap left to a job's own code does not depend on earlier jobs. */
+  private SoftReference<ArrayDeque<byte[]>> pool = new SoftReference<>(new ArrayDeque<>());
 
   public TaskMemory(long budgetBytes) {
     if (budgetBytes < MIN_BUDGET_BYTES) {
@@ -72,6 +76,7 @@ public final class TaskMemory {
     if (pageCount > (getRecordBudgetBytes() - reservedBytes) / pageBytes) {
       return List.of();
     }
+    ArrayDeque<byte[]> freePages = getFreePages();
     byte[][] pages = new byte[(int) pageCount][];
     for (int index = 0; index < pages.length; index++) {
       pages[index] = freePages.isEmpty() ? new byte[pageBytes + PADDING_BYTES] : freePages.pop();
@@ -82,7 +87,7 @@ public final class TaskMemory {
 
   public synchronized void releasePage(byte[] page) {
     reservedBytes -= pageBytes;
-    freePages.push(page);
+    getFreePages().push(page);
   }
 
   /** Accounts for memory that the caller allocates itself, unless that would exceed the budget. */
@@ -97,6 +102,7 @@ public final class TaskMemory {
   /** Accounts for memory even beyond the budget, which one very large record may need. */
   public synchronized void reserveBytes(long byteCount) {
     reservedBytes += byteCount;
+    ArrayDeque<byte[]> freePages = getFreePages();
     while (!freePages.isEmpty()
         && reservedBytes + (long) freePages.size() * pageBytes > getRecordBudgetBytes()) {
       freePages.removeLast();
@@ -110,5 +116,14 @@ public final class TaskMemory {
   /** Returns this slot's only instance of {@code type}, a holder of reusable buffers. */
   public synchronized <T> T getWorkspace(Class<T> type, Supplier<T> factory) {
     return type.cast(workspaces.computeIfAbsent(type, _ -> factory.get()));
+  }
+
+  private ArrayDeque<byte[]> getFreePages() {
+    ArrayDeque<byte[]> freePages = pool.get();
+    if (freePages == null) {
+      freePages = new ArrayDeque<>();
+      pool = new SoftReference<>(freePages);
+    }
+    return freePages;
   }
 }

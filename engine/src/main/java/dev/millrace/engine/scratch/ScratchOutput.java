@@ -13,7 +13,7 @@ import java.nio.file.StandardOpenOption;
  * file is never synced: its content is checksummed and can be recomputed.
  */
 public final class ScratchOutput extends OutputStream {
-  private static final int BUFFER_BYTES = 256 << 10;
+  private static final int BUFFER_BYTES = 512 << 10;
 
   private record WriteBuffer(ByteBuffer buffer) {}
 
@@ -47,7 +47,7 @@ public final class ScratchOutput extends OutputStream {
 
   /** Creates a file with a buffer of its own. */
   public static ScratchOutput createConcurrent(ScratchSpace scratch, Path path) {
-    return new ScratchOutput(scratch, path, ByteBuffer.allocate(BUFFER_BYTES / 2));
+    return new ScratchOutput(scratch, path, ByteBuffer.allocate(BUFFER_BYTES / 4));
   }
 
   /** Returns the number of bytes written. */
@@ -73,14 +73,15 @@ public final class ScratchOutput extends OutputStream {
   }
 
   /** Replaces bytes that were written at {@code position} earlier. */
-  public void overwriteBytes(long position, byte[] bytes, int offset, int length) {
+  public void overwriteBytes(long position, byte[] bytes) {
+    int length = bytes.length;
     int flushedCount = Math.clamp(flushedBytes - position, 0, length);
     if (flushedCount > 0) {
-      writeFully(ByteBuffer.wrap(bytes, offset, flushedCount), position);
+      writeFully(ByteBuffer.wrap(bytes, 0, flushedCount), position);
     }
     if (flushedCount < length) {
       int bufferOffset = (int) (position + flushedCount - flushedBytes);
-      buffer.put(bufferOffset, bytes, offset + flushedCount, length - flushedCount);
+      buffer.put(bufferOffset, bytes, flushedCount, length - flushedCount);
     }
   }
 

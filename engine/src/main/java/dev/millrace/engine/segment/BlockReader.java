@@ -12,16 +12,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the blocks of one segment. No byte of a block is exposed before its tag is verified. */
 public final class BlockReader {
-  /** The bytes read past each unit, which hold the next header or a whole trailer. */
-  private static final int LOOKAHEAD_BYTES =
-      BlockWriter.MAX_TRAILER_BYTES + UnitSealer.MAX_TAG_BYTES;
+  /** The bytes read past each block, which hold at least the next header. */
+  private static final int LOOKAHEAD_BYTES = BlockWriter.HEADER_BYTES + BlockSealer.MAX_TAG_BYTES;
 
   static final int WINDOW_BYTES = BLOCK_BYTES + 3 * LOOKAHEAD_BYTES;
 
   private static final byte[] EMPTY = {};
 
   private final SegmentCodec codec;
-  private final UnitSealer sealer;
+  private final BlockSealer sealer;
   private final SegmentIdentity identity;
   private final long length;
   private final @Nullable InputStream input;
@@ -87,20 +86,23 @@ public final class BlockReader {
   /** Verifies the whole segment without decompressing it. */
   public SegmentSummary verifySegment() throws IOException {
     while (summary == null) {
-      readUnit(false);
+      readBlock(false);
     }
     return summary;
   }
 
-  /** Advances to the next block, or verifies the trailer and returns false. */
+  /** Advances to the next block that is not empty, or returns false at the end of the segment. */
   boolean nextBlock() throws IOException {
-    if (summary == null) {
-      readUnit(true);
+    while (summary == null) {
+      readBlock(true);
+      if (blockEnd > blockStart) {
+        return true;
+      }
     }
-    return summary == null;
+    return false;
   }
 
-  /** Returns the record count in the trailer, once {@link #nextBlock} has returned false. */
+  /** Returns the stored record count, once {@link #nextBlock} has returned false. */
   long getRecordCount() {
     return Objects.requireNonNull(summary).recordCount();
   }
@@ -109,31 +111,52 @@ public final class BlockReader {
     return new CorruptSegmentException("The " + length + "-byte " + identity + " " + problem);
   }
 
-  private void readUnit(boolean decode) throws IOException {
+  private void readBlock(boolean decode) throws IOException {
     int start = position;
     long header = readVarint();
-    if (header == 0) {
-      readTrailer(start);
-      return;
-    }
-    SegmentCompression compression = SegmentCompression.findByCode((int) header & 3);
-    boolean isCompressed = compression != SegmentCompression.NONE;
-    long declaredLength = isCompressed ? readVarint() : header >>> 2;
-    if (compression == null || declaredLength > BLOCK_BYTES || header >>> 2 > declaredLength) {
+    SegmentCompression compression =
+        SegmentCompression.findByCode((int) header & (BlockWriter.LAST_BLOCK_FLAG - 1));
+    long storedLength = header >>> BlockWriter.LENGTH_SHIFT;
+    long rawLength = compression == SegmentCompression.NONE ? storedLength : readVarint();
+    if (compression == null || rawLength > BLOCK_BYTES || storedLength > rawLength) {
       throw createException("has an invalid block header");
     }
-    int rawLength = (int) declaredLength;
-    int storedLength = (int) (header >>> 2);
-    int headerLength = position - start;
+    boolean isLast = (header & BlockWriter.LAST_BLOCK_FLAG) != 0;
+    long recordCount = isLast ? readVarint() : 0;
+    int maxKeyLength = isLast ? (int) readVarint() : 0;
+    int headerLength = position - start + (isLast ? Long.BYTES : 0);
     position = start;
-    requireBytes(headerLength + storedLength + sealer.getTagBytes());
+    requireBytes(headerLength + (int) storedLength + sealer.getTagBytes());
+    int payloadStart = position + headerLength;
+    readPayload(compression, payloadStart, (int) storedLength, (int) rawLength, decode);
+    if (isLast) {
+      if (position != limit || unreadBytes != 0) {
+        throw createException("has bytes after its last block");
+      }
+      long digest = ByteArrays.getLong(window, payloadStart - Long.BYTES);
+      long decodeBytes = SegmentSummary.computeDecodeBytes(maxKeyLength, maxDecodedLength);
+      summary = new SegmentSummary(length, recordCount, digest, decodeBytes);
+    }
+  }
 
+  /** Verifies the block at the position and moves past it. */
+  private void readPayload(
+      SegmentCompression compression,
+      int payloadStart,
+      int storedLength,
+      int rawLength,
+      boolean decode)
+      throws CorruptSegmentException {
     boolean isEncrypted = sealer instanceof CipherSealer;
     byte[] payload = isEncrypted ? codec.getTransientBuffer(storedLength) : window;
-    int payloadOffset = isEncrypted ? 0 : position + headerLength;
-    openUnit(headerLength, storedLength, payload);
-    if (!isEncrypted && !isCompressed) {
-      setBlock(window, payloadOffset, rawLength);
+    int end = payloadStart + storedLength;
+    if (!sealer.openBlock(chain, window, position, payloadStart, end, payload)) {
+      throw createException(
+          "fails its checksum at offset " + (length - unreadBytes - (limit - position)));
+    }
+    position = end + sealer.getTagBytes();
+    if (!isEncrypted && compression == SegmentCompression.NONE) {
+      setBlock(window, payloadStart, rawLength);
       return;
     }
     maxDecodedLength = Math.max(maxDecodedLength, rawLength);
@@ -141,6 +164,7 @@ public final class BlockReader {
       if (decoded.length < rawLength + PADDING_BYTES) {
         decoded = new byte[rawLength + PADDING_BYTES];
       }
+      int payloadOffset = isEncrypted ? 0 : payloadStart;
       if (codec.decompressBlock(compression, payload, payloadOffset, storedLength, decoded)
           != rawLength) {
         throw createException("has a block that does not decompress to " + rawLength + " bytes");
@@ -153,31 +177,6 @@ public final class BlockReader {
     blockBytes = bytes;
     blockStart = offset;
     blockEnd = offset + blockLength;
-  }
-
-  private void readTrailer(int start) throws IOException {
-    long recordCount = readVarint();
-    int maxKeyLength = (int) readVarint();
-    int trailerLength = position - start + Long.BYTES;
-    position = start;
-    requireBytes(trailerLength + sealer.getTagBytes());
-    long digest = ByteArrays.getLong(window, position + trailerLength - Long.BYTES);
-    openUnit(trailerLength, 0, EMPTY);
-    if (position != limit || unreadBytes != 0) {
-      throw createException("has bytes after its trailer");
-    }
-    long decodeBytes = SegmentSummary.computeDecodeBytes(maxKeyLength, maxDecodedLength);
-    summary = new SegmentSummary(length, recordCount, digest, decodeBytes);
-  }
-
-  private void openUnit(int headerLength, int payloadLength, byte[] plaintext)
-      throws CorruptSegmentException {
-    int end = position + headerLength + payloadLength;
-    if (!sealer.openUnit(chain, window, position, position + headerLength, end, plaintext)) {
-      throw createException(
-          "fails its checksum at offset " + (length - unreadBytes - (limit - position)));
-    }
-    position = end + sealer.getTagBytes();
   }
 
   /** Reads a varint of at most 63 bits from the lookahead. */

@@ -1,14 +1,16 @@
 package dev.millrace.engine.segment;
 
 import dev.millrace.engine.memory.ByteArrays;
+import java.util.Arrays;
 
-/** Compresses, seals and appends the blocks and the trailer of one segment. */
+/** Compresses, seals and appends the blocks of consecutive segments. */
 final class BlockWriter {
-  /** The space that a block's array must have before the block, for its header. */
-  static final int HEADER_BYTES = 8;
+  /** The space that a block's array must have before the block, for the longest header. */
+  static final int HEADER_BYTES = 32;
 
-  /** The end marker, two varints and the digest. */
-  static final int MAX_TRAILER_BYTES = 1 + 10 + 5 + Long.BYTES;
+  // A header's first varint is the stored length, this flag and the code of the compression.
+  static final int LENGTH_SHIFT = 3;
+  static final int LAST_BLOCK_FLAG = 4;
 
   /** Compressing a shorter block costs more time than sending the bytes that it saves. */
   private static final int MIN_COMPRESSED_BLOCK_BYTES = 256;
@@ -16,66 +18,87 @@ final class BlockWriter {
   /** Zstandard builds entropy tables for each block, which takes about 10 microseconds. */
   private static final int MIN_ZSTD_BLOCK_BYTES = 8 << 10;
 
-  private final SegmentCodec codec;
-  private final ByteSink output;
-  private final UnitSealer sealer;
-  private final TagChain chain;
-  private final byte[] unitBuffer;
-  private long recordCount;
-  private int maxKeyLength;
+  /** A segment's last block, which cannot be sealed until the map's digest is known. */
+  final class LastBlock {
+    private final TagChain segmentChain = chain;
+    private final byte[] bytes = Arrays.copyOfRange(encoded, start, end + sealer.getTagBytes());
+    private final int headerLength = HEADER_BYTES - start;
 
-  /**
-   * Starts a segment.
-   *
-   * @param unitBuffer from {@link #createUnitBuffer}; the writers of one file may share it
-   */
-  BlockWriter(SegmentCodec codec, ByteSink output, SegmentIdentity identity, byte[] unitBuffer) {
-    this.codec = codec;
-    this.output = output;
-    this.unitBuffer = unitBuffer;
-    sealer = codec.getSealer(identity);
-    chain = sealer.createChain(identity, unitBuffer);
-    if (sealer.getPreambleBytes() > 0) {
-      output.writeBytes(unitBuffer, 0, sealer.getPreambleBytes());
+    int getLength() {
+      return bytes.length;
+    }
+
+    /** Returns the stored form. Call it once only, because it uses up a nonce. */
+    byte[] sealBlock(long digest) {
+      ByteArrays.setLong(bytes, headerLength - Long.BYTES, digest);
+      sealer.sealBlock(segmentChain, bytes, 0, headerLength, bytes.length - sealer.getTagBytes());
+      return bytes;
     }
   }
 
-  static byte[] createUnitBuffer() {
-    return new byte[MAX_TRAILER_BYTES + UnitSealer.MAX_TAG_BYTES];
+  private final SegmentCodec codec;
+  private final ByteSink output;
+  private final BlockSealer sealer;
+  private final byte[] header = new byte[HEADER_BYTES];
+  private TagChain chain;
+
+  // The header and payload of the block that is being written.
+  private byte[] encoded = header;
+  private int start;
+  private int end;
+
+  /** Starts the first segment. */
+  BlockWriter(SegmentCodec codec, ByteSink output, SegmentIdentity identity) {
+    this.codec = codec;
+    this.output = output;
+    sealer = codec.getSealer(identity);
+    chain = createChain(identity);
+  }
+
+  void startSegment(SegmentIdentity identity) {
+    chain = createChain(identity);
+  }
+
+  private TagChain createChain(SegmentIdentity identity) {
+    TagChain created = sealer.createChain(identity, header);
+    if (sealer.getPreambleBytes() > 0) {
+      output.writeBytes(header, 0, sealer.getPreambleBytes());
+    }
+    return created;
   }
 
   /** Writes the {@code length} bytes at {@link #HEADER_BYTES}, and overwrites {@code block}. */
   void writeBlock(byte[] block, int length) {
+    prependHeader(encodePayload(block, length, 0));
+    sealer.sealBlock(chain, encoded, start, HEADER_BYTES, end);
+    output.writeBytes(encoded, start, end + sealer.getTagBytes() - start);
+  }
+
+  /** Ends a segment with a block, possibly empty, that the caller has to seal and write. */
+  LastBlock createLastBlock(byte[] block, int length, long recordCount, int maxKeyLength) {
+    int headerLength = encodePayload(block, length, LAST_BLOCK_FLAG);
+    headerLength = ByteArrays.writeVarint(header, headerLength, recordCount);
+    headerLength = ByteArrays.writeVarint(header, headerLength, maxKeyLength);
+    prependHeader(headerLength + Long.BYTES);
+    return new LastBlock();
+  }
+
+  /** Compresses a block if that pays, and starts its header; returns the header's length so far. */
+  private int encodePayload(byte[] block, int length, int flags) {
     SegmentCompression compression = chooseCompression(length);
     if (compression != SegmentCompression.NONE) {
-      byte[] compressed =
+      encoded =
           codec.getTransientBuffer(
-              HEADER_BYTES + SegmentCodec.MAX_COMPRESSED_BYTES + UnitSealer.MAX_TAG_BYTES);
+              HEADER_BYTES + SegmentCodec.MAX_COMPRESSED_BYTES + BlockSealer.MAX_TAG_BYTES);
       int storedLength =
-          codec.compressBlock(compression, block, HEADER_BYTES, length, compressed, HEADER_BYTES);
+          codec.compressBlock(compression, block, HEADER_BYTES, length, encoded, HEADER_BYTES);
       if (storedLength < length) {
-        int headerLength =
-            ByteArrays.writeVarint(unitBuffer, 0, (long) storedLength << 2 | compression.getCode());
-        headerLength = ByteArrays.writeVarint(unitBuffer, headerLength, length);
-        writeUnit(compressed, headerLength, storedLength);
-        return;
+        return ByteArrays.writeVarint(
+            header, startHeader(storedLength, flags | compression.getCode()), length);
       }
     }
-    writeUnit(block, ByteArrays.writeVarint(unitBuffer, 0, (long) length << 2), length);
-  }
-
-  /** Ends the blocks, and returns the length of the trailer that must follow them. */
-  int endBlocks(long recordCount, int maxKeyLength) {
-    this.recordCount = recordCount;
-    this.maxKeyLength = maxKeyLength;
-    return encodeTrailer(0) + sealer.getTagBytes();
-  }
-
-  /** Seals the trailer, once, when the digest of the map's whole output is known. */
-  void writeTrailer(long digest, ByteSink target) {
-    int length = encodeTrailer(digest);
-    sealer.sealUnit(chain, unitBuffer, 0, length, length);
-    target.writeBytes(unitBuffer, 0, length + sealer.getTagBytes());
+    encoded = block;
+    return startHeader(length, flags);
   }
 
   private SegmentCompression chooseCompression(int length) {
@@ -86,18 +109,13 @@ final class BlockWriter {
     return length < MIN_ZSTD_BLOCK_BYTES ? SegmentCompression.LZ4 : preferred;
   }
 
-  private int encodeTrailer(long digest) {
-    unitBuffer[0] = 0;
-    int offset = ByteArrays.writeVarint(unitBuffer, 1, recordCount);
-    offset = ByteArrays.writeVarint(unitBuffer, offset, maxKeyLength);
-    ByteArrays.setLong(unitBuffer, offset, digest);
-    return offset + Long.BYTES;
+  private int startHeader(int storedLength, int flags) {
+    end = HEADER_BYTES + storedLength;
+    return ByteArrays.writeVarint(header, 0, ((long) storedLength << LENGTH_SHIFT) | flags);
   }
 
-  private void writeUnit(byte[] bytes, int headerLength, int payloadLength) {
-    int start = HEADER_BYTES - headerLength;
-    System.arraycopy(unitBuffer, 0, bytes, start, headerLength);
-    sealer.sealUnit(chain, bytes, start, HEADER_BYTES, HEADER_BYTES + payloadLength);
-    output.writeBytes(bytes, start, headerLength + payloadLength + sealer.getTagBytes());
+  private void prependHeader(int headerLength) {
+    start = HEADER_BYTES - headerLength;
+    System.arraycopy(header, 0, encoded, start, headerLength);
   }
 }

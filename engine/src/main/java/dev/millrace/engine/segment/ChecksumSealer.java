@@ -3,8 +3,8 @@ package dev.millrace.engine.segment;
 import dev.millrace.engine.memory.ByteArrays;
 import java.util.zip.CRC32C;
 
-/** Tags each unit with its CRC-32C, XORed with a link to the previous tag or to the identity. */
-final class ChecksumSealer implements UnitSealer {
+/** Tags each block with its CRC-32C, XORed with a link to the previous tag or to the identity. */
+final class ChecksumSealer implements BlockSealer {
   // Odd multipliers are bijections, so a change in any one input always changes the link.
   private static final int MAP_MULTIPLIER = 0x9E3779B1;
   private static final int PARTITION_MULTIPLIER = 0x85EBCA77;
@@ -37,12 +37,12 @@ final class ChecksumSealer implements UnitSealer {
   }
 
   @Override
-  public void sealUnit(TagChain chain, byte[] bytes, int start, int payloadStart, int end) {
+  public void sealBlock(TagChain chain, byte[] bytes, int start, int payloadStart, int end) {
     ByteArrays.setInt(bytes, end, computeTag(chain, bytes, start, end));
   }
 
   @Override
-  public boolean openUnit(
+  public boolean openBlock(
       TagChain chain, byte[] bytes, int start, int payloadStart, int end, byte[] plaintext) {
     return ByteArrays.getInt(bytes, end) == computeTag(chain, bytes, start, end);
   }

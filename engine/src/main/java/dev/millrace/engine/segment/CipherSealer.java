@@ -9,13 +9,13 @@ import javax.crypto.SecretKey;
 import javax.crypto.spec.GCMParameterSpec;
 
 /**
- * Encrypts each unit with AES-GCM, authenticating its header and the segment's identity with it.
+ * Encrypts each block with AES-GCM, authenticating its header and the segment's identity with it.
  *
  * <p>Each sealer draws a random 96-bit nonce and counts up from it, so attempts need no
- * coordination: among 2^20 attempts of 2^20 units each, two ranges overlap with probability 2^-36.
- * A segment's units have consecutive nonces, which rules out reordering and splicing.
+ * coordination: among 2^20 attempts of 2^20 blocks each, two ranges overlap with probability 2^-36.
+ * A segment's blocks have consecutive nonces, which rules out reordering and splicing.
  */
-final class CipherSealer implements UnitSealer {
+final class CipherSealer implements BlockSealer {
   private static final int NONCE_BYTES = 12;
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -47,7 +47,7 @@ final class CipherSealer implements UnitSealer {
     return MAX_TAG_BYTES;
   }
 
-  /** The previous segment may seal exactly one more unit afterwards, its trailer. */
+  /** The previous segment may seal exactly one more block afterwards, its last. */
   @Override
   public TagChain createChain(SegmentIdentity identity, byte[] preamble) {
     latestChain = new TagChain(identity, latestChain.salt, latestChain.link + 1);
@@ -64,9 +64,9 @@ final class CipherSealer implements UnitSealer {
   }
 
   @Override
-  public void sealUnit(TagChain chain, byte[] bytes, int start, int payloadStart, int end) {
+  public void sealBlock(TagChain chain, byte[] bytes, int start, int payloadStart, int end) {
     try {
-      startUnit(Cipher.ENCRYPT_MODE, chain, bytes, start, payloadStart);
+      startBlock(Cipher.ENCRYPT_MODE, chain, bytes, start, payloadStart);
       cipher.doFinal(bytes, payloadStart, end - payloadStart, bytes, payloadStart);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("cannot encrypt the " + chain.identity, e);
@@ -74,10 +74,10 @@ final class CipherSealer implements UnitSealer {
   }
 
   @Override
-  public boolean openUnit(
+  public boolean openBlock(
       TagChain chain, byte[] bytes, int start, int payloadStart, int end, byte[] plaintext) {
     try {
-      startUnit(Cipher.DECRYPT_MODE, chain, bytes, start, payloadStart);
+      startBlock(Cipher.DECRYPT_MODE, chain, bytes, start, payloadStart);
       cipher.doFinal(bytes, payloadStart, end + MAX_TAG_BYTES - payloadStart, plaintext, 0);
       return true;
     } catch (AEADBadTagException _) {
@@ -87,7 +87,7 @@ final class CipherSealer implements UnitSealer {
     }
   }
 
-  private void startUnit(int mode, TagChain chain, byte[] bytes, int start, int payloadStart)
+  private void startBlock(int mode, TagChain chain, byte[] bytes, int start, int payloadStart)
       throws GeneralSecurityException {
     writeNonce(chain, nonce);
     chain.link++;

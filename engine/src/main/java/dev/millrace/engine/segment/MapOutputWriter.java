@@ -12,11 +12,19 @@ public final class MapOutputWriter implements RecordSink {
   /** Describes a finished file. Only {@code length} depends on the encoding. */
   public record Summary(long digest, ShuffleTotals totals, long length) {}
 
+  // Last blocks wait in memory for the digest. A longer one is written at once, and an empty block
+  // ends its segment, so that only small segments save the second tag.
+  private static final int MAX_LAST_BLOCK_BYTES = 4 << 10;
+  private static final int MAX_RETAINED_BYTES = 4 << 20;
+
+  private static final byte[] PLACEHOLDER =
+      new byte[BlockWriter.HEADER_BYTES + MAX_LAST_BLOCK_BYTES + BlockSealer.MAX_TAG_BYTES];
+
   private final ScratchOutput output;
   private final int mapIndex;
   private final int partitionCount;
   private final byte[] headerAndIndex;
-  private final BlockWriter[] endedSegments;
+  private final BlockWriter.LastBlock[] lastBlocks;
   private final RecordWriter records;
   private final RecordHasher hasher = new RecordHasher();
   private int currentPartition;
@@ -29,7 +37,7 @@ public final class MapOutputWriter implements RecordSink {
     headerAndIndex = new byte[Math.toIntExact(MapOutputFile.getDataOffset(partitionCount))];
     output.write(headerAndIndex, 0, headerAndIndex.length);
     recordSegmentOffset(0);
-    endedSegments = new BlockWriter[partitionCount];
+    lastBlocks = new BlockWriter.LastBlock[partitionCount];
     records = new RecordWriter(codec, output::write, new SegmentIdentity(mapIndex, 0));
   }
 
@@ -74,17 +82,16 @@ public final class MapOutputWriter implements RecordSink {
   /** Completes and closes the file. */
   public Summary finish() {
     advanceToPartition(partitionCount - 1);
-    endedSegments[currentPartition] = records.endSegment();
+    endSegment();
     recordSegmentOffset(partitionCount);
     for (int partition = 0; partition < partitionCount; partition++) {
       long end = ByteArrays.getLong(headerAndIndex, getIndexOffset(partition + 1));
-      endedSegments[partition].writeTrailer(
-          hasher.getDigest(),
-          (bytes, offset, length) -> output.overwriteBytes(end - length, bytes, offset, length));
+      byte[] sealed = lastBlocks[partition].sealBlock(hasher.getDigest());
+      output.overwriteBytes(end - sealed.length, sealed);
     }
     ByteArrays.setInt(headerAndIndex, 0, MapOutputFile.MAGIC);
     ByteArrays.setInt(headerAndIndex, Integer.BYTES, partitionCount);
-    output.overwriteBytes(0, headerAndIndex, 0, headerAndIndex.length);
+    output.overwriteBytes(0, headerAndIndex);
     return new Summary(hasher.getDigest(), hasher.getTotals(), output.finish());
   }
 
@@ -113,11 +120,18 @@ public final class MapOutputWriter implements RecordSink {
               + ")");
     }
     while (currentPartition < partition) {
-      endedSegments[currentPartition] = records.endSegment();
+      endSegment();
       currentPartition++;
       recordSegmentOffset(currentPartition);
       records.startSegment(new SegmentIdentity(mapIndex, currentPartition));
     }
+  }
+
+  private void endSegment() {
+    BlockWriter.LastBlock lastBlock =
+        records.endSegment(Math.min(MAX_LAST_BLOCK_BYTES, MAX_RETAINED_BYTES / partitionCount));
+    lastBlocks[currentPartition] = lastBlock;
+    output.write(PLACEHOLDER, 0, lastBlock.getLength());
   }
 
   private void recordSegmentOffset(int partition) {

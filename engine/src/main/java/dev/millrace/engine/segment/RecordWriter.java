@@ -25,9 +25,8 @@ public final class RecordWriter {
   private final ByteSink output;
   private final boolean hasSourceIndexes;
   private final byte[] block = new byte[BLOCK_END + PADDING_BYTES];
-  private final byte[] unitBuffer = BlockWriter.createUnitBuffer();
 
-  private BlockWriter segment;
+  private final BlockWriter blocks;
   private int position = BLOCK_START;
   private byte[] previousKey = new byte[PADDING_BYTES];
   private int previousKeyLength;
@@ -39,7 +38,7 @@ public final class RecordWriter {
     this.codec = codec;
     this.output = output;
     hasSourceIndexes = identity.isSpill();
-    segment = new BlockWriter(codec, output, identity, unitBuffer);
+    blocks = new BlockWriter(codec, output, identity);
   }
 
   /**
@@ -79,11 +78,12 @@ public final class RecordWriter {
 
   /** Ends the only segment of a spill. {@code finishOutput} then returns its length. */
   public SegmentSummary finishSpill(LongSupplier finishOutput) {
-    endBlocks();
+    byte[] lastBlock = endSegment(0).sealBlock(0);
+    output.writeBytes(lastBlock, 0, lastBlock.length);
     int decodedLength =
         codec.getCompression() == SegmentCompression.NONE ? 0 : SegmentCodec.BLOCK_BYTES;
     long decodeBytes = SegmentSummary.computeDecodeBytes(maxKeyLength, decodedLength);
-    segment.writeTrailer(0, output);
+
     return new SegmentSummary(finishOutput.getAsLong(), recordCount, 0, decodeBytes);
   }
 
@@ -94,24 +94,21 @@ public final class RecordWriter {
         : Arrays.compareUnsigned(key, offset, offset + length, previousKey, 0, previousKeyLength);
   }
 
-  /** Ends a segment with a placeholder for its trailer, which the result can write later. */
-  BlockWriter endSegment() {
-    output.writeBytes(unitBuffer, 0, endBlocks());
-    return segment;
+  /** Ends a segment, and returns its last block with at most {@code maxLength} bytes of records. */
+  BlockWriter.LastBlock endSegment(int maxLength) {
+    if (position - BLOCK_START > maxLength) {
+      flushBlock();
+    }
+    int length = position - BLOCK_START;
+    position = BLOCK_START;
+    return blocks.createLastBlock(block, length, recordCount, maxKeyLength);
   }
 
   void startSegment(SegmentIdentity identity) {
-    segment = new BlockWriter(codec, output, identity, unitBuffer);
+    blocks.startSegment(identity);
     previousKeyLength = 0;
     maxKeyLength = 0;
     recordCount = 0;
-  }
-
-  private int endBlocks() {
-    if (position > BLOCK_START) {
-      flushBlock();
-    }
-    return segment.endBlocks(recordCount, maxKeyLength);
   }
 
   private void reserveVarints() {
@@ -143,7 +140,7 @@ public final class RecordWriter {
   }
 
   private void flushBlock() {
-    segment.writeBlock(block, position - BLOCK_START);
+    blocks.writeBlock(block, position - BLOCK_START);
     position = BLOCK_START;
   }
 }

@@ -39,7 +39,7 @@ public final class SegmentCodec implements AutoCloseable {
     return encoding.compression();
   }
 
-  UnitSealer getSealer(SegmentIdentity identity) {
+  BlockSealer getSealer(SegmentIdentity identity) {
     SecretKey key = encoding.key();
     if (key == null || identity.isSpill()) {
       return checksumSealer;

@@ -1,7 +1,7 @@
 package dev.millrace.engine.segment;
 
 /**
- * What a whole segment's trailer and block headers say about it.
+ * What a whole segment's block headers say about it.
  *
  * @param digest the digest of the map's whole output; 0 for a spill
  * @param decodeBytes the memory that a {@link RecordCursor} needs, apart from a read buffer

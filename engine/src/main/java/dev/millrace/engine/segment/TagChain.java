@@ -1,6 +1,6 @@
 package dev.millrace.engine.segment;
 
-/** The state that binds each unit of a segment to its identity and to the units before it. */
+/** The state that binds each block of a segment to its identity and to the blocks before it. */
 final class TagChain {
   final SegmentIdentity identity;
 

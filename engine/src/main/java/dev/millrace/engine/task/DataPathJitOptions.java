@@ -22,7 +22,6 @@ public final class DataPathJitOptions {
             "dev.millrace.engine.input.LineChunker::*",
             "dev.millrace.engine.scratch.*::*",
             "dev.millrace.engine.segment.*::*Block",
-            "dev.millrace.engine.segment.*::*Unit",
             "dev.millrace.engine.segment.RecordWriter::writeKey",
             "dev.millrace.engine.sort.*::prefetch*",
             "dev.millrace.engine.merge.LoserTree::advanceWinner",

@@ -34,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SegmentIntegrityTest {
   private static final String ENCODINGS = "dev.millrace.engine.task.TaskFixture#listEncodings";
@@ -108,6 +109,29 @@ class SegmentIntegrityTest {
       assertThat(worker.memory.getReservedBytes()).isZero();
       assertThat(worker.listScratchFiles()).isEmpty();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rejectsExchangedBlocks(boolean isEncrypted) throws IOException {
+    worker.encoding =
+        new SegmentEncoding(
+            SegmentCompression.NONE,
+            isEncrypted ? SegmentEncoding.forNetwork(new byte[32]).key() : null);
+    var program = new ScriptedProgram(List.of(List.of(new Emitted("key", "abc".repeat(50_000)))));
+    byte[] segment = worker.runMap(program, 0).readSegment(0);
+    int blockLength = 3 + (32 << 10) + (isEncrypted ? 16 : 4);
+    int second = (isEncrypted ? 12 : 0) + blockLength;
+    int third = second + blockLength;
+    assertThat(Arrays.copyOfRange(segment, third, third + 3))
+        .as("the header of a full block")
+        .containsExactly(0x80, 0x80, 0x10);
+
+    byte[] exchanged = segment.clone();
+    System.arraycopy(segment, second, exchanged, third, blockLength);
+    System.arraycopy(segment, third, exchanged, second, blockLength);
+
+    assertRejected(worker.createReduce(program, 0, 1), 0, exchanged);
   }
 
   @Test
@@ -206,11 +230,11 @@ class SegmentIntegrityTest {
     worker.partitionCount = 5;
     List<String> nonces = new ArrayList<>();
     for (int attempt = 0; attempt < 3; attempt++) {
-      MapOutput output = worker.runMap(createProgram(200, "value"), 0);
+      MapOutput output = worker.runMap(createProgram(3000, "value"), 0);
       for (int partition = 0; partition < worker.partitionCount; partition++) {
         var preamble =
             ByteBuffer.wrap(output.readSegment(partition)).order(ByteOrder.LITTLE_ENDIAN);
-        // Each segment has one block and a trailer, which takes the next nonce.
+        // Each segment has one full block and an empty last one, which takes the next nonce.
         nonces.add(preamble.getInt(0) + ":" + preamble.getLong(4));
         nonces.add(preamble.getInt(0) + ":" + (preamble.getLong(4) + 1));
       }

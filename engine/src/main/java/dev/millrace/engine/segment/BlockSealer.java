@@ -1,16 +1,16 @@
 package dev.millrace.engine.segment;
 
 /**
- * Protects the units of a segment, which are its blocks and its trailer. A unit is a header at
- * {@code [start, payloadStart)}, a payload at {@code [payloadStart, end)} and a tag at {@code end}.
+ * Protects the blocks of a segment. A block is a header at {@code [start, payloadStart)}, a payload
+ * at {@code [payloadStart, end)} and a tag at {@code end}.
  */
-sealed interface UnitSealer permits ChecksumSealer, CipherSealer {
+sealed interface BlockSealer permits ChecksumSealer, CipherSealer {
   /** Enters every tag, so that a segment of another format version fails verification. */
   int FORMAT_VERSION = 1;
 
   int MAX_TAG_BYTES = 16;
 
-  /** Returns the number of bytes that precede a segment's first unit. */
+  /** Returns the number of bytes that precede a segment's first block. */
   int getPreambleBytes();
 
   int getTagBytes();
@@ -22,11 +22,11 @@ sealed interface UnitSealer permits ChecksumSealer, CipherSealer {
   TagChain readChain(SegmentIdentity identity, byte[] bytes, int offset);
 
   /** Appends the tag. A cipher also encrypts the payload in place. */
-  void sealUnit(TagChain chain, byte[] bytes, int start, int payloadStart, int end);
+  void sealBlock(TagChain chain, byte[] bytes, int start, int payloadStart, int end);
 
   /**
    * Returns whether the tag is valid. A cipher also decrypts the payload into {@code plaintext}.
    */
-  boolean openUnit(
+  boolean openBlock(
       TagChain chain, byte[] bytes, int start, int payloadStart, int end, byte[] plaintext);
 }
