@@ -4,6 +4,8 @@ import dev.millrace.systemtests.support.Processes;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -14,7 +16,7 @@ public final class NodeProcess implements AutoCloseable {
   private final ProcessBuilder builder;
   private final Path logFile;
   private volatile @Nullable Process process;
-  private int earlierCrashCount;
+  private final List<String> crashes = new ArrayList<>();
   private boolean closed;
 
   public NodeProcess(String id, ProcessBuilder builder, Path clusterDirectory) throws IOException {
@@ -50,22 +52,32 @@ public final class NodeProcess implements AutoCloseable {
     }
   }
 
-  /** Returns how often the daemon has exited although nobody killed it. */
-  public synchronized int getCrashCount() {
-    return earlierCrashCount + (process != null && !process.isAlive() ? 1 : 0);
+  /** Describes each time that the daemon has exited although {@link #kill} was not called. */
+  synchronized List<String> listCrashes() {
+    recordCrash();
+    return List.copyOf(crashes);
+  }
+
+  private synchronized void recordCrash() {
+    if (process != null && !process.isAlive()) {
+      crashes.add(
+          "%s exited with code %d by %s; see %s"
+              .formatted(id, process.exitValue(), Instant.now(), logFile));
+      process = null;
+    }
   }
 
   /** Starts the daemon unless it is running. */
   public synchronized void start() throws IOException {
     if (!closed && !isAlive()) {
-      earlierCrashCount = getCrashCount();
+      recordCrash();
       process = builder.start();
     }
   }
 
   /** Sends SIGKILL to the daemon and its descendants, as the loss of its machine would end them. */
   public synchronized void kill() {
-    earlierCrashCount = getCrashCount();
+    recordCrash();
     listProcesses().forEach(ProcessHandle::destroyForcibly);
     if (process != null) {
       process.onExit().join();

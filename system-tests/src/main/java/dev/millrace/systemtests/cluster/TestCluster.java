@@ -105,12 +105,9 @@ public final class TestCluster implements AutoCloseable {
         .toList();
   }
 
-  /** Returns the logs of the nodes that have exited although nobody killed them. */
-  public List<Path> listCrashedNodeLogs() {
-    return listNodes().stream()
-        .filter(node -> node.getCrashCount() > 0)
-        .map(NodeProcess::getLogFile)
-        .toList();
+  /** Describes each exit of a node that was not killed. */
+  public List<String> listCrashes() {
+    return listNodes().stream().flatMap(node -> node.listCrashes().stream()).toList();
   }
 
   /** Kills every worker and erases its disk. */

@@ -5,7 +5,6 @@ import dev.millrace.systemtests.cluster.TestCluster;
 import dev.millrace.systemtests.support.Polling;
 import dev.millrace.systemtests.workload.Workload;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,8 +25,8 @@ public final class FinalInspection {
       throws IOException {
     workload.awaitJobs();
     List<Violation> violations = new ArrayList<>();
-    for (Path logFile : cluster.listCrashedNodeLogs()) {
-      violations.add(new Violation("No crash", logFile.toString(), "the node exited by itself"));
+    for (String crash : cluster.listCrashes()) {
+      violations.add(new Violation("No crash", "cluster", crash));
     }
     if (Polling.tryWaitFor(
             CLEANUP_TIMEOUT,
