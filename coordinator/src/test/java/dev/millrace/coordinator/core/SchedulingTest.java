@@ -59,6 +59,17 @@ class SchedulingTest {
   }
 
   @Test
+  void aSmallJobDoesNotQueueWhenThereAreMoreUsersThanSlots() {
+    for (int index = 0; index < 15; index++) {
+      submitLongJob("large-" + index, index == 0 ? "alice" : "user-" + index);
+    }
+    cluster.runFor(6_000);
+
+    assertThat(cluster.runJob(new ModelJob("small", 1, 1)).summary().elapsedMillis())
+        .isLessThan(2_500);
+  }
+
+  @Test
   void mapsRunWhereTheirBlocksAre() {
     ModelJob job = new ModelJob("job", 240, 1);
     SplittableRandom random = new SplittableRandom(1);

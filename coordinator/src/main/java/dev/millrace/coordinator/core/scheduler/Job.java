@@ -20,6 +20,7 @@ final class Job {
     NONE
   }
 
+  private static final long SMALL_JOB_INPUT_BYTES = 128L << 20;
   private static final int MIN_SOURCES_PER_DOUBLING = 20;
   private static final int MAX_TIMEOUT_DOUBLINGS = 4;
 
@@ -137,6 +138,10 @@ final class Job {
         << Math.min(
             replacedSourceCount / Math.max(MIN_SOURCES_PER_DOUBLING, participants.size() / 5),
             MAX_TIMEOUT_DOUBLINGS);
+  }
+
+  boolean isSmall() {
+    return ledger.getPlannedInputBytes() <= SMALL_JOB_INPUT_BYTES;
   }
 
   boolean hasBackupsEnabled() {

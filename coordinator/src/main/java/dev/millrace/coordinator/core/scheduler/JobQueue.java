@@ -15,9 +15,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Orders jobs for free slots, and for giving slots up.
  *
- * <p>Work is ordered by rank, then by the slots that its user holds at that priority, then by the
- * slots that its job holds. Runnable tasks rank by their job's priority. Reducers that would have
- * to wait for maps rank just below that, and below everything once they have waited for long.
+ * <p>Work is ordered by rank, then with each user's first small job ahead, then by the slots that
+ * its user holds at that priority, then by the slots that its job holds. Runnable tasks rank by
+ * their job's priority. Reducers that would have to wait for maps rank just below that, and below
+ * everything once they have waited for long.
  */
 final class JobQueue {
   /** The rank of a job that needs no slot, or that has no waiting reducer. */
@@ -52,17 +53,25 @@ final class JobQueue {
     private final NavigableSet<Entry> runnable = new TreeSet<>(BY_SLOTS);
     private final NavigableSet<Entry> holders = new TreeSet<>(BY_SLOTS.reversed());
     private int slotCount;
+    private int smallJobSlotCount;
     private int jobCount;
 
     private Share(ShareKey key) {
       this.key = key;
+    }
+
+    /** One small job of each user goes first, so a flood of small jobs gains only one slot. */
+    private boolean hasUnservedSmallJob() {
+      return smallJobSlotCount == 0 && runnable.first().job().isSmall();
     }
   }
 
   private static final Comparator<Entry> BY_ORDER =
       Comparator.comparingLong(Entry::order).thenComparingLong(entry -> entry.job().sequence);
   private static final Comparator<Entry> BY_SLOTS =
-      Comparator.comparingInt(Entry::slotCount).thenComparing(BY_ORDER);
+      Comparator.comparingInt(Entry::slotCount)
+          .thenComparing(entry -> !entry.job().isSmall())
+          .thenComparing(BY_ORDER);
 
   private final LogicalClock clock;
   private final Map<Job, Entry> entries = new HashMap<>();
@@ -71,6 +80,7 @@ final class JobQueue {
   private final NavigableSet<Share> runnableShares =
       new TreeSet<>(
           Comparator.<Share>comparingInt(share -> -share.key.priority())
+              .thenComparing(share -> !share.hasUnservedSmallJob())
               .thenComparingInt(share -> share.slotCount)
               .thenComparing(share -> share.runnable.first(), BY_ORDER));
   private final NavigableSet<Share> holderShares =
@@ -165,6 +175,23 @@ final class JobQueue {
         : null;
   }
 
+  /**
+   * Returns a large job of the same priority, if {@code claimant} is its user's first small job.
+   */
+  @Nullable Job findLargeJob(Entry claimant, int limit) {
+    Share own = claimant.share();
+    if (!claimant.job().isSmall() || own.smallJobSlotCount > 0) {
+      return null;
+    }
+    return holderShares.stream()
+        .takeWhile(share -> share.key.priority() <= own.key.priority())
+        .limit(limit)
+        .map(share -> share.holders.first().job())
+        .filter(job -> !job.isSmall())
+        .findFirst()
+        .orElse(null);
+  }
+
   private void updateEntry(Job job) {
     Entry previous = removeEntry(job);
     JobLedger ledger = job.ledger;
@@ -214,6 +241,7 @@ final class JobQueue {
         share,
         () -> {
           share.slotCount += entry.slotCount();
+          share.smallJobSlotCount += entry.job().isSmall() ? entry.slotCount() : 0;
           if (entry.slotCount() > 0) {
             share.holders.add(entry);
           }
@@ -240,6 +268,7 @@ final class JobQueue {
         share,
         () -> {
           share.slotCount -= entry.slotCount();
+          share.smallJobSlotCount -= job.isSmall() ? entry.slotCount() : 0;
           share.holders.remove(entry);
           share.runnable.remove(entry);
         });

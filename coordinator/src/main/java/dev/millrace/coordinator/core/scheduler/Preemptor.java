@@ -11,8 +11,7 @@ final class Preemptor {
   record Preemption(Attempt victim, Placement.Match match, boolean forFairShare) {}
 
   private static final int MAX_SCANNED_JOBS = 8;
-  private static final long SMALL_JOB_INPUT_BYTES = 256L << 20;
-  private static final long SMALL_JOB_TIMEOUT_MILLIS = 50;
+  private static final long SMALL_JOB_TIMEOUT_MILLIS = 30;
   private static final long FAIR_SHARE_TIMEOUT_MILLIS = 5_000;
 
   private final JobQueue queue;
@@ -44,6 +43,9 @@ final class Preemptor {
     }
     if (preemption == null && mayPreemptOthers && claimant.isRunnable() && isStarved(job)) {
       Job holder = queue.findJobAboveFairShare(claimant);
+      if (holder == null) {
+        holder = queue.findLargeJob(claimant, MAX_SCANNED_JOBS);
+      }
       preemption = holder == null ? null : findYoungestAttempt(holder, placement, true);
     }
     return preemption;
@@ -92,7 +94,7 @@ final class Preemptor {
   }
 
   private boolean isStarved(Job job) {
-    boolean small = job.ledger.getPlannedInputBytes() <= SMALL_JOB_INPUT_BYTES;
+    boolean small = job.isSmall();
     return clock.getActiveMillis() - job.blockedSinceMillis
         >= (small ? SMALL_JOB_TIMEOUT_MILLIS : FAIR_SHARE_TIMEOUT_MILLIS);
   }
