@@ -92,6 +92,11 @@ public final class TemporaryCluster implements AutoCloseable {
     }
   }
 
+  /** Stops the nodes with an orderly JVM exit, which {@link #close} does not wait for. */
+  public synchronized void stopNodes() throws IOException {
+    cluster.stopAllNodes();
+  }
+
   private synchronized void startNodes() {
     try {
       if (!closed) {
@@ -106,7 +111,7 @@ public final class TemporaryCluster implements AutoCloseable {
   /** Acts as the service manager, without which a job would wait forever for its only worker. */
   private synchronized void restartDeadNodes() {
     try {
-      while (!closed) {
+      while (!closed && directory.isStarted()) {
         if (cluster.hasDeadNode()) {
           System.err.println("A node of the temporary cluster has exited; restarting it.");
           cluster.startDeadNodes();

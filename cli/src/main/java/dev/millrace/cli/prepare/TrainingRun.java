@@ -51,10 +51,8 @@ final class TrainingRun {
         new TrainingRun(directory.getPath(), cluster).runJobsAndQueries();
         stopExecutor();
         Files.move(cacheOutput, executorCacheFile, StandardCopyOption.REPLACE_EXISTING);
-        // A node writes its recording only in an orderly exit, which close() does not wait for.
-        for (String command : List.of("start", "status", "stop")) {
-          Main.runCommand("cluster", command, "--dir=" + cluster.getDirectory());
-        }
+        Main.runCommand("cluster", "start", "--dir=" + cluster.getDirectory());
+        cluster.stopNodes(); // A node writes its recording when it exits.
       }
     }
   }
