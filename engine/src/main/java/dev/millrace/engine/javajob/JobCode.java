@@ -1,5 +1,7 @@
 package dev.millrace.engine.javajob;
 
+import dev.millrace.api.Line;
+import dev.millrace.engine.bytecode.MethodReferences;
 import dev.millrace.engine.codec.Codec;
 import dev.millrace.engine.codec.CodecGenerator;
 import dev.millrace.engine.codec.ColumnFormatter;
@@ -16,6 +18,7 @@ final class JobCode {
   /** Whether a line or a view of it may be used after the map call that received it. */
   final boolean mayRetainViews;
 
+  final boolean readsCsv;
   final Codec keyCodec;
   final Codec valueCodec;
   final Map<Class<?>, Codec> outputCodecs = new ConcurrentHashMap<>();
@@ -28,6 +31,8 @@ final class JobCode {
   JobCode(JobClass jobClass, boolean mayRetainViews) {
     this.jobClass = jobClass;
     this.mayRetainViews = mayRetainViews;
+    this.readsCsv =
+        MethodReferences.containsReference(jobClass.getJavaClass(), Line.class, "getCsvField");
     this.keyCodec = CodecGenerator.generateCodec(jobClass.keyType(), Encoding.KEY);
     this.valueCodec = CodecGenerator.generateCodec(jobClass.valueType(), Encoding.VALUE);
   }

@@ -17,7 +17,7 @@ final class FileState {
    */
   int requestedDialect;
 
-  /** Whether the job has read a line as CSV, after which every line must have balanced quotes. */
+  /** Whether the file is known to be read as CSV, so that every line must have balanced quotes. */
   boolean isCsv;
 
   private final byte @Nullable [] header;

@@ -102,6 +102,13 @@ class JobFailuresTest {
         .hasMessageContaining("line breaks inside quoted fields");
   }
 
+  @Test
+  void csvFileIsCheckedEvenIfTheJobIgnoresEveryLine() {
+    assertThatThrownBy(
+            new JobTester(TolerantCsv.class).addInputFile("a.CSV", "ignored,\"first")::runJob)
+        .hasMessageContaining("line breaks inside quoted fields");
+  }
+
   static class MisusesApi extends Concatenation {
     private record Row(String name, long count) {}
 
