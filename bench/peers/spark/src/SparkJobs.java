@@ -45,7 +45,14 @@ public final class SparkJobs {
                 spark.read().schema(SCHEMA).option("sep", "\t").option("quote", "").csv(input),
                 output);
         case "csv-rollup" ->
-            runSqlRollup(spark.read().schema(SCHEMA).option("escape", "\"").csv(input), output);
+            runSqlRollup(
+                spark
+                    .read()
+                    .schema(SCHEMA)
+                    .option("header", true)
+                    .option("escape", "\"")
+                    .csv(input),
+                output);
         case "json-rollup" -> runSqlRollup(spark.read().schema(SCHEMA).json(input), output);
         case "sql-regroup" -> runSqlRegroup(spark.read().text(input), output, partitionCount);
         case "rdd-regroup" -> runRddRegroup(readLines(spark, input), output, partitionCount);
