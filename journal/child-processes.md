@@ -15,6 +15,7 @@ drains and closes a child's pipes when it exits, which would cut off a backgroun
 |---|---|---|
 | Exit 0 with input unread | Accept, like a shell; fail | Fail: a script that swallows an exception would lose records. Input that fits in the pipe is exempt, since the outcome would depend on timing |
 | A background process holds stdout | Kill it and succeed; wait; fail | Read while it writes, and fail after 5 idle seconds. Killing could drop rows |
+| `a \| b` where `a` fails | Accept, like a shell; `pipefail`; check each stage | Check each stage, except for SIGPIPE, with which `sort \| head` would fail by timing |
 | Small files packed into a split | One mapper; one for each file | One for each file, or `mapreduce_map_input_file` would be wrong in joins |
 | Combiner | One process for each partition; for each split | For each split: 2,000 interpreter starts would cost more than the map. Its keys are checked against a file of the keys sent |
 

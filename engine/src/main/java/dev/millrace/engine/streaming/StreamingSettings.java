@@ -7,7 +7,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The definition of a streaming job. Commands are run by {@code sh -c}.
+ * The definition of a streaming job. Commands are run by {@code bash -c}.
  *
  * @param mapKey the key of a mapper's or combiner's output line
  * @param partitionKey the leading fields of that key that choose the partition

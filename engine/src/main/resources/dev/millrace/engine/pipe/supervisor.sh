@@ -3,8 +3,17 @@
 #
 # The script outlives the command because the JVM closes a child's pipes when the child exits, which
 # would silently drop what a background process of the command writes later.
+
+# A shell ignores a failure before the last stage of a pipeline, which would lose records. Unlike
+# pipefail, this accepts a stage that SIGPIPE ended because the next one, such as head, had finished.
+check_pipeline='
+set -- $? "${PIPESTATUS[@]}"
+for status in "${@:1:$#-1}"; do
+  (( status == 0 || (status == 141 && $1 == 0) )) || exit "$status"
+done'
+
 set -m
-sh -c "$1" <&0 &
+"$BASH" -c "$1$check_pipeline" bash <&0 &
 command_pid=$!
 exec <&- >&-
 (

@@ -73,6 +73,13 @@ class CommandRunnerTest {
   }
 
   @Test
+  void failureEarlyInAPipelineFailsUnlessItIsSigpipe() {
+    assertThatThrownBy(() -> runCommand("(cat; exit 3) | cat")).hasMessageContaining("status 3");
+    runCommand("yes | head -n 1");
+    assertThat(output.finished).isTrue();
+  }
+
+  @Test
   void inputFailureIsNotAnEndOfInput() {
     var failure = new TaskFailure(TaskFailure.Kind.STORAGE_UNAVAILABLE, "unreachable");
     PipeProtocol.Producer producer =
