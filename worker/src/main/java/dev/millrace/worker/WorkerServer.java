@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /** One worker: a data directory, a shuffle server, executors and a link to the coordinators. */
 public final class WorkerServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerServer.class);
-  private static final long READ_AHEAD_BYTES_PER_SLOT = 32 << 20;
+  private static final long READ_AHEAD_BYTES_PER_SLOT = 8 << 20;
 
   private final DataDirectory disk;
   private final ShuffleServer shuffleServer;

@@ -86,7 +86,7 @@ public final class ExecutorLauncher {
     List<String> arguments = new ArrayList<>(command);
     Path cache = cacheFile;
     if (cache != null && Files.exists(cache)) {
-      arguments.add("-XX:AOTCache=" + cache); // The JVM ignores one that does not match.
+      arguments.add("-XX:AOTCache=" + cache);
     }
     arguments.addAll(List.of("-cp", getAbsoluteClassPath(), MAIN_CLASS));
     arguments.addAll(socketFiles);

@@ -92,11 +92,8 @@ final class ShuffleHarness implements AutoCloseable, PartitionFetcher.Listener {
   }
 
   Server startServer(String workerId) throws IOException {
-    return startServer(workerId, 16 << 10);
-  }
 
-  Server startServer(String workerId, long cacheBytes) throws IOException {
-    ShuffleServer server = ShuffleServer.bind(new HostPort("127.0.0.1", 0), workerId, cacheBytes);
+    ShuffleServer server = ShuffleServer.bind(new HostPort("127.0.0.1", 0), workerId, 16 << 10);
     servers.add(server);
     server.startAccepting((_, _) -> CoordinatorMessage.getDefaultInstance());
     return new Server(

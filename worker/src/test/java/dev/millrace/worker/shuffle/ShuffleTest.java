@@ -112,7 +112,7 @@ final class ShuffleTest {
   @Test
   void mergedOutputsYieldExactlyTheNamedAttempts() throws Exception {
     try (var harness = new ShuffleHarness(directory, 70, 100, false)) {
-      ShuffleHarness.Server server = harness.startServer("a", 1 << 20);
+      ShuffleHarness.Server server = harness.startServer("a");
       List<String> expectedRows = new ArrayList<>();
       for (int mapIndex = 0; mapIndex < 70; mapIndex++) {
         List<String> rows = new ArrayList<>();

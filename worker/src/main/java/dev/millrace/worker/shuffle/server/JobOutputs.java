@@ -1,5 +1,6 @@
 package dev.millrace.worker.shuffle.server;
 
+import com.google.protobuf.ByteString;
 import dev.millrace.engine.segment.SegmentEncoding;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.DefineJob;
@@ -41,6 +42,13 @@ public final class JobOutputs {
     }
   }
 
+  /** Writes the segments of one or more consecutive maps of a request. */
+  private interface ResponseStep {
+    void writeSegments(int partition, ResponseWriter response) throws IOException;
+  }
+
+  private record ResponsePlan(ByteString maps, List<ResponseStep> steps) {}
+
   private final DefineJob definition;
   private final ShuffleKeys keys;
   private final ReadAheadBudget budget;
@@ -51,6 +59,9 @@ public final class JobOutputs {
   /** Outputs that the coordinator cancelled, or was told are lost. */
   private final Set<OutputKey> removedOutputs = ConcurrentHashMap.newKeySet();
 
+  /** Reducers that start after the last map all send the same list. */
+  private volatile ResponsePlan latestPlan = new ResponsePlan(ByteString.empty(), List.of());
+
   JobOutputs(
       DefineJob definition,
       ShuffleKeys keys,
@@ -60,7 +71,7 @@ public final class JobOutputs {
     this.keys = keys;
     this.budget = budget;
     this.lossListener = lossListener;
-    merger = new OutputMerger(definition.getReducerCount(), budget);
+    merger = new OutputMerger(definition.getReducerCount());
   }
 
   /** Starts serving {@code file}. Does no I/O. */
@@ -101,24 +112,43 @@ public final class JobOutputs {
 
   void writeSegments(FetchRequest request, ResponseWriter response) throws IOException {
     if (request.getVerify()) {
-      merger.discardWindows();
-      writeMapByMap(parseMaps(request), request.getPartition(), keys.getEncoding(), response);
-    } else if (!merger.tryWriteSegments(request, response)) {
-      List<OutputKey> maps = parseMaps(request);
-      List<StoredOutput> found = new ArrayList<>();
-      for (OutputKey key : maps) {
-        StoredOutput output = outputs.get(key);
-        if (output != null) {
-          found.add(output);
-        }
+      for (OutputKey key : parseMaps(request)) {
+        writeSegment(key, request.getPartition(), keys.getEncoding(), response);
       }
-      if (found.size() == maps.size()) {
-        merger.mergeIfUseful(request, found);
-      }
-      if (!merger.tryWriteSegments(request, response)) {
-        writeMapByMap(maps, request.getPartition(), null, response);
+      return;
+    }
+    ResponsePlan plan = latestPlan;
+    if (!plan.maps().equals(request.getMaps())) {
+      plan = new ResponsePlan(request.getMaps(), planSteps(parseMaps(request)));
+      latestPlan = plan;
+    }
+    for (ResponseStep step : plan.steps()) {
+      step.writeSegments(request.getPartition(), response);
+    }
+  }
+
+  private List<ResponseStep> planSteps(List<OutputKey> maps) {
+    List<StoredOutput> found = new ArrayList<>();
+    for (OutputKey key : maps) {
+      StoredOutput output = outputs.get(key);
+      if (output != null) {
+        found.add(output);
       }
     }
+    merger.mergeOutputs(found);
+    List<ResponseStep> steps = new ArrayList<>();
+    for (int i = 0; i < maps.size(); ) {
+      MergedPart part =
+          found.size() == maps.size() ? merger.findPart(found.subList(i, found.size())) : null;
+      if (part != null) {
+        steps.add(part::writeSegments);
+        i += part.getOutputs().size();
+      } else {
+        OutputKey key = maps.get(i++);
+        steps.add((partition, response) -> writeSegment(key, partition, null, response));
+      }
+    }
+    return steps;
   }
 
   private static List<OutputKey> parseMaps(FetchRequest request) throws IOException {
@@ -136,23 +166,21 @@ public final class JobOutputs {
     return maps;
   }
 
-  private void writeMapByMap(
-      List<OutputKey> maps,
+  private void writeSegment(
+      OutputKey key,
       int partition,
       @Nullable SegmentEncoding verifiedEncoding,
       ResponseWriter response)
       throws IOException {
-    for (OutputKey key : maps) {
-      StoredOutput output = outputs.get(key);
-      if (output == null) {
-        reportLoss(key, "the worker does not have this map output", response);
-        continue;
-      }
-      try {
-        output.writeSegment(partition, verifiedEncoding, response);
-      } catch (StoredOutput.UnreadableException e) {
-        reportLoss(key, String.valueOf(e.getMessage()), response);
-      }
+    StoredOutput output = outputs.get(key);
+    if (output == null) {
+      reportLoss(key, "the worker does not have this map output", response);
+      return;
+    }
+    try {
+      output.writeSegment(partition, verifiedEncoding, response);
+    } catch (StoredOutput.UnreadableException e) {
+      reportLoss(key, String.valueOf(e.getMessage()), response);
     }
   }
 

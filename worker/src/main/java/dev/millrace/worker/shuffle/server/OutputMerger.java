@@ -1,98 +1,124 @@
 package dev.millrace.worker.shuffle.server;
 
-import com.google.protobuf.ByteString;
-import dev.millrace.protocol.message.FetchRequest;
+import dev.millrace.protocol.transport.Closeables;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Merges a job's many small map outputs by partition, in memory, once reducers repeat the same list
- * of maps. A response is then a few copies, instead of several cache misses for each map. It is
- * only a cache: whatever it declines is served map by map. Thread-safe.
+ * Merges a job's many small map outputs by partition, in the order in which a reducer first names
+ * them. A response then costs one read for each {@link MergedPart}, instead of several cache misses
+ * for each map. Each output is merged at most once, into one unlinked file. Thread-safe.
  */
 final class OutputMerger {
-  private static final int MIN_OUTPUT_COUNT = 32;
-  private static final int MIN_PARTITION_COUNT = 16;
-  private static final int MAX_WINDOW_COUNT = 2;
+  private static final Logger LOG = LoggerFactory.getLogger(OutputMerger.class);
+  private static final int MIN_REQUEST_OUTPUTS = 32;
+  private static final int MIN_PART_OUTPUTS = 8;
+  private static final int MIN_PARTITION_COUNT = 64;
+  private static final long MAX_PART_BYTES = 2 << 20;
+  private static final int THREAD_COUNT = 6;
 
   private final int partitionCount;
-  private final ReadAheadBudget budget;
-  private final List<MergedWindow> windows = new CopyOnWriteArrayList<>(); // Oldest first.
-  private ByteString previousMaps = ByteString.empty();
+  private final Set<StoredOutput> processedOutputs = new HashSet<>();
+  private final Map<StoredOutput, MergedPart> partsByFirstOutput = new ConcurrentHashMap<>();
+  private final AtomicLong fileLength = new AtomicLong();
+  private @Nullable FileChannel file;
   private boolean closed;
 
-  OutputMerger(int partitionCount, ReadAheadBudget budget) {
+  OutputMerger(int partitionCount) {
     this.partitionCount = partitionCount;
-    this.budget = budget;
   }
 
-  /** Returns false, having written nothing, if no merged window holds the response. */
-  boolean tryWriteSegments(FetchRequest request, ResponseWriter response) throws IOException {
-    for (MergedWindow window : windows) {
-      if (window.matchesRequest(request) && !window.parts().isEmpty()) {
-        for (SegmentWindow part : window.parts()) {
-          part.writeMergedSegments(request.getPartition(), response);
-        }
-        return true;
-      }
-    }
-    return false;
+  /** Returns the part whose outputs are a prefix of {@code outputs}, if there is one. */
+  @Nullable MergedPart findPart(List<StoredOutput> outputs) {
+    MergedPart part = partsByFirstOutput.get(outputs.getFirst());
+    return part != null
+            && part.getOutputs()
+                .equals(outputs.subList(0, Math.min(outputs.size(), part.getOutputs().size())))
+        ? part
+        : null;
   }
 
-  /** Merges {@code outputs}, which {@code request} names, if later reducers are likely to gain. */
-  void mergeIfUseful(FetchRequest request, List<StoredOutput> outputs) {
-    if (outputs.size() < MIN_OUTPUT_COUNT || partitionCount < 4 * MIN_PARTITION_COUNT) {
+  /** Merges the runs of small, unmerged outputs among {@code outputs}, as far as it can. */
+  synchronized void mergeOutputs(List<StoredOutput> outputs) {
+    if (closed || outputs.size() < MIN_REQUEST_OUTPUTS || partitionCount < MIN_PARTITION_COUNT) {
       return;
     }
-    long totalBytes = outputs.stream().mapToLong(StoredOutput::getLengthBytes).sum();
-    long maxBytes = budget.getWindowBytes() * outputs.size();
-    long width = Math.min(partitionCount, maxBytes / 2 * partitionCount / totalBytes);
-    if (width >= MIN_PARTITION_COUNT) {
-      mergeIfRepeated(request, outputs, (int) width, maxBytes);
-    }
-  }
-
-  synchronized void discardWindows() {
-    while (!windows.isEmpty()) {
-      budget.release(windows.removeFirst().getMemoryBytes());
+    Queue<List<StoredOutput>> groups = new LinkedBlockingQueue<>(groupOutputs(outputs));
+    groups.forEach(processedOutputs::addAll);
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int i = Math.min(THREAD_COUNT, groups.size()); i > 0; i--) {
+        MergedPart.Writer writer = new MergedPart.Writer(openFile(outputs.getFirst()), fileLength);
+        threads.execute(() -> writeParts(groups, writer));
+      }
+    } catch (IOException e) {
+      LOG.info("Cannot merge map outputs: {}", e.toString());
     }
   }
 
   synchronized void close() {
     closed = true;
-    discardWindows();
+    if (file != null) {
+      Closeables.closeQuietly(file);
+    }
   }
 
-  private synchronized void mergeIfRepeated(
-      FetchRequest request, List<StoredOutput> outputs, int width, long maxBytes) {
-    ByteString maps = request.getMaps();
-    boolean isRepeated = maps.equals(previousMaps);
-    previousMaps = maps;
-    // A retry or backup of an earlier partition must not evict what the other reducers need next.
-    boolean isAhead =
-        windows.stream()
-            .noneMatch(
-                window ->
-                    window.maps().equals(maps) && request.getPartition() < window.endPartition());
-    if (closed || !isRepeated || !isAhead) {
-      return;
+  private List<List<StoredOutput>> groupOutputs(List<StoredOutput> outputs) {
+    List<List<StoredOutput>> groups = new ArrayList<>();
+    for (int start = 0; start < outputs.size(); ) {
+      int end = start;
+      long groupBytes = 0;
+      while (end < outputs.size() && groupBytes < MAX_PART_BYTES && isMergeable(outputs.get(end))) {
+        groupBytes += outputs.get(end++).getLengthBytes();
+      }
+      if (end - start >= MIN_PART_OUTPUTS) {
+        groups.add(outputs.subList(start, end));
+      }
+      start = Math.max(end, start + 1);
     }
-    outputs.forEach(StoredOutput::discardWindows);
-    if (windows.size() == MAX_WINDOW_COUNT) {
-      budget.release(windows.removeFirst().getMemoryBytes());
+    return groups;
+  }
+
+  private boolean isMergeable(StoredOutput output) {
+    return output.getLengthBytes() <= MAX_PART_BYTES / MIN_PART_OUTPUTS
+        && !processedOutputs.contains(output);
+  }
+
+  private FileChannel openFile(StoredOutput sibling) throws IOException {
+    if (file == null) {
+      file =
+          FileChannel.open(
+              sibling.getPath().resolveSibling("merged"),
+              StandardOpenOption.CREATE,
+              StandardOpenOption.READ,
+              StandardOpenOption.WRITE,
+              StandardOpenOption.DELETE_ON_CLOSE);
     }
-    if (budget.tryReserve(maxBytes)) {
-      int firstPartition = request.getPartition() / width * width;
-      MergedWindow window =
-          MergedWindow.read(
-              maps,
-              outputs,
-              firstPartition,
-              Math.min(partitionCount, firstPartition + width),
-              maxBytes);
-      budget.release(maxBytes - window.getMemoryBytes());
-      windows.add(window);
+    return file;
+  }
+
+  private void writeParts(Queue<List<StoredOutput>> groups, MergedPart.Writer writer) {
+    for (List<StoredOutput> group = groups.poll(); group != null; group = groups.poll()) {
+      try {
+        partsByFirstOutput.put(group.getFirst(), writer.writePart(group, partitionCount));
+      } catch (IOException e) {
+        // The group is served map by map, which also identifies a lost output.
+        LOG.debug("Cannot merge {} map outputs", group.size(), e);
+      }
     }
   }
 }

@@ -39,6 +39,20 @@ final class ResponseWriter {
     writeBytes(data, offset, length);
   }
 
+  /** Adds a range of {@code file} that already has the format of a response. */
+  void copyBytes(FileChannel file, long offset, int length) throws IOException {
+    while (length > 0) {
+      if (position == buffer.length) {
+        flush();
+      }
+      int count = Math.min(length, buffer.length - position);
+      SegmentWindow.readFully(file, offset, buffer, position, count);
+      position += count;
+      offset += count;
+      length -= count;
+    }
+  }
+
   /** Sends a segment from the page cache without copying it. */
   void transferSegment(FileChannel file, long offset, long length) throws IOException {
     writeLength(length);
@@ -83,7 +97,7 @@ final class ResponseWriter {
     }
   }
 
-  void writeBytes(byte[] data, int offset, int length) throws IOException {
+  private void writeBytes(byte[] data, int offset, int length) throws IOException {
     while (length > 0) {
       if (position == buffer.length) {
         flush();

@@ -51,6 +51,10 @@ final class StoredOutput {
     return lengthBytes;
   }
 
+  Path getPath() {
+    return path;
+  }
+
   AttemptId getAttempt() {
     return attempt;
   }
@@ -159,7 +163,7 @@ final class StoredOutput {
     }
   }
 
-  synchronized void discardWindows() {
+  private synchronized void discardWindows() {
     budget.release(getMemoryBytes(newerWindow) + getMemoryBytes(olderWindow));
     newerWindow = null;
     olderWindow = null;
