@@ -4,8 +4,10 @@ import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.Distribution;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.cli.support.JsonOption;
+import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -39,24 +41,30 @@ public final class PrepareCommand implements Callable<Integer> {
 
   @Mixin private final JsonOption json = new JsonOption();
 
-  private final Path cacheDirectory =
-      Distribution.getRootDirectory().resolve("cache").resolve(System.getProperty("java.version"));
+  private final Path cacheRoot = Distribution.getRootDirectory().resolve("cache");
 
   @Override
   public Integer call() throws IOException {
+    String buildId =
+        Files.readString(Distribution.getRootDirectory().resolve("lib/build.id")).strip();
+    Path cacheDirectory = cacheRoot.resolve(buildId + "-" + System.getProperty("java.version"));
     if (train) {
       TrainingRun.runCommands(cacheDirectory.resolve("executor.new"));
       return ExitCode.SUCCESS.getValue();
     }
-    Files.createDirectories(cacheDirectory);
+    Files.createDirectories(cacheRoot);
+    File lastCache = cacheDirectory.resolve(LAUNCHER_ROLES.getLast() + ".aot").toFile();
+    long modifiedBeforeLockMillis = lastCache.lastModified();
     try (var lock =
         FileChannel.open(
-            cacheDirectory.resolve("prepare.lock"),
+            cacheRoot.resolve("prepare.lock"),
             StandardOpenOption.CREATE,
             StandardOpenOption.WRITE)) {
       lock.lock();
-      if (!isCurrent()) {
-        createCaches();
+      boolean launcherFoundCaches = System.getProperty("millrace.aot-directory") != null;
+      if (!launcherFoundCaches && lastCache.lastModified() == modifiedBeforeLockMillis) {
+        deleteCaches();
+        createCaches(Files.createDirectories(cacheDirectory));
       }
     }
     json.printResult(
@@ -65,13 +73,16 @@ public final class PrepareCommand implements Callable<Integer> {
     return ExitCode.SUCCESS.getValue();
   }
 
-  private boolean isCurrent() {
-    return FileUtils.isFileNewer(
-        cacheDirectory.resolve(LAUNCHER_ROLES.getLast() + ".aot").toFile(),
-        Distribution.getRootDirectory().resolve("lib/build.stamp").toFile().lastModified());
+  private void deleteCaches() throws IOException {
+    try (DirectoryStream<Path> directories =
+        Files.newDirectoryStream(cacheRoot, Files::isDirectory)) {
+      for (Path directory : directories) {
+        FileUtils.deleteDirectory(directory.toFile());
+      }
+    }
   }
 
-  private void createCaches() throws IOException {
+  private void createCaches(Path cacheDirectory) throws IOException {
     FileTime startTime = FileTime.from(Instant.now());
     requireSuccess(startLauncher("record", "prepare", "--train"));
     List<Process> creators = new ArrayList<>();
@@ -79,14 +90,15 @@ public final class PrepareCommand implements Callable<Integer> {
       creators.add(startLauncher("create", role));
     }
     creators.forEach(this::requireSuccess);
-    publishCache("executor", startTime);
+    publishCache(cacheDirectory, "executor", startTime);
     for (String role : LAUNCHER_ROLES) {
       Files.delete(cacheDirectory.resolve(role + ".record"));
-      publishCache(role, startTime);
+      publishCache(cacheDirectory, role, startTime);
     }
   }
 
-  private void publishCache(String role, FileTime startTime) throws IOException {
+  private static void publishCache(Path cacheDirectory, String role, FileTime startTime)
+      throws IOException {
     Path file = cacheDirectory.resolve(role + ".new");
     try (FileChannel channel = FileChannel.open(file)) {
       channel.force(true); // A cache that a power loss has damaged can crash the JVM.
@@ -105,7 +117,7 @@ public final class PrepareCommand implements Callable<Integer> {
         .removeIf(name -> name.startsWith("MILLRACE_") && !name.equals("MILLRACE_JAVA_HOME"));
     builder.environment().put("MILLRACE_AOT", mode);
     return builder
-        .directory(cacheDirectory.toFile())
+        .directory(cacheRoot.toFile())
         .redirectErrorStream(true)
         .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()))
         .start();
@@ -119,6 +131,6 @@ public final class PrepareCommand implements Callable<Integer> {
   }
 
   private Path getLogFile() {
-    return cacheDirectory.resolve("prepare.log");
+    return cacheRoot.resolve("prepare.log");
   }
 }

@@ -55,6 +55,30 @@ class DeploymentIT {
   }
 
   @Test
+  void usesStartUpCacheOnlyWithTheJarsThatItWasCreatedFrom() {
+    String script =
+        """
+        set -e
+        cp -R "${0%/bin/*}"/{bin,conf,lib,examples} .
+        count_caches() {
+          MILLRACE_JAVA_OPTIONS=-XX:+PrintCommandLineFlags bin/millrace -V | grep -c AOTCache= || true
+        }
+        bin/millrace prepare >&2
+        echo "prepared $(count_caches)"
+        mv lib/build.id original.id && echo another-build > lib/build.id
+        echo "upgraded $(count_caches)"
+        mv original.id lib/build.id && touch lib/millrace-engine.jar
+        echo "patched $(count_caches)"
+        """;
+    ProcessBuilder builder = Cli.buildProcess().directory(directory.toFile());
+    builder.environment().put("MILLRACE_AOT", "on");
+    builder.command().addAll(0, List.of("bash", "-c", script));
+
+    assertThat(Cli.runProcess(builder).requireSuccess().stdout())
+        .isEqualTo("prepared 1\nupgraded 0\npatched 0\n");
+  }
+
+  @Test
   void servesOnlyHttpsWhenNotBoundToLoopback() throws Exception {
     Path keys = directory.resolve("keys");
     Cli.runCommand("keys", "generate", "--dir", keys).requireSuccess();
