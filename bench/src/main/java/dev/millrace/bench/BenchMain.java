@@ -24,6 +24,7 @@ import picocli.CommandLine.ScopeType;
       SoakCommand.class,
       ProgramCommand.class,
       ClusterCommand.class,
+      PlotCommand.class,
       FaultsCommand.class,
       NightCommand.class,
       SchedulerCommand.class,

@@ -62,6 +62,12 @@ public final class ClusterCommand implements Callable<Integer> {
   @Option(names = "--spark-option", description = "A -Dname=value option for the Spark driver.")
   private List<String> sparkOptions = List.of();
 
+  @Option(
+      names = "--program",
+      split = ",",
+      description = "Arguments of 'millrace run' for another program with the workload's output.")
+  private @Nullable List<String> programArguments;
+
   @Mixin private final DatasetOptions datasetOptions = new DatasetOptions();
   @Mixin private final ConnectionOptions connection = new ConnectionOptions();
   @Mixin private final Comparison comparison = new Comparison();
@@ -105,7 +111,9 @@ public final class ClusterCommand implements Callable<Integer> {
     return new MillraceEngine(
         connection.createClient(ConnectionOptions.JOB_RETRY_TIMEOUT),
         List.of(),
-        workload.prepareProgram(directory),
+        Workload.prepareProgram(
+            programArguments == null ? workload.getProgramArguments() : programArguments,
+            directory),
         input,
         reducerCount,
         splitBytes,

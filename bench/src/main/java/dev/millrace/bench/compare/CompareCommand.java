@@ -199,7 +199,7 @@ public final class CompareCommand implements Callable<Integer> {
     return new MillraceEngine(
         client,
         processes,
-        workload.prepareProgram(directory),
+        Workload.prepareProgram(workload.getProgramArguments(), directory),
         input,
         workload.getReducerCount(),
         chooseSplitBytes(workload),

@@ -52,9 +52,8 @@ enum Workload {
         : this == CSV ? List.of(path, "--header") : List.of(path);
   }
 
-  PreparedProgram prepareProgram(Path directory) throws Exception {
-    return CommandLine.populateCommand(
-            new ProgramOptions(), getProgramArguments().toArray(String[]::new))
+  static PreparedProgram prepareProgram(List<String> arguments, Path directory) throws Exception {
+    return CommandLine.populateCommand(new ProgramOptions(), arguments.toArray(String[]::new))
         .prepareProgram(directory);
   }
 
