@@ -53,7 +53,13 @@ final class OutputAssembler {
       }
     }
     List<Integer> lostParts = collectFiles(operation.parts(), round, Round::getOutput);
-    return lostParts.isEmpty() ? new StorageResult.Done() : new StorageResult.FilesLost(lostParts);
+    if (lostParts.isEmpty()) {
+      return new StorageResult.Done();
+    }
+    return staging.hasRoundAfter(operation.round())
+        ? new StorageResult.Unavailable(
+            "A newer leader has moved the files to a later commit round")
+        : new StorageResult.FilesLost(lostParts);
   }
 
   /** Returns the task indexes of the files that are missing or damaged after the moves. */

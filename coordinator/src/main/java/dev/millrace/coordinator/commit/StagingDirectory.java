@@ -10,6 +10,7 @@ import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import java.util.HexFormat;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /**
  * A job's staging directory and the directories of its commit rounds.
@@ -39,6 +40,8 @@ final class StagingDirectory {
       return directory.resolve("bad-records");
     }
   }
+
+  private static final Pattern ROUND_NAME = Pattern.compile("round-([0-9]{1,9})");
 
   private final Storage storage;
   private final StoragePath root;
@@ -86,6 +89,12 @@ final class StagingDirectory {
     } catch (PathNotFoundException e) {
       return Optional.empty();
     }
+  }
+
+  boolean hasRoundAfter(int number) throws StorageException {
+    return storage.listDirectory(root).stream()
+        .map(entry -> ROUND_NAME.matcher(entry.path().getName()))
+        .anyMatch(name -> name.matches() && Integer.parseInt(name.group(1)) > number);
   }
 
   Round getRound(int number) throws StorageException {
