@@ -1,0 +1,74 @@
+# From user code to encoded records, and back to rows
+
+## Problem
+
+The API passes objects: a line, four views and two records for each event of the rollup. The prototype showed that
+creating Strings costs a factor of two to four. An executor also runs many different jobs, and at scale sees only about
+200 MB of each, so the code must be fast both early and after other jobs.
+
+Times and their conditions are as in `line-scanning.md`.
+
+## Design
+
+- **Batches.** A job encodes about 256 records into a `RecordBatch` and then makes one call into the data path. A call
+  for each record would save one copy within the L1 cache, but the data path would compete with user code for the
+  inlining budget and be compiled again for each job. A batch also makes discarding a bad record's output one store.
+  The per-record form was not built.
+- **Generated codecs.** Straight-line bytecode passes only scalars to shared encoders. Trees of codec objects or of
+  method handles were rejected without measurement: they are fast only after C2 has inlined them. Loading a job,
+  generation included, takes 40 to 110 ms in a new JVM without an AOT cache and 7 to 37 ms afterwards (loaded).
+- **One encoding for keys and values**, except for doubles and decimals. Rows are formatted from the encoded bytes by
+  code that all jobs share, so it stays compiled.
+
+## Each change alone
+
+| Change | With | Without |
+|---|---|---|
+| Escape analysis of views and records, rollup map | 109, 79, 109 ms; 19 to 22 MB allocated | 88, 117, 121 ms; 127 MB |
+| Checking output text for line feeds without a branch for each word, `GroupByUser` reduce | 60, 48, 64 ms | 112, 68, 113 ms |
+| Reading the last word of an unpadded array by a shift, `GroupByUser` reduce (loaded) | 78, 80 ms | 77, 81 ms |
+| `JitOptions`, rollup map | 109, 79, 109 ms | 114, 96, 116 ms |
+
+The 19 MB that remain are the `Line` objects, 32 bytes each, because C2 does not inline a large `map` into the loop.
+
+Without `JitOptions`, allocation was 18 MB in some JVMs and 61 MB in others. The compilation log showed why: when C2
+compiled `emit` first, it refused to inline it as "already compiled into a big method". That happened in most JVMs with
+four cores and in none of the three runs above, with two. The directives remove that dependence on compilation order.
+
+## After other jobs
+
+Each job gets hidden-class copies of the map, combine and reduce loops, and so its own type profiles. The rollup's map
+on 31 MB:
+
+| | First pass | Median | Allocated MB |
+|---|---|---|---|
+| First job in a new JVM | 253, 253, 245 | 36, 30, 34 | 5, 5, 5 |
+| After twenty jobs (five programs, each loaded four times) | 80, 86, 85 | 27, 20, 28 | 4, 5, 5 |
+| The same with shared loops | 114, 73, 79 | 21, 20, 29 | 21, 6, 10 |
+
+Speed holds after twenty jobs, but I had expected shared loops to be much slower, and they were not. In that run
+earlier jobs were unloaded, which may have erased their profiles; the benchmark now keeps them loaded.
+
+A new job in a warm JVM costs about 60 ms more on the task's thread and 120 to 190 ms of compilation. To avoid that for
+a repeated job, the loader keeps the classes of the last eight jars for which bytecode analysis shows that all static
+fields are constants, that static initializers read no clock, file or random number, and that only JDK classes without
+global state are used. Parameters and side files are never kept.
+
+## String jobs
+
+`BillingRollupStrings` allocates about 800 MB for each 125 MB file, and its profile is mostly `String.split` and the
+copies that it makes. Sixteen JVMs on 16 cores, mean of their median map times, three runs:
+
+| JVM options | Map ms |
+|---|---|
+| 64 MB young generation | 411, 354, 315 |
+| Transparent huge pages, also in the rows below | 421, 341, 303 |
+| 4 MB young generation | 459, 429, 392 |
+| 1 MB young generation | 530, 491, 397 |
+| Compact object headers | 435, 351, 330 |
+| `AllocatePrefetchInstr=3` | 373, 366, 351 |
+| The same, distance 512 and one line | 355, 313, 335 |
+| No allocation prefetch | 409, 324, 352 |
+
+My guess was that a young generation that fits in the cache would remove the memory traffic. It was slower, and no
+other option left the noise, so none is set.

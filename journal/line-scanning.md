@@ -1,0 +1,88 @@
+# Finding lines and fields
+
+## Problem
+
+The rollup has to map more than 1.2 GB/s a core, aggregation included: about 180 ns for a 219-byte line. The first
+version matched delimiters with a scalar SWAR loop. Reading and scanning a 125 MB file then took 95 ms, of which the
+read was 22 ms, before any user code ran.
+
+All times are thread CPU milliseconds for one file of 570,000 events (125 MB as TSV, 139 MB as quoted CSV, 220 MB as
+JSON), on an AMD EPYC VM with AVX-512. "Loaded" means the best of 14 or more passes on a machine shared with builds;
+those figures are hints. Three figures are three runs on an otherwise idle VM, each the median of 21 or 25 passes of
+`bench/run program --input FILE examples/JOB.java` at d532537, with all variants running at the same time on their own
+pairs of cores. That VM's host had other tenants, and one variant varied by up to 60% between runs.
+
+## Roofline of the rollup's map (loaded)
+
+| Stage | Limit | Measured |
+|---|---|---|
+| Read from the page cache into a heap array | Two copies; the prototype took 21 | 22 |
+| Copy a block to a `long[]` | One load and store for 64 bytes: about 0.7 | 1.0 |
+| Match tabs, match line feeds, check for non-ASCII | One compare for 64 bytes each: about 2 | 4.1 |
+| Turn masks into positions | 6.8 million separators, one a cycle: about 2.3 | 9.6 |
+| User map, number parsing, encoding | Roughly 250 instructions a line: about 12 | about 20 |
+| All | about 38 | 56 |
+
+The limits assume 3 GHz; the VM has no cycle counters.
+
+## Matching one byte value (loaded; a standalone loop over 125 MB in cache)
+
+| Option | First pass | Warm | Warm, AVX2 only |
+|---|---|---|---|
+| Scalar SWAR through a `VarHandle` | 45 | 16 to 20 | 21 |
+| The same, writing one mask byte for each word | 92 | 25 | |
+| `long[]` to `long[]`, then packing | 42 | 7 | |
+| **`long[]` to `byte[]`, vectorized by C2** | 30 | 3.1 | 10 |
+| Vector API | 158; 319 on one core | 1.9 | 2.0 |
+
+I expected to need the Vector API, with a switch from SWAR after some hundred megabytes. Under C1 it takes 1,800 ms a
+pass, an executor at scale sees only about 200 MB of a job, and the incubator module disables AOT class linking. C2
+vectorizes the plain loop if input and output share one index, which costs a copy of the block. Read and scan fell
+from 95 to 41 ms. On AVX2 machines the Vector API would be about 16 ms a file faster once warm.
+
+The non-ASCII check stayed scalar as a bare `union |= word` over a field. As a static method with the mask inside the
+loop it was vectorized: 41 to 34 ms.
+
+## Each remaining choice alone
+
+| Choice | With | Without |
+|---|---|---|
+| Vectorized loops (without: `-XX:-UseSuperWord`) | 109, 79, 109 | 111, 110, 144 |
+| A position index for TSV, against a SWAR scan for each field | 109, 79, 109 | 137, 160, 178 |
+| Reusing the input buffer when bytecode analysis shows that no view is retained | 109, 79, 109 | 94, 119, 125 |
+| An index for CSV (prefix XOR of the quote mask) | 164, 147, 208 | 2,026, 1,590, 2,217 |
+| An index of JSON's quotes, backslashes and control characters | 301, 383, 433 | 376, 443, 536 |
+| No index for jobs that read no fields (`BillingRollupStrings`) | 412, 260, 408 | 455, 285, 438 |
+
+Buffer reuse removes 157 MB of allocation a file; its gain in time is within the noise.
+
+## Shapes that were not tuned
+
+| Input, about 125 MB | Rollup map |
+|---|---|
+| 700-byte lines | 65, 66, 85 |
+| 102 columns | 120, 100, 123 |
+| Cyrillic text in most lines | 107, 145, 146 |
+
+The worst gap was CSV without the index, which one irregular line, such as `a "b"` unquoted, causes for its whole
+block. The scalar parser ran twice for each field requested by name. Parsing a line once and counting quotes a word at
+a time gave 344 ms (loaded) on a file with such a line in every block.
+
+## What did not work
+
+- Turning masks into positions is furthest from its limit. It writes 8 positions for every 64 bytes, where 3.5 exist,
+  to avoid mispredicted branches. Unrolling by hand gave 9.8 ms against 9.5, a population count instead of a
+  trailing-zero count 11.5, and the eight writes with no overflow loop or line boundaries still 6.9.
+- Selecting a field straight from the masks would skip that step. By instruction count it gains about 4 ms for a job
+  that reads four fields and loses for one that reads ten, so it was not built.
+
+## Correctness decisions
+
+- A split cannot know whether it starts inside a quoted CSV field, so line breaks in fields are refused. The first and
+  the last line of such a record each have an odd number of quotes. That error can be neither skipped nor caught,
+  because the lines between them would pass as records. The check starts at the first line of a file named `*.csv` if
+  the job's class calls `getCsvField`, and otherwise at the job's first such call in that file and split.
+- A row with an unquoted comma was at first read by header name with its fields shifted. Access by name now requires
+  the header's field count.
+- `Text` is always valid UTF-8. In a block with invalid bytes, each requested field is checked alone, so the outcome
+  does not depend on block boundaries, and a corrupt user agent does not stop a job that never reads it.
