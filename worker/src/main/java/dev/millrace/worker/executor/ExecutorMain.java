@@ -29,14 +29,8 @@ public final class ExecutorMain {
   private ExecutorMain() {}
 
   public static void main(String[] arguments) {
-    for (String socketFile : arguments) {
-      Thread.ofPlatform().start(() -> serveSlot(socketFile));
-    }
-  }
-
-  private static void serveSlot(String socketFile) {
     PrintStream nativeError = System.err;
-    try (SocketChannel channel = SocketChannel.open(UnixDomainSocketAddress.of(socketFile))) {
+    try (SocketChannel channel = SocketChannel.open(UnixDomainSocketAddress.of(arguments[0]))) {
       BoundedOutput taskOutput = new BoundedOutput(TASK_OUTPUT_PART_BYTES);
       MessageSender<ExecutorReport> reports =
           MessageSender.start(Channels.newOutputStream(channel), channel);

@@ -13,7 +13,7 @@ final class ProgramCache {
   // Each may hold parsed side files, which reduce the heap that is left for the running task.
   private static final int MAX_LOADED_PROGRAMS = 4;
 
-  private static final ProgramLoader loader = new ProgramLoader();
+  private final ProgramLoader loader = new ProgramLoader();
   private final LinkedHashMap<ExecutorJob, JobProgram> programs = new LinkedHashMap<>();
 
   JobProgram getProgram(ExecutorJob job) {

@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -48,8 +47,7 @@ public final class ExecutorLauncher {
     }
     command.addAll(List.of("/bin/sh", "-c", WATCHDOG_SCRIPT, "millrace-watchdog"));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(
-        ExecutorJvmOptions.createOptions(SHARED_SLOT_COUNT * settings.getTaskMemoryBytes()));
+    command.addAll(ExecutorJvmOptions.createOptions(settings.getTaskMemoryBytes()));
     command.addAll(extraOptions);
     String cacheDirectory = System.getProperty("millrace.aot-directory");
     boolean hasCacheOption =
@@ -62,34 +60,13 @@ public final class ExecutorLauncher {
     return settings;
   }
 
-  // An experiment, off by default: this many slots share one JVM, which saves JIT time. It has no
-  // failure handling; see journal/executor-per-slot.md.
-  private static final int SHARED_SLOT_COUNT = Integer.getInteger("millrace.shared-slots", 1);
-  private final List<String> socketFiles = new ArrayList<>();
-  private CompletableFuture<Process> sharedProcess = new CompletableFuture<>();
-
   Process startProcess(Path socketFile) throws IOException {
-    CompletableFuture<Process> process;
-    synchronized (this) {
-      process = sharedProcess;
-      socketFiles.add(socketFile.toString());
-      if (socketFiles.size() == SHARED_SLOT_COUNT) {
-        process.complete(startJvm());
-        socketFiles.clear();
-        sharedProcess = new CompletableFuture<>();
-      }
-    }
-    return process.join();
-  }
-
-  private Process startJvm() throws IOException {
     List<String> arguments = new ArrayList<>(command);
     Path cache = cacheFile;
     if (cache != null && Files.exists(cache)) {
       arguments.add("-XX:AOTCache=" + cache);
     }
-    arguments.addAll(List.of("-cp", getAbsoluteClassPath(), MAIN_CLASS));
-    arguments.addAll(socketFiles);
+    arguments.addAll(List.of("-cp", getAbsoluteClassPath(), MAIN_CLASS, socketFile.toString()));
     ProcessBuilder builder = new ProcessBuilder(arguments).redirectErrorStream(true);
     Map<String, String> environment = builder.environment();
     environment
