@@ -43,7 +43,9 @@ public final class WorkerServer implements AutoCloseable {
           Math.min(
               READ_AHEAD_BYTES_PER_SLOT * options.slotCount(),
               Runtime.getRuntime().maxMemory() / 3);
-      shuffleServer = ShuffleServer.bind(options.bindAddress(), options.workerId(), cacheBytes);
+      shuffleServer =
+          ShuffleServer.bind(
+              options.bindAddress(), options.workerId(), options.advertisedHost(), cacheBytes);
     } catch (IOException e) {
       disk.close();
       throw e;

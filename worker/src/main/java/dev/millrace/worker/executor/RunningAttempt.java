@@ -23,6 +23,7 @@ import dev.millrace.storage.InputSplit;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.worker.disk.JobPaths;
 import dev.millrace.worker.process.BoundedOutput;
+import dev.millrace.worker.shuffle.ShuffleLimits;
 import dev.millrace.worker.shuffle.client.ConnectionPool;
 import dev.millrace.worker.shuffle.client.PartitionFetcher;
 import java.util.function.Consumer;
@@ -85,7 +86,14 @@ final class RunningAttempt implements PartitionFetcher.Listener {
         new ReduceTask(
             taskDefinition, resources, definition.getMapCount(), MapFingerprint::computeTerm);
     try (PartitionFetcher started =
-        new PartitionFetcher(taskIndex, job.locations, connections, job.keys, reduce, this)) {
+        new PartitionFetcher(
+            taskIndex,
+            job.locations,
+            connections,
+            job.keys,
+            reduce,
+            this,
+            ShuffleLimits.MIN_GATEWAY_SOURCE_COUNT)) {
       fetcher = started;
       task = reduce;
       started.start();

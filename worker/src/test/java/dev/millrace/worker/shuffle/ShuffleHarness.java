@@ -43,9 +43,11 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -65,10 +67,13 @@ final class ShuffleHarness implements AutoCloseable, PartitionFetcher.Listener {
     }
   }
 
+  private static final int MIN_GATEWAY_SOURCE_COUNT = 10;
+
   record Server(ShuffleSource source, JobOutputs outputs) {}
 
   final DefineJob job;
   final ShuffleKeys keys;
+  final Set<Thread> fetchThreads = ConcurrentHashMap.newKeySet();
   final AtomicInteger rejectedSegmentCount = new AtomicInteger();
   final BlockingQueue<OutputLost> losses = new LinkedBlockingQueue<>();
   final BlockingQueue<String> failures = new LinkedBlockingQueue<>();
@@ -93,11 +98,16 @@ final class ShuffleHarness implements AutoCloseable, PartitionFetcher.Listener {
 
   Server startServer(String workerId) throws IOException {
 
-    ShuffleServer server = ShuffleServer.bind(new HostPort("127.0.0.1", 0), workerId, 16 << 10);
+    ShuffleServer server =
+        ShuffleServer.bind(new HostPort("127.0.0.1", 0), workerId, "127.0.0.1", 16 << 10);
     servers.add(server);
     server.startAccepting((_, _) -> CoordinatorMessage.getDefaultInstance());
     return new Server(
         Fixtures.createSource(workerId, server.getPort()), server.addJob(job, keys, losses::add));
+  }
+
+  void stopServer(int index) {
+    servers.get(index).close();
   }
 
   /** Runs a map, adds its output to {@code server}, and returns the output file. */
@@ -127,7 +137,8 @@ final class ShuffleHarness implements AutoCloseable, PartitionFetcher.Listener {
   }
 
   PartitionFetcher createFetcher(int partition, SegmentSink sink) {
-    return new PartitionFetcher(partition, locations, pool, keys, sink, this);
+    return new PartitionFetcher(
+        partition, locations, pool, keys, sink, this, MIN_GATEWAY_SOURCE_COUNT);
   }
 
   /** Runs a reducer in the background, and returns its rows. */
@@ -163,6 +174,7 @@ final class ShuffleHarness implements AutoCloseable, PartitionFetcher.Listener {
             MapFingerprint::computeTerm);
     SegmentSink sink =
         (mapIndex, length, input) -> {
+          fetchThreads.add(Thread.currentThread());
           try {
             return task.acceptSegment(mapIndex, length, input);
           } catch (CorruptSegmentException e) {

@@ -27,6 +27,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -91,6 +92,58 @@ final class ShuffleTest {
       harness.runMap(server, 0, 1, "key\tnew");
       harness.publishLocation(server.source(), 0, 1);
       assertThat(rows.get()).isEqualTo("key\tnew\n");
+    }
+  }
+
+  @Test
+  void gatewaysServeEveryPartitionFromTheBlockThatTheyPulled() throws Exception {
+    try (var harness = new ShuffleHarness(directory, 30, 40, true)) {
+      List<String> expectedRows = new ArrayList<>();
+      for (int mapIndex = 0; mapIndex < 30; mapIndex++) {
+        ShuffleHarness.Server server = harness.startServer("worker" + mapIndex);
+        List<String> rows = new ArrayList<>();
+        for (int key = 0; key < 100; key++) {
+          rows.add(key + "\t" + mapIndex);
+        }
+        expectedRows.addAll(rows);
+        harness.runMap(server, mapIndex, 0, String.join("\n", rows));
+        harness.publishLocation(server.source(), mapIndex, 0);
+      }
+      List<String> rows = new ArrayList<>();
+      for (int partition = 0; partition < 40; partition++) {
+        rows.addAll(harness.startReduce(partition).get().lines().toList());
+      }
+      assertThat(rows.stream().sorted().toList())
+          .isEqualTo(expectedRows.stream().sorted().toList());
+      assertThat(harness.rejectedSegmentCount).hasValue(0);
+      assertThat(harness.fetchThreads)
+          .as("one thread for each request")
+          .hasSizeLessThan(30 * 40 / 2);
+    }
+  }
+
+  @Test
+  void gatewayFailuresFallBackToDirectFetchesThatBlameOnlyTheFaultySources() throws Exception {
+    try (var harness = new ShuffleHarness(directory, 30, 1, false)) {
+      List<ShuffleHarness.Server> servers = new ArrayList<>();
+      for (int mapIndex = 0; mapIndex < 30; mapIndex++) {
+        servers.add(harness.startServer((mapIndex < 10 ? "stopped" : "healthy") + mapIndex));
+        harness.runMap(servers.getLast(), mapIndex, 0, "key\t" + mapIndex);
+        harness.publishLocation(servers.getLast().source(), mapIndex, 0);
+      }
+      IntStream.range(0, 10).forEach(harness::stopServer);
+      CompletableFuture<String> rows = harness.startReduce(0);
+      for (int mapIndex = 0; mapIndex < 10; mapIndex++) {
+        String prefix = "stopped" + mapIndex;
+        Fixtures.waitUntil(
+            () -> harness.failures.stream().anyMatch(text -> text.startsWith(prefix)));
+        harness.runMap(servers.getLast(), mapIndex, 1, "key\t" + mapIndex);
+        harness.publishLocation(servers.getLast().source(), mapIndex, 1);
+      }
+      assertThat(rows.get().lines())
+          .containsExactlyElementsOf(IntStream.range(0, 30).mapToObj(i -> "key\t" + i).toList());
+      assertThat(harness.failures)
+          .noneMatch(text -> text.startsWith("healthy") && text.contains("Exception"));
     }
   }
 

@@ -2,14 +2,11 @@ package dev.millrace.worker.shuffle.client;
 
 import dev.millrace.protocol.message.ShuffleSource;
 import dev.millrace.protocol.transport.Closeables;
-import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
-import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 
 /** An executor's idle shuffle connections: at most one for each source. Thread-safe. */
@@ -23,19 +20,6 @@ public final class ConnectionPool implements AutoCloseable {
 
   public ConnectionPool(int capacity) {
     this.capacity = capacity;
-  }
-
-  /** Connects with the fewest packets. A {@code timeoutMillis} of 0 means no timeout. */
-  static void connectSocket(Socket socket, ShuffleSource source, int timeoutMillis)
-      throws IOException {
-    socket.setTcpNoDelay(true);
-    // Closing with a reset leaves no TIME_WAIT entry, of which a job would create millions.
-    socket.setSoLinger(true, 0);
-    if (socket.supportedOptions().contains(ExtendedSocketOptions.TCP_QUICKACK)) {
-      // The request then carries the handshake's last acknowledgement.
-      socket.setOption(ExtendedSocketOptions.TCP_QUICKACK, false);
-    }
-    socket.connect(new InetSocketAddress(source.getHost(), source.getPort()), timeoutMillis);
   }
 
   synchronized @Nullable Socket takeConnection(ShuffleSource source) {

@@ -5,14 +5,12 @@ import dev.millrace.engine.segment.SegmentSink;
 import dev.millrace.protocol.message.FetchRequest;
 import dev.millrace.protocol.message.MapAttemptList;
 import dev.millrace.protocol.message.ShuffleSource;
+import dev.millrace.protocol.message.SignedRequest;
 import dev.millrace.protocol.transport.Closeables;
-import dev.millrace.protocol.transport.Frames;
 import dev.millrace.worker.shuffle.ShuffleKeys;
-import java.io.ByteArrayOutputStream;
+import dev.millrace.worker.shuffle.ShuffleSockets;
 import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
-import java.net.ProtocolException;
 import java.net.Proxy;
 import java.net.Socket;
 import java.net.SocketException;
@@ -45,12 +43,11 @@ final class Fetch {
 
   /** Passes each requested segment to {@code sink}, and throws unless it accepted all of them. */
   void run(ConnectionPool pool, ShuffleKeys keys, SegmentSink sink) throws IOException {
-    ByteArrayOutputStream frame = new ByteArrayOutputStream();
-    Frames.writeFrame(new DataOutputStream(frame), keys.signRequest(request));
+    SignedRequest signed = keys.signRequest(request);
     Socket pooled = pool.takeConnection(source);
     if (pooled != null) {
       try {
-        exchangeMessages(pooled, frame, pool, sink);
+        exchangeMessages(pooled, signed, pool, sink);
         return;
       } catch (IOException e) {
         if (getReceivedBytes() > 0) {
@@ -59,7 +56,7 @@ final class Fetch {
         // The source may have closed the idle connection, so only a new one can show a fault.
       }
     }
-    exchangeMessages(new Socket(Proxy.NO_PROXY), frame, pool, sink);
+    exchangeMessages(new Socket(Proxy.NO_PROXY), signed, pool, sink);
   }
 
   /** Makes {@link #run} fail promptly. */
@@ -72,6 +69,10 @@ final class Fetch {
 
   synchronized boolean isAborted() {
     return aborted;
+  }
+
+  boolean usesGateway() {
+    return request.getSiblingsCount() > 0;
   }
 
   MapAttemptList getMaps() {
@@ -108,14 +109,14 @@ final class Fetch {
   }
 
   private void exchangeMessages(
-      Socket connection, ByteArrayOutputStream frame, ConnectionPool pool, SegmentSink sink)
+      Socket connection, SignedRequest signed, ConnectionPool pool, SegmentSink sink)
       throws IOException {
     try {
       setSocket(connection);
       if (!connection.isConnected()) {
-        ConnectionPool.connectSocket(connection, source, 0);
+        ShuffleSockets.connectSocket(connection, source.getHost(), source.getPort(), 0);
       }
-      frame.writeTo(connection.getOutputStream());
+      ShuffleSockets.sendRequest(connection, signed);
       ResponseStream stream = new ResponseStream(connection.getInputStream(), bufferBytes);
       response = stream;
       readResponse(stream, sink);
@@ -136,13 +137,8 @@ final class Fetch {
 
   private void readResponse(ResponseStream stream, SegmentSink sink) throws IOException {
     DataInputStream input = new DataInputStream(stream);
-    String refusal = input.readUTF();
+    ShuffleSockets.readHeader(input);
     latencyMillis = getElapsedMillis();
-    if (!refusal.isEmpty()) {
-      throw new ProtocolException(
-          "the source refused the request: "
-              + refusal.substring(0, Math.min(200, refusal.length())));
-    }
     int mapCount = maps.getMapIndexesCount();
     int count = 0;
     for (int i = 0; i < mapCount; i++) {

@@ -2,10 +2,13 @@ package dev.millrace.worker.shuffle.client;
 
 import dev.millrace.protocol.message.FetchRequest;
 import dev.millrace.protocol.message.MapAttemptList;
+import dev.millrace.protocol.message.ShuffleSource;
+import dev.millrace.protocol.message.Sibling;
 import dev.millrace.worker.shuffle.ShuffleLimits;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +21,7 @@ final class FetchPlan {
 
   private final LocationTable locations;
   private final FetchRequest requestTemplate;
+  private final GatewayRouter router;
   private final List<SourceState> sourcesById = new ArrayList<>();
   private final List<SourceState> readySources = new ArrayList<>();
   private final boolean[] isFetched;
@@ -27,7 +31,8 @@ final class FetchPlan {
   private long fetchedBytes;
 
   /** Creates a plan whose requests are copies of {@code requestTemplate} with maps added. */
-  FetchPlan(LocationTable locations, FetchRequest requestTemplate) {
+  FetchPlan(LocationTable locations, FetchRequest requestTemplate, GatewayRouter router) {
+    this.router = router;
     this.locations = locations;
     this.requestTemplate = requestTemplate;
     isFetched = new boolean[locations.getMapCount()];
@@ -66,13 +71,13 @@ final class FetchPlan {
   }
 
   /** Returns a random ready source, so that reducers do not all start with the same one. */
-  @Nullable SourceState takeReadySource() {
+  @Nullable SourceState takeReadySource(long tick) {
     while (!readySources.isEmpty()) {
       int lastIndex = readySources.size() - 1;
       Collections.swap(readySources, ThreadLocalRandom.current().nextInt(lastIndex + 1), lastIndex);
       SourceState source = readySources.removeLast();
       source.isQueued = false;
-      if (isWorthRequesting(source)) {
+      if (isReady(source, tick)) {
         return source;
       }
     }
@@ -80,7 +85,40 @@ final class FetchPlan {
   }
 
   /** Returns a request for the maps that are still needed from {@code source}, or null if none. */
-  @Nullable Fetch createFetch(SourceState source) {
+  @Nullable Fetch createFetch(SourceState source, long tick) {
+    GatewayRouter.Route route =
+        fetchedCount == 0 ? null : router.takeRoute(source, getMeanSegmentBytes(), tick);
+    List<SourceState> members = route == null ? List.of(source) : route.members();
+    ShuffleSource server = route == null ? source.source : route.gateway();
+    FetchRequest.Builder request =
+        requestTemplate.toBuilder()
+            .setSourceWorkerId(server.getWorkerId())
+            .setVerify(source.needsVerification);
+    MapAttemptList.Builder maps = MapAttemptList.newBuilder();
+    for (SourceState member : members) {
+      int mapCount = takePendingMaps(member, maps);
+      if (route != null) {
+        request.addSiblings(
+            Sibling.newBuilder()
+                .setWorkerId(member.source.getWorkerId())
+                .setPort(member.source.getPort())
+                .setMapCount(mapCount));
+      }
+    }
+    if (maps.getMapIndexesCount() == 0) {
+      return null;
+    }
+    Fetch fetch =
+        new Fetch(server, request, maps.build(), maps.getMapIndexesCount() * getMeanSegmentBytes());
+    members.forEach(member -> member.fetch = fetch);
+    source.fetchMembers = members;
+    source.observedBytes = 0;
+    source.silentTicks = 0;
+    return fetch;
+  }
+
+  /** Moves the maps that are still needed from {@code source} to {@code maps}, and counts them. */
+  private int takePendingMaps(SourceState source, MapAttemptList.Builder maps) {
     int[] mapIndexes =
         new int[Math.min(source.pendingMaps.size(), ShuffleLimits.MAX_MAPS_PER_REQUEST)];
     int count = 0;
@@ -93,31 +131,23 @@ final class FetchPlan {
         mapIndexes[count++] = mapIndex;
       }
     }
-    if (count == 0) {
-      return null;
-    }
-    FetchRequest.Builder request =
-        requestTemplate.toBuilder()
-            .setSourceWorkerId(source.source.getWorkerId())
-            .setVerify(source.needsVerification);
-    MapAttemptList.Builder maps = MapAttemptList.newBuilder();
     for (int i = count - 1; i >= 0; i--) {
       maps.addMapIndexes(mapIndexes[i])
           .addAttemptEpochs(locations.getAttemptEpoch(mapIndexes[i]))
           .addAttemptNumbers(locations.getAttemptNumber(mapIndexes[i]));
     }
-    source.fetch = new Fetch(source.source, request, maps.build(), count * getMeanSegmentBytes());
-    source.observedBytes = 0;
-    source.silentTicks = 0;
-    return source.fetch;
+    return count;
   }
 
   /** Records what {@code fetch} delivered, and queues its other maps at their current sources. */
-  void finishFetch(SourceState source, Fetch fetch, long tick) {
-    source.fetch = null;
+  void finishFetch(SourceState source, Fetch fetch, boolean hasFailed, long tick) {
+    source.fetchMembers.forEach(member -> member.fetch = null);
     MapAttemptList maps = fetch.getMaps();
     for (int i = 0; i < maps.getMapIndexesCount(); i++) {
       int mapIndex = maps.getMapIndexes(i);
+      if (!fetch.isAccepted(i) && hasFailed) {
+        Objects.requireNonNull(requestedSources[mapIndex]).needsDirectFetch = true;
+      }
       requestedSources[mapIndex] = null;
       isFetched[mapIndex] = fetch.isAccepted(i);
       queueMap(mapIndex);
@@ -127,7 +157,7 @@ final class FetchPlan {
     if (fetch.getAcceptedCount() < maps.getMapIndexesCount()) {
       findReadySources(tick);
     } else {
-      queueSourceIfReady(source, tick);
+      source.fetchMembers.forEach(member -> queueSourceIfReady(member, tick));
     }
   }
 
@@ -139,6 +169,7 @@ final class FetchPlan {
     }
     for (int id = sourcesById.size(); id <= sourceId; id++) {
       sourcesById.add(new SourceState(id, locations.getSource(id)));
+      router.addSource(sourcesById.getLast());
     }
     SourceState source = sourcesById.get(sourceId);
     source.pendingMaps.add(mapIndex);
@@ -146,13 +177,17 @@ final class FetchPlan {
   }
 
   private void queueSourceIfReady(SourceState source, long tick) {
-    if (!source.isQueued
-        && source.fetch == null
-        && tick >= source.retryTick
-        && isWorthRequesting(source)) {
+    if (!source.isQueued && isReady(source, tick)) {
       source.isQueued = true;
       readySources.add(source);
     }
+  }
+
+  private boolean isReady(SourceState source, long tick) {
+    return source.fetch == null
+        && tick >= source.retryTick
+        && (tick >= source.revisitTick || source.needsDirectFetch || locations.isComplete())
+        && isWorthRequesting(source);
   }
 
   /** The first requests are never deferred, because they show how large segments are. */

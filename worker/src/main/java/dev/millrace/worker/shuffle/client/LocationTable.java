@@ -23,6 +23,7 @@ public final class LocationTable {
   private final int[] attemptEpochs;
   private final int[] attemptNumbers;
   private final IntList changedMaps = new IntList();
+  private final IntList mapCountsBySource = new IntList();
   private IntList listedSourceIds = new IntList();
   private int listedEntryCount;
   private int locatedMapCount;
@@ -48,14 +49,13 @@ public final class LocationTable {
         i++) {
       int mapIndex = delta.getMapIndexes(i);
       int sourceIndex = delta.getSourceIndexes(i);
-      locatedMapCount += (sourceIndex < 0 ? 0 : 1) - (sourceIds[mapIndex] == NO_SOURCE ? 0 : 1);
-      sourceIds[mapIndex] = sourceIndex < 0 ? NO_SOURCE : listedSourceIds.get(sourceIndex);
+      setSource(mapIndex, sourceIndex < 0 ? NO_SOURCE : listedSourceIds.get(sourceIndex));
       attemptEpochs[mapIndex] = delta.getAttemptEpochs(i);
       attemptNumbers[mapIndex] = delta.getAttemptNumbers(i);
       changedMaps.add(mapIndex);
       listedEntryCount++;
     }
-    fetchEagerly |= delta.getFetchEagerly() || locatedMapCount == sourceIds.length;
+    fetchEagerly |= delta.getFetchEagerly() || isComplete();
     if (changeListener != null) {
       changeListener.run();
     }
@@ -63,10 +63,11 @@ public final class LocationTable {
 
   /** Forgets every location, because a new connection to a coordinator starts a new list. */
   public synchronized void resetList() {
-    Arrays.fill(sourceIds, NO_SOURCE);
+    for (int mapIndex = 0; mapIndex < sourceIds.length; mapIndex++) {
+      setSource(mapIndex, NO_SOURCE);
+    }
     listedSourceIds = new IntList();
     listedEntryCount = 0;
-    locatedMapCount = 0;
   }
 
   void setChangeListener(@Nullable Runnable listener) {
@@ -102,7 +103,29 @@ public final class LocationTable {
     return attemptNumbers[mapIndex];
   }
 
+  boolean isComplete() {
+    return locatedMapCount == sourceIds.length;
+  }
+
+  boolean hasOutputs(int sourceId) {
+    return mapCountsBySource.get(sourceId) > 0;
+  }
+
+  private void setSource(int mapIndex, int sourceId) {
+    addToMapCount(sourceIds[mapIndex], -1);
+    addToMapCount(sourceId, 1);
+    sourceIds[mapIndex] = sourceId;
+  }
+
+  private void addToMapCount(int sourceId, int amount) {
+    if (sourceId != NO_SOURCE) {
+      mapCountsBySource.set(sourceId, mapCountsBySource.get(sourceId) + amount);
+      locatedMapCount += amount;
+    }
+  }
+
   private int assignSourceId(ShuffleSource source) {
+    mapCountsBySource.add(0);
     sourcesById.add(source);
     return sourcesById.size() - 1;
   }

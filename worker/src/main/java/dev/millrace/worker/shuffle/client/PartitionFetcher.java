@@ -58,7 +58,8 @@ public final class PartitionFetcher implements AutoCloseable {
       ConnectionPool pool,
       ShuffleKeys keys,
       SegmentSink sink,
-      Listener listener) {
+      Listener listener,
+      int minGatewaySourceCount) {
     this.locations = locations;
     this.pool = pool;
     this.keys = keys;
@@ -70,7 +71,8 @@ public final class PartitionFetcher implements AutoCloseable {
             FetchRequest.newBuilder()
                 .setPartition(partition)
                 .setEncrypted(keys.isEncrypted())
-                .build());
+                .build(),
+            new GatewayRouter(locations, partition, minGatewaySourceCount));
   }
 
   /** Starts fetching in the background. A location table serves one fetcher at a time. */
@@ -92,7 +94,9 @@ public final class PartitionFetcher implements AutoCloseable {
       for (Map.Entry<SourceState, Fetch> entry : fetches.entrySet()) {
         Fetch fetch = entry.getValue();
         fetchedCount += fetch.getAcceptedCount();
-        if (progress.getSourceWaitsCount() < MAX_REPORTED_WAITS && fetch.isWaitingForSource()) {
+        if (progress.getSourceWaitsCount() < MAX_REPORTED_WAITS
+            && !fetch.usesGateway()
+            && fetch.isWaitingForSource()) {
           progress.addSourceWaits(
               SourceWait.newBuilder()
                   .setWorkerId(entry.getKey().source.getWorkerId())
@@ -130,11 +134,11 @@ public final class PartitionFetcher implements AutoCloseable {
     int concurrency =
         (isSmall ? SMALL_REQUEST_CONCURRENCY : LARGE_REQUEST_CONCURRENCY) + stalledCount;
     while (!closed && fetches.size() < Math.min(concurrency, MAX_CONCURRENCY)) {
-      SourceState source = plan.takeReadySource();
+      SourceState source = plan.takeReadySource(tick);
       if (source == null) {
         return;
       }
-      Fetch fetch = plan.createFetch(source);
+      Fetch fetch = plan.createFetch(source, tick);
       if (fetch != null) {
         fetches.put(source, fetch);
         Thread.startVirtualThread(() -> runFetch(source, fetch));
@@ -154,6 +158,8 @@ public final class PartitionFetcher implements AutoCloseable {
     }
     synchronized (locations) {
       fetches.remove(source);
+      boolean hasFailed = !fetch.isAborted() || source.isStalled; // Otherwise its maps have moved.
+
       if (source.isStalled) {
         source.isStalled = false;
         stalledCount--;
@@ -162,10 +168,10 @@ public final class PartitionFetcher implements AutoCloseable {
         silencePolicy.recordLatency(fetch.getLatencyMillis());
         source.failureCount = 0;
         source.needsVerification = false;
-      } else if (!fetch.isAborted()) {
+      } else if (!fetch.isAborted() && !fetch.usesGateway()) {
         recordFailure(source, failure);
       }
-      plan.finishFetch(source, fetch, tick);
+      plan.finishFetch(source, fetch, failure != null && hasFailed, tick);
       startFetches();
     }
   }
@@ -225,6 +231,14 @@ public final class PartitionFetcher implements AutoCloseable {
   }
 
   private void handleSilence(SourceState source, Fetch fetch) {
+    if (fetch.usesGateway()) {
+      // Any worker of the host may be the cause, so only the direct requests that follow assign
+      // blame.
+      if (source.silentTicks >= silencePolicy.getGatewayTicks(stalledCount)) {
+        fetch.abort();
+      }
+      return;
+    }
     if (source.silentTicks >= silencePolicy.getReportTicks()
         || (source.isStalled && source.nextReportTick > 0 && source.failureCount > 0)) {
       reportSource(

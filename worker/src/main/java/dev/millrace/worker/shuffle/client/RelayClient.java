@@ -10,9 +10,8 @@ import dev.millrace.protocol.transport.Closeables;
 import dev.millrace.protocol.transport.Frames;
 import dev.millrace.worker.shuffle.RelayCipher;
 import dev.millrace.worker.shuffle.ShuffleKeys;
-import java.io.BufferedOutputStream;
+import dev.millrace.worker.shuffle.ShuffleSockets;
 import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.ProtocolException;
 import java.net.Proxy;
@@ -40,22 +39,18 @@ public final class RelayClient implements AutoCloseable {
     if (!socket.isConnected()) {
 
       socket.setSoTimeout(timeoutMillis);
-      ConnectionPool.connectSocket(socket, peer, timeoutMillis);
+      ShuffleSockets.connectSocket(socket, peer.getHost(), peer.getPort(), timeoutMillis);
     }
     byte[] sealed = cipher.encryptMessage(request, new byte[0]);
-    DataOutputStream output =
-        new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
-    Frames.writeFrame(
-        output,
+    ShuffleSockets.sendRequest(
+        socket,
         SignedRequest.newBuilder()
             .setJob(job)
             .setRelayRequest(ByteString.copyFrom(sealed))
             .build());
-    output.flush();
+
     DataInputStream input = new DataInputStream(socket.getInputStream());
-    if (!input.readUTF().isEmpty()) {
-      throw new ProtocolException("the peer refused the request");
-    }
+    ShuffleSockets.readHeader(input);
     long length = input.readLong();
     if (length < 0 || length > Frames.MAX_FRAME_BYTES) {
       throw new ProtocolException("a relayed message has the length " + length);

@@ -1,6 +1,7 @@
 package dev.millrace.worker.shuffle.client;
 
 import dev.millrace.protocol.message.ShuffleSource;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,10 +15,15 @@ final class SourceState {
   /** Maps that were located here. Some may since have been fetched or moved. */
   final IntList pendingMaps = new IntList();
 
+  /** The sources that the request started for this source covers: several through a gateway. */
+  List<SourceState> fetchMembers = List.of();
+
   @Nullable Fetch fetch;
   boolean isQueued;
   boolean isStalled;
   boolean needsVerification;
+  boolean needsDirectFetch;
+  long revisitTick;
   int failureCount;
   long retryTick;
   long nextReportTick;

@@ -5,11 +5,9 @@ import dev.millrace.engine.segment.SegmentEncoding;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.FetchRequest;
-import dev.millrace.protocol.message.MapAttemptList;
 import dev.millrace.protocol.message.OutputLost;
 import dev.millrace.worker.shuffle.ShuffleKeys;
 import java.io.IOException;
-import java.net.ProtocolException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,26 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The map outputs of one job that this worker serves. Thread-safe. */
 public final class JobOutputs {
-  private record OutputKey(int mapIndex, int epoch, int number) {
-    static OutputKey of(AttemptId attempt) {
-      return new OutputKey(attempt.getTaskIndex(), attempt.getEpoch(), attempt.getNumber());
-    }
-
-    // The generated methods use method handles, which only the optimizing compiler inlines.
-    @Override
-    public int hashCode() {
-      return mapIndex;
-    }
-
-    @Override
-    public boolean equals(Object other) {
-      return other instanceof OutputKey key
-          && mapIndex == key.mapIndex
-          && epoch == key.epoch
-          && number == key.number;
-    }
-  }
-
   /** Writes the segments of one or more consecutive maps of a request. */
   private interface ResponseStep {
     void writeSegments(int partition, ResponseWriter response) throws IOException;
@@ -94,6 +72,10 @@ public final class JobOutputs {
     outputs.values().forEach(output -> removeOutput(output.getAttempt()));
   }
 
+  DefineJob getDefinition() {
+    return definition;
+  }
+
   ShuffleKeys getKeys() {
     return keys;
   }
@@ -101,8 +83,11 @@ public final class JobOutputs {
   /** Returns why an authenticated {@code request} cannot be served, if it cannot. */
   Optional<String> findRefusal(FetchRequest request) {
 
-    if (request.getPartition() < 0 || request.getPartition() >= definition.getReducerCount()) {
-      return Optional.of("the job has no partition " + request.getPartition());
+    long lastPartition =
+        Integer.toUnsignedLong(request.getPartition())
+            + Integer.toUnsignedLong(request.getExtraPartitionCount());
+    if (lastPartition >= definition.getReducerCount()) {
+      return Optional.of("the job has no partition " + lastPartition);
     }
     if (request.getEncrypted() != keys.isEncrypted()) {
       return Optional.of("only one of the two workers listens on loopback; correct its bind-host");
@@ -111,15 +96,18 @@ public final class JobOutputs {
   }
 
   void writeSegments(FetchRequest request, ResponseWriter response) throws IOException {
-    if (request.getVerify()) {
-      for (OutputKey key : parseMaps(request)) {
-        writeSegment(key, request.getPartition(), keys.getEncoding(), response);
+    if (request.getVerify() || request.getExtraPartitionCount() > 0) {
+      SegmentEncoding verifiedEncoding = request.getVerify() ? keys.getEncoding() : null;
+      for (OutputKey key : OutputKey.parseList(request.getMaps())) {
+        for (int i = 0; i <= request.getExtraPartitionCount(); i++) {
+          writeSegment(key, request.getPartition() + i, verifiedEncoding, response);
+        }
       }
       return;
     }
     ResponsePlan plan = latestPlan;
     if (!plan.maps().equals(request.getMaps())) {
-      plan = new ResponsePlan(request.getMaps(), planSteps(parseMaps(request)));
+      plan = new ResponsePlan(request.getMaps(), planSteps(OutputKey.parseList(request.getMaps())));
       latestPlan = plan;
     }
     for (ResponseStep step : plan.steps()) {
@@ -149,21 +137,6 @@ public final class JobOutputs {
       }
     }
     return steps;
-  }
-
-  private static List<OutputKey> parseMaps(FetchRequest request) throws IOException {
-    MapAttemptList list = MapAttemptList.parseFrom(request.getMaps());
-    int mapCount = list.getMapIndexesCount();
-    if (list.getAttemptEpochsCount() != mapCount || list.getAttemptNumbersCount() != mapCount) {
-      throw new ProtocolException("the columns of a MapAttemptList differ in length");
-    }
-    List<OutputKey> maps = new ArrayList<>(mapCount);
-    for (int i = 0; i < mapCount; i++) {
-      maps.add(
-          new OutputKey(
-              list.getMapIndexes(i), list.getAttemptEpochs(i), list.getAttemptNumbers(i)));
-    }
-    return maps;
   }
 
   private void writeSegment(

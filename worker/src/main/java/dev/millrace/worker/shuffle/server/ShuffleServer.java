@@ -63,18 +63,22 @@ public final class ShuffleServer implements AutoCloseable {
   private final ServerSocketChannel serverChannel;
   private final String workerId;
   private final ReadAheadBudget budget;
+  private final HostGateway gateway;
   private final Map<JobKey, JobOutputs> jobs = new ConcurrentHashMap<>();
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
   private final Queue<byte[]> freeBuffers = new ArrayBlockingQueue<>(32);
 
-  private ShuffleServer(ServerSocketChannel serverChannel, String workerId, long cacheBytes) {
+  private ShuffleServer(
+      ServerSocketChannel serverChannel, String workerId, String advertisedHost, long cacheBytes) {
+    gateway = new HostGateway(advertisedHost);
     this.serverChannel = serverChannel;
     this.workerId = workerId;
     budget = new ReadAheadBudget(cacheBytes);
   }
 
   /** Binds {@code address}. The server keeps at most {@code cacheBytes} of segments in memory. */
-  public static ShuffleServer bind(HostPort address, String workerId, long cacheBytes)
+  public static ShuffleServer bind(
+      HostPort address, String workerId, String advertisedHost, long cacheBytes)
       throws IOException {
     ServerSocketChannel channel = ServerSocketChannel.open();
     try {
@@ -88,7 +92,7 @@ public final class ShuffleServer implements AutoCloseable {
       Closeables.closeQuietly(channel);
       throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);
     }
-    return new ShuffleServer(channel, workerId, cacheBytes);
+    return new ShuffleServer(channel, workerId, advertisedHost, cacheBytes);
   }
 
   /** Call once recovered outputs have been added: a request for any other reports it as lost. */
@@ -112,6 +116,7 @@ public final class ShuffleServer implements AutoCloseable {
     JobOutputs outputs = jobs.remove(job);
     if (outputs != null) {
       outputs.removeAllOutputs();
+      gateway.removeJob(job);
     }
   }
 
@@ -206,7 +211,9 @@ public final class ShuffleServer implements AutoCloseable {
             ? job.findRefusal(request)
             : Optional.of("another worker now listens at this address");
     response.writeHeader(refusal.orElse(""));
-    if (refusal.isEmpty()) {
+    if (refusal.isEmpty() && request.getSiblingsCount() > 0) {
+      gateway.writeSegments(job, request, response);
+    } else if (refusal.isEmpty()) {
       job.writeSegments(request, response);
     }
     return refusal.isEmpty();
