@@ -2,7 +2,10 @@ package dev.millrace.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.systemtests.client.ClusterClient;
+import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -10,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
-/** A short run of {@code check-promises local} on each storage. */
+/** Short runs of {@code check-promises}. */
 @Execution(ExecutionMode.CONCURRENT)
 class RandomFaultsIT {
   @ParameterizedTest
@@ -28,5 +31,23 @@ class RandomFaultsIT {
                 "--dir=" + directory);
 
     assertThat(exitCode).as("see the test's output and %s", directory).isZero();
+  }
+
+  @Test
+  void checksAnExistingCluster(@TempDir Path directory) throws IOException {
+    ClusterClient client = SharedCluster.getClient();
+
+    int exitCode =
+        new CommandLine(new RemoteCommand())
+            .execute(
+                "--jobs=2",
+                "--templates=1",
+                "--cluster=" + client.getUrls().getFirst(),
+                "--token-file=" + client.getTokenFile(),
+                "--base-uri=file://" + directory,
+                "--probe-host=127.0.0.1",
+                "--dir=" + directory);
+
+    assertThat(exitCode).isZero();
   }
 }

@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.EnumSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -20,16 +21,19 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.RawLocalFileSystem;
+import org.apache.hadoop.fs.permission.FsPermission;
 
 /**
  * A {@code file:} or {@code hdfs:} directory, accessed with Hadoop's client as a downstream
  * consumer would access it, and not with the product's storage code. Paths are relative to it.
  */
 public final class SharedStorage implements AutoCloseable {
+  private static final int WRITE_BUFFER_BYTES = 64 << 10;
   private static final Pattern ATTEMPT_STAMP = Pattern.compile("<(\\d+):([^>\n]*)>");
 
   /** The attributes that change when a file is rewritten. */
@@ -52,8 +56,17 @@ public final class SharedStorage implements AutoCloseable {
     return baseUri + "/" + path;
   }
 
+  /** Creates a file whose HDFS blocks are synced as they are closed, so it survives power loss. */
   OutputStream createFile(String path) throws IOException {
-    return fileSystem.create(new Path(resolveUri(path)), false);
+    Path file = new Path(resolveUri(path));
+    return fileSystem.create(
+        file,
+        FsPermission.createImmutable((short) 0644),
+        EnumSet.of(CreateFlag.CREATE, CreateFlag.SYNC_BLOCK),
+        WRITE_BUFFER_BYTES,
+        fileSystem.getDefaultReplication(file),
+        fileSystem.getDefaultBlockSize(file),
+        null);
   }
 
   /** Returns the directory's entries, or nothing if it does not exist. */
