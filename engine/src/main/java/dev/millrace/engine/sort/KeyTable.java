@@ -7,6 +7,9 @@ import java.util.Arrays;
  * An open-addressing index from keys to their entries. It may forget any key, because the sort
  * brings entries with equal keys together anyway; it only saves memory and sorting. No input can
  * therefore make a look-up slow.
+ *
+ * <p>It must never return an entry other than the key's latest, because a value added to an older
+ * entry would be sorted before values that were emitted earlier.
  */
 final class KeyTable {
   private static final int MIN_SLOT_COUNT = 16;
@@ -115,12 +118,13 @@ final class KeyTable {
     long[] grown = new long[2 * slots.length];
     int mask = grown.length - 1;
     for (long slot : slots) {
-      if (slot != 0) {
-        int index = (int) (slot >>> 32) & mask;
-        while (grown[index] != 0) {
-          index = (index + 1) & mask;
+      // A key beyond the probe limit is dropped. Kept, it would be missed and then added again.
+      for (int probe = 0; slot != 0 && probe < MAX_PROBE_COUNT; probe++) {
+        int index = ((int) (slot >>> 32) + probe) & mask;
+        if (grown[index] == 0) {
+          grown[index] = slot;
+          break;
         }
-        grown[index] = slot;
       }
     }
     slots = grown;

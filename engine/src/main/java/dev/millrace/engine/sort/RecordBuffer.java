@@ -18,11 +18,13 @@ final class RecordBuffer {
   private static final int BUDGET_BYTES_PER_VALUE = 128;
 
   // If a sample of look-ups has too few hits, the table is bypassed for a while. With uniform keys
-  // that happens from about a million distinct ones, which a buffer could not hold anyway.
-  private static final int SAMPLE_RECORD_COUNT = 32 << 10;
-  private static final int MIN_SAMPLE_HIT_COUNT = SAMPLE_RECORD_COUNT / 64;
-  private static final int BYPASS_RECORD_COUNT = 15 * SAMPLE_RECORD_COUNT;
+  // that happens from about as many distinct ones as the buffer has entries.
+  private static final int ENTRIES_PER_SAMPLED_RECORD = 32;
+  private static final int MAX_SAMPLE_SIZE = 32 << 10;
+  private static final int MAX_RECORDS_PER_HIT = 64;
+  private static final int BYPASSED_SAMPLE_COUNT = 15;
 
+  private final int sampleSize;
   private final int[] hashes = new int[CHUNK_RECORD_COUNT];
   private final KeyEntries entries;
   private final KeyTable table;
@@ -35,6 +37,7 @@ final class RecordBuffer {
 
   RecordBuffer(TaskMemory memory) {
     int maxEntryCount = (int) (memory.getBudgetBytes() / BUDGET_BYTES_PER_ENTRY);
+    sampleSize = Math.min(MAX_SAMPLE_SIZE, maxEntryCount / ENTRIES_PER_SAMPLED_RECORD);
     entries = new KeyEntries(memory, maxEntryCount);
     table = new KeyTable(entries, maxEntryCount);
     sorter = new KeySorter(entries);
@@ -131,8 +134,12 @@ final class RecordBuffer {
   private void updateSample(int recordCount, int missCount) {
     sampledRecordCount += recordCount;
     sampledHitCount += recordCount - missCount;
-    if (sampledRecordCount >= SAMPLE_RECORD_COUNT) {
-      remainingBypassCount = sampledHitCount < MIN_SAMPLE_HIT_COUNT ? BYPASS_RECORD_COUNT : 0;
+    if (sampledRecordCount >= sampleSize) {
+      if (sampledHitCount * MAX_RECORDS_PER_HIT < sampledRecordCount) {
+        remainingBypassCount = BYPASSED_SAMPLE_COUNT * sampleSize;
+        // Bypassed records get newer entries than those in the table.
+        table.clear();
+      }
       sampledRecordCount = 0;
       sampledHitCount = 0;
     }

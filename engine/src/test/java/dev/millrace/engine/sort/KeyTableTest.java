@@ -6,6 +6,7 @@ import dev.millrace.engine.memory.ByteArrays;
 import dev.millrace.engine.memory.TaskMemory;
 import dev.millrace.engine.program.PartitionHash;
 import java.util.HashSet;
+import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +25,29 @@ class KeyTableTest {
     }
     // Uniform hashing gives 941 on average.
     assertThat(slotIndexes).hasSizeGreaterThan(900);
+  }
+
+  @Test
+  void findsOnlyTheLatestEntryOfAKeyWhenHashesCluster() {
+    var random = new Random(1);
+    byte[] key = new byte[Long.BYTES + TaskMemory.PADDING_BYTES];
+    for (int trial = 0; trial < 300; trial++) {
+      var entries = new KeyEntries(new TaskMemory(1 << 20), 2000);
+      var table = new KeyTable(entries, 2000);
+      int[] hashes = random.ints(100, -20, 20).toArray();
+      int[] latestAddresses = new int[hashes.length];
+      for (int step = 0; step < 2000; step++) {
+        int number = random.nextInt(hashes.length);
+        ByteArrays.setLong(key, 0, number);
+        int address = table.findEntry(hashes[number], key, 0, Long.BYTES);
+        if (address == PageArena.NO_ADDRESS) {
+          latestAddresses[number] = entries.addEntry(0, key, 0, Long.BYTES, 0);
+          table.putEntry(hashes[number], latestAddresses[number]);
+        } else {
+          assertThat(address).isEqualTo(latestAddresses[number]);
+        }
+      }
+    }
   }
 
   @Test

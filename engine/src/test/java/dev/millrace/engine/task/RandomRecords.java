@@ -18,13 +18,19 @@ final class RandomRecords {
   private final int maxValueLength;
   private final int sumWidth;
 
+  /** Whether keys repeat as late as possible, so that the key table is bypassed at times. */
+  private final boolean isCyclic;
+
+  private int createdCount;
+
   RandomRecords(Random random, int sumWidth) {
     this.random = random;
     this.sumWidth = sumWidth;
+    isCyclic = random.nextInt(3) == 0;
     alphabet = pickElement(ALPHABETS);
     maxValueLength = pickElement(List.of(0, 3, 20, 70, 300));
     int maxSuffixLength = pickElement(List.of(1, 4, 9, 40, 100));
-    int keyCount = pickElement(List.of(1, 2, 30, 400, 5000));
+    int keyCount = pickElement(List.of(1, 2, 30, 400, 700, 5000));
     String prefix = createText(pickElement(List.of(0, 0, 12, 150)));
     keys.add(prefix);
     while (keys.size() < keyCount) {
@@ -45,7 +51,11 @@ final class RandomRecords {
   }
 
   private Emitted createRecord() {
-    String key = keys.get(random.nextInt(1 + random.nextInt(keys.size())));
+    String key =
+        keys.get(
+            isCyclic
+                ? createdCount++ % keys.size()
+                : random.nextInt(1 + random.nextInt(keys.size())));
     if (random.nextInt(2000) == 0) {
       key += "k".repeat(random.nextInt(3) * 40_000);
     }

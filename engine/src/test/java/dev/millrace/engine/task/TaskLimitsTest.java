@@ -26,6 +26,8 @@ import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TaskLimitsTest {
   @TempDir Path directory;
@@ -42,14 +44,15 @@ class TaskLimitsTest {
     assertThat(summary.heaviestKeyRecords()).isEqualTo(300_000);
   }
 
-  @Test
-  void groupsKeysThatStartToRepeatOnlyLate() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {130_000, 150_000})
+  void groupsKeysThatStartToRepeatOnlyLate(int keyCount) throws IOException {
     var worker = new TaskFixture(directory, 256 << 20);
-    ScriptedProgram program = createNumberingProgram(1, 900_000, 150_000);
+    ScriptedProgram program = createNumberingProgram(1, 900_000, keyCount);
 
     worker.runReduce(program, 0, worker.runMaps(program));
 
-    assertNumbered(program, 900_000, 150_000);
+    assertNumbered(program, 900_000, keyCount);
   }
 
   @Test
