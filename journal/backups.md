@@ -43,6 +43,9 @@ same worker. Avoiding slow workers helps the rollup and hurt the worst seed of t
   compared with cold ones.
 - **A restarted worker is a straggler.** Its first map took over 7.7 s instead of 3, just under the 3x
   threshold for most of that time. In the last wave the threshold is now 2x.
+- **So is its first reducer.** One took over 5 s instead of 0.6 and got its backup after 4.9 s, which made that
+  run 1.27x. Two possible causes were closed together, without a separate measurement: an attempt that no
+  heartbeat names is now judged as starting, and the last tenth of the reducers is also judged by total time.
 - **A worker with a slow CPU also serves slowly.** Waiting until reducers had lost a whole map duration
   added one wave (3.3 s). Its outputs are now recomputed during the last wave.
 

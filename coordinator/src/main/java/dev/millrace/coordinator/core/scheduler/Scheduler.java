@@ -12,6 +12,7 @@ import dev.millrace.coordinator.core.view.AttemptState;
 import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.coordinator.core.view.WorkerView;
 import dev.millrace.protocol.message.AttemptEnded;
+import dev.millrace.protocol.message.AttemptPhase;
 import dev.millrace.protocol.message.AttemptProgress;
 import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.Heartbeat;
@@ -269,10 +270,11 @@ public final class Scheduler {
         speculator.onProgress(attempt, report);
       }
     }
-    // Heartbeats omit queued attempts, which can be stuck behind a slow one.
-    for (int position = worker.slotCount; position < worker.attempts.size(); position++) {
-      if (worker.attempts.get(position).isRunning()) {
-        speculator.onProgress(worker.attempts.get(position), AttemptProgress.getDefaultInstance());
+    // Heartbeats omit attempts that are queued, behind a slow attempt or a starting executor.
+    for (Attempt attempt : worker.attempts) {
+      if (attempt.isRunning()
+          && (attempt.progress == null || attempt.progress.getPhase() == AttemptPhase.STARTING)) {
+        speculator.onProgress(attempt, AttemptProgress.getDefaultInstance());
       }
     }
   }

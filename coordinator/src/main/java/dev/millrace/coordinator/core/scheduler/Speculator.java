@@ -29,6 +29,7 @@ final class Speculator {
   /** A delay below this is scheduling noise, however short the tasks are. */
   private static final long MIN_DELAY_MILLIS = 750;
 
+  private static final double LAST_REDUCERS_FINISHED_FRACTION = 0.9;
   private static final int MIN_BACKUP_BUDGET = 2;
   private static final double BACKUP_SLOT_FRACTION = 0.15;
   private static final int MIN_TOTAL_BACKUPS = 4;
@@ -90,6 +91,10 @@ final class Speculator {
     }
     if (job.hasBackupsEnabled()) {
       judgeAttempt(attempt, meter, nowMillis);
+      if (isLastReducerOverdue(attempt, meter, nowMillis)) {
+        attempt.straggling = true;
+        requestBackup(attempt.task);
+      }
     }
   }
 
@@ -216,6 +221,21 @@ final class Speculator {
       attempt.straggling = true;
       requestBackup(attempt.task);
     }
+  }
+
+  /** Finds a reducer that is too slow overall although none of its steps is slow enough alone. */
+  private static boolean isLastReducerOverdue(
+      Attempt attempt, ProgressMeter meter, long nowMillis) {
+    Stage stage = attempt.task.stage;
+    if (stage.kind != TaskKind.REDUCE
+        || stage.winners.getWinnerCount() < LAST_REDUCERS_FINISHED_FRACTION * stage.tasks.size()) {
+      return false;
+    }
+    double expectedMillis =
+        attempt.job.fetchDurations.estimateMillis(meter.getSizeBytes(), false)
+            + stage.durations.estimateMillis(meter.getSizeBytes(), false);
+    return nowMillis - Math.max(attempt.startMillis, attempt.job.lastOutputMillis)
+        > Math.max(RECOVERED_FACTOR * expectedMillis, expectedMillis + MIN_DELAY_MILLIS);
   }
 
   private void markSlow(Attempt attempt, double slowdown) {
