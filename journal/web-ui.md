@@ -1,0 +1,13 @@
+# The web UI
+
+**Problem.** The job page must stay usable at 22,000 tasks, load nothing from outside, and keep users' text as text.
+
+- Plain ES modules, with no framework, keep Node.js out of the build.
+- The timeline is one canvas. On a real job of 21,993 attempts, fetching took 136 ms, and layout and drawing 56 ms
+  (headless Chromium, loaded machine, one run). One DOM node for each attempt was not tried. Failures, losses and backups
+  are drawn last and at least 2.5 pixels wide, so that one stays visible among thousands.
+- A page waits ten times its last load time before it polls again, between 1 s and 15 s.
+- The content security policy requires Trusted Types and the page defines no policy, so Chromium refuses any assignment
+  to `innerHTML`. Escaping is not left to discipline.
+- The token is sent as a header from local storage. A cookie would need protection against forged requests, and would
+  reach every other port on localhost. The cost is one more sign-in after a failover to another URL.
