@@ -47,7 +47,10 @@ on 31 MB:
 | The same with shared loops | 114, 73, 79 | 21, 20, 29 | 21, 6, 10 |
 
 Speed holds after twenty jobs, but I had expected shared loops to be much slower, and they were not. In that run
-earlier jobs were unloaded, which may have erased their profiles; the benchmark now keeps them loaded.
+earlier jobs were unloaded, which may have erased their profiles; the benchmark now keeps them loaded. With four
+earlier jobs still loaded, a 125 MB file took 68, 51 and 51 ms with copies and 59, 59 and 70 ms with shared loops
+(loaded machine). Copies allocated at most 3 MB against about 80 MB, and cost about 100 ms more CPU while warming up.
+They stay for the allocation, which 16 executors would put on one memory bus; a gain in time has not been shown.
 
 A new job in a warm JVM costs about 60 ms more on the task's thread and 120 to 190 ms of compilation. To avoid that for
 a repeated job, the loader keeps the classes of the last eight jars for which bytecode analysis shows that all static
