@@ -30,3 +30,6 @@ A job needs four sequential log writes: submission, output winners, decision, ou
 3. **A committed reduce was started again** (17 of 266,000). A new leader scheduled while its epoch record
    was not durable, and the outbox released that assignment after a registration had supplied the
    winner. Holding commands back is not enough: the decision itself must wait.
+4. **A map waited forever behind the reducer that needed it** (1 of a million). It had displaced a
+   reducer that was itself only queued at the worker. Each heartbeat now checks for queued maps whose
+   worker has only fetching reducers in its slots, which covers every route to that state.

@@ -45,3 +45,11 @@ With 50 four-slot workers, 99% of the maps (0.2 s each) had finished at 3.2 s, a
 took up to 3.9 s: the scheduler priced a remote read at an idle link's 100 MB/s while the shuffle filled
 that link. It now assumes 30 MB/s, each host takes the map whose other replicas have the longest queues,
 and a rerun displaces a waiting reducer on a replica's host.
+
+## Second run
+
+At commit 55399a8 the 1,000 workers finished in 39 s warm, with 99.9% of the input read locally, and the 50
+four-slot workers in 6.1 s instead of 8.5 (the workers' fetch timeouts had changed too). Healthy runs
+still relocated 3 to 6 workers' outputs on saturated links, and displaced 90 to 160 of 200 reducers, one
+for each 0.2 s map. A relocation now needs a fifth of the fetching workers to project a wait of more than
+two whole fetches, and it displaces only enough reducers to finish in half the time of a fetch.

@@ -59,6 +59,11 @@ final class Attempt {
     return state == AttemptState.RUNNING;
   }
 
+  /** Returns whether no heartbeat has shown it at work yet. */
+  boolean isStarting() {
+    return progress == null || progress.getPhase() == AttemptPhase.STARTING;
+  }
+
   boolean isSpeculative() {
     return reason == AttemptReason.BACKUP || reason == AttemptReason.SLOW_SOURCE;
   }
@@ -75,8 +80,13 @@ final class Attempt {
 
   /** Returns a third of a reducer's projected fetch time. A shorter wait for a source is normal. */
   long computeSignificantWaitMillis(long nowMillis) {
+    return projectFetchMillis(nowMillis) / 3;
+  }
+
+  /** Extrapolates how long a reducer takes to fetch all available outputs. */
+  long projectFetchMillis(long nowMillis) {
     int fetchedCount = progress == null ? 0 : progress.getFetchedMapCount();
-    return computeStepMillis(nowMillis) * job.availableOutputCount / Math.max(1, fetchedCount) / 3;
+    return computeStepMillis(nowMillis) * job.availableOutputCount / Math.max(1, fetchedCount);
   }
 
   AttemptView toView() {

@@ -12,7 +12,6 @@ import dev.millrace.coordinator.core.view.AttemptState;
 import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.coordinator.core.view.WorkerView;
 import dev.millrace.protocol.message.AttemptEnded;
-import dev.millrace.protocol.message.AttemptPhase;
 import dev.millrace.protocol.message.AttemptProgress;
 import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.Heartbeat;
@@ -270,10 +269,10 @@ public final class Scheduler {
         speculator.onProgress(attempt, report);
       }
     }
+    assigner.unblockQueuedMaps(worker);
     // Heartbeats omit attempts that are queued, behind a slow attempt or a starting executor.
     for (Attempt attempt : worker.attempts) {
-      if (attempt.isRunning()
-          && (attempt.progress == null || attempt.progress.getPhase() == AttemptPhase.STARTING)) {
+      if (attempt.isRunning() && attempt.isStarting()) {
         speculator.onProgress(attempt, AttemptProgress.getDefaultInstance());
       }
     }

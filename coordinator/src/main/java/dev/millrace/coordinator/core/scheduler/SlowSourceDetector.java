@@ -9,6 +9,7 @@ import dev.millrace.protocol.message.SourceWait;
 final class SlowSourceDetector {
   private static final long MIN_WAIT_MILLIS = 750;
   private static final int QUORUM = 2;
+  private static final int MAX_REQUIRED_VOTES = 30;
   private static final int MAX_RELOCATIONS = 2;
 
   /** The fetches go on during a rerun, so a rerun that loses the race delays the job little. */
@@ -102,10 +103,18 @@ final class SlowSourceDetector {
         && !holder.worker.isSuspect()) {
       return false;
     }
-    // A rerun may displace a reducer, which then repeats its fetch.
+    // A rerun may displace reducers, which lose their fetch and then repeat it.
+    long nowMillis = clock.getActiveMillis();
     double costMillis =
-        estimateRerunMillis(holder) + (double) reducer.computeStepMillis(clock.getActiveMillis());
-    if (estimateRemainingMillis(holder, wait) > RERUN_COST_FRACTION * costMillis
+        RERUN_COST_FRACTION * estimateRerunMillis(holder)
+            + 2.0 * (double) reducer.projectFetchMillis(nowMillis);
+    int requiredVotes =
+        Math.clamp(
+            reducer.job.locations.getSubscriberCount() / 5,
+            Math.min(QUORUM, reducer.job.locations.getSubscriberCount()),
+            MAX_REQUIRED_VOTES);
+    if (estimateRemainingMillis(holder, wait) > costMillis
+        && holder.worker.rerunVoters.addReport(reducer.worker, nowMillis) >= requiredVotes
         && workers.reportSlowness(holder, Worker.Problem.SLOW_SHUFFLE)) {
       relocateOutputs(holder);
     }

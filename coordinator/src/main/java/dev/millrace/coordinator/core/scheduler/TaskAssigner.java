@@ -49,6 +49,27 @@ final class TaskAssigner {
     }
   }
 
+  /** Preempts a reducer if maps are queued at a worker whose slots may all wait for maps. */
+  void unblockQueuedMaps(Worker worker) {
+    if (worker.attempts.size() <= worker.slotCount) {
+      return;
+    }
+    List<Attempt> reducers =
+        worker.attempts.stream()
+            .filter(attempt -> attempt.job.fetchingReducers.contains(attempt))
+            .toList();
+    List<Attempt> maps =
+        worker.attempts.stream()
+            .filter(attempt -> attempt.job.maps.running.contains(attempt))
+            .toList();
+    if (reducers.size() >= worker.slotCount
+        && !maps.isEmpty()
+        && maps.stream().allMatch(Attempt::isStarting)) {
+      attempts.cancelAttempt(
+          reducers.getLast(), AttemptState.PREEMPTED, "A map was queued behind it");
+    }
+  }
+
   /** Starts attempts. Only an {@code exhaustive} pass visits every job that needs a slot. */
   void runPass(boolean exhaustive) {
     List<Job> skippedJobs = new ArrayList<>();

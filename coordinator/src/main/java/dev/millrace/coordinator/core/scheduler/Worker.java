@@ -41,6 +41,9 @@ final class Worker {
   final ReportWindow fetchFailureReporters = new ReportWindow();
   final ReportWindow slowFetchReporters = new ReportWindow();
 
+  /** The reporters that would finish sooner if this worker's maps were rerun. */
+  final ReportWindow rerunVoters = new ReportWindow();
+
   boolean connected = true;
   boolean draining;
 
