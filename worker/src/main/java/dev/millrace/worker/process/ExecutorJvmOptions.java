@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The JVM options of executors. {@code journal/worker-footprint.md} gives the gain of each. */
+/** The JVM options of executors. {@code journal/worker-footprint.md} has the measurements. */
 public final class ExecutorJvmOptions {
   private static final long MIN_HUGE_PAGE_HEAP_BYTES = 512L << 20;
 
