@@ -12,6 +12,9 @@ final class RandomRecords {
       List.of(
           "\0", "\0\1", "\0\177\200\377", "0123456789", "abcdefghijklmnopqrstuvwxyz\0\t\303\251");
 
+  /** Multiplies the numbers of keys and records, for long runs. */
+  private static final int SCALE = Integer.getInteger("shuffle.scale", 1);
+
   private final Random random;
   private final String alphabet;
   private final List<String> keys = new ArrayList<>();
@@ -30,7 +33,7 @@ final class RandomRecords {
     alphabet = pickElement(ALPHABETS);
     maxValueLength = pickElement(List.of(0, 3, 20, 70, 300));
     int maxSuffixLength = pickElement(List.of(1, 4, 9, 40, 100));
-    int keyCount = pickElement(List.of(1, 2, 30, 400, 700, 5000));
+    int keyCount = SCALE * pickElement(List.of(1, 2, 30, 400, 700, 5000));
     String prefix = createText(pickElement(List.of(0, 0, 12, 150)));
     keys.add(prefix);
     while (keys.size() < keyCount) {
@@ -42,7 +45,7 @@ final class RandomRecords {
   }
 
   List<Emitted> createSplit() {
-    int recordCount = random.nextInt(pickElement(List.of(2, 20, 500, 4000)));
+    int recordCount = random.nextInt(SCALE * pickElement(List.of(2, 20, 500, 4000)));
     return Stream.generate(this::createRecord).limit(recordCount).toList();
   }
 

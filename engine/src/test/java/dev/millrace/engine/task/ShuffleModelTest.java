@@ -25,7 +25,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Compares the whole data path with a naive model, on random records, memory and fetch orders. */
+/**
+ * Compares the whole data path with a naive model, on random records, memory and fetch orders. The
+ * properties {@code shuffle.seedCount} and {@code shuffle.scale} make it run longer.
+ */
 class ShuffleModelTest {
   @TempDir Path directory;
 
