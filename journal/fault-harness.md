@@ -68,9 +68,14 @@ successive commits. About one job in seven fails by design or is cancelled.
 | 4 | `--host` (TLS), `--concurrent-faults 3` | 150 | 194 | 0; one unexplained exit |
 | 5 | The same, with four kinds of fault | 60 | 96 | 0 |
 | 6 | `--input-size 100m --task-memory 48m` | 48 | 42 | 0 |
+| 7 | | 500 | 174 | 0 |
 
 ## Findings
 
+- **A real wrong answer that the harness missed.** From 7d70ff1 to 31e3e70, a split with very many distinct keys
+  could reorder one key's values. It was found by comparing `GroupByUser` with `sort -s`. The harness had 20,000
+  skewed keys, so it never reached that path. Every second input file now has keys that rarely repeat; with the fix
+  removed, P1 fails in `keepsValueOrderThroughSpillsAndAWorkerLoss`. Faults were varied much more than data shapes.
 - **Unexplained:** in seed 4 a coordinator ended, with no log line, within 80 ms of being paused. The standby took
   over and every job was right. The harness did not yet record exit codes, so a signal from another process on the
   machine cannot be ruled out. Seed 5 paused the leader 25 times under the same conditions without a repeat.

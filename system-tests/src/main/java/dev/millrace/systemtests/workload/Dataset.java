@@ -12,12 +12,13 @@ import java.util.SplittableRandom;
 import java.util.zip.GZIPOutputStream;
 
 /**
- * Seeded input with skewed keys. Each line has {@link #LINE_BYTES} bytes: a key, the line's number,
- * an amount and padding, separated by tabs.
+ * Seeded input. Keys are skewed in even-numbered files, and rarely repeat in the others. Each line
+ * has {@link #LINE_BYTES} bytes: a key, the line's number, an amount and padding, separated by
+ * tabs.
  */
 public record Dataset(long seed, int fileCount, int linesPerFile, boolean gzip) {
   public static final int LINE_BYTES = 100;
-  private static final double KEY_COUNT = 20_000;
+  private static final double SKEWED_KEY_COUNT = 20_000;
 
   long getLineCount() {
     return (long) fileCount * linesPerFile;
@@ -36,15 +37,19 @@ public record Dataset(long seed, int fileCount, int linesPerFile, boolean gzip) 
               new BufferedWriter(
                   new OutputStreamWriter(gzip ? new GZIPOutputStream(file) : file, UTF_8))) {
         for (int i = 0; i < linesPerFile; i++) {
-          writer.write(generateLine(random, (long) fileIndex * linesPerFile + i));
+          int key =
+              fileIndex % 2 == 0
+                  ? (int) Math.pow(SKEWED_KEY_COUNT, random.nextDouble())
+                  : random.nextInt(linesPerFile);
+          writer.write(generateLine(random, key, (long) fileIndex * linesPerFile + i));
         }
       }
     }
   }
 
-  private static String generateLine(SplittableRandom random, long lineNumber) {
+  private static String generateLine(SplittableRandom random, int key, long lineNumber) {
     StringBuilder line = new StringBuilder("key");
-    line.append((int) Math.pow(KEY_COUNT, random.nextDouble())).append('\t');
+    line.append(key).append('\t');
     line.append(lineNumber).append('\t').append(random.nextInt(-1_000, 1_000_000)).append('\t');
     while (line.length() < LINE_BYTES) {
       line.append(HexFormat.of().toHexDigits(random.nextLong()));
