@@ -49,6 +49,9 @@ same worker. Avoiding slow workers helps the rollup and hurt the worst seed of t
 - **A worker with a slow CPU also serves slowly.** Waiting until reducers had lost a whole map duration
   added one wave (3.3 s). Its outputs are now recomputed during the last wave.
 
+By commit 475acbe, the full shuffle with slow workers went from 1.29x to
+1.09x on 40 real workers (a few seeds, loaded machine).
+
 ## Limits
 
 With R = W and one slot a worker, a reducer that slows down late costs a whole fetch and reduce again,

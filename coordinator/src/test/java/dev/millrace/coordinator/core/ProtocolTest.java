@@ -9,7 +9,10 @@ import dev.millrace.coordinator.core.view.AttemptCounts;
 import dev.millrace.coordinator.core.view.AttemptState;
 import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.FetchFailed;
+import dev.millrace.protocol.message.StartAttempt;
+import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.protocol.message.WorkerMessage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -83,6 +86,29 @@ class ProtocolTest {
         .filteredOn(attempt -> attempt.taskIndex() == 0)
         .extracting(AttemptView::state)
         .containsExactly(AttemptState.CANCELLED, AttemptState.SUCCEEDED);
+  }
+
+  @Test
+  void aMapThatIsQueuedBehindAWaitingReducerStillRuns() {
+    ModelCluster single = ModelCluster.withWorkers(1);
+    ModelWorker worker = single.workers.getFirst();
+    ModelJob small = new ModelJob("small", 2, 1);
+    small.request.setBackupsEnabled(false);
+    single.submitJob(small);
+    single.runFor(100);
+    AttemptId earlier = single.startedAttempts.getFirst().toBuilder().setEpoch(0).build();
+    for (AttemptId.Builder queued :
+        List.of(
+            earlier.toBuilder().setKind(TaskKind.REDUCE), earlier.toBuilder().setTaskIndex(1))) {
+      worker.deliverMessage(
+          CoordinatorMessage.newBuilder()
+              .setStartAttempt(StartAttempt.newBuilder().setAttempt(queued))
+              .build());
+    }
+    single.runFor(100);
+    worker.closeConnection(); // Its next registration lists all three attempts.
+
+    assertThat(single.awaitCommit(small).attempts().preempted()).isEqualTo(1);
   }
 
   @Test

@@ -119,7 +119,7 @@ public final class ModelWorker {
     return !jobs.isEmpty() || !finished.isEmpty() || !attempts.isEmpty();
   }
 
-  void deliverMessage(CoordinatorMessage message) {
+  public void deliverMessage(CoordinatorMessage message) {
     inbox.add(message);
   }
 
