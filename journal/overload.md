@@ -53,3 +53,7 @@ four-slot workers in 6.1 s instead of 8.5 (the workers' fetch timeouts had chang
 still relocated 3 to 6 workers' outputs on saturated links, and displaced 90 to 160 of 200 reducers, one
 for each 0.2 s map. A relocation now needs a fifth of the fetching workers to project a wait of more than
 two whole fetches, and it displaces only enough reducers to finish in half the time of a fetch.
+
+That caution has a price where a source really is slow. In `FaultExperiment` the full shuffle with slow
+workers went from 1.22x to 1.31x in the median (worst 1.29x to 1.39x), and the rollup's worst run with
+kills from 1.18x to 1.19x. The two rules were not measured separately.
