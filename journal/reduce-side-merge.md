@@ -35,3 +35,15 @@ The guess was that one tree would be close enough to re-sorting. It was up to fo
 4 MB, and each tie misses the cache twice. Groups fit in L2. Re-sorting is still a little faster on short keys, but it
 needs all segments, in map order, before it starts, and cannot be mixed with large segments or spills. Groups are merged
 while the fetch is still running, and free their cursors early. They were kept; re-sorting remains as a JMH stage.
+
+## Prefetching in each cursor
+
+Reading a segment is sequential, so it was assumed to be free. A profile then showed 56 ns a record in the copy of a
+key's suffix: 64 cursors are more streams than the hardware follows, and their blocks exceed L2. Each cursor now loads
+2 KiB ahead with independent loads. CPU seconds of the reduce phase, old and new running side by side on a loaded machine:
+
+| | Before | After |
+|---|---|---|
+| Rollup | 1.7, 2.1, 2.3 | 1.4, 1.4, 1.9 |
+| Plain rollup | 2.7, 3.3, 3.5 | 2.1, 2.2, 3.2 |
+| Regroup | 23.7, 26.3 | 21.8, 24.4 |

@@ -9,6 +9,7 @@ import java.nio.ByteOrder;
  * TaskMemory#PADDING_BYTES} past its content, so that short ranges can be handled as whole words.
  */
 public final class ByteArrays {
+  public static final int CACHE_LINE_BYTES = 64;
   public static final int MAX_MASKED_BYTES = 32;
 
   private static final VarHandle INTS =

@@ -17,6 +17,8 @@ import java.util.Arrays;
  * the worker.
  */
 public final class RecordCursor extends SortedRecords {
+  private static final int PREFETCH_BYTES = 32 * ByteArrays.CACHE_LINE_BYTES;
+
   private final BlockReader blocks;
   private final boolean hasSourceIndexes;
   private byte[] bytes;
@@ -25,6 +27,12 @@ public final class RecordCursor extends SortedRecords {
   private int sourceIndex;
   private int sharedLength;
   private long recordCount;
+
+  /** The position from which the next part of the block should be prefetched. */
+  private int prefetchPosition;
+
+  @SuppressWarnings("unused") // Written so that the JIT compiler keeps the prefetching loads.
+  private int prefetchedSum;
 
   public RecordCursor(BlockReader blocks) {
     this.blocks = blocks;
@@ -80,12 +88,29 @@ public final class RecordCursor extends SortedRecords {
       valueBytes = bytes;
       valueOffset = position;
       position += valueLength;
+      if (position > prefetchPosition) {
+        prefetchBytes();
+      }
     } else {
       valueBytes = new byte[valueLength + PADDING_BYTES];
       valueOffset = 0;
       readBytes(valueBytes, 0, valueLength);
     }
     return true;
+  }
+
+  /**
+   * Loads the current value and what follows it with overlapping misses. A merge reads from more
+   * cursors than the hardware prefetcher tracks, and their blocks together exceed the L2 cache.
+   */
+  private void prefetchBytes() {
+    int end = Math.min(limit, valueOffset + PREFETCH_BYTES);
+    int sum = 0;
+    for (int offset = valueOffset; offset < end; offset += ByteArrays.CACHE_LINE_BYTES) {
+      sum += bytes[offset];
+    }
+    prefetchedSum = sum;
+    prefetchPosition = end == limit ? limit : end - 2 * ByteArrays.CACHE_LINE_BYTES;
   }
 
   /** Copies bytes that may continue in later blocks. */
@@ -120,6 +145,7 @@ public final class RecordCursor extends SortedRecords {
         bytes = blocks.blockBytes;
         position = blocks.blockStart;
         limit = blocks.blockEnd;
+        prefetchPosition = limit - position > PREFETCH_BYTES ? position : limit;
         return true;
       }
       if (recordCount != blocks.getRecordCount()) {

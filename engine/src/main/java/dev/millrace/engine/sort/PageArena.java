@@ -1,5 +1,7 @@
 package dev.millrace.engine.sort;
 
+import static dev.millrace.engine.memory.ByteArrays.CACHE_LINE_BYTES;
+
 import dev.millrace.engine.memory.TaskMemory;
 import java.util.Arrays;
 import java.util.List;
@@ -15,8 +17,6 @@ final class PageArena {
   private static final int OFFSET_BITS =
       Integer.numberOfTrailingZeros(TaskMemory.MAX_PAGE_BYTES) - ALIGNMENT_BITS;
   private static final int MAX_PAGE_COUNT = (1 << (Integer.SIZE - 1 - OFFSET_BITS)) - 1;
-
-  private static final int CACHE_LINE_BYTES = 64;
 
   /** The hardware prefetcher takes over in longer ranges. */
   private static final int MAX_PREFETCH_BYTES = 16 * CACHE_LINE_BYTES;
