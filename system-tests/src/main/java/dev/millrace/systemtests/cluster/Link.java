@@ -96,6 +96,7 @@ public final class Link implements AutoCloseable {
     try {
       while (true) {
         Socket client = listener.accept();
+        IdleConnections.addConnection(client);
         Thread.startVirtualThread(() -> serveConnection(client));
       }
     } catch (IOException _) {
@@ -117,6 +118,7 @@ public final class Link implements AutoCloseable {
     } catch (IOException _) {
       // The server is down, and the client sees its connection close.
     } finally {
+      IdleConnections.removeConnection(client);
       sockets.remove(client);
       sockets.remove(server);
     }
@@ -125,7 +127,7 @@ public final class Link implements AutoCloseable {
   private void forwardStream(Socket source, Socket destination, Direction direction) {
     try (destination) {
       try {
-        copyChunks(source.getInputStream(), destination.getOutputStream(), direction);
+        copyChunks(source, destination, direction);
       } finally {
         waitWhileBlocked(direction);
       }
@@ -134,11 +136,14 @@ public final class Link implements AutoCloseable {
     }
   }
 
-  private void copyChunks(InputStream input, OutputStream output, Direction direction)
+  private void copyChunks(Socket source, Socket destination, Direction direction)
       throws IOException, InterruptedException {
+    InputStream input = source.getInputStream();
+    OutputStream output = destination.getOutputStream();
     byte[] buffer = new byte[BUFFER_BYTES];
     long deliveredBytes = 0;
     for (int length = input.read(buffer); length >= 0; length = input.read(buffer)) {
+      IdleConnections.markUsed(direction == Direction.TO_SERVER ? source : destination);
       waitWhileBlocked(direction);
       if (direction == Direction.TO_CLIENT) {
         waitForBandwidth(length);
