@@ -80,8 +80,13 @@ a time gave 344 ms (loaded) on a file with such a line in every block.
 
 - A split cannot know whether it starts inside a quoted CSV field, so line breaks in fields are refused. The first and
   the last line of such a record each have an odd number of quotes. That error can be neither skipped nor caught,
-  because the lines between them would pass as records. The check starts at the first line of a file named `*.csv` if
-  the job's class calls `getCsvField`, and otherwise at the job's first such call in that file and split.
+  because the lines between them would pass as records. At first the check began at the job's first `getCsvField` in a
+  split, except in `*.csv` files when the job's own class had the call, and Python checked only parsed lines. A job that
+  filtered raw lines could then read a middle line as a record. Now the call may be in any reachable class, and an
+  unbalanced line is remembered and fails the job when the split later reads that file as CSV. Checking every file of such
+  a job was rejected: a join of CSV with logs would fail on a log line such as `5" disk`. What remains needs a file not
+  named `*.csv` and a filter that drops the record's first and last lines, and also either a field that covers a whole
+  split or parsing through `Text`, which does not know its file.
 - A row with an unquoted comma was at first read by header name with its fields shifted. Access by name now requires
   the header's field count.
 - `Text` is always valid UTF-8. In a block with invalid bytes, each requested field is checked alone, so the outcome

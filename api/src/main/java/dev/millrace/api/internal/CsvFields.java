@@ -22,7 +22,9 @@ public final class CsvFields {
   /** Returns the {@link ByteRange} of each field's content. */
   public static long[] findFields(byte[] bytes, int start, int end, char delimiter) {
     byte separator = checkDelimiter(delimiter);
-    checkQuotesBalanced(bytes, start, end);
+    if (hasOddQuoteCount(bytes, start, end)) {
+      throw new UnbalancedQuoteException();
+    }
     long[] ranges = new long[16];
     int fieldCount = 0;
     int position = start;
@@ -57,13 +59,6 @@ public final class CsvFields {
     return DelimitedFields.checkDelimiter(delimiter);
   }
 
-  /** Throws for the first and for the last line of a record that spans several lines. */
-  public static void checkQuotesBalanced(byte[] bytes, int start, int end) {
-    if (hasOddQuoteCount(bytes, start, end)) {
-      throw new UnbalancedQuoteException();
-    }
-  }
-
   /** Replaces each pair of quotes in a quoted field's content by one. */
   public static byte[] unescape(byte[] bytes, int start, int end) {
     byte[] content = new byte[end - start];
@@ -87,7 +82,8 @@ public final class CsvFields {
     return ByteRange.of(start, quoteIndex, isEscaped);
   }
 
-  private static boolean hasOddQuoteCount(byte[] bytes, int start, int end) {
+  /** Returns true for the first and for the last line of a record that spans several lines. */
+  public static boolean hasOddQuoteCount(byte[] bytes, int start, int end) {
     return Bytes.countByte(bytes, start, end, QUOTE) % 2 != 0;
   }
 }

@@ -7,8 +7,16 @@ public final class UnbalancedQuoteException extends IllegalArgumentException {
   private static final long serialVersionUID = 1;
 
   UnbalancedQuoteException() {
+    this("a CSV line");
+  }
+
+  public UnbalancedQuoteException(long lineOffset) {
+    this("the CSV line at offset " + lineOffset);
+  }
+
+  private UnbalancedQuoteException(String lineDescription) {
     super(
-        "a CSV line has an unbalanced quote; line breaks inside quoted fields are not supported,"
+        lineDescription + " has an unbalanced quote; line breaks inside quoted fields are not supported,"
             + " and such a line cannot be skipped as a bad record");
   }
 }

@@ -95,6 +95,23 @@ class PythonJobTest extends LocalRunFixture {
         .contains("b.csv at offset 10", "line break");
   }
 
+  @ParameterizedTest
+  @CsvSource({"a.csv, 2", "a.csv, 1000", "a.txt, 14", "a.txt, 1000"})
+  void lineBreakInCsvFieldFailsAJobThatFiltersRawLines(String fileName, int splitBytes)
+      throws IOException {
+    writeInput(fileName, "view,\"first\nclick,5\nlast\"\n");
+    Path job =
+        writeFile(
+            "job.py",
+            """
+            def map(line, context):
+                if line.startswith("click"):
+                    yield tuple(context.parse_csv(line))
+            """);
+    assertThat(captureError(1, job, "--reducers", 0, "--split-size", splitBytes))
+        .contains("the line at offset 0 has an unbalanced quote");
+  }
+
   @Test
   void skippedRecordsLeaveNoOutputOrCounts() throws IOException {
     Files.write(

@@ -1,12 +1,12 @@
 package dev.millrace.engine.javajob;
 
-import dev.millrace.api.Line;
 import dev.millrace.engine.bytecode.MethodReferences;
 import dev.millrace.engine.codec.Codec;
 import dev.millrace.engine.codec.CodecGenerator;
 import dev.millrace.engine.codec.ColumnFormatter;
 import dev.millrace.engine.codec.Encoding;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -32,7 +32,7 @@ final class JobCode {
     this.jobClass = jobClass;
     this.mayRetainViews = mayRetainViews;
     this.readsCsv =
-        MethodReferences.containsReference(jobClass.getJavaClass(), Line.class, "getCsvField");
+        MethodReferences.mayCallApiMethod(jobClass.getJavaClass(), Set.of("getCsvField", "splitCsv"));
     this.keyCodec = CodecGenerator.generateCodec(jobClass.keyType(), Encoding.KEY);
     this.valueCodec = CodecGenerator.generateCodec(jobClass.valueType(), Encoding.VALUE);
   }

@@ -1,6 +1,7 @@
 package dev.millrace.engine.line;
 
 import dev.millrace.engine.program.InputChunk;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,14 +21,27 @@ final class FileState {
   /** Whether the file is known to be read as CSV, so that every line must have balanced quotes. */
   boolean isCsv;
 
+  /** Whether the job contains a call of a CSV method, so that {@link #isCsv} may become true. */
+  final boolean mayBeCsv;
+
+  /** The offset of the first line with an unbalanced quote that the split has passed, or -1. */
+  long unbalancedLineOffset = -1;
+
   private final byte @Nullable [] header;
   private @Nullable Header parsedHeader;
 
-  FileState(InputChunk firstChunk, int requestedDialect) {
+  FileState(InputChunk firstChunk, int requestedDialect, boolean mayBeCsv) {
     this.uri = firstChunk.path();
     this.path = removeScheme(uri);
     this.header = firstChunk.header();
     this.requestedDialect = requestedDialect;
+    this.mayBeCsv = mayBeCsv;
+    this.isCsv = mayBeCsv && hasCsvExtension(path);
+  }
+
+  private static boolean hasCsvExtension(String path) {
+    String name = path.substring(path.lastIndexOf('/') + 1).toLowerCase(Locale.ROOT);
+    return name.endsWith(".csv") || name.contains(".csv.");
   }
 
   private static String removeScheme(String uri) {

@@ -69,11 +69,22 @@ public final class LineBlock {
   /**
    * Checks a line after the job has seen it, even if the job ignored it or caught an exception.
    *
-   * @throws UnbalancedQuoteException if the file is read as CSV and the line is part of a record
+   * @throws UnbalancedQuoteException if the file is read as CSV, and this line or an earlier one of the split is part of a record
    */
   public void checkRecordComplete(int lineIndex) {
-    if (!Dialect.isCsv(dialect) && file.isCsv) {
-      CsvFields.checkQuotesBalanced(bytes, getLineStart(lineIndex), getLineEnd(lineIndex));
+    if (file.mayBeCsv || file.isCsv) {
+      checkQuotesBalanced(lineIndex);
+    }
+  }
+
+  private void checkQuotesBalanced(int lineIndex) {
+    if (!Dialect.isCsv(dialect)
+        && file.unbalancedLineOffset < 0
+        && CsvFields.hasOddQuoteCount(bytes, getLineStart(lineIndex), getLineEnd(lineIndex))) {
+      file.unbalancedLineOffset = baseOffset + getLineStart(lineIndex);
+    }
+    if (file.isCsv && file.unbalancedLineOffset >= 0) {
+      throw new UnbalancedQuoteException(file.unbalancedLineOffset);
     }
   }
 

@@ -6,7 +6,6 @@ import dev.millrace.engine.line.CsvMasks.Quoting;
 import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.InputSource;
 import java.util.Arrays;
-import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** Divides a split's chunks into cache-sized blocks of whole lines, and indexes each block. */
@@ -34,8 +33,7 @@ public final class LineScanner {
    * Creates a scanner.
    *
    * @param reusesBuffers whether nothing refers to a block's lines once the next block is read
-   * @param readsCsv whether files named *.csv must have balanced quotes from their first line, even
-   *     in a split where the job filters out every line before reading a field
+   * @param readsCsv whether the job contains a call of a CSV method
    */
   public LineScanner(InputSource input, boolean reusesBuffers, boolean readsCsv) {
     this.input = input;
@@ -60,18 +58,12 @@ public final class LineScanner {
 
   private void startChunk(InputChunk next) {
     if (file == null || !file.uri.equals(next.path())) {
-      file = new FileState(next, file == null ? Dialect.ofDelimited('\t') : file.requestedDialect);
-      file.isCsv = readsCsv && hasCsvExtension(file.path);
+      file = new FileState(next, file == null ? Dialect.ofDelimited('\t') : file.requestedDialect, readsCsv);
     }
     int paddedEnd = next.end() + InputChunk.PADDING_BYTES;
     bytes =
         next.bytes().length >= paddedEnd ? next.bytes() : Arrays.copyOf(next.bytes(), paddedEnd);
     position = next.start();
-  }
-
-  private static boolean hasCsvExtension(String path) {
-    String name = path.substring(path.lastIndexOf('/') + 1).toLowerCase(Locale.ROOT);
-    return name.endsWith(".csv") || name.contains(".csv.");
   }
 
   private LineBlock scanBlock(InputChunk chunk, FileState file) {

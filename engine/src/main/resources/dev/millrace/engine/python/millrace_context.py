@@ -2,10 +2,15 @@
 
 import csv
 import operator
+import os
+import re
 
 
 class UnbalancedQuoteError(ValueError):
     """A CSV line that may be part of a field with a line break."""
+
+    def __init__(self, cause):
+        super().__init__(f"{cause}; a line break in a quoted CSV field is not supported")
 
 
 class Context:
@@ -17,6 +22,7 @@ class Context:
         self.header = None
         self.pending_counts = {}
         self.quote_error = None
+        self.last_csv_path = None
         self._names_by_header = {}
 
     def increment_counter(self, name, amount=1):
@@ -31,6 +37,7 @@ class Context:
         return self._name_fields(self._split_csv, line, delimiter)
 
     def _split_csv(self, line, delimiter):
+        self.last_csv_path = self.input_path
         quote_count = line.count('"')
         if quote_count == 0:
             return line.split(delimiter)
@@ -40,9 +47,7 @@ class Context:
         except csv.Error:
             pass
         # Remembered, so that the job fails even if the caller catches it.
-        self.quote_error = UnbalancedQuoteError(
-            "a quote is unbalanced or misplaced; a line break in a quoted CSV field is not supported"
-        )
+        self.quote_error = UnbalancedQuoteError("a quote is unbalanced or misplaced")
         raise self.quote_error
 
     def _name_fields(self, split_line, line, delimiter):
@@ -62,6 +67,36 @@ class Context:
                 f"but the header {self.header[:200]!r} has {len(names)}"
             )
         return _Row(zip(names, fields))
+
+
+class QuoteCheck:
+    """Refuses unbalanced quotes in a CSV file, also in lines that the job does not parse."""
+
+    def __init__(self, context):
+        self._context = context
+        self._unbalanced_offsets = {}
+
+    @staticmethod
+    def is_needed(job_file):
+        """Returns whether job_file or a shipped module names a CSV parser."""
+        for path in {job_file, *(name for name in os.listdir() if name.endswith(".py"))}:
+            with open(path, "rb") as source:
+                if re.search(rb"parse_csv|csv\.(Dict)?[Rr]eader|from csv import", source.read()):
+                    return True
+        return False
+
+    def check_line(self, line, offset):
+        """Sets context.quote_error if the file is CSV and this or an earlier line is unbalanced."""
+        context = self._context
+        path = context.input_path
+        if line.count(b'"') % 2:
+            self._unbalanced_offsets.setdefault(path, offset)
+            if "csv" in os.path.basename(path).lower().split(".")[1:]:
+                context.last_csv_path = path
+        if path in self._unbalanced_offsets and path == context.last_csv_path:
+            context.quote_error = UnbalancedQuoteError(
+                f"the line at offset {self._unbalanced_offsets[path]} has an unbalanced quote"
+            )
 
 
 class _Row(dict):

@@ -18,7 +18,7 @@ import sys
 import types
 
 from millrace_codec import decode_key, encode_key, format_row
-from millrace_context import Context, Values
+from millrace_context import Context, QuoteCheck, Values
 
 FRAME_HEADER = struct.Struct("<cI")
 PARTS_PER_FRAME = 512
@@ -42,6 +42,7 @@ class Task:
         self.output = []
         self.remaining_bad_records = 0
         self.failure_details = ""
+        self.quote_check = None
 
     def read_frames(self):
         read = self.source.read
@@ -68,6 +69,8 @@ class Task:
         self.commit_counts()
         self.output_type = b"R" if phase in ("map", "combine") else b"W"
         if function_name == "map":
+            if QuoteCheck.is_needed(job_file):
+                self.quote_check = QuoteCheck(self.context)
             for frame in self.frames:
                 self.map_chunk(function, *frame)
         else:
@@ -91,7 +94,7 @@ class Task:
         self.context.pending_counts.clear()
 
     def map_chunk(self, function, uri, path, header, chunk_offset, chunk):
-        context, output = self.context, self.output
+        context, output, quote_check = self.context, self.output, self.quote_check
         append, dumps = output.append, pickle.dumps
         writes_rows = self.output_type == b"W"
         context.input_path = path.decode()
@@ -122,6 +125,8 @@ class Task:
                         append(dumps(pair[1], PICKLE_PROTOCOL))
                     if len(output) >= PARTS_PER_FRAME and not self.remaining_bad_records:
                         self.flush_output()
+                if quote_check:
+                    quote_check.check_line(line, offset)
                 if context.quote_error:
                     raise context.quote_error
             except Exception as error:
@@ -133,6 +138,9 @@ class Task:
 
     def skip_record(self, uri, offset, line, error):
         self.context.pending_counts.clear()
+        if self.quote_check and not self.context.quote_error:
+            self.quote_check.check_line(line, offset)
+        error = self.context.quote_error or error
         # These may not recur in another attempt, or would let other lines be misread.
         is_fatal = isinstance(error, MemoryError) or self.context.quote_error
         if is_fatal or not self.remaining_bad_records:

@@ -94,7 +94,8 @@ class JobFailuresTest {
       strings = {
         "a,\"first\nmiddle,1\nlast\"",
         "a,b\nignored,\"first\nmiddle,1\nignored\"",
-        "ignored,\"first\nmiddle,1\nignored\""
+        "ignored,\"first\nmiddle,1\nignored\"",
+        "ignored,\"first\nthe closing quote is in the next split,1"
       })
   void lineBreakInCsvFieldIsNeverMisread(String content) {
     assertThatThrownBy(
@@ -107,6 +108,39 @@ class JobFailuresTest {
     assertThatThrownBy(
             new JobTester(TolerantCsv.class).addInputFile("a.CSV", "ignored,\"first")::runJob)
         .hasMessageContaining("line breaks inside quoted fields");
+  }
+
+  static class CsvParser {
+    static Text getFirstField(Line line) {
+      return line.getText().splitCsv(',').getFirst();
+    }
+
+    private CsvParser() {}
+  }
+
+  static class IndirectCsv implements MapOnlyJob<Text, Void> {
+    @Override
+    public void map(Line line, Emitter<Text, Void> output) {
+      if (!line.getText().startsWith("ignored")) {
+        output.emit(CsvParser.getFirstField(line), null);
+      }
+    }
+  }
+
+  @Test
+  void csvFileIsCheckedIfAnotherClassParsesIt() {
+    String content = "ignored,\"first\nmiddle,1\nignored\"";
+    assertThatThrownBy(new JobTester(IndirectCsv.class).addInputFile("a.csv", content)::runJob)
+        .hasMessageContaining("the CSV line at offset 0 has an unbalanced quote");
+  }
+
+  @Test
+  void fileThatIsNotReadAsCsvMayHaveUnbalancedQuotes() {
+    JobTester tester =
+        new JobTester(TolerantCsv.class)
+            .addInputFile("a.csv", "a,1")
+            .addInputFile("b.log", "ignored\t5\" disk");
+    assertThat(tester.runJob().getRows()).containsExactly("a");
   }
 
   static class MisusesApi extends Concatenation {

@@ -19,7 +19,6 @@ import org.openjdk.jmh.annotations.Warmup;
       "-Xmx2g",
       "-XX:+UseSerialGC",
       "-XX:+UseTransparentHugePages",
-      "--add-modules=jdk.incubator.vector",
       "--enable-native-access=ALL-UNNAMED"
     })
 public abstract class EngineBenchmark {}
