@@ -1,10 +1,8 @@
 package dev.millrace.worker;
 
-import com.sun.management.OperatingSystemMXBean;
 import dev.millrace.protocol.config.ConfigKeys;
 import dev.millrace.protocol.config.HostPort;
 import dev.millrace.protocol.config.NodeConfig;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
@@ -42,7 +40,7 @@ public record WorkerOptions(
         dataDirectory,
         config
             .find(ConfigKeys.WORKER_SLOTS)
-            .orElseGet(() -> computeDefaultSlotCount(taskMemoryBytes)),
+            .orElseGet(() -> NodeConfig.computeDefaultSlotCount(taskMemoryBytes)),
         taskMemoryBytes,
         config.find(ConfigKeys.WORKER_SCRATCH_LIMIT),
         new HostPort(config.get(ConfigKeys.BIND_HOST), config.get(ConfigKeys.WORKER_PORT)),
@@ -52,13 +50,5 @@ public record WorkerOptions(
             .find(ConfigKeys.WORKER_EXECUTOR_OPTIONS)
             .map(text -> List.of(text.split("\\s+", -1)))
             .orElse(List.of()));
-  }
-
-  /** Returns one slot for each processor, but leaves a quarter of the memory to the system. */
-  public static int computeDefaultSlotCount(long taskMemoryBytes) {
-    long memoryBytes =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-    return Math.clamp(
-        memoryBytes * 3 / 4 / taskMemoryBytes, 1, Runtime.getRuntime().availableProcessors());
   }
 }

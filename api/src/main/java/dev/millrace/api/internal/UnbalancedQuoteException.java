@@ -16,7 +16,8 @@ public final class UnbalancedQuoteException extends IllegalArgumentException {
 
   private UnbalancedQuoteException(String lineDescription) {
     super(
-        lineDescription + " has an unbalanced quote; line breaks inside quoted fields are not supported,"
+        lineDescription
+            + " has an unbalanced quote; line breaks inside quoted fields are not supported,"
             + " and such a line cannot be skipped as a bad record");
   }
 }

@@ -8,7 +8,6 @@ import dev.millrace.protocol.config.ConfigKey;
 import dev.millrace.protocol.config.ConfigKeys;
 import dev.millrace.protocol.config.NodeConfig;
 import dev.millrace.storage.StoragePath;
-import dev.millrace.worker.WorkerOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -88,7 +87,7 @@ final class NodeLauncher {
     Map<String, String> settings = new TreeMap<>(spec.settings());
     if (node.role() == NodeRole.WORKER && spec.workerCount() > 1) {
       long taskMemoryBytes = NodeConfig.of(settings).get(ConfigKeys.WORKER_TASK_MEMORY);
-      int slotShare = WorkerOptions.computeDefaultSlotCount(taskMemoryBytes) / spec.workerCount();
+      int slotShare = NodeConfig.computeDefaultSlotCount(taskMemoryBytes) / spec.workerCount();
       settings.putIfAbsent(
           ConfigKeys.WORKER_SLOTS.name(), Integer.toString(Math.max(1, slotShare)));
     }

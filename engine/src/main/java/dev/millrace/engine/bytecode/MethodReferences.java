@@ -14,7 +14,9 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 
-/** Finds which methods of the job API a loaded class can call, directly or through other classes. */
+/**
+ * Finds which methods of the job API a loaded class can call, directly or through other classes.
+ */
 public final class MethodReferences {
   private static final String API_PREFIX = Job.class.getPackageName().replace('.', '/') + "/";
 

@@ -32,7 +32,8 @@ final class JobCode {
     this.jobClass = jobClass;
     this.mayRetainViews = mayRetainViews;
     this.readsCsv =
-        MethodReferences.mayCallApiMethod(jobClass.getJavaClass(), Set.of("getCsvField", "splitCsv"));
+        MethodReferences.mayCallApiMethod(
+            jobClass.getJavaClass(), Set.of("getCsvField", "splitCsv"));
     this.keyCodec = CodecGenerator.generateCodec(jobClass.keyType(), Encoding.KEY);
     this.valueCodec = CodecGenerator.generateCodec(jobClass.valueType(), Encoding.VALUE);
   }

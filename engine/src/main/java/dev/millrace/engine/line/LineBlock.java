@@ -69,7 +69,8 @@ public final class LineBlock {
   /**
    * Checks a line after the job has seen it, even if the job ignored it or caught an exception.
    *
-   * @throws UnbalancedQuoteException if the file is read as CSV, and this line or an earlier one of the split is part of a record
+   * @throws UnbalancedQuoteException if the file is read as CSV, and this line or an earlier one of
+   *     the split is part of a record
    */
   public void checkRecordComplete(int lineIndex) {
     if (file.mayBeCsv || file.isCsv) {

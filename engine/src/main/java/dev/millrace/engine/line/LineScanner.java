@@ -58,7 +58,9 @@ public final class LineScanner {
 
   private void startChunk(InputChunk next) {
     if (file == null || !file.uri.equals(next.path())) {
-      file = new FileState(next, file == null ? Dialect.ofDelimited('\t') : file.requestedDialect, readsCsv);
+      file =
+          new FileState(
+              next, file == null ? Dialect.ofDelimited('\t') : file.requestedDialect, readsCsv);
     }
     int paddedEnd = next.end() + InputChunk.PADDING_BYTES;
     bytes =

@@ -1,7 +1,9 @@
 package dev.millrace.protocol.config;
 
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.io.StringReader;
+import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Files;
@@ -105,5 +107,13 @@ public final class NodeConfig {
     } catch (IllegalArgumentException e) {
       throw new ConfigException("invalid " + key.name() + ": " + e.getMessage(), e);
     }
+  }
+
+  /** Returns one slot for each processor, but leaves a quarter of the memory to the system. */
+  public static int computeDefaultSlotCount(long taskMemoryBytes) {
+    long memoryBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return Math.clamp(
+        memoryBytes * 3 / 4 / taskMemoryBytes, 1, Runtime.getRuntime().availableProcessors());
   }
 }
