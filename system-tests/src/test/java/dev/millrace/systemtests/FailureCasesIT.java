@@ -51,6 +51,25 @@ class FailureCasesIT extends OwnClusterTestBase {
   }
 
   @Test
+  void failsWhenItsStagingDirectoryIsDeleted() throws IOException {
+    startCluster(ClusterSpec.ofWorkers(2, 1));
+    Gate<Execution> reducers =
+        workload.getTaskGates().holdAll(task -> task.isAt(Point.REDUCE_START));
+    JobRun run = startJob(JobKind.LIST_VALUES, 10, 4);
+    reducers.awaitFirstArrival();
+
+    Path outputParent = Path.of(URI.create(workload.getStorage().resolveUri("output")));
+    try (Stream<Path> entries = Files.list(outputParent)) {
+      Files.move(entries.findFirst().orElseThrow(), directory.resolve("deleted-staging"));
+    }
+    reducers.open();
+
+    CommandResult result = run.awaitEnd();
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.parseJson().path("failure").asText()).contains("staging directory was deleted");
+  }
+
+  @Test
   void ignoresTheFileOfAWorkerThatDiedBeforeReportingIt() throws IOException {
     startCluster(ClusterSpec.ofWorkers(2, 1));
     Gate<Execution> reducer =

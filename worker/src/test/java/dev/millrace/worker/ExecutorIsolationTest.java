@@ -99,6 +99,23 @@ final class ExecutorIsolationTest {
   }
 
   @Test
+  void systemPropertiesDoNotReachTheNextJob() throws Exception {
+    long pid = getExecutorPid(worker.runMap(job, 0, "set property"));
+    DefineJob otherJob = worker.defineJob(worker.createJavaJob(1));
+    assertThat(getExecutorPid(worker.runMap(otherJob, 0, "set property"))).isEqualTo(pid);
+  }
+
+  @Test
+  void failsAJobThatWritesToAShippedFile() throws Exception {
+    DefineJob.Builder writer = worker.createStreamingJob("cat; chmod u+w side; echo b > side");
+    worker.addArtifact(writer, "side", new byte[] {'a', '\n'});
+    assertFailure(
+        worker.runMap(worker.defineJob(writer), 0, "a"),
+        FailureCause.INVALID_JOB,
+        "modified its file side");
+  }
+
+  @Test
   void replacesAnExecutorInWhichAJobLeftAThread() throws Exception {
     long pid = getExecutorPid(worker.runMap(job, 0, "leak thread\npause"));
     worker.removeJob(job);

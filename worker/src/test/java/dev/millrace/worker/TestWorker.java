@@ -44,7 +44,8 @@ final class TestWorker implements AutoCloseable {
       import java.util.*;
 
       public class ScriptedJob implements Job<String, Long> {
-        static final List<byte[]> RETAINED = new ArrayList<>();
+        // Stands for a library's cache: modifying a static collection would fail the job.
+        static final java.util.stream.Stream.Builder<byte[]> RETAINED = java.util.stream.Stream.builder();
 
         public void setUp(JobContext context) {
           context.getCounter("pid").add(ProcessHandle.current().pid());
@@ -56,6 +57,7 @@ final class TestWorker implements AutoCloseable {
             case "sleep" -> Thread.sleep(600_000);
             case "spin" -> { while (true) java.util.concurrent.locks.LockSupport.parkNanos(1000); }
             case "leak thread" -> new Thread(() -> new java.util.concurrent.Semaphore(0).acquireUninterruptibly()).start();
+            case "set property" -> { if (System.setProperty("job", "set") != null) throw new Exception("already set"); }
             case "pause" -> Thread.sleep(200);
             case "retain" -> { for (int i = 0; i < 360; i++) RETAINED.add(new byte[100_000]); }
             case "print" -> System.out.println(TimeZone.getDefault().getID() + " "

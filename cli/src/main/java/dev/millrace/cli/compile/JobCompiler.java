@@ -1,6 +1,7 @@
 package dev.millrace.cli.compile;
 
 import dev.millrace.engine.bytecode.JarClasses;
+import dev.millrace.engine.bytecode.StaticFieldAnalysis;
 import dev.millrace.engine.javajob.JobClass;
 import dev.millrace.engine.javajob.JobClassLoader;
 import java.io.IOException;
@@ -63,8 +64,25 @@ public final class JobCompiler {
       throw new JobCompileException(
           "cannot load " + className + " from " + jobFile + ": " + thrown, thrown);
     }
-    List<String> warnings = new StaticFieldCheck(classes, className).checkFields();
+    List<String> warnings = checkStaticFields(new StaticFieldAnalysis(classes, className));
     return new CompiledJob(Files.readAllBytes(jar), className, isMapOnly, warnings);
+  }
+
+  /** Returns a warning for each mutable static field, or throws if the job's methods assign one. */
+  private static List<String> checkStaticFields(StaticFieldAnalysis analysis)
+      throws JobCompileException {
+    List<String> assignments = analysis.describeAssignments();
+    if (!assignments.isEmpty()) {
+      throw new JobCompileException(
+          String.join("\n", assignments) + "\n" + StaticFieldAnalysis.ADVICE);
+    }
+    return analysis.findMutableFields().stream()
+        .map(
+            field ->
+                field.describeField()
+                    + " may be mutable; the job must not modify it. "
+                    + StaticFieldAnalysis.ADVICE)
+        .toList();
   }
 
   private static String selectJobClass(

@@ -20,6 +20,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests how the engine treats jars, which only this module can compile. */
@@ -97,9 +98,31 @@ class JarLoadingTest {
 
   @Test
   void staticStateDoesNotReachTheNextJob() throws Exception {
-    compileJar("static final long[] CALLS = {0};", "output.getCounter(\"calls\").add(++CALLS[0]);");
+    compileJar(
+        "static final java.util.Iterator<Long> CALLS = java.util.List.of(1L, 2L).iterator();",
+        "output.getCounter(\"calls\").add(CALLS.next());");
     assertThat(runJob(Map.of())).containsEntry("calls", 1L);
     assertThat(runJob(Map.of())).containsEntry("calls", 1L);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "static final long[] STATE = {0}; | STATE[0]++;",
+        "static final java.util.Set<Long> STATE = new java.util.HashSet<>(); | STATE.add(0L);",
+        "static final java.util.Map<Long, int[]> STATE = java.util.Map.of(1L, new int[1]); | STATE.get(1L)[0]++;",
+        "static final java.util.concurrent.atomic.LongAdder STATE = new java.util.concurrent.atomic.LongAdder(); | STATE.increment();",
+        "static class Node { Node next = this; long count; } static final Node STATE = new Node(); | STATE.count++;",
+        "static final StringBuilder STATE = new StringBuilder(); | STATE.append(1);"
+      })
+  void staticObjectMayBeReadButNotModified(String members, String modification) throws Exception {
+    compileJar(members, "output.getCounter(\"reads\").add(STATE == null ? 0 : 1);");
+    assertThat(runJob(Map.of())).containsEntry("reads", 1L);
+
+    compileJar(members, modification);
+    assertThatThrownBy(() -> runJob(Map.of()))
+        .hasMessageContaining("The job modified static field WordCount.STATE");
   }
 
   @Test

@@ -71,6 +71,16 @@ final class StagingDirectory {
     storage.deleteRecursively(renamed);
   }
 
+  void checkExists() throws StorageException {
+    if (!storage.exists(attemptDirectory)) {
+      throw createDeletedError();
+    }
+  }
+
+  private StorageException createDeletedError() {
+    return new StorageException("The job's staging directory was deleted: " + root);
+  }
+
   StoragePath getAttemptFile(StagedFile file) throws StorageException {
     StoragePath path = attemptDirectory.resolve(file.getName());
     if (!path.getParent().equals(attemptDirectory)) {
@@ -98,9 +108,7 @@ final class StagingDirectory {
   }
 
   Round getRound(int number) throws StorageException {
-    return findRound(number)
-        .orElseThrow(
-            () -> new StorageException("The job's staging directory was deleted: " + root));
+    return findRound(number).orElseThrow(this::createDeletedError);
   }
 
   Round createRoundIfAbsent(int number, long nonce) throws StorageException {

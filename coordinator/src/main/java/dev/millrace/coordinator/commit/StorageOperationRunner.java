@@ -32,6 +32,10 @@ public final class StorageOperationRunner {
       return switch (operation) {
         case StorageOperation.PlanJob plan -> planner.planJob(plan);
         case StorageOperation.VerifyInput verify -> planner.verifyInput(verify.ranges());
+        case StorageOperation.VerifyStaging verify -> {
+          new StagingDirectory(storage, verify.plan()).checkExists();
+          yield new StorageResult.Done();
+        }
         case StorageOperation.CreateStaging create -> {
           new StagingDirectory(storage, create.plan()).create();
           yield new StorageResult.Done();

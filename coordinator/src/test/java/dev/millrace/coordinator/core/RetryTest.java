@@ -109,6 +109,19 @@ class RetryTest {
     assertThat(cluster.awaitEnd(job).summary().failure()).isEqualTo("changed");
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"STORAGE_UNAVAILABLE", "PATH_NOT_SHARED"})
+  void failsIfTheCoordinatorConfirmsADeletedStagingDirectory(FailureCause cause) {
+    cluster.storageOverride =
+        operation ->
+            operation instanceof StorageOperation.VerifyStaging
+                ? new StorageResult.Failed("deleted")
+                : null;
+    failAttempts(cause, (_, _) -> true);
+
+    assertThat(cluster.awaitEnd(job).summary().failure()).isEqualTo("deleted");
+  }
+
   @Test
   void waitsAndSaysSoWhileStorageIsUnavailable() {
     long outageEndMillis = cluster.getNowMillis() + 30_000;

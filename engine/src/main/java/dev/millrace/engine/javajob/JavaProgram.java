@@ -1,6 +1,7 @@
 package dev.millrace.engine.javajob;
 
 import dev.millrace.api.JobContext.Phase;
+import dev.millrace.engine.bytecode.StaticFieldAnalysis.StaticField;
 import dev.millrace.engine.program.InputSource;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.RecordSink;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TimeZone;
@@ -24,13 +26,19 @@ public final class JavaProgram implements JobProgram {
   private final JobCode code;
   private final Map<String, String> parameters;
   private final SideFiles sideFiles;
+  private final StaticState staticState;
   private final Closeable resources;
 
   JavaProgram(
-      JobCode code, Map<String, String> parameters, Path artifactDirectory, Closeable resources) {
+      JobCode code,
+      Map<String, String> parameters,
+      Path artifactDirectory,
+      List<StaticField> mutableFields,
+      Closeable resources) {
     this.code = code;
     this.parameters = Map.copyOf(parameters);
     this.sideFiles = new SideFiles(artifactDirectory);
+    this.staticState = new StaticState(code.jobClass.getJavaClass(), mutableFields);
     this.resources = resources;
   }
 
@@ -42,7 +50,11 @@ public final class JavaProgram implements JobProgram {
   public static JavaProgram forClass(
       Class<?> jobClass, Map<String, String> parameters, Path artifactDirectory) {
     return new JavaProgram(
-        new JobCode(JobClass.inspect(jobClass), true), parameters, artifactDirectory, () -> {});
+        new JobCode(JobClass.inspect(jobClass), true),
+        parameters,
+        artifactDirectory,
+        List.of(),
+        () -> {});
   }
 
   @Override
@@ -115,7 +127,9 @@ public final class JavaProgram implements JobProgram {
     thread.setContextClassLoader(code.jobClass.getJavaClass().getClassLoader());
     try {
       var instance = new JobInstance(code, context, phase, parameters, sideFiles);
+      staticState.recordInitialState();
       instance.runLoop(loopFactory.apply(instance));
+      staticState.checkUnmodified();
     } finally {
       thread.setContextClassLoader(engineLoader);
     }

@@ -2,6 +2,8 @@ package dev.millrace.engine.javajob;
 
 import dev.millrace.engine.bytecode.JarClasses;
 import dev.millrace.engine.bytecode.StateAnalysis;
+import dev.millrace.engine.bytecode.StaticFieldAnalysis;
+import dev.millrace.engine.bytecode.StaticFieldAnalysis.StaticField;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.TaskFailure;
@@ -10,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.zip.ZipException;
@@ -56,9 +59,13 @@ public final class JavaProgramLoader {
       throws IOException, ClassNotFoundException {
     Path jar = artifactDirectory.resolve(JobSettings.JAR_ARTIFACT_NAME);
     if (Files.size(jar) > MAX_ANALYZED_JAR_BYTES) {
+      JarClasses ownClasses =
+          JarClasses.readJar(jar, name -> StaticFieldAnalysis.isOwnClass(name, className));
+      List<StaticField> mutableFields =
+          new StaticFieldAnalysis(ownClasses, className).findMutableFields();
       var loader = new JobClassLoader(jar);
       return new JavaProgram(
-          loadCode(loader, className, true), parameters, artifactDirectory, loader);
+          loadCode(loader, className, true), parameters, artifactDirectory, mutableFields, loader);
     }
     var key = Map.entry(className, ByteBuffer.wrap(Files.readAllBytes(jar)));
     JobCode code = cachedCode.get(key);
@@ -70,7 +77,9 @@ public final class JavaProgramLoader {
       var loader = new JobClassLoader(jar);
       code = loadCode(loader, className, mayRetainViews);
       if (!isStateless) {
-        return new JavaProgram(code, parameters, artifactDirectory, loader);
+        List<StaticField> mutableFields =
+            new StaticFieldAnalysis(classes, className).findMutableFields();
+        return new JavaProgram(code, parameters, artifactDirectory, mutableFields, loader);
       }
       // The jar is deleted with its job, so the cached loader must never need it again.
       try (loader) {
@@ -83,7 +92,7 @@ public final class JavaProgramLoader {
     if (cachedCode.size() > MAX_CACHED_JOB_COUNT) {
       cachedCode.pollFirstEntry();
     }
-    return new JavaProgram(code, parameters, artifactDirectory, () -> {});
+    return new JavaProgram(code, parameters, artifactDirectory, List.of(), () -> {});
   }
 
   /** Closes {@code loader} if it fails. */

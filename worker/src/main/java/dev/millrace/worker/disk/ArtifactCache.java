@@ -9,6 +9,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.DigestOutputStream;
@@ -31,6 +32,10 @@ public final class ArtifactCache {
   private static final Logger LOG = LoggerFactory.getLogger(ArtifactCache.class);
   static final int MAX_FILE_COUNT = 64;
   private static final long MAX_TOTAL_BYTES = 1L << 30;
+
+  /** The modification time of every installed artifact, by which a later write is detected. */
+  private static final FileTime INSTALLED_TIME =
+      FileTime.from(Instant.parse("2000-01-01T00:00:00Z"));
 
   /** Downloads an artifact that is not in the cache. */
   @FunctionalInterface
@@ -59,6 +64,7 @@ public final class ArtifactCache {
       }
       addToCache(temporaryFile, cachedFile);
     }
+    Files.setLastModifiedTime(temporaryFile, INSTALLED_TIME);
     Files.setPosixFilePermissions(
         temporaryFile,
         PosixFilePermissions.fromString(artifact.getExecutable() ? "r-x------" : "r--------"));
@@ -82,6 +88,19 @@ public final class ArtifactCache {
       return ByteString.copyFrom(input.readNBytes(maxBytes));
     } catch (IOException e) {
       return ByteString.empty();
+    }
+  }
+
+  /** Returns whether the job's copy of {@code artifact} exists and has not been written to. */
+  public static boolean isUnmodified(Artifact artifact, JobPaths job) {
+    try {
+      BasicFileAttributes attributes =
+          Files.readAttributes(
+              job.getArtifactDirectory().resolve(artifact.getName()), BasicFileAttributes.class);
+      return attributes.size() == artifact.getLength()
+          && attributes.lastModifiedTime().equals(INSTALLED_TIME);
+    } catch (IOException e) {
+      return false;
     }
   }
 

@@ -6,6 +6,7 @@ import dev.millrace.engine.memory.TaskMemory;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.task.TaskResources;
+import dev.millrace.engine.task.TaskResult;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.AttemptResult;
 import dev.millrace.protocol.message.ExecutorReport;
@@ -166,12 +167,14 @@ final class TaskThread {
       LocalFiles.deleteRecursively(scratchDirectory);
       LocalFiles.deleteRecursively(attempt.job.paths.getMapOutputFile(attempt.getId()));
     }
-    JobProgram program = programs.getProgram(attempt.job);
+    attempt.job.checkArtifactsBeforeAttempt();
+    JobProgram program = programs.activateProgram(attempt.job);
     long startupNanos = System.nanoTime() - startNanos;
     TaskResources resources =
         new TaskResources(storage, memory, scratchDirectory, settings.getScratchLimitBytes());
-    return TaskMessages.toResult(attempt.runTask(program, resources, connections))
-        .putPhaseNanos("startup", startupNanos);
+    TaskResult result = attempt.runTask(program, resources, connections);
+    attempt.job.checkArtifactsAfterAttempt();
+    return TaskMessages.toResult(result).putPhaseNanos("startup", startupNanos);
   }
 
   private void releaseIdleResources() {

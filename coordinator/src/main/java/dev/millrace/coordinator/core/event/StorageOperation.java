@@ -25,6 +25,12 @@ public sealed interface StorageOperation {
   record VerifyInput(JobKey job, List<InputRange> ranges) implements StorageOperation {}
 
   /**
+   * Ends as Failed if the attempt directory has been deleted, and as Done if it exists. It may run
+   * beside the job's other operations.
+   */
+  record VerifyStaging(JobKey job, JobPlan plan) implements StorageOperation {}
+
+  /**
    * Creates the staging and attempt directories, once and before the job is logged, so that no
    * paused leader can recreate them after the job has ended. Ends as Done.
    */

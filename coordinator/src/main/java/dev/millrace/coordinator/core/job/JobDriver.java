@@ -45,6 +45,7 @@ final class JobDriver implements JobListener {
   private final EndListener endListener;
   private final Map<String, Long> milestoneMillis = new LinkedHashMap<>();
   private boolean failed;
+  private boolean verifyingStaging;
   private @Nullable String tombstoneFailure;
 
   JobDriver(
@@ -93,11 +94,26 @@ final class JobDriver implements JobListener {
     storage.runQuery(
         new StorageOperation.VerifyInput(
             ledger.getKey(), ledger.getPlan().getSplits(mapIndex).getRangesList()),
-        result -> {
-          if (result instanceof StorageResult.Failed(String message)) {
-            onFailure(message);
-          }
-        });
+        this::onVerified);
+  }
+
+  @Override
+  public void onStagingUnreachable() {
+    if (!verifyingStaging) {
+      verifyingStaging = true;
+      storage.runQuery(
+          new StorageOperation.VerifyStaging(ledger.getKey(), ledger.getPlan()),
+          result -> {
+            verifyingStaging = false;
+            onVerified(result);
+          });
+    }
+  }
+
+  private void onVerified(StorageResult result) {
+    if (result instanceof StorageResult.Failed(String message)) {
+      onFailure(message);
+    }
   }
 
   @Override

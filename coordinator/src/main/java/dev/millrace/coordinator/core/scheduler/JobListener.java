@@ -11,6 +11,9 @@ public interface JobListener {
   /** A worker found a map's {@code file:} input changed, or does not share the file system. */
   void onInputMismatch(int mapIndex);
 
+  /** An attempt failed in a way that a deleted staging directory would explain. */
+  void onStagingUnreachable();
+
   /** The job has reached a step of its time breakdown. */
   void onMilestone(String name);
 }

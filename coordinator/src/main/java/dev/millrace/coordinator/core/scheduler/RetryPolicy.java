@@ -64,8 +64,14 @@ final class RetryPolicy {
       }
       case INVALID_JOB -> job.listener.onFailure(message);
       case INPUT_CHANGED -> onInputChanged(attempt, message);
-      case PATH_NOT_SHARED -> excludeParticipant(attempt.participant, message);
-      case STORAGE_UNAVAILABLE -> job.infrastructureFailure = failure;
+      case PATH_NOT_SHARED -> {
+        excludeParticipant(attempt.participant, message);
+        job.listener.onStagingUnreachable();
+      }
+      case STORAGE_UNAVAILABLE -> {
+        job.infrastructureFailure = failure;
+        job.listener.onStagingUnreachable();
+      }
       case WORKER_FAULT -> {
         job.infrastructureFailure = failure;
         workers.reportProblem(attempt.worker, Worker.Problem.FAULTY);

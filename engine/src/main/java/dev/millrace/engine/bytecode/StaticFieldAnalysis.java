@@ -1,7 +1,5 @@
-package dev.millrace.cli.compile;
+package dev.millrace.engine.bytecode;
 
-import dev.millrace.engine.bytecode.ImmutableTypes;
-import dev.millrace.engine.bytecode.JarClasses;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.FieldModel;
@@ -30,10 +28,17 @@ import java.util.function.Predicate;
  * job's own classes are checked, meaning those that share the first two segments of its package:
  * libraries keep harmless caches in static fields.
  */
-final class StaticFieldCheck {
-  private static final String ADVICE =
+public final class StaticFieldAnalysis {
+  public static final String ADVICE =
       "Static state outlives a task, so results would depend on scheduling. Use an instance field,"
           + " a counter or a side file.";
+
+  /** A field, and the binary name of its class. */
+  public record StaticField(String className, String name) {
+    public String describeField() {
+      return "static field " + className + "." + name;
+    }
+  }
 
   private record Method(String owner, MethodModel model) {}
 
@@ -44,22 +49,24 @@ final class StaticFieldCheck {
   private final SortedSet<String> reachedClasses = new TreeSet<>();
   private final SortedSet<String> assignments = new TreeSet<>();
 
-  StaticFieldCheck(JarClasses classes, String jobBinaryName) {
+  public StaticFieldAnalysis(JarClasses classes, String jobBinaryName) {
     this.classes = classes;
     this.jobName = jobBinaryName.replace('.', '/');
-  }
-
-  /** Returns a warning for each mutable static field, or throws if the job's methods assign one. */
-  List<String> checkFields() throws JobCompileException {
     addInstanceMethods(jobName);
     while (!pendingMethods.isEmpty()) {
       visitMethod(pendingMethods.remove());
     }
-    if (!assignments.isEmpty()) {
-      throw new JobCompileException(String.join("\n", assignments) + "\n" + ADVICE);
-    }
+  }
+
+  /** Describes each assignment to a static field in a method that the job can call. */
+  public List<String> describeAssignments() {
+    return List.copyOf(assignments);
+  }
+
+  /** Returns the static fields, of the classes that the job uses, that may hold mutable objects. */
+  public List<StaticField> findMutableFields() {
     var immutableTypes = new ImmutableTypes(classes);
-    List<String> warnings = new ArrayList<>();
+    List<StaticField> fields = new ArrayList<>();
     for (ClassModel model : classes.getClasses()) {
       String owner = model.thisClass().asInternalName();
       for (FieldModel field :
@@ -67,15 +74,11 @@ final class StaticFieldCheck {
         if (field.flags().has(AccessFlag.STATIC)
             && !field.flags().has(AccessFlag.ENUM)
             && !immutableTypes.isConstant(model, field)) {
-          warnings.add(
-              "static field "
-                  + formatMember(owner, field.fieldName().stringValue())
-                  + " may be mutable; the job must not modify it. "
-                  + ADVICE);
+          fields.add(new StaticField(owner.replace('/', '.'), field.fieldName().stringValue()));
         }
       }
     }
-    return warnings;
+    return fields;
   }
 
   private void visitMethod(Method method) {
@@ -155,7 +158,12 @@ final class StaticFieldCheck {
   }
 
   private boolean isOwnClass(String name) {
-    return getRootPackage(name).equals(getRootPackage(jobName));
+    return isOwnClass(name, jobName);
+  }
+
+  /** Returns whether a class is the job's own. Both names may be binary or internal. */
+  public static boolean isOwnClass(String name, String jobName) {
+    return getRootPackage(name.replace('.', '/')).equals(getRootPackage(jobName.replace('.', '/')));
   }
 
   private static String getRootPackage(String className) {
