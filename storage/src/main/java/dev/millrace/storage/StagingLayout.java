@@ -7,8 +7,8 @@ import java.util.UUID;
  *
  * <pre>
  * .millrace-SUBMISSION/attempts/    one file for each attempt
- *                      output/      the winners; renamed to the output directory to commit
- *                      tombstone/   output/ is renamed to this to rule out a commit
+ *                      round-N/     a coordinator's commit round
+ *                      output/      without a coordinator: renamed to the output directory
  * </pre>
  *
  * @param submissionId never reused
@@ -46,10 +46,6 @@ public record StagingLayout(StoragePath outputDirectory, UUID submissionId) {
 
   public StoragePath getAssemblyDirectory() {
     return getRoot().resolve("output");
-  }
-
-  public StoragePath getTombstone() {
-    return getRoot().resolve("tombstone");
   }
 
   /** Returns where a committed job's skipped records are kept. Input listings skip this name. */

@@ -66,7 +66,8 @@ class FailureCasesIT extends OwnClusterTestBase {
 
     CommandResult result = run.awaitEnd();
     assertThat(result.exitCode()).isEqualTo(1);
-    assertThat(result.parseJson().path("failure").asText()).contains("staging directory was deleted");
+    assertThat(result.parseJson().path("failure").asText())
+        .contains("staging directory was deleted");
   }
 
   @Test

@@ -1,8 +1,8 @@
 package dev.millrace.cli.jobs;
 
-import dev.millrace.cli.submit.JobFormatter;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.coordinator.server.AttemptLog;
+import dev.millrace.protocol.AttemptNames;
 import java.io.IOException;
 import java.util.List;
 import java.util.StringJoiner;
@@ -38,6 +38,6 @@ public final class LogsCommand extends JobCommand {
   }
 
   private static String formatName(AttemptLog log) {
-    return JobFormatter.formatAttemptName(log.kind(), log.taskIndex(), log.epoch(), log.number());
+    return AttemptNames.formatName(log.kind(), log.taskIndex(), log.epoch(), log.number());
   }
 }

@@ -15,9 +15,8 @@ import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.coordinator.core.view.JobSummary;
 import dev.millrace.coordinator.core.view.PartitionView;
 import dev.millrace.coordinator.core.view.TaskCounts;
-import dev.millrace.protocol.message.TaskKind;
+import dev.millrace.protocol.AttemptNames;
 import java.util.Comparator;
-import java.util.Locale;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
@@ -85,10 +84,6 @@ public final class JobFormatter {
 
   public static String formatTasks(TaskCounts tasks) {
     return formatCount(tasks.finished()) + "/" + formatCount(tasks.total());
-  }
-
-  public static String formatAttemptName(TaskKind kind, int taskIndex, int epoch, int number) {
-    return kind.name().toLowerCase(Locale.ROOT) + "-" + taskIndex + "-e" + epoch + "-a" + number;
   }
 
   private static String formatRunning(TaskCounts tasks) {
@@ -186,7 +181,8 @@ public final class JobFormatter {
     Table table = new Table();
     for (AttemptView attempt : status.recentFailures()) {
       table.addRow(
-          formatAttemptName(attempt.kind(), attempt.taskIndex(), attempt.epoch(), attempt.number()),
+          AttemptNames.formatName(
+              attempt.kind(), attempt.taskIndex(), attempt.epoch(), attempt.number()),
           attempt.workerId(),
           requireNonNullElse(attempt.message(), "").lines().findFirst().orElse(""));
     }

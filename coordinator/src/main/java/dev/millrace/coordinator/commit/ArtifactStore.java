@@ -3,6 +3,7 @@ package dev.millrace.coordinator.commit;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.protocol.log.LogPosition;
+import dev.millrace.protocol.security.Digests;
 import dev.millrace.storage.FileStatus;
 import dev.millrace.storage.PathExistsException;
 import dev.millrace.storage.PathNotFoundException;
@@ -14,7 +15,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -178,12 +178,7 @@ public final class ArtifactStore {
   }
 
   private static String copyAndHash(InputStream content, StorageOutput output) throws IOException {
-    MessageDigest digest;
-    try {
-      digest = MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException(e);
-    }
+    MessageDigest digest = Digests.createSha256();
     byte[] buffer = new byte[64 << 10];
     long length = 0;
     for (int count = content.read(buffer); count >= 0; count = content.read(buffer)) {

@@ -2,14 +2,13 @@ package dev.millrace.coordinator.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.millrace.protocol.security.Digests;
 import dev.millrace.protocol.security.PrivateFiles;
 import dev.millrace.protocol.security.Secrets;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 
 /** Bearer tokens of clients. They are random, so the cluster secret does not reveal them. */
@@ -50,11 +49,6 @@ public final class AccessTokens {
   }
 
   static String hashToken(String token) {
-    try {
-      return HexFormat.of()
-          .formatHex(MessageDigest.getInstance("SHA-256").digest(token.getBytes(UTF_8)));
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException("SHA-256 is unavailable", e);
-    }
+    return HexFormat.of().formatHex(Digests.createSha256().digest(token.getBytes(UTF_8)));
   }
 }

@@ -7,7 +7,6 @@ import dev.millrace.protocol.security.ClusterKeys;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
 
@@ -70,10 +69,6 @@ public final class MessageConnection<I, O extends MessageLite> implements AutoCl
   /** Queues {@code message}. A closed connection discards it. */
   public void send(O message) {
     sender.send(message);
-  }
-
-  public InetSocketAddress getRemoteAddress() {
-    return (InetSocketAddress) socket.getRemoteSocketAddress();
   }
 
   /** Closes the connection once the queued messages have been sent. */

@@ -2,6 +2,7 @@ package dev.millrace.worker.daemon;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.millrace.protocol.AttemptNames;
 import dev.millrace.protocol.message.Artifact;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptFailure;
@@ -15,7 +16,6 @@ import dev.millrace.protocol.message.WorkerMessage;
 import dev.millrace.worker.disk.ArtifactCache;
 import dev.millrace.worker.disk.DataDirectory;
 import dev.millrace.worker.disk.InventoryFile;
-import dev.millrace.worker.disk.JobPaths;
 import dev.millrace.worker.disk.LocalFiles;
 import dev.millrace.worker.shuffle.ShuffleKeys;
 import dev.millrace.worker.shuffle.server.ShuffleServer;
@@ -261,7 +261,7 @@ final class JobTable {
         () -> {
           LOG.warn(
               "Lost the output of {}: {}",
-              JobPaths.formatAttemptName(lost.getAttempt()),
+              AttemptNames.formatName(lost.getAttempt()),
               lost.getMessage());
           synchronized (lock) {
             // Under the lock, so that a connection gets either this or a Register without the

@@ -2,6 +2,7 @@ package dev.millrace.worker.disk;
 
 import com.google.protobuf.ByteString;
 import dev.millrace.protocol.message.Artifact;
+import dev.millrace.protocol.security.Digests;
 import dev.millrace.protocol.security.PrivateFiles;
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,7 +15,6 @@ import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.DigestOutputStream;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -120,12 +120,7 @@ public final class ArtifactCache {
 
   private static boolean writeVerified(Artifact artifact, Source source, Path target)
       throws IOException {
-    MessageDigest digest;
-    try {
-      digest = MessageDigest.getInstance("SHA-256");
-    } catch (NoSuchAlgorithmException e) {
-      throw new IllegalStateException(e);
-    }
+    MessageDigest digest = Digests.createSha256();
     Files.deleteIfExists(target);
     try (OutputStream output = new DigestOutputStream(Files.newOutputStream(target), digest)) {
       source.downloadArtifact(artifact, output);

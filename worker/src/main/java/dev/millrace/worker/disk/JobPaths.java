@@ -1,9 +1,9 @@
 package dev.millrace.worker.disk;
 
+import dev.millrace.protocol.AttemptNames;
 import dev.millrace.protocol.message.Artifact;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.JobKey;
-import dev.millrace.protocol.message.TaskKind;
 import java.nio.file.Path;
 import java.util.UUID;
 
@@ -18,26 +18,16 @@ public record JobPaths(Path directory) {
     return dataDirectory.resolve("jobs");
   }
 
-  /** Returns a name that is unique within the job, such as {@code map-3-e2-a0}. */
-  public static String formatAttemptName(AttemptId attempt) {
-    return (attempt.getKind() == TaskKind.MAP ? "map-" : "reduce-")
-        + attempt.getTaskIndex()
-        + "-e"
-        + attempt.getEpoch()
-        + "-a"
-        + attempt.getNumber();
-  }
-
   public Path getArtifactDirectory() {
     return directory.resolve("artifacts");
   }
 
   public Path getMapOutputFile(AttemptId attempt) {
-    return directory.resolve(formatAttemptName(attempt) + ".out");
+    return directory.resolve(AttemptNames.formatName(attempt) + ".out");
   }
 
   public Path getScratchDirectory(AttemptId attempt) {
-    return directory.resolve(formatAttemptName(attempt) + ".scratch");
+    return directory.resolve(AttemptNames.formatName(attempt) + ".scratch");
   }
 
   Path getPartialArtifactFile(Artifact artifact) {

@@ -10,6 +10,7 @@ import dev.millrace.engine.task.TaskDefinition;
 import dev.millrace.engine.task.TaskProgress;
 import dev.millrace.engine.task.TaskResources;
 import dev.millrace.engine.task.TaskResult;
+import dev.millrace.protocol.AttemptNames;
 import dev.millrace.protocol.MapFingerprint;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.AttemptPhase;
@@ -21,7 +22,6 @@ import dev.millrace.protocol.message.RunAttempt;
 import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.storage.InputSplit;
 import dev.millrace.storage.StoragePath;
-import dev.millrace.worker.disk.JobPaths;
 import dev.millrace.worker.process.BoundedOutput;
 import dev.millrace.worker.shuffle.ShuffleLimits;
 import dev.millrace.worker.shuffle.client.ConnectionPool;
@@ -61,7 +61,7 @@ final class RunningAttempt implements PartitionFetcher.Listener {
     DefineJob definition = job.definition;
     int taskIndex = getId().getTaskIndex();
     String stagedFileName =
-        JobPaths.formatAttemptName(getId()) + (command.getRepeated() ? "-repeated" : "");
+        AttemptNames.formatName(getId()) + (command.getRepeated() ? "-repeated" : "");
     StoragePath stagedFile =
         StoragePath.parse(definition.getAttemptDirectoryUri()).resolve(stagedFileName);
     TaskDefinition taskDefinition =

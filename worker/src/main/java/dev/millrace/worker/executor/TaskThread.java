@@ -7,6 +7,7 @@ import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.task.TaskResources;
 import dev.millrace.engine.task.TaskResult;
+import dev.millrace.protocol.AttemptNames;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.AttemptResult;
 import dev.millrace.protocol.message.ExecutorReport;
@@ -14,7 +15,6 @@ import dev.millrace.protocol.message.ExecutorSettings;
 import dev.millrace.protocol.message.RunAttempt;
 import dev.millrace.storage.RoutingStorage;
 import dev.millrace.storage.Storage;
-import dev.millrace.worker.disk.JobPaths;
 import dev.millrace.worker.disk.LocalFiles;
 import dev.millrace.worker.process.BoundedOutput;
 import dev.millrace.worker.process.ExecutorJvmOptions;
@@ -135,7 +135,7 @@ final class TaskThread {
 
   private void runAttempt(RunningAttempt attempt) {
     hasRunSinceCleanup = true;
-    thread.setName(JobPaths.formatAttemptName(attempt.getId()));
+    thread.setName(AttemptNames.formatName(attempt.getId()));
     PrintStream stream =
         new PrintStream(taskOutput, true, UTF_8); // A task may close or replace it.
     System.setOut(stream);

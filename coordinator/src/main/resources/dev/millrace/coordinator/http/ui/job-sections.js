@@ -10,6 +10,8 @@ import {
   getTone,
   isActive,
 } from "./components.js";
+
+import dev.millrace.protocol.AttemptNames;
 import {
   formatAttemptName,
   formatBytes,
