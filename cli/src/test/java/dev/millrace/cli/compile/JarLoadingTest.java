@@ -12,11 +12,14 @@ import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.TaskContext;
 import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -121,6 +124,18 @@ class JarLoadingTest {
     assertThat(runJob(Map.of())).containsEntry("reads", 1L);
 
     compileJar(members, modification);
+    assertThatThrownBy(() -> runJob(Map.of()))
+        .hasMessageContaining("The job modified static field WordCount.STATE");
+  }
+
+  @Test
+  void staticObjectsAreAlsoCheckedInALargeJar() throws Exception {
+    Path jar = compileJar("static final long[] STATE = {0};", "STATE[0]++;");
+    byte[] resource = new byte[1 << 20];
+    new Random(1).nextBytes(resource);
+    try (FileSystem entries = FileSystems.newFileSystem(jar)) {
+      Files.write(entries.getPath("resource"), resource);
+    }
     assertThatThrownBy(() -> runJob(Map.of()))
         .hasMessageContaining("The job modified static field WordCount.STATE");
   }
