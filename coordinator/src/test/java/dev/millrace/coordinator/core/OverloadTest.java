@@ -48,6 +48,20 @@ class OverloadTest {
   }
 
   @Test
+  void aWorkerThatDiesSilentlyDuringOverloadIsBackedUpBeforeItsTimeout() {
+    SplittableRandom random = new SplittableRandom(1);
+    for (ModelWorker worker : cluster.workers.subList(1, cluster.workers.size())) {
+      long startMillis = random.nextLong(25_000);
+      cluster.scheduleAction(startMillis, () -> worker.paused = true);
+      cluster.scheduleAction(startMillis + 2_000, () -> worker.paused = false);
+    }
+    cluster.scheduleAction(15_000, () -> cluster.workers.getFirst().paused = true);
+
+    // The timeout is 30 s during overload.
+    assertThat(cluster.runJob(job).summary().elapsedMillis()).isLessThan(45_000);
+  }
+
+  @Test
   void allWorkersAreUsedAgainAfterAShuffleOutage() {
     ModelCluster small = ModelCluster.withWorkers(12);
     long outageEndMillis = small.getNowMillis() + 90_000;

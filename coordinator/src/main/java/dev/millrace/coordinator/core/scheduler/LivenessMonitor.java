@@ -3,8 +3,8 @@ package dev.millrace.coordinator.core.scheduler;
 import dev.millrace.coordinator.core.CoreConfig;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
-import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -66,9 +66,11 @@ final class LivenessMonitor {
       worker.silent = false;
       silent.remove(worker);
       workers.reindexHealth(worker);
-      if (recoveredWorkers.addReport(worker, nowMillis)
-          >= Math.max(
-              MIN_MASS_SILENCE_COUNT, OVERLOAD_RECOVERED_FRACTION * workers.getWorkerCount())) {
+      // A worker that is known to be slow says nothing about the load of the others.
+      if (worker.problem == null
+          && recoveredWorkers.addReport(worker, nowMillis)
+              >= Math.max(
+                  MIN_MASS_SILENCE_COUNT, OVERLOAD_RECOVERED_FRACTION * workers.getWorkerCount())) {
         overloadUntilMillis = nowMillis + OVERLOAD_MILLIS;
       }
     }
@@ -98,17 +100,27 @@ final class LivenessMonitor {
     }
   }
 
+  List<Worker> getSilentOutliers() {
+    return silent.stream().takeWhile(this::isSilentOutlier).toList();
+  }
+
   /**
-   * Returns the silent workers, unless there are so many that the fault is unlikely to be theirs.
+   * Returns whether a worker is silent and that is likely to be its own fault. Overload explains up
+   * to half of the timeout, and a silent majority explains any silence.
    */
-  Set<Worker> getSilentOutliers() {
-    return isMassSilence() ? Set.of() : silent;
+  boolean isSilentOutlier(Worker worker) {
+    return worker.silent
+        && !isMajoritySilent()
+        && (!isMassSilence() || getSilenceMillis(worker) > config.workerTimeoutMillis() / 2);
   }
 
   /** Returns whether so many workers are or were silent that overload is the likely cause. */
   boolean isMassSilence() {
-    return clock.getActiveMillis() < overloadUntilMillis
-        || (silent.size() >= MIN_MASS_SILENCE_COUNT && silent.size() > responsive.size());
+    return clock.getActiveMillis() < overloadUntilMillis || isMajoritySilent();
+  }
+
+  private boolean isMajoritySilent() {
+    return silent.size() >= MIN_MASS_SILENCE_COUNT && silent.size() > responsive.size();
   }
 
   private long getSilenceMillis(Worker worker) {

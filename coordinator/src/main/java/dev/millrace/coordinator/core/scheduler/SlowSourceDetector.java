@@ -76,7 +76,7 @@ final class SlowSourceDetector {
   void relocateOutputs(Participant holder) {
     Job job = holder.job;
     if (workers.getHealthyCount() == 0
-        || liveness.isMassSilence()
+        || (liveness.isMassSilence() && !liveness.isSilentOutlier(holder.worker))
         || job.ledger.hasNondeterministicMaps()
         || holder.worker.equals(job.anchor)
         || job.speculativeRerunCount > MAX_RERUN_FRACTION * job.maps.tasks.size()) {
