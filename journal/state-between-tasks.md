@@ -18,5 +18,8 @@ Options for static objects:
   after each task. A job without such fields pays nothing. The cost for large tables was not measured. A static
   memoization cache now fails too, because it cannot be told from state that affects the result.
 
+Parsed side files had the same gap: only their size was compared. They now get the same hash, except for lookup tables,
+which are immutable.
+
 JDK and library objects other than arrays, collections, maps, atomics and text are not inspected, because formatters and
 parsers fill internal caches. State in such an object, as in a static `Random`, still gets only the warning.

@@ -141,6 +141,24 @@ class JarLoadingTest {
   }
 
   @Test
+  void parsedSideFileMayBeReadButNotModified() throws Exception {
+    Files.writeString(directory.resolve("budgets"), "");
+    String members =
+        """
+        java.util.Map<String, Long> budgets;
+        public void setUp(JobContext context) {
+          budgets = context.loadSideFile("budgets", file -> new java.util.HashMap<>(java.util.Map.of("a", 5L)));
+        }
+        """;
+    compileJar(members, "output.getCounter(\"budget\").add(budgets.get(\"a\"));");
+    assertThat(runJob(Map.of())).containsEntry("budget", 5L);
+
+    compileJar(members, "budgets.put(\"a\", 4L);");
+    assertThatThrownBy(() -> runJob(Map.of()))
+        .hasMessageContaining("modified the parsed side file budgets");
+  }
+
+  @Test
   void constantsAllowBothKindsOfReuse() throws Exception {
     StateAnalysis analysis =
         analyzeJob(

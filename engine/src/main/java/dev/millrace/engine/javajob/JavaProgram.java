@@ -37,7 +37,7 @@ public final class JavaProgram implements JobProgram {
       Closeable resources) {
     this.code = code;
     this.parameters = Map.copyOf(parameters);
-    this.sideFiles = new SideFiles(artifactDirectory);
+    this.sideFiles = new SideFiles(artifactDirectory, code.jobClass.getJavaClass());
     this.staticState = new StaticState(code.jobClass.getJavaClass(), mutableFields);
     this.resources = resources;
   }

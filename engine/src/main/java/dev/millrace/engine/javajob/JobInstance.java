@@ -120,6 +120,6 @@ final class JobInstance implements JobContext {
 
   @Override
   public Map<Text, Text> loadLookupTable(String name) {
-    return loadSideFile(name, SideFiles::parseLookupTable);
+    return loadSideFile(name, SideFiles.LOOKUP_TABLE_PARSER);
   }
 }

@@ -31,7 +31,7 @@ final class ObjectGraphHasher {
     this.jobClass = jobClass;
   }
 
-  long hashGraph(@Nullable Object root) throws IllegalAccessException {
+  long hashGraph(@Nullable Object root) {
     addObject(root);
     while (!pending.isEmpty()) {
       switch (pending.remove()) {
@@ -48,14 +48,22 @@ final class ObjectGraphHasher {
     return hash;
   }
 
-  private void addFields(Object instance) throws IllegalAccessException {
+  private void addFields(Object instance) {
     for (Class<?> type = instance.getClass(); isOwnClass(type); type = type.getSuperclass()) {
       for (Field field : type.getDeclaredFields()) {
         if (!Modifier.isStatic(field.getModifiers())) {
-          field.setAccessible(true);
-          addObject(field.get(instance));
+          addObject(readField(field, instance));
         }
       }
+    }
+  }
+
+  static @Nullable Object readField(Field field, @Nullable Object instance) {
+    try {
+      field.setAccessible(true);
+      return field.get(instance);
+    } catch (IllegalAccessException exception) {
+      throw new IllegalStateException("cannot read " + field, exception);
     }
   }
 
@@ -77,6 +85,7 @@ final class ObjectGraphHasher {
     return switch (value) {
       case String _, Text _, Boolean _, Character _, Enum<?> _, BitSet _, Temporal _ ->
           value.hashCode();
+      case Integer _, Long _, Double _ -> value.hashCode();
       case Number _, CharSequence _ -> value.toString().hashCode();
       case Object[] _, AtomicReference<?> _ -> 1;
       case Object _ when value.getClass().isArray() -> Arrays.deepHashCode(new Object[] {value});

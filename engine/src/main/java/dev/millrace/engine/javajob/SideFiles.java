@@ -10,16 +10,19 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** One job's side files, and their parsed forms that its tasks in this process share. */
 final class SideFiles {
-  private record ParsedFile(Object value, int elementCount) {}
+  static final SideFile.Parser<Map<Text, Text>> LOOKUP_TABLE_PARSER = SideFiles::parseLookupTable;
+
+  /** {@code contentHash} is null if {@code value} is known to be immutable. */
+  private record ParsedFile(Object value, @Nullable Long contentHash) {}
 
   private record LocalFile(Path path) implements SideFile {
     @Override
@@ -50,12 +53,14 @@ final class SideFiles {
   }
 
   private final Path directory;
+  private final Class<?> jobClass;
 
   /** Keyed by the file's name and the parser's class. */
   private final Map<Map.Entry<String, Class<?>>, ParsedFile> parsedFiles = new HashMap<>();
 
-  SideFiles(Path directory) {
+  SideFiles(Path directory, Class<?> jobClass) {
     this.directory = directory;
+    this.jobClass = jobClass;
   }
 
   boolean containsFile(String name) {
@@ -71,15 +76,18 @@ final class SideFiles {
     }
     T value = parser.parse(new LocalFile(directory.resolve(name)));
     if (isStateless(parser.getClass())) {
-      parsedFiles.put(key, new ParsedFile(value, countElements(value)));
+      parsedFiles.put(
+          key,
+          new ParsedFile(value, parser.equals(LOOKUP_TABLE_PARSER) ? null : hashContent(value)));
     }
     return value;
   }
 
-  /** Fails the task if it added to or removed from a shared collection. */
+  /** Fails the task if it changed a parsed file that tasks share. */
   synchronized void checkUnmodified() {
     for (var entry : parsedFiles.entrySet()) {
-      if (countElements(entry.getValue().value()) != entry.getValue().elementCount()) {
+      Long expectedHash = entry.getValue().contentHash();
+      if (expectedHash != null && expectedHash != hashContent(entry.getValue().value())) {
         throw new TaskFailure(
             TaskFailure.Kind.INVALID_JOB,
             "The job modified the parsed side file "
@@ -89,7 +97,7 @@ final class SideFiles {
     }
   }
 
-  static Map<Text, Text> parseLookupTable(SideFile file) throws IOException {
+  private static Map<Text, Text> parseLookupTable(SideFile file) throws IOException {
     Map<Text, Text> table = new LinkedHashMap<>();
     for (Text line : file.readLines()) {
       Text key = line.getField(0);
@@ -113,10 +121,7 @@ final class SideFiles {
         && parserClass.getDeclaredFields().length == 0;
   }
 
-  private static int countElements(Object value) {
-    if (value instanceof Map<?, ?> map) {
-      return map.size();
-    }
-    return value instanceof Collection<?> collection ? collection.size() : 0;
+  private long hashContent(Object value) {
+    return new ObjectGraphHasher(jobClass).hashGraph(value);
   }
 }

@@ -39,8 +39,7 @@ final class StaticState {
       Field field =
           Class.forName(staticField.className(), true, jobClass.getClassLoader())
               .getDeclaredField(staticField.name());
-      field.setAccessible(true);
-      return new ObjectGraphHasher(jobClass).hashGraph(field.get(null));
+      return new ObjectGraphHasher(jobClass).hashGraph(ObjectGraphHasher.readField(field, null));
     } catch (ReflectiveOperationException | LinkageError thrown) {
       throw UserErrors.createFailure("Cannot initialize " + staticField.describeField(), thrown);
     }
