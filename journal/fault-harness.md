@@ -69,6 +69,9 @@ successive commits. About one job in seven fails by design or is cancelled.
 | 5 | The same, with four kinds of fault | 60 | 96 | 0 |
 | 6 | `--input-size 100m --task-memory 48m` | 48 | 42 | 0 |
 | 7 | | 500 | 174 | 0 |
+| 8 | `--storage hdfs` | 350 | 211 | 0 |
+| 9 | `--storage hdfs`; from here on, with rarely repeated keys | 150 | 111 | 0 |
+| 10 | `--host`, `--input-size 150m --task-memory 48m` | 64 | 75 | 0 |
 
 ## Findings
 
