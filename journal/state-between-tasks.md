@@ -22,4 +22,5 @@ Parsed side files had the same gap: only their size was compared. They now get t
 which are immutable.
 
 JDK and library objects other than arrays, collections, maps, atomics and text are not inspected, because formatters and
-parsers fill internal caches. State in such an object, as in a static `Random`, still gets only the warning.
+parsers fill internal caches. State in such an object still gets only the warning. The second check found the common
+case, a seeded static `Random` (29,255 on the cluster, 30,308 sequentially), which submission now refuses.

@@ -71,10 +71,10 @@ public final class JobCompiler {
   /** Returns a warning for each mutable static field, or throws if the job's methods assign one. */
   private static List<String> checkStaticFields(StaticFieldAnalysis analysis)
       throws JobCompileException {
-    List<String> assignments = analysis.describeAssignments();
-    if (!assignments.isEmpty()) {
+    List<String> modifications = analysis.describeModifications();
+    if (!modifications.isEmpty()) {
       throw new JobCompileException(
-          String.join("\n", assignments) + "\n" + StaticFieldAnalysis.ADVICE);
+          String.join("\n", modifications) + "\n" + StaticFieldAnalysis.ADVICE);
     }
     return analysis.findMutableFields().stream()
         .map(

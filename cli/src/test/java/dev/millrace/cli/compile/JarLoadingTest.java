@@ -159,6 +159,15 @@ class JarLoadingTest {
   }
 
   @Test
+  void staticRandomGeneratorIsRefused() throws Exception {
+    Path jar =
+        compileJar(
+            "static final java.util.Random STATE = new java.util.Random(42);", "STATE.nextInt();");
+    assertThatThrownBy(() -> JobCompiler.compileJob(jar, null))
+        .hasMessageContaining("WordCount.STATE is a random generator, used in WordCount.map");
+  }
+
+  @Test
   void constantsAllowBothKindsOfReuse() throws Exception {
     StateAnalysis analysis =
         analyzeJob(

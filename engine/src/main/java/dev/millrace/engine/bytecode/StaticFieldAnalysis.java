@@ -33,6 +33,13 @@ public final class StaticFieldAnalysis {
       "Static state outlives a task, so results would depend on scheduling. Use an instance field,"
           + " a counter or a side file.";
 
+  /** Every use of a generator modifies it, in fields that the JDK does not expose. */
+  private static final Set<String> GENERATOR_DESCRIPTORS =
+      Set.of(
+          "Ljava/util/Random;",
+          "Ljava/util/SplittableRandom;",
+          "Ljava/util/random/RandomGenerator;");
+
   /** A field, and the binary name of its class. */
   public record StaticField(String className, String name) {
     public String describeField() {
@@ -47,7 +54,7 @@ public final class StaticFieldAnalysis {
   private final Queue<Method> pendingMethods = new ArrayDeque<>();
   private final Set<String> visitedMethods = new HashSet<>();
   private final SortedSet<String> reachedClasses = new TreeSet<>();
-  private final SortedSet<String> assignments = new TreeSet<>();
+  private final SortedSet<String> modifications = new TreeSet<>();
 
   public StaticFieldAnalysis(JarClasses classes, String jobBinaryName) {
     this.classes = classes;
@@ -58,9 +65,12 @@ public final class StaticFieldAnalysis {
     }
   }
 
-  /** Describes each assignment to a static field in a method that the job can call. */
-  public List<String> describeAssignments() {
-    return List.copyOf(assignments);
+  /**
+   * Describes each assignment to a static field, and use of a static generator, in a method that
+   * the job can call.
+   */
+  public List<String> describeModifications() {
+    return List.copyOf(modifications);
   }
 
   /** Returns the static fields, of the classes that the job uses, that may hold mutable objects. */
@@ -103,11 +113,14 @@ public final class StaticFieldAnalysis {
   private void visitFieldAccess(Method method, FieldInstruction access) {
     String owner = access.owner().asInternalName();
     addMethods(owner, _ -> false);
-    if (access.opcode() == Opcode.PUTSTATIC) {
-      assignments.add(
+    boolean isAssignment = access.opcode() == Opcode.PUTSTATIC;
+    if (isAssignment
+        || (access.opcode() == Opcode.GETSTATIC
+            && GENERATOR_DESCRIPTORS.contains(access.type().stringValue()))) {
+      modifications.add(
           "static field "
               + formatMember(owner, access.name().stringValue())
-              + " is assigned in "
+              + (isAssignment ? " is assigned in " : " is a random generator, used in ")
               + formatMember(method.owner(), method.model().methodName().stringValue()));
     }
   }
