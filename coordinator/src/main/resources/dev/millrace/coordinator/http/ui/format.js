@@ -1,6 +1,4 @@
 const countFormat = new Intl.NumberFormat("en-US");
-
-import dev.millrace.protocol.AttemptNames;
 const timeFormat = new Intl.DateTimeFormat(undefined, {
   month: "short",
   day: "numeric",
@@ -16,7 +14,7 @@ export const formatTasks = (tasks) =>
   `${formatCount(tasks.finished)} / ${formatCount(tasks.total)}`;
 export const formatConstant = (name) => name[0] + name.slice(1).toLowerCase().replaceAll("_", " ");
 
-export function AttemptNames.formatName({ kind, taskIndex, epoch, number }) {
+export function formatAttemptName({ kind, taskIndex, epoch, number }) {
   return `${kind.toLowerCase()}-${taskIndex}-e${epoch}-a${number}`;
 }
 

@@ -1,6 +1,4 @@
 import { callApi } from "./api.js";
-
-import dev.millrace.protocol.AttemptNames;
 import {
   createElement,
   createFilter,
@@ -62,7 +60,7 @@ export function createJobPage(jobId, caller) {
     updateChildren(
       logList,
       sections.createLogTable(
-        logs.filter((log) => matchesFilter(logFilter, AttemptNames.formatName(log), log.text)),
+        logs.filter((log) => matchesFilter(logFilter, formatAttemptName(log), log.text)),
       ),
     );
   }

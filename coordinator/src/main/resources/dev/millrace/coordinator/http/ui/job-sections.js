@@ -10,8 +10,6 @@ import {
   getTone,
   isActive,
 } from "./components.js";
-
-import dev.millrace.protocol.AttemptNames;
 import {
   formatAttemptName,
   formatBytes,

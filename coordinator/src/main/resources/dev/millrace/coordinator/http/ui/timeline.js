@@ -1,6 +1,4 @@
 import { Chart, getColor } from "./chart.js";
-
-import dev.millrace.protocol.AttemptNames;
 import { createElement, updateChildren } from "./components.js";
 import { formatAttemptName, formatConstant, formatCount, formatDuration } from "./format.js";
 import { CATEGORY_LABELS, layOutAttempts } from "./timeline-layout.js";
@@ -222,7 +220,7 @@ function describeBar({ attempt, start, end }) {
   const reason =
     attempt.reason === "FIRST" ? "" : ` (${formatConstant(attempt.reason).toLowerCase()})`;
   return [
-    `${AttemptNames.formatName(attempt)}${reason} on ${attempt.workerId}`,
+    `${formatAttemptName(attempt)}${reason} on ${attempt.workerId}`,
     `${formatConstant(attempt.phase ?? attempt.state)}, ${formatDuration(end - start)}`,
     attempt.message?.slice(0, MAX_MESSAGE_LENGTH),
   ]
