@@ -23,4 +23,5 @@ accept hints without copying anything, so this measures only the coordinator's s
 | Leader killed to first assignment (`bench/run failover`) | 2.56 and 3.72 s, no task repeated | 5 s |
 
 The cause of the p99 is not established. G1 pauses are the first suspect: on a loaded machine they lasted
-30 to 170 ms. A comparison with ZGC there was too noisy to use.
+30 to 170 ms. With coordinator and workers on 12 cores of that machine, G1 paused for 23 to 34 ms about once a
+second, which alone would exceed the target, and the p99 was 342 ms. ZGC with a 2 GB heap was worse: 1,523 ms (one run each).

@@ -48,7 +48,8 @@ both processes were flat, led by thread wake-ups and compilation, so only the co
 rendezvous hashing of a block of 32 partitions; it pulls that block once from each worker of its host, through that worker's socket.
 By calculation a million fetches become 50,000, plus 32,000 within hosts. While maps are unfinished a host is revisited at most
 every 3 s, because the last maps would otherwise be fetched one by one. Whatever a gateway omits is fetched directly, and only
-direct fetches assign blame. With one worker on each machine gateways are never used.
+direct fetches assign blame. With one worker on each machine gateways are never used. The warm job went from 39 s to 15.0, 15.7 and
+16.5 s, and its shuffle from 31 s to 8.5 s.
 
 ## Relaying from the coordinator
 

@@ -58,3 +58,5 @@ One at a time, against seeds 1 to 2,999. Seed numbers change with the code.
 The missing tombstone does harm only if the output path is occupied and freed again, and a paused leader resumes in the few
 milliseconds before staging is deleted. Instead of waiting for that coincidence, the checker now asserts its precondition: when
 an outcome becomes durable, the decided directory can no longer be published.
+
+At 2647b88 a million seeds passed: 2.5 million jobs and 2.7 million coordinator crashes, in 6 minutes on 12 cores.
