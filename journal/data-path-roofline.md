@@ -93,3 +93,13 @@ more CPU, but one reducer has to write half of the output.
 
 With 128 MB of task memory, two splits and all values under one key (loaded, 4 cores, one run each), 1, 2 and 4 GB
 took 7.1, 12.3 and 28.5 s; with ordinary keys, 1 and 4 GB took 7.1 and 21.4 s.
+
+## Where it ended
+
+Quiet, commit 8963bd0 against the baseline: the rollup went from 2.07 to 0.99 s, the plain rollup from 2.49 to 1.28 s
+and the full shuffle from 7.6 to 4.1 s. After twenty different jobs the rollup takes 1.12 s.
+
+Nearly all of that came with commit 7d70ff1. The later changes (rapidhash, prefetching in cursors, inlining directives)
+looked better on the loaded machine and show no gain end to end. The full shuffle even measured 3.6 to 3.8 s at 7d70ff1
+and 3.9 to 4.7 s now. Those were different VMs and the commits were not alternated, so a regression is neither shown nor
+ruled out. Both jobs are still about 2.5 times their estimated limit.
