@@ -129,7 +129,7 @@ public final class ClusterCommand implements Callable<Integer> {
         input
             .getParent()
             .resolve(
-                ".expected-"
+                ".expected-v2-"
                     + Long.toHexString(
                         RowSummary.hashRow(dataset + " " + workload.getKeyFieldCount())));
     if (!storage.exists(file)) {

@@ -25,6 +25,11 @@ final class ColdPeerEngine implements Engine {
   }
 
   @Override
+  public boolean preservesValueOrder() {
+    return false;
+  }
+
+  @Override
   public double runJob(StoragePath output) throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     Engine engine = starter.startEngine();

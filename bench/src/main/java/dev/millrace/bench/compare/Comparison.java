@@ -49,7 +49,9 @@ final class Comparison {
           var run = new Run(engine.runJob(output), meter.stopSampling());
           RowSummary actual =
               RowSummary.summarizeDirectory(storage, output, workload.getKeyFieldCount());
-          if (!actual.equals(expected)) {
+          if (engine.preservesValueOrder()
+              ? !actual.equals(expected)
+              : !actual.hasSameRows(expected)) {
             throw new IllegalStateException(
                 engine.getName() + " wrote " + actual + ", expected " + expected);
           }

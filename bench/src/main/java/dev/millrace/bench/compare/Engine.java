@@ -8,6 +8,11 @@ import java.util.List;
 interface Engine {
   String getName();
 
+  /** Returns whether the engine promises that a key's values stay in input order. */
+  default boolean preservesValueOrder() {
+    return true;
+  }
+
   /** Runs the job and returns the seconds from submission to complete output. */
   double runJob(StoragePath output) throws IOException, InterruptedException;
 

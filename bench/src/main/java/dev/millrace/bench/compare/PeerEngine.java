@@ -33,6 +33,11 @@ final class PeerEngine implements Engine {
   }
 
   @Override
+  public boolean preservesValueOrder() {
+    return false;
+  }
+
+  @Override
   public double runJob(StoragePath output) throws IOException {
     waitUntilReady();
     isReady = false;

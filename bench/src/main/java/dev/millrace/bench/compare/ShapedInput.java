@@ -4,6 +4,7 @@ import dev.millrace.cli.generate.Dataset;
 import dev.millrace.cli.generate.EventFormat;
 import dev.millrace.cli.generate.EventGenerator;
 import dev.millrace.cli.generate.RowSummary;
+import dev.millrace.storage.StagingLayout;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -12,7 +13,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -44,34 +44,19 @@ final class ShapedInput {
 
   RowSummary computeSummary(Workload workload) {
     if (shape != DataShape.DISTINCT_KEYS) {
-      return summarizeFiles(workload, IntStream.range(0, fileCount).parallel());
+      return summarizeFiles(workload, 0, fileCount);
     }
     // All keys together would not fit in the heap, but no two files share one.
     return IntStream.range(0, fileCount)
         .parallel()
-        .mapToObj(index -> summarizeFiles(workload, IntStream.of(index)))
+        .mapToObj(index -> summarizeFiles(workload, index, index + 1))
         .reduce(RowSummary.EMPTY, RowSummary::add);
   }
 
-  private RowSummary summarizeFiles(Workload workload, IntStream fileIndexes) {
+  private RowSummary summarizeFiles(Workload workload, int startIndex, int endIndex) {
     return workload == Workload.REGROUP
-        ? summarizeRegroup(fileIndexes)
-        : summarizeRollup(fileIndexes);
-  }
-
-  private RowSummary summarizeRegroup(IntStream fileIndexes) {
-    Set<Long> userHashes = ConcurrentHashMap.newKeySet();
-    var rowCount = new LongAdder();
-    var checksum = new LongAdder();
-    Consumer<String[]> addEvent =
-        fields -> {
-          String user = fields[DataShape.USER_FIELD];
-          userHashes.add(RowSummary.hashRow(user));
-          rowCount.increment();
-          checksum.add(RowSummary.hashRow(user + "\t" + String.join("\t", fields)));
-        };
-    fileIndexes.forEach(index -> generateEvents(index, addEvent));
-    return new RowSummary(rowCount.sum(), userHashes.size(), checksum.sum());
+        ? RegroupSummarizer.summarizeFiles(this::generateLines, startIndex, endIndex)
+        : summarizeRollup(IntStream.range(startIndex, endIndex).parallel());
   }
 
   private RowSummary summarizeRollup(IntStream fileIndexes) {
@@ -98,13 +83,13 @@ final class ShapedInput {
                         + totals.clicks
                         + "\t"
                         + totals.costMicros)));
-    return new RowSummary(totalsByKey.size(), totalsByKey.size(), checksum.sum());
+    return new RowSummary(totalsByKey.size(), totalsByKey.size(), checksum.sum(), 0);
   }
 
   private void writeFile(int fileIndex, Path directory) {
-    Path file = directory.resolve("events-" + fileIndex);
+    Path file = directory.resolve(StagingLayout.formatPartName(fileIndex));
     try (var writer = new PrintWriter(Files.newBufferedWriter(file))) {
-      generateEvents(fileIndex, fields -> writer.append(String.join("\t", fields)).append('\n'));
+      generateLines(fileIndex, line -> writer.append(line).append('\n'));
       if (writer.checkError()) {
         throw new IOException("cannot write " + file);
       }
@@ -115,6 +100,10 @@ final class ShapedInput {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private void generateLines(int fileIndex, Consumer<String> consumer) {
+    generateEvents(fileIndex, fields -> consumer.accept(String.join("\t", fields)));
   }
 
   private void generateEvents(int fileIndex, Consumer<String[]> consumer) {

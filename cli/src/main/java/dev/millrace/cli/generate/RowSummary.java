@@ -17,12 +17,13 @@ import java.util.List;
  *
  * @param keyCount distinct keys, counted in each file, so a key in two files counts twice
  * @param checksum the sum of the 64-bit hashes of the rows
+ * @param orderChecksum the sum of each row's hash times its index among the rows of its key
  */
-public record RowSummary(long rowCount, long keyCount, long checksum) {
+public record RowSummary(long rowCount, long keyCount, long checksum, long orderChecksum) {
   /** The rollup's key is campaign_id and hour. */
   public static final int ROLLUP_KEY_FIELD_COUNT = 2;
 
-  public static final RowSummary EMPTY = new RowSummary(0, 0, 0);
+  public static final RowSummary EMPTY = new RowSummary(0, 0, 0, 0);
 
   /**
    * Summarizes the rows of one file.
@@ -34,6 +35,8 @@ public record RowSummary(long rowCount, long keyCount, long checksum) {
     long rowCount = 0;
     long keyCount = 0;
     long checksum = 0;
+    long orderChecksum = 0;
+    long indexInKey = 0;
     String previousKey = "";
     while (rows.hasNext()) {
       String row = rows.next();
@@ -49,10 +52,13 @@ public record RowSummary(long rowCount, long keyCount, long checksum) {
       }
       keyCount += order > 0 ? 1 : 0;
       rowCount++;
-      checksum += hashRow(row);
+      indexInKey = order > 0 ? 0 : indexInKey + 1;
+      long rowHash = hashRow(row);
+      checksum += rowHash;
+      orderChecksum += rowHash * indexInKey;
       previousKey = key;
     }
-    return new RowSummary(rowCount, keyCount, checksum);
+    return new RowSummary(rowCount, keyCount, checksum, orderChecksum);
   }
 
   /** Summarizes the files under {@code directory}, skipping names that start with _ or a dot. */
@@ -79,6 +85,14 @@ public record RowSummary(long rowCount, long keyCount, long checksum) {
 
   public RowSummary add(RowSummary other) {
     return new RowSummary(
-        rowCount + other.rowCount, keyCount + other.keyCount, checksum + other.checksum);
+        rowCount + other.rowCount,
+        keyCount + other.keyCount,
+        checksum + other.checksum,
+        orderChecksum + other.orderChecksum);
+  }
+
+  /** Returns whether both have the same rows, in any order within a key. */
+  public boolean hasSameRows(RowSummary other) {
+    return rowCount == other.rowCount && keyCount == other.keyCount && checksum == other.checksum;
   }
 }

@@ -63,6 +63,15 @@ final class DatasetWriterTest {
     assertThatThrownBy(() -> summarizeRows("b\t3", "a\t1")).hasMessageContaining("not sorted");
   }
 
+  @Test
+  void summaryDetectsReorderedValues() {
+    RowSummary expected = summarizeRows("a\t1", "a\t2", "b\t3");
+    RowSummary reordered = summarizeRows("a\t2", "a\t1", "b\t3");
+    assertThat(reordered).isNotEqualTo(expected);
+    assertThat(reordered.hasSameRows(expected)).isTrue();
+    assertThat(summarizeRows("a\t1", "a\t2", "b\t4").hasSameRows(expected)).isFalse();
+  }
+
   private static RowSummary summarizeRows(String... rows) {
     return RowSummary.summarizeRows(List.of(rows).iterator(), 1);
   }
