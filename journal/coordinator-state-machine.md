@@ -15,7 +15,7 @@ must be able to check that on the real code.
 | Timeouts | A clock that advances at most 250 ms a tick | Wall time: a paused leader would declare every worker dead on waking |
 | A closed connection | The worker is lost at once, and re-adopted if it returns | Waiting 10 s: a third of a 30 s job |
 
-A job needs four sequential log writes: submission, output winners, decision, outcome.
+A job needs five sequential log writes: staging path, submission, output winners, decision, outcome.
 
 ## What the simulation found
 
@@ -25,8 +25,8 @@ A job needs four sequential log writes: submission, output winners, decision, ou
    was durable, and again on recovery, so that a crash could orphan nothing. A deposed leader recreated it
    after the successor had deleted it. The first fix, one more log write before starting tasks, was wrong: 1 of
    200,000 seeds filled the recreated directory from a cut-off worker of another leader. Staging is now
-   created once, before the job is logged. That also saves a log write (2.5 ms on ext4, 30 to 60 ms on
-   HDFS). The cost: a crash between the two steps leaves a hidden directory without data.
+   created once, before the job is logged. A crash between the two steps then left a hidden directory
+   without data, until [the sweep](staging-clean-up.md).
 3. **A committed reduce was started again** (17 of 266,000). A new leader scheduled while its epoch record
    was not durable, and the outbox released that assignment after a registration had supplied the
    winner. Holding commands back is not enough: the decision itself must wait.

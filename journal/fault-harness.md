@@ -84,5 +84,6 @@ successive commits. About one job in seven fails by design or is cancelled.
   machine cannot be ruled out. Seed 5 paused the leader 25 times under the same conditions without a repeat.
 - With the checksum bug planted, a reduce that met a worker fault on every worker was retried without end. Such
   faults now spend attempts eventually (`RetryTest.aTaskThatMeetsAWorkerFaultEverywhereFailsInTheEnd`).
-- A leader that dies between creating a job's staging directory and logging the submission leaves that empty hidden
-  directory. The final inspection accepts empty ones, and only after a change of leader.
+- A leader that died between creating a job's staging directory and logging the submission left that empty hidden
+  directory. The final inspection was at first loosened to accept it, which was wrong. The leak is
+  [fixed](staging-clean-up.md), and the inspection again refuses every leftover.

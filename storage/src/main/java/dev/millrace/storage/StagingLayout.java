@@ -14,6 +14,8 @@ import java.util.UUID;
  * @param submissionId never reused
  */
 public record StagingLayout(StoragePath outputDirectory, UUID submissionId) {
+  private static final String ROOT_PREFIX = ".millrace-";
+
   /** Returns the name of a partition's file in the output directory. */
   public static String formatPartName(int partitionIndex) {
     String digits = Integer.toString(partitionIndex);
@@ -36,8 +38,13 @@ public record StagingLayout(StoragePath outputDirectory, UUID submissionId) {
     return !attemptDirectory.isLocal() || storage.exists(attemptDirectory);
   }
 
+  static boolean isRootName(String name) {
+    return name.startsWith(ROOT_PREFIX)
+        && name.substring(ROOT_PREFIX.length()).matches("[0-9a-f-]{36}.*");
+  }
+
   public StoragePath getRoot() {
-    return outputDirectory.getParent().resolve(".millrace-" + submissionId);
+    return outputDirectory.getParent().resolve(ROOT_PREFIX + submissionId);
   }
 
   public StoragePath getAttemptDirectory() {

@@ -6,6 +6,7 @@ import dev.millrace.cli.submit.SchedulingOptions;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.cli.support.JsonOption;
+import dev.millrace.cli.support.OutputPaths;
 import dev.millrace.cli.support.TemporaryDirectory;
 import dev.millrace.storage.RoutingStorage;
 import dev.millrace.storage.StoragePath;
@@ -58,9 +59,7 @@ public final class GenerateCommand implements Callable<Integer> {
     }
     int exitCode = ExitCode.SUCCESS.getValue();
     try (var storage = new RoutingStorage()) {
-      if (storage.exists(output)) {
-        throw new CommandException(ExitCode.USAGE, "--output already exists: " + output);
-      }
+      OutputPaths.requireAvailable(storage, output);
       var writer = new DatasetWriter(dataset, format, storage);
       if (connection.isConfigured()) {
         exitCode = generateOnCluster(writer, output);

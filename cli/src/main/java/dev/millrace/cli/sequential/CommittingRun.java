@@ -2,6 +2,7 @@ package dev.millrace.cli.sequential;
 
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
+import dev.millrace.cli.support.OutputPaths;
 import dev.millrace.engine.input.SplitReader;
 import dev.millrace.engine.output.BadRecordWriter;
 import dev.millrace.engine.output.OutputCompression;
@@ -30,10 +31,7 @@ final class CommittingRun {
     if (outputUri == null) {
       throw new CommandException(ExitCode.USAGE, "--output is required");
     }
-    StoragePath output = storage.resolveCanonicalPath(StoragePath.parse(outputUri));
-    if (storage.exists(output)) {
-      throw new CommandException(ExitCode.USAGE, "output " + output + " already exists");
-    }
+    StoragePath output = OutputPaths.requireAvailable(storage, StoragePath.parse(outputUri));
     layout = new StagingLayout(output, UUID.randomUUID());
     compression =
         OutputCompression.fromSettings(new JobSettings(job.definition.program().settings()));

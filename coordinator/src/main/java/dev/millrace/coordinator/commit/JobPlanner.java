@@ -10,6 +10,7 @@ import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputManifest;
 import dev.millrace.storage.InputSplit;
+import dev.millrace.storage.OutputPathChecker;
 import dev.millrace.storage.SplitPlanner;
 import dev.millrace.storage.StagingLayout;
 import dev.millrace.storage.Storage;
@@ -18,6 +19,7 @@ import dev.millrace.storage.StoragePath;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 
 /** Checks a submission against storage, and pins and splits its input. */
@@ -44,6 +46,10 @@ final class JobPlanner {
       if (output.startsWith(storage.resolveCanonicalPath(stateDirectory))) {
         return new StorageResult.Failed(
             "Output " + output + " is inside the coordinator's state directory");
+      }
+      Optional<String> conflict = OutputPathChecker.findNestingConflict(storage, output);
+      if (conflict.isPresent()) {
+        return new StorageResult.Failed(conflict.get());
       }
       for (Artifact artifact : request.getProgram().getArtifactsList()) {
         if (artifacts

@@ -58,9 +58,10 @@ final class StagingDirectory {
   }
 
   /**
-   * Renames the directory away, so that no attempt or deposed leader adds to it, and deletes it.
+   * Renames the directory away, so that no attempt or deposed leader adds to it, and durably
+   * deletes it.
    */
-  void delete() throws StorageException {
+  static void delete(Storage storage, StoragePath root) throws StorageException {
     StoragePath renamed = root.getParent().resolve(root.getName() + "-deleted");
     storage.deleteRecursively(renamed);
     try {
@@ -69,6 +70,11 @@ final class StagingDirectory {
       // An earlier try, or another leader, has renamed it.
     }
     storage.deleteRecursively(renamed);
+    try {
+      storage.syncDirectory(root.getParent());
+    } catch (PathNotFoundException _) {
+      // The parent directory was deleted too.
+    }
   }
 
   void checkExists() throws StorageException {

@@ -47,7 +47,7 @@ public final class StorageOperationRunner {
         case StorageOperation.TombstoneOutput tombstone ->
             new OutputPublisher(storage, tombstone.plan(), tombstone.round()).tombstoneOutput();
         case StorageOperation.DeleteStaging delete -> {
-          new StagingDirectory(storage, delete.plan()).delete();
+          StagingDirectory.delete(storage, StoragePath.parse(delete.stagingUri()));
           yield new StorageResult.Done();
         }
       };

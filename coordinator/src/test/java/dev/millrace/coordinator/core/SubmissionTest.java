@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.coordinator.core.event.Caller;
 import dev.millrace.coordinator.core.event.RejectionReason;
 import dev.millrace.coordinator.core.event.Request;
+import dev.millrace.coordinator.core.event.StorageOperation;
+import dev.millrace.coordinator.core.event.StorageResult;
 import dev.millrace.coordinator.core.model.ModelCluster;
 import dev.millrace.coordinator.core.model.ModelJob;
 import dev.millrace.coordinator.core.view.JobState;
 import dev.millrace.coordinator.core.view.JobSummary;
 import dev.millrace.coordinator.core.view.PartitionView;
+import dev.millrace.protocol.message.JobKey;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -119,5 +122,45 @@ class SubmissionTest {
         .containsExactly("part-00000");
     assertThat(limited.expectRejection(new Request.GetJob("job-0")))
         .isEqualTo(RejectionReason.NOT_FOUND);
+  }
+
+  @Test
+  void aSuccessorSweepsTheStagingOfAnUnloggedSubmissionRepeatedly() {
+    cluster.storageOverride =
+        operation -> {
+          cluster.logStalled = operation instanceof StorageOperation.CreateStaging;
+          return null;
+        };
+    cluster.postRequest(cluster.buildSubmission(job));
+    cluster.runUntil(() -> cluster.logStalled);
+    JobKey abandoned = cluster.storageOperations.getLast().job();
+    cluster.storageOperations.clear();
+
+    cluster.restartCoordinator();
+    cluster.logStalled = false;
+    cluster.runFor(4_000);
+
+    assertThat(cluster.storageOperations)
+        .hasSize(3)
+        .containsOnly(new StorageOperation.DeleteStaging(abandoned, ""));
+  }
+
+  @Test
+  void repeatsAFailedStagingDeletionAfterACompactionAndARestart() {
+    cluster.storageOverride =
+        operation ->
+            operation instanceof StorageOperation.DeleteStaging
+                ? new StorageResult.Failed("Directory not empty")
+                : null;
+    cluster.runJob(job);
+    cluster.runFor(100);
+    StorageOperation deletion = cluster.storageOperations.getLast();
+    cluster.storageOperations.clear();
+
+    cluster.compactLog();
+    cluster.restartCoordinator();
+    cluster.runFor(100);
+
+    assertThat(cluster.storageOperations).containsExactly(deletion);
   }
 }

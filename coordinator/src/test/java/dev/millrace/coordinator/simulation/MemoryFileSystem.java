@@ -24,10 +24,6 @@ final class MemoryFileSystem {
     Node(byte[] content) {
       this.content = content;
     }
-
-    boolean containsFile() {
-      return content != null || children.values().stream().anyMatch(Node::containsFile);
-    }
   }
 
   /** Sees each new name, and returns what to run if power loss undoes it. */

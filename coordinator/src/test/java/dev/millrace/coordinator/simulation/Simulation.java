@@ -142,15 +142,9 @@ final class Simulation {
 
   private List<String> findLeftovers() {
     List<String> locations = new ArrayList<>();
-    files
-        .findNode(SimulatedJob.OUTPUT_PARENT)
-        .children
-        .forEach(
-            (name, node) -> {
-              if (name.startsWith(".") && node.containsFile()) {
-                locations.add(name);
-              }
-            });
+    files.findNode(SimulatedJob.OUTPUT_PARENT).children.keySet().stream()
+        .filter(name -> name.startsWith("."))
+        .forEach(locations::add);
     workers.stream()
         .filter(worker -> worker.process.isAlive() && !worker.isClean())
         .forEach(worker -> locations.add(worker.id));

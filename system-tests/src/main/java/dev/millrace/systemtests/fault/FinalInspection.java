@@ -43,9 +43,7 @@ public final class FinalInspection {
   }
 
   private static List<String> listLeakedFiles(TestCluster cluster, Workload workload) {
-    // A leader that is lost before it logs a submission leaves that submission's empty directories.
-    boolean hadOneLeader = cluster.getClient().getMetrics().epoch() == 1;
-    List<String> files = new ArrayList<>(workload.listStagingDirectories(hadOneLeader));
+    List<String> files = new ArrayList<>(workload.listStagingDirectories());
     cluster.getWorkers().stream()
         .filter(worker -> worker.getProcess().isAlive())
         .flatMap(worker -> worker.listJobFiles().stream().limit(1))

@@ -84,14 +84,6 @@ public final class SharedStorage implements AutoCloseable {
     return Optional.of(entries);
   }
 
-  boolean containsFile(String directory) throws IOException {
-    try {
-      return fileSystem.getContentSummary(new Path(resolveUri(directory))).getFileCount() > 0;
-    } catch (FileNotFoundException _) {
-      return false;
-    }
-  }
-
   /** Reads the listed entries. One that is no regular file, or has gone, gets an empty digest. */
   OutputSnapshot readOutput(String directory, SortedMap<String, FileVersion> listing)
       throws IOException {

@@ -16,7 +16,6 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -117,18 +116,12 @@ public final class Workload implements AutoCloseable {
   }
 
   /** Returns the storage paths beside the output directories that belong to no job's output. */
-  public List<String> listStagingDirectories(boolean includeEmpty) {
+  public List<String> listStagingDirectories() {
     try {
       Set<String> names =
           new TreeSet<>(storage.listDirectory("output").map(Map::keySet).orElse(Set.of()));
       runs.forEach(run -> names.remove(run.getId()));
-      List<String> paths = new ArrayList<>();
-      for (String name : names) {
-        if (includeEmpty || storage.containsFile("output/" + name)) {
-          paths.add("output/" + name);
-        }
-      }
-      return paths;
+      return names.stream().map(name -> "output/" + name).toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

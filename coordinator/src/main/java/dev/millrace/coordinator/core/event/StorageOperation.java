@@ -31,8 +31,8 @@ public sealed interface StorageOperation {
   record VerifyStaging(JobKey job, JobPlan plan) implements StorageOperation {}
 
   /**
-   * Creates the staging and attempt directories, once and before the job is logged, so that no
-   * paused leader can recreate them after the job has ended. Ends as Done.
+   * Creates the staging and attempt directories, once, after their path and before the job is
+   * logged, so that no paused leader can recreate them after the job has ended. Ends as Done.
    */
   record CreateStaging(JobKey job, JobPlan plan) implements StorageOperation {}
 
@@ -53,8 +53,8 @@ public sealed interface StorageOperation {
   /** Renames the round's directory to the tombstone. Ends as Tombstoned or Published. */
   record TombstoneOutput(JobKey job, JobPlan plan, int round) implements StorageOperation {}
 
-  /** Deletes the staging directory of an ended job, whose plan has no splits. Ends as Done. */
-  record DeleteStaging(JobKey job, JobPlan plan) implements StorageOperation {}
+  /** Deletes the staging directory of an ended job or an abandoned submission. Ends as Done. */
+  record DeleteStaging(JobKey job, String stagingUri) implements StorageOperation {}
 
   /**
    * A winner's file. It is in the attempt directory, or was moved into the directory of a round

@@ -136,7 +136,7 @@ public final class JobAdmission {
             removeCandidate(candidate);
             candidate.requestIds().forEach(id -> queries.sendRejection(e.toCommand(id)));
             if (operation instanceof StorageOperation.CreateStaging(JobKey key, JobPlan plan)) {
-              registry.deleteUnusedStaging(key, plan);
+              registry.sweeper.sweepStaging(key, plan);
             }
           }
         });
@@ -181,10 +181,14 @@ public final class JobAdmission {
               + ownerId);
     }
     candidateOutputUris.put(candidate.request().getJobId(), plan.getOutputUri());
-    runStep(
-        candidate,
-        new StorageOperation.CreateStaging(candidate.key(), plan),
-        _ -> admitJob(candidate, plan));
+    registry.sweeper.trackStaging(
+        candidate.key(),
+        plan,
+        () ->
+            runStep(
+                candidate,
+                new StorageOperation.CreateStaging(candidate.key(), plan),
+                _ -> admitJob(candidate, plan)));
   }
 
   private void admitJob(Candidate candidate, JobPlan plan) {

@@ -16,11 +16,9 @@ import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.log.JobEvicted;
-import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.protocol.log.JobSubmitted;
 import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.log.StagingDeleted;
-import dev.millrace.protocol.message.JobKey;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -39,6 +37,7 @@ public final class JobRegistry {
   /** Large reports never evict the latest jobs, whose clients may still ask for the outcome. */
   private static final int MIN_HISTORY_JOBS = 20;
 
+  final StagingSweeper sweeper;
   private final CoreConfig config;
   private final ClusterState state;
   private final Outbox outbox;
@@ -67,10 +66,12 @@ public final class JobRegistry {
     this.clock = clock;
     this.dispatcher = dispatcher;
     this.scheduler = scheduler;
+    sweeper = new StagingSweeper(state, outbox, clock, dispatcher);
   }
 
   /** Resumes the jobs and the clean-up that a predecessor left unfinished. */
   public void recoverJobs() {
+    sweeper.resumeSweeps();
     state
         .getHistory()
         .getJobsById()
@@ -101,14 +102,6 @@ public final class JobRegistry {
                   + ledger.getPlan().getReducerCount()
                   + " reducers");
         });
-  }
-
-  /** Deletes what a refused submission may have created. */
-  void deleteUnusedStaging(JobKey key, JobPlan plan) {
-    new StorageSequence(dispatcher, outbox, clock)
-        .runOperation(
-            new StorageOperation.DeleteStaging(key, plan.toBuilder().clearSplits().build()),
-            _ -> {});
   }
 
   /** Returns the driver of a job whose submission is durable and whose end is not. */
@@ -221,11 +214,16 @@ public final class JobRegistry {
   private void deleteStaging(JobSubmitted submission, StorageSequence storage) {
     String jobId = submission.getRequest().getJobId();
     storage.runOperation(
-        new StorageOperation.DeleteStaging(submission.getJob(), submission.getPlan()),
+        new StorageOperation.DeleteStaging(
+            submission.getJob(), submission.getPlan().getStagingUri()),
         result -> {
           if (result instanceof StorageResult.Failed(String message)) {
             outbox.logWarning(
-                "Cannot delete " + submission.getPlan().getStagingUri() + ": " + message);
+                "Cannot delete " + submission.getPlan().getStagingUri() + " yet: " + message);
+            sweeper.trackStaging(
+                submission.getJob(),
+                submission.getPlan(),
+                () -> sweeper.sweepStaging(submission.getJob(), submission.getPlan()));
           }
           outbox.appendRecord(
               LogRecord.newBuilder()

@@ -7,6 +7,7 @@ import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.log.LeaderElected;
 import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.log.TokenIssued;
+import dev.millrace.protocol.log.UnownedStaging;
 import dev.millrace.protocol.message.JobKey;
 import java.util.Collection;
 import java.util.Collections;
@@ -27,6 +28,7 @@ public final class ClusterState {
   private final Map<String, TokenIssued> tokensById = new LinkedHashMap<>();
   private final Map<String, TokenIssued> tokensByHash = new HashMap<>();
   private final Set<String> drainingWorkerIds = new LinkedHashSet<>();
+  private final Map<JobKey, UnownedStaging> unownedStaging = new LinkedHashMap<>();
   private LeaderElected leader = LeaderElected.getDefaultInstance();
 
   /** The only way in which this state changes, both on a leader and in replay. */
@@ -48,6 +50,9 @@ public final class ClusterState {
       case COMMIT_DECIDED -> getJob(record.getCommitDecided().getJob()).decideCommit();
       case JOB_ENDED -> endJob(record.getJobEnded());
       case STAGING_DELETED -> history.markStagingDeleted(record.getStagingDeleted().getJobId());
+      case STAGING_TRACKED ->
+          unownedStaging.put(record.getStagingTracked().getJob(), record.getStagingTracked());
+      case STAGING_UNTRACKED -> unownedStaging.remove(record.getStagingUntracked().getJob());
       case JOB_EVICTED -> history.removeJob(record.getJobEvicted().getJobId());
       case TOKEN_ISSUED -> {
         TokenIssued token = record.getTokenIssued();
@@ -72,6 +77,7 @@ public final class ClusterState {
   }
 
   private void addJob(JobLedger job) {
+    unownedStaging.remove(job.getKey());
     jobsByKey.put(job.getKey(), job);
     jobsById.put(job.getId(), job);
     reservations.reservePath(job.getPlan().getOutputUri(), job.getId());
@@ -102,6 +108,9 @@ public final class ClusterState {
           LogRecord.newBuilder()
               .setDrainChanged(DrainChanged.newBuilder().setWorkerId(workerId).setDraining(true)));
     }
+    for (UnownedStaging staging : unownedStaging.values()) {
+      snapshot.addRecord(LogRecord.newBuilder().setStagingTracked(staging));
+    }
     history.writeSnapshot(snapshot);
     jobsByKey.values().forEach(job -> job.writeSnapshot(snapshot));
     return snapshot;
@@ -122,6 +131,10 @@ public final class ClusterState {
 
   public OutputReservations getReservations() {
     return reservations;
+  }
+
+  public Collection<UnownedStaging> getUnownedStaging() {
+    return Collections.unmodifiableCollection(unownedStaging.values());
   }
 
   public JobHistory getHistory() {

@@ -209,9 +209,14 @@ public final class ModelCluster {
     }
   }
 
+  /** Sends a request without waiting for its answer, and returns its ID. */
+  public long postRequest(Request<?> request) {
+    events.add(new Event.RequestReceived(nextId, request));
+    return nextId++;
+  }
+
   private Command awaitAnswer(Request<?> request) {
-    long requestId = nextId++;
-    events.add(new Event.RequestReceived(requestId, request));
+    long requestId = postRequest(request);
     runUntil(() -> answers.containsKey(requestId));
     return answers.get(requestId);
   }

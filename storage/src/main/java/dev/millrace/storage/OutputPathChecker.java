@@ -1,0 +1,54 @@
+package dev.millrace.storage;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+
+/**
+ * Finds the directories in which no output may be created. It judges by storage alone, because an
+ * output outlives every record of its job.
+ */
+public final class OutputPathChecker {
+  private static final List<String> PART_SUFFIXES = List.of("", ".gz", ".zst", ".bz2");
+  private static final Pattern PART_OR_HIDDEN_NAME =
+      Pattern.compile("part-[0-9]{5,}(\\.\\w+)?|[_.].*");
+
+  private OutputPathChecker() {}
+
+  /**
+   * Returns why the canonical, absent path {@code output} must not be created, if it lies in a
+   * committed output or a staging directory.
+   */
+  public static Optional<String> findNestingConflict(Storage storage, StoragePath output)
+      throws StorageException {
+    for (StoragePath path = output; !path.isRoot(); path = path.getParent()) {
+      if (StagingLayout.isRootName(path.getName())) {
+        return Optional.of("Output " + output + " is inside the staging directory " + path);
+      }
+    }
+    StoragePath ancestor = output.getParent();
+    while (!ancestor.isRoot() && !storage.exists(ancestor)) {
+      ancestor = ancestor.getParent();
+    }
+    return isCommittedOutput(storage, ancestor)
+        ? Optional.of(
+            "Output "
+                + output
+                + " is inside the committed output "
+                + ancestor
+                + ", which must hold only its parts")
+        : Optional.empty();
+  }
+
+  private static boolean isCommittedOutput(Storage storage, StoragePath directory)
+      throws StorageException {
+    // The look-ups spare the listing of an ordinary directory, which may be very large.
+    for (String suffix : PART_SUFFIXES) {
+      if (storage.exists(directory.resolve(StagingLayout.formatPartName(0) + suffix))) {
+        return storage.listDirectory(directory).stream()
+            .allMatch(entry -> PART_OR_HIDDEN_NAME.matcher(entry.path().getName()).matches());
+      }
+    }
+    return false;
+  }
+}

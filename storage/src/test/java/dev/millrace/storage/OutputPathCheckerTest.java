@@ -1,0 +1,37 @@
+package dev.millrace.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.storage.file.FileStorage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class OutputPathCheckerTest {
+  @TempDir private Path directory;
+
+  @ParameterizedTest
+  @CsvSource({
+    "part-00000 part-00001, nested, true",
+    "part-00000.gz, deeply/nested, true",
+    "part-00000 _SUCCESS, nested, true",
+    "part-00000 notes.txt, nested, false",
+    "_SUCCESS, nested, false",
+    "notes.txt, .millrace-00000000-0000-0000-0000-000000000000/attempts/nested, true"
+  })
+  void findsAnEnclosingOutput(String fileNames, String relativeOutput, boolean expected)
+      throws IOException {
+    for (String name : fileNames.split(" ", -1)) {
+      Files.createFile(directory.resolve(name));
+    }
+
+    assertThat(
+            OutputPathChecker.findNestingConflict(
+                    new FileStorage(), StoragePath.of(directory.resolve(relativeOutput)))
+                .isPresent())
+        .isEqualTo(expected);
+  }
+}
