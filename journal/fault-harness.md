@@ -82,6 +82,18 @@ successive commits. About one job in seven fails by design or is cancelled.
 - **Unexplained:** in seed 4 a coordinator ended, with no log line, within 80 ms of being paused. The standby took
   over and every job was right. The harness did not yet record exit codes, so a signal from another process on the
   machine cannot be ruled out. Seed 5 paused the leader 25 times under the same conditions without a repeat.
+  A later review found every way in which a coordinator can exit:
+
+  | Path | Silent | Now |
+  |---|---|---|
+  | SIGHUP, which the kernel sends to a *stopped* process whose group becomes orphaned | Yes; reproduced by ending the parent shell of a stopped coordinator | Ignored (`CoordinatorSignalsIT`) |
+  | SIGTERM or SIGINT | Yes | Logged |
+  | SIGKILL, also from the kernel when memory runs out | Yes | The harness records the exit code |
+  | An exhausted heap; a bad configuration, key or port | No | Unchanged |
+  | The first replay finds the log damaged, which a pause across compactions can imitate | No | Only after three replays |
+
+  Losing the log, and any exception while leading, make it stand by. The first path has the symptoms of seed 4, but
+  would also have ended the other nodes in the same process group, so that exit's cause remains unproven.
 - With the checksum bug planted, a reduce that met a worker fault on every worker was retried without end. Such
   faults now spend attempts eventually (`RetryTest.aTaskThatMeetsAWorkerFaultEverywhereFailsInTheEnd`).
 - A leader that died between creating a job's staging directory and logging the submission left that empty hidden

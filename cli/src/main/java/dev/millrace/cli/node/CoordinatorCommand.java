@@ -106,6 +106,8 @@ public final class CoordinatorCommand implements Callable<Integer> {
         .addShutdownHook(
             new Thread(
                 () -> {
+                  LoggerFactory.getLogger(CoordinatorCommand.class)
+                      .info("Stopping after a termination signal or a start-up failure");
                   server.close();
                   api.close(); // Last, because a closed port tells a local cluster that clean-up
                   // is done.

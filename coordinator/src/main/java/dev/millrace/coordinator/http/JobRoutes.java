@@ -2,6 +2,7 @@ package dev.millrace.coordinator.http;
 
 import dev.millrace.coordinator.core.event.Request;
 import dev.millrace.coordinator.core.view.JobStatus;
+import dev.millrace.coordinator.core.view.JobSummary;
 import dev.millrace.coordinator.http.api.ApiLimits;
 import dev.millrace.coordinator.http.api.ErrorCode;
 import dev.millrace.coordinator.http.api.JobSubmission;
@@ -28,20 +29,14 @@ final class JobRoutes {
         Route.ofApi("GET", "/artifacts/{sha256}", this::checkArtifact),
         Route.ofApi("PUT", "/artifacts/{sha256}", this::storeArtifact),
         Route.ofApi("POST", "/jobs", this::submitJob),
-        Route.ofApi("GET", "/jobs", _ -> forwardRequest(new Request.ListJobs())),
+        Route.ofApi("GET", "/jobs", this::listJobs),
         Route.ofApi("GET", "/jobs/{id}", this::getJob),
-        Route.ofApi(
-            "GET",
-            "/jobs/{id}/attempts",
-            request -> forwardRequest(new Request.GetTimeline(request.pathVariable()))),
-        Route.ofApi(
-            "GET",
-            "/jobs/{id}/report",
-            request -> forwardRequest(new Request.GetReport(request.pathVariable()))),
+        Route.ofApi("GET", "/jobs/{id}/attempts", this::listAttempts),
+        Route.ofApi("GET", "/jobs/{id}/report", this::getReport),
         Route.ofApi(
             "GET",
             "/jobs/{id}/logs",
-            request -> Reply.ofJson(service.readLogs(request.pathVariable()))),
+            request -> Reply.ofJson(service.readLogs(request.caller(), request.pathVariable()))),
         Route.ofApi("POST", "/jobs/{id}/cancel", this::cancelJob),
         Route.ofApi("PUT", "/jobs/{id}/priority", this::setPriority));
   }
@@ -69,19 +64,41 @@ final class JobRoutes {
     JobStatus status = service.call(new Request.SubmitJob(request.caller(), job));
     return waitMillis == 0
         ? Reply.ofJson(status)
-        : forwardRequest(new Request.AwaitJob(job.getJobId(), waitMillis));
+        : replyWithStatus(request, new Request.AwaitJob(job.getJobId(), waitMillis));
   }
 
   private Reply getJob(ApiRequest request) {
     long waitMillis = getWaitMillis(request);
-    return forwardRequest(
+    return replyWithStatus(
+        request,
         waitMillis == 0
             ? new Request.GetJob(request.pathVariable())
             : new Request.AwaitJob(request.pathVariable(), waitMillis));
   }
 
+  private Reply listJobs(ApiRequest request) {
+    return Reply.ofJson(
+        service.call(new Request.ListJobs()).stream()
+            .map(new JobRedactor(request.caller())::redactSummary)
+            .toList());
+  }
+
+  private Reply listAttempts(ApiRequest request) {
+    JobSummary job = service.call(new Request.GetJob(request.pathVariable())).summary();
+    return Reply.ofJson(
+        new JobRedactor(request.caller())
+            .redactAttempts(job, service.call(new Request.GetTimeline(job.id()))));
+  }
+
+  private Reply getReport(ApiRequest request) {
+    return Reply.ofJson(
+        new JobRedactor(request.caller())
+            .redactReport(service.call(new Request.GetReport(request.pathVariable()))));
+  }
+
   private Reply cancelJob(ApiRequest request) {
-    Reply reply = forwardRequest(new Request.CancelJob(request.caller(), request.pathVariable()));
+    Reply reply =
+        replyWithStatus(request, new Request.CancelJob(request.caller(), request.pathVariable()));
     LOG.info("User {} cancelled job {}", request.caller().user(), request.pathVariable());
     return reply;
   }
@@ -90,7 +107,8 @@ final class JobRoutes {
     int priority =
         ApiException.requireField("priority", request.parseBody(PriorityChange.class).priority());
     Reply reply =
-        forwardRequest(new Request.SetPriority(request.caller(), request.pathVariable(), priority));
+        replyWithStatus(
+            request, new Request.SetPriority(request.caller(), request.pathVariable(), priority));
     LOG.info(
         "User {} set the priority of job {} to {}",
         request.caller().user(),
@@ -103,7 +121,7 @@ final class JobRoutes {
     return request.getQueryNumber("waitMillis", ApiLimits.MAX_WAIT_MILLIS);
   }
 
-  private Reply forwardRequest(Request<?> request) {
-    return Reply.ofJson(service.call(request));
+  private Reply replyWithStatus(ApiRequest request, Request<JobStatus> call) {
+    return Reply.ofJson(new JobRedactor(request.caller()).redactStatus(service.call(call)));
   }
 }

@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.server;
 
+import dev.millrace.coordinator.core.event.Caller;
 import dev.millrace.coordinator.core.event.Request;
 import java.io.InputStream;
 import java.util.List;
@@ -18,8 +19,11 @@ public interface CoordinatorService {
   /** Verifies and durably stores an artifact, which stays for at least ten minutes. */
   void storeArtifact(String sha256, InputStream content);
 
-  /** Returns the retained output of the job's attempts, in order of arrival. */
-  List<AttemptLog> readLogs(String jobId);
+  /**
+   * Returns the retained output of the job's attempts, in order of arrival, to its owner or an
+   * administrator.
+   */
+  List<AttemptLog> readLogs(Caller caller, String jobId);
 
   Leadership getLeadership();
 }

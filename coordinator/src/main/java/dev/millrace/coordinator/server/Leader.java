@@ -20,6 +20,7 @@ import dev.millrace.protocol.transport.MessageConnection;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -54,6 +55,8 @@ final class Leader implements AutoCloseable {
   private final ArtifactServer artifactServer;
   private final StorageOperationRunner operations;
   private final TaskLogStore taskLogs = new TaskLogStore(MAX_JOB_LOG_BYTES, MAX_TOTAL_LOG_BYTES);
+  private final TaskLogArchive taskLogArchive;
+  private final Thread taskLogThread;
 
   // Platform threads: file I/O would occupy the carriers of the connections' virtual threads.
   private final ExecutorService storageThreads =
@@ -82,6 +85,10 @@ final class Leader implements AutoCloseable {
             storage,
             config.stateDirectory().resolve("artifacts"),
             election.writer().getFirstPosition());
+    taskLogArchive =
+        new TaskLogArchive(storage, config.stateDirectory().resolve("task-logs"), taskLogs);
+    taskLogThread =
+        Thread.ofPlatform().daemon().name("task-log-writer").unstarted(taskLogArchive::mirrorLogs);
     artifactServer = new ArtifactServer(storage, artifacts, this::runInBackground);
     operations =
         new StorageOperationRunner(storage, config.stateDirectory(), artifacts, new SecureRandom());
@@ -92,6 +99,7 @@ final class Leader implements AutoCloseable {
     machine.becomeLeader(MonotonicClock.getMillis());
     executeEffects();
     Thread.ofPlatform().daemon().name("log-writer").start(() -> writeLog(isolated));
+    taskLogThread.start();
     long nextTickMillis = 0;
     long nextCleanupMillis = MonotonicClock.getMillis() + ARTIFACT_CLEANUP_INTERVAL_MILLIS;
     while (!ended) {
@@ -175,10 +183,16 @@ final class Leader implements AutoCloseable {
     return taskLogs;
   }
 
+  List<AttemptLog> readTaskLogs(JobKey job) {
+    taskLogArchive.awaitLoaded();
+    return taskLogs.readLogs(job);
+  }
+
   @Override
   public void close() {
     ended = true;
     log.stop();
+    taskLogThread.interrupt();
     storageThreads.shutdown();
     connections.values().forEach(MessageConnection::close);
     messagePermits.release(Integer.MAX_VALUE / 2);

@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.server;
 
+import dev.millrace.coordinator.core.event.Caller;
 import dev.millrace.coordinator.core.event.RejectionReason;
 import dev.millrace.coordinator.core.event.Request;
 import java.io.IOException;
@@ -40,9 +41,9 @@ final class LocalCoordinatorService implements CoordinatorService {
   }
 
   @Override
-  public List<AttemptLog> readLogs(String jobId) {
+  public List<AttemptLog> readLogs(Caller caller, String jobId) {
     Leader leader = role.awaitLeader();
-    return leader.getTaskLogs().readLogs(leader.call(new Request.GetJobKey(jobId)));
+    return leader.readTaskLogs(leader.call(new Request.GetJobKey(caller, jobId)));
   }
 
   @Override

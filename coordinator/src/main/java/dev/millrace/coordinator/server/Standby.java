@@ -32,6 +32,9 @@ final class Standby {
   private static final Logger LOG = LoggerFactory.getLogger(Standby.class);
   private static final long POLL_INTERVAL_MILLIS = 100;
 
+  /** A replay that is paused across compactions can mistake a sound log for a damaged one. */
+  private static final int MAX_FAILED_REPLAYS = 3;
+
   /** A fenced log and the state that it holds. */
   record Election(StateMachine machine, LogWriter writer) {}
 
@@ -60,6 +63,7 @@ final class Standby {
   Election awaitElection(LeaderInfo identity, boolean starting, RetryBackoff backoff)
       throws LeadershipLostException, StorageException {
     boolean firstReplay = starting;
+    int failedReplayCount = 0;
     while (true) {
       try {
         directory.createIfAbsent(random.nextLong());
@@ -72,7 +76,7 @@ final class Standby {
       } catch (StorageUnavailableException | PathNotFoundException e) {
         backoff.awaitRetry(e);
       } catch (StorageException e) {
-        if (firstReplay) {
+        if (firstReplay && ++failedReplayCount == MAX_FAILED_REPLAYS) {
           throw e;
         }
         backoff.awaitRetry(e);

@@ -5,6 +5,7 @@ info:
   description: >-
     The coordinator's HTTP API. Every request but issuing a token is idempotent. After a lost
     connection or status 503, repeat it, at the error's leaderUrl if there is one.
+    Only a job's owner and administrators receive its errors, heaviest keys and counters.
 security:
   - bearerToken: []
 
@@ -82,7 +83,7 @@ paths:
     parameters: [{name: id, in: path, required: true, schema: {type: string}}]
     get:
       operationId: readLogs
-      summary: Get what a job's code printed
+      summary: Get what a job's code printed, as its owner or an administrator
       responses:
         "200":
           description: Success

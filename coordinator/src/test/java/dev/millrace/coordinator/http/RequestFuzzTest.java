@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.coordinator.core.event.Caller;
 import dev.millrace.coordinator.core.event.RejectionReason;
 import dev.millrace.coordinator.core.event.Request;
 import dev.millrace.coordinator.server.AttemptLog;
@@ -90,7 +91,7 @@ class RequestFuzzTest {
     public void storeArtifact(String sha256, InputStream content) {}
 
     @Override
-    public List<AttemptLog> readLogs(String jobId) {
+    public List<AttemptLog> readLogs(Caller caller, String jobId) {
       return List.of();
     }
 

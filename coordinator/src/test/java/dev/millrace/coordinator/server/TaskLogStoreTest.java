@@ -6,10 +6,18 @@ import com.google.protobuf.ByteString;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.TaskLog;
+import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.file.FileStorage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class TaskLogStoreTest {
   private final TaskLogStore store = new TaskLogStore(3_000, 5_000);
+  private long nextSequence;
 
   @Test
   void joinsFragmentsBeforeDecoding() {
@@ -32,11 +40,42 @@ class TaskLogStoreTest {
         .containsExactly(8, 9);
   }
 
+  @Test
+  void aSuccessorMergesSavedAndResentFragments(@TempDir Path directory) throws Exception {
+    TaskLogArchive archive = openArchive(directory, store);
+    for (String text : List.of("a", "b")) {
+      appendLog(1, 0, ByteString.copyFromUtf8(text));
+      archive.saveChangedJobs();
+    }
+    appendLog(1, 0, ByteString.copyFromUtf8("b"));
+    TaskLogStore successor = new TaskLogStore(3_000, 5_000);
+    store.copyEntries(createKey(1)).subList(1, 3).forEach(successor::appendLog);
+    Files.writeString(directory.resolve(".temporary"), "partial");
+
+    TaskLogArchive successorArchive = openArchive(directory, successor);
+
+    assertThat(successor.readLogs(createKey(1)))
+        .extracting(AttemptLog::text)
+        .containsExactly("abb");
+    assertThat(directory.toFile().list()).hasSize(1);
+    successor.deleteLogs(createKey(1));
+    successorArchive.saveChangedJobs();
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  private static TaskLogArchive openArchive(Path directory, TaskLogStore store) throws IOException {
+    TaskLogArchive archive =
+        new TaskLogArchive(new FileStorage(), StoragePath.of(directory), store);
+    archive.loadFiles();
+    return archive;
+  }
+
   private void appendLog(int job, int taskIndex, ByteString text) {
     store.appendLog(
         TaskLog.newBuilder()
             .setAttempt(AttemptId.newBuilder().setJob(createKey(job)).setTaskIndex(taskIndex))
             .setText(text)
+            .setSequence(nextSequence++)
             .build());
   }
 

@@ -1,6 +1,8 @@
 package dev.millrace.worker.daemon;
 
+import com.google.protobuf.ByteString;
 import dev.millrace.protocol.config.HostPort;
+import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.Heartbeat;
 import dev.millrace.protocol.message.Register;
@@ -45,6 +47,7 @@ final class CoordinatorLink {
 
   private final Object lock;
   private final Handler handler;
+  private final UnsavedTaskLogs taskLogs = new UnsavedTaskLogs();
   private final List<Thread> threads = new ArrayList<>();
 
   // Every connection that has sent Register gets all later messages, as any may become the
@@ -77,6 +80,11 @@ final class CoordinatorLink {
     for (MessageConnection<CoordinatorMessage, WorkerMessage> connection : connections) {
       connection.send(built);
     }
+  }
+
+  /** Sends task output now, and again after a failover. Does not need the lock. */
+  void sendTaskLog(AttemptId attempt, ByteString text) {
+    send(taskLogs.addFragment(attempt, text, System.nanoTime()).toBuilder());
   }
 
   void sendHeartbeat(Heartbeat heartbeat) {
@@ -172,6 +180,7 @@ final class CoordinatorLink {
       leaderEpoch = epoch;
       unansweredHeartbeats = 0;
       handler.handleMessage(reply);
+      taskLogs.listMessages().forEach(connection::send);
     }
     LOG.info("Registered with coordinator {} in epoch {}", address, epoch);
   }
@@ -185,6 +194,7 @@ final class CoordinatorLink {
           return;
         }
         unansweredHeartbeats = 0;
+        taskLogs.removeSaved(System.nanoTime());
         handler.handleMessage(message);
       }
     }

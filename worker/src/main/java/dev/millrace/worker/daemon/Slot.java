@@ -9,7 +9,6 @@ import dev.millrace.protocol.message.ExecutorReport;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.RunAttempt;
 import dev.millrace.protocol.message.TaskKind;
-import dev.millrace.protocol.message.TaskLog;
 import dev.millrace.protocol.message.WorkerMessage;
 import dev.millrace.worker.process.ExecutorLauncher;
 import dev.millrace.worker.process.ExecutorProcess;
@@ -323,9 +322,7 @@ final class Slot {
 
   private void sendTaskLog(LocalAttempt current, ByteString text) {
     if (!text.isEmpty()) {
-      link.send(
-          WorkerMessage.newBuilder()
-              .setTaskLog(TaskLog.newBuilder().setAttempt(current.getId()).setText(text)));
+      link.sendTaskLog(current.getId(), text);
     }
   }
 }

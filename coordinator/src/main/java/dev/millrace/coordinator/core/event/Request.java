@@ -40,8 +40,11 @@ public sealed interface Request<T> {
 
   record GetTimeline(String jobId) implements Request<List<AttemptView>> {}
 
-  /** Finds the key under which workers send the job's task logs. */
-  record GetJobKey(String jobId) implements Request<JobKey> {}
+  /**
+   * Finds the key under which workers send the job's task logs. Requires the job's owner or an
+   * administrator.
+   */
+  record GetJobKey(Caller caller, String jobId) implements Request<JobKey> {}
 
   /** Lists the SHA-256 of every artifact that an active job needs. */
   record ListLiveArtifacts() implements Request<Set<String>> {}

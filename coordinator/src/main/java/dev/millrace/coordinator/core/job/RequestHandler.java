@@ -83,8 +83,11 @@ public final class RequestHandler {
       case Request.GetTimeline(String jobId) ->
           outbox.sendReply(
               id, registry.getTimeline(queries.getSubmission(jobId).getRequest().getJobId()));
-      case Request.GetJobKey(String jobId) ->
-          outbox.sendReply(id, queries.getSubmission(jobId).getJob());
+      case Request.GetJobKey(Caller caller, String jobId) -> {
+        JobSubmitted submission = queries.getSubmission(jobId);
+        RequestValidator.checkOwner(caller, submission.getRequest());
+        outbox.sendReply(id, submission.getJob());
+      }
       case Request.ListLiveArtifacts() -> sendReplyWhenDurable(id, admission.listLiveArtifacts());
       case Request.ListWorkers() -> outbox.sendReply(id, scheduler.listWorkers());
       case Request.DrainWorker drain -> sendReplyWhenDurable(id, drainWorker(drain));

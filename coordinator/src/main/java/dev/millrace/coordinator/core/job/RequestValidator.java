@@ -63,7 +63,7 @@ final class RequestValidator {
   }
 
   static void checkOwner(Caller caller, JobRequest job) {
-    if (!caller.administrator() && !caller.user().equals(job.getUser())) {
+    if (!caller.canActAs(job.getUser())) {
       throw new RequestRejectedException(
           RejectionReason.FORBIDDEN, "Job " + job.getJobId() + " belongs to user " + job.getUser());
     }

@@ -11,8 +11,10 @@ import * as sections from "./job-sections.js";
 import { PartitionChart } from "./partition-chart.js";
 import { Timeline } from "./timeline.js";
 
+const canActAsOwner = (caller, job) => caller.administrator || caller.user === job.user;
+
 function createActions(path, job, caller) {
-  if (!isActive(job) || !(caller.administrator || caller.user === job.user)) return [];
+  if (!isActive(job) || !canActAsOwner(caller, job)) return [];
   const sendChange = (...request) => callApi(...request).catch((error) => alert(error.message));
   const priorities = Array.from(
     { length: Math.max(caller.maxPriority, job.priority) + 1 },
@@ -57,6 +59,10 @@ export function createJobPage(jobId, caller) {
   let logs = [];
 
   function renderLogs() {
+    if (!logs) {
+      updateChildren(logList, createElement("p.muted", sections.HIDDEN_TEXT));
+      return;
+    }
     updateChildren(
       logList,
       sections.createLogTable(
@@ -66,10 +72,11 @@ export function createJobPage(jobId, caller) {
   }
 
   async function refreshData() {
-    const [report, attempts, newLogs] = await Promise.all(
-      ["report", "attempts", "logs"].map((name) => callApi(`${path}/${name}`)),
+    const [report, attempts] = await Promise.all(
+      ["report", "attempts"].map((name) => callApi(`${path}/${name}`)),
     );
     const job = report.status;
+    logs = canActAsOwner(caller, job) ? await callApi(`${path}/logs`) : null;
     updateChildren(
       overview,
       sections.createHeading(job, createActions(path, job, caller)),
@@ -86,9 +93,12 @@ export function createJobPage(jobId, caller) {
     updateChildren(
       details,
       sections.createErrors(job),
-      createElement("div.columns", sections.createCounters(job), sections.createFileList(report)),
+      createElement(
+        "div.columns",
+        sections.createCounters(job, canActAsOwner(caller, job)),
+        sections.createFileList(report),
+      ),
     );
-    logs = newLogs;
     renderLogs();
     return isActive(job) || attempts.some((attempt) => attempt.state === "RUNNING");
   }

@@ -19,6 +19,8 @@ import {
   formatTime,
 } from "./format.js";
 
+export const HIDDEN_TEXT = "Visible to the job's owner and administrators.";
+
 export function createHeading(job, actions) {
   const facts = [
     job.id,
@@ -129,15 +131,13 @@ export function createPhaseTimes(job) {
   return createCard("Task time", createTable(columns, longestFirst, "No task has finished.", 5));
 }
 
-export function createCounters(job) {
+export function createCounters(job, isVisible) {
+  const emptyText = isVisible ? "The job has no counters." : HIDDEN_TEXT;
   const columns = [
     ["Name", ([name]) => name],
     ["Value", ([, value]) => formatCount(value), "numeric"],
   ];
-  return createCard(
-    "Counters",
-    createTable(columns, Object.entries(job.counters), "The job has no counters."),
-  );
+  return createCard("Counters", createTable(columns, Object.entries(job.counters), emptyText));
 }
 
 export function createFileList({ status, inputFiles, skippedInputUris }) {

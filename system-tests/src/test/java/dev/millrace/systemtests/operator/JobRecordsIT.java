@@ -1,0 +1,93 @@
+package dev.millrace.systemtests.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.systemtests.client.CommandResult;
+import dev.millrace.systemtests.support.FileTrees;
+import dev.millrace.systemtests.support.Polling;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Checks who can read the text that holds a job's records, and that task logs outlive a leader. */
+class JobRecordsIT {
+  private static final String SECRET = "secret-record";
+  @TempDir private Path directory;
+
+  @Test
+  void showsRecordsOnlyToOwnerAndAdministrator() throws Exception {
+    try (var cluster = new StartedCluster(directory.resolve("cluster"))) {
+      cluster.startNodes("--workers", 1);
+      List<Object> owner = issueToken(cluster, "ana");
+      List<Object> other = issueToken(cluster, "bob");
+      runJob(
+              cluster,
+              owner,
+              "good",
+              "read key; echo $key; echo $key >&2; echo reporter:counter:keys,$key,1 >&2")
+          .requireSuccess();
+      assertThat(runJob(cluster, owner, "bad", "cat >&2; exit 1").exitCode()).isEqualTo(1);
+
+      for (String line :
+          List.of(
+              "jobs",
+              "status bad",
+              "wait bad",
+              "report bad",
+              "logs bad",
+              "status good",
+              "report good",
+              "logs good")) {
+        List<String> command = List.of((line + " --json").split(" "));
+        assertThat(cluster.runCommand(command).stdout()).as(line).contains(SECRET);
+        assertThat(cluster.runCommand(command, owner).stdout()).as(line).contains(SECRET);
+        CommandResult hidden = cluster.runCommand(command, other);
+        assertThat(hidden.stdout() + hidden.stderr())
+            .as(line)
+            .contains("ana")
+            .doesNotContain(SECRET);
+      }
+    }
+  }
+
+  @Test
+  void keepsTaskLogsThroughFailoverAndRestart() throws Exception {
+    try (var cluster = new StartedCluster(directory.resolve("cluster"))) {
+      long pid = cluster.startNodes("--workers", 1).at("/coordinators/0/pid").asLong();
+      runJob(cluster, List.of(), "job", "cat >&2").requireSuccess();
+      ProcessHandle.of(pid).orElseThrow().destroyForcibly();
+      Polling.waitUntil(
+          "the coordinator is dead",
+          () -> !cluster.runClusterCommand("status").at("/coordinators/0/alive").asBoolean());
+      // As if the leader had died before it saved them, so that only the worker has them.
+      Path savedLogs = cluster.directory().resolve("state/task-logs");
+      FileTrees.deleteContents(savedLogs);
+
+      cluster.startNodes();
+      Polling.waitUntil(
+          "the logs are saved",
+          () -> savedLogs.toFile().list((_, name) -> !name.startsWith(".")).length == 1);
+      cluster.runClusterCommand("stop");
+      cluster.startNodes();
+
+      assertThat(cluster.runCommand("logs", "job").stdout()).containsOnlyOnce(SECRET);
+    }
+  }
+
+  private CommandResult runJob(StartedCluster cluster, List<Object> user, String id, String mapper)
+      throws IOException {
+    Path input = Files.writeString(directory.resolve(id + "-input"), SECRET + "\n");
+    return cluster.runCommand(
+        List.of("run", "--job-id", id, "--mapper", mapper, "--reducer", "cat"),
+        List.of("--input", input, "--output", directory.resolve(id), "--max-attempts", 1),
+        user);
+  }
+
+  private List<Object> issueToken(StartedCluster cluster, String user) throws IOException {
+    String token = cluster.queryJson("token", "issue", user).get("token").asText();
+    return List.of("--token-file", Files.writeString(directory.resolve(user + ".token"), token));
+  }
+}
