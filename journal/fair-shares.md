@@ -12,4 +12,22 @@ behind its own user's large one.
 
 Now one small job of each user goes first at its priority, and may preempt any large job after 30 ms.
 Putting all small jobs first was rejected, because one user could take the cluster by splitting a job.
-A small job still waits for a job of higher priority.
+
+## Beside a higher priority
+
+Billing still took every slot, so small jobs' p99 over a night was 17x. Five designs ran in the scheduler's model: 24
+slots, a billing job of 15 s, and small jobs of 0.18 s from eight users. Each cell is billing's time and the small jobs'
+p99, to their times alone, worst of three seeds.
+
+| Design | 0.2 s billing tasks, 5 small jobs a second | 5 s tasks, 5 a second | 5 s tasks, a flood of 60 a second |
+|---|---|---|---|
+| Strict priority | 1.00, 89 | 1.03, 76 | 1.03, 82 |
+| Small jobs always first | 1.03, 1.3 | **1.26**, 1.4 | **1.61**, 1.4 |
+| A tenth of the slots, as they become free | 1.03, 2.5 | 1.06, **24** | 1.09, 72 |
+| A tenth, preempting the youngest attempt | 1.03, 2.5 | **1.28**, 2.6 | 1.10, 68 |
+| **A tenth, sparing the last wave** (chosen) | 1.03, 2.5 | 1.06, 2.6 | 1.10, 68 |
+
+The guess that a tenth of the slots bounds billing at 1.11x was wrong for long tasks: each small job restarted the same
+youngest task, which then ended a whole task after the rest. A flood gets only the quota, by design. A cluster of
+fewer than ten slots has no quota, because one slot there is more than billing may lose. Input size does not bound a
+job's time, so the quota lapses after 10 s.

@@ -49,6 +49,8 @@ final class Job {
   Hold hold = Hold.NONE;
   int availableOutputCount;
   int relocatingCount;
+  boolean expressTimerStarted;
+  boolean expressExpired;
 
   /** When a map output last became available. */
   long lastOutputMillis;
@@ -142,6 +144,11 @@ final class Job {
 
   boolean isSmall() {
     return ledger.getPlannedInputBytes() <= SMALL_JOB_INPUT_BYTES;
+  }
+
+  /** Returns whether the job may use the express quota of the {@link JobQueue}. */
+  boolean isExpress() {
+    return isSmall() && !expressExpired;
   }
 
   boolean hasBackupsEnabled() {

@@ -10,15 +10,17 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.SequencedSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Orders jobs for free slots, and for giving slots up.
  *
- * <p>Work is ordered by rank, then with each user's first small job ahead, then by the slots that
- * its user holds at that priority, then by the slots that its job holds. Runnable tasks rank by
- * their job's priority. Reducers that would have to wait for maps rank just below that, and below
- * everything once they have waited for long.
+ * <p>Express jobs, which are small and started recently, go first at any priority while they hold
+ * less than their quota of the slots. Other work is ordered by rank, then with each user's first
+ * small job ahead, then by the slots that its user holds at that priority, then by the slots that
+ * its job holds. Runnable tasks rank by their job's priority. Reducers that would have to wait for
+ * maps rank just below that, and below everything once they have waited for long.
  */
 final class JobQueue {
   /** The rank of a job that needs no slot, or that has no waiting reducer. */
@@ -30,10 +32,16 @@ final class JobQueue {
   /** Among jobs with equal slots, this much input counts as submitting one millisecond later. */
   private static final long INPUT_BYTES_PER_MILLI = 100_000;
 
+  private static final int EXPRESS_QUOTA_PERCENT = 10;
+
+  /** A small job that runs longer than this is slow for its size, and loses the express quota. */
+  private static final long EXPRESS_DURATION_MILLIS = 10_000;
+
   /** The sort keys of a job, frozen while it is in the ordered sets. */
   record Entry(
       Job job,
       Share share,
+      boolean express,
       int slotCount,
       int demandRank,
       int waitingCount,
@@ -52,6 +60,7 @@ final class JobQueue {
     private final ShareKey key;
     private final NavigableSet<Entry> runnable = new TreeSet<>(BY_SLOTS);
     private final NavigableSet<Entry> holders = new TreeSet<>(BY_SLOTS.reversed());
+    private final NavigableSet<Entry> runnableExpress = new TreeSet<>(BY_SLOTS);
     private int slotCount;
     private int smallJobSlotCount;
     private int jobCount;
@@ -74,6 +83,7 @@ final class JobQueue {
           .thenComparing(BY_ORDER);
 
   private final LogicalClock clock;
+  private final WorkerPool workers;
   private final Map<Job, Entry> entries = new HashMap<>();
   private final Map<ShareKey, Share> shares = new HashMap<>();
   private final SequencedSet<Job> changedJobs = new LinkedHashSet<>();
@@ -94,9 +104,16 @@ final class JobQueue {
   private final NavigableSet<Entry> waitingReducerHolders =
       new TreeSet<>(Comparator.comparingInt(Entry::waitingRank).thenComparing(BY_SLOTS.reversed()));
 
+  private final NavigableSet<Share> expressShares =
+      new TreeSet<>(
+          Comparator.<Share>comparingInt(share -> -share.key.priority())
+              .thenComparingInt(share -> share.smallJobSlotCount)
+              .thenComparing(share -> share.runnableExpress.first(), BY_ORDER));
   private int waitingReducerCount;
+  private int expressSlotCount;
 
-  JobQueue(LogicalClock clock) {
+  JobQueue(LogicalClock clock, WorkerPool workers) {
+    this.workers = workers;
     this.clock = clock;
   }
 
@@ -115,6 +132,9 @@ final class JobQueue {
     while (!changedJobs.isEmpty()) {
       updateEntry(changedJobs.removeFirst());
     }
+    if (!expressShares.isEmpty() && expressSlotCount < getExpressQuota()) {
+      return expressShares.first().runnableExpress.first();
+    }
     Entry runnable = runnableShares.isEmpty() ? null : runnableShares.first().runnable.first();
     Entry early = earlyReducerDemand.isEmpty() ? null : earlyReducerDemand.first();
     return runnable == null || (early != null && early.demandRank() > runnable.demandRank())
@@ -125,7 +145,24 @@ final class JobQueue {
   /** Hides a job's demand until it is next marked as changed. */
   void skipJob(Entry entry) {
     earlyReducerDemand.remove(entry);
-    updateShare(entry.share(), () -> entry.share().runnable.remove(entry));
+    updateShare(
+        entry.share(),
+        () -> {
+          entry.share().runnable.remove(entry);
+          entry.share().runnableExpress.remove(entry);
+        });
+  }
+
+  /** Returns whether the express quota keeps {@code claimant} from preempting {@code holder}. */
+  boolean isProtected(Job holder, Job claimant) {
+    return holder.isExpress() && !claimant.isExpress() && expressSlotCount <= getExpressQuota();
+  }
+
+  /** Lists the jobs from which {@code claimant} may take a slot of the express quota. */
+  List<Job> listExpressVictims(Entry claimant, int limit) {
+    return claimant.express() && expressSlotCount < getExpressQuota()
+        ? streamHolders(Integer.MAX_VALUE).filter(job -> !job.isExpress()).limit(limit).toList()
+        : List.of();
   }
 
   /** Returns the number of reducers in the cluster that wait for maps. */
@@ -151,13 +188,8 @@ final class JobQueue {
   /**
    * Lists jobs with slots that rank below {@code rank}: lowest priority, then most slots, first.
    */
-  List<Job> listJobsBelow(int rank, int limit) {
-    return holderShares.stream()
-        .takeWhile(share -> toRank(share.key.priority()) < rank)
-        .flatMap(share -> share.holders.stream())
-        .limit(limit)
-        .map(Entry::job)
-        .toList();
+  List<Job> listJobsBelow(int rank, Job claimant, int limit) {
+    return streamHolders(rank).filter(job -> !isProtected(job, claimant)).limit(limit).toList();
   }
 
   /**
@@ -192,8 +224,34 @@ final class JobQueue {
         .orElse(null);
   }
 
+  private Stream<Job> streamHolders(int rankLimit) {
+    return holderShares.stream()
+        .takeWhile(share -> toRank(share.key.priority()) < rankLimit)
+        .flatMap(share -> share.holders.stream())
+        .map(Entry::job);
+  }
+
+  private int getExpressQuota() {
+    return workers.getSlotCount() * EXPRESS_QUOTA_PERCENT / 100;
+  }
+
+  private void startExpressTimer(Job job) {
+    job.expressTimerStarted = true;
+    clock.scheduleTimer(
+        EXPRESS_DURATION_MILLIS,
+        () -> {
+          job.expressExpired = true;
+          if (entries.containsKey(job)) {
+            markChanged(job);
+          }
+        });
+  }
+
   private void updateEntry(Job job) {
     Entry previous = removeEntry(job);
+    if (job.isSmall() && !job.expressTimerStarted && job.countRunningAttempts() > 0) {
+      startExpressTimer(job);
+    }
     JobLedger ledger = job.ledger;
     Stage stage = job.findRunnableStage();
     int rank = toRank(ledger.getPriority());
@@ -212,6 +270,7 @@ final class JobQueue {
         new Entry(
             job,
             share,
+            job.isExpress(),
             job.countRunningAttempts(),
             stage == null ? NO_RANK : stageRank,
             waitingCount,
@@ -237,6 +296,7 @@ final class JobQueue {
     entries.put(entry.job(), entry);
     Share share = entry.share();
     share.jobCount++;
+    expressSlotCount += entry.express() ? entry.slotCount() : 0;
     updateShare(
         share,
         () -> {
@@ -247,6 +307,9 @@ final class JobQueue {
           }
           if (entry.isRunnable()) {
             share.runnable.add(entry);
+            if (entry.express()) {
+              share.runnableExpress.add(entry);
+            }
           }
         });
     if (entry.demandRank() != NO_RANK && !entry.isRunnable()) {
@@ -271,7 +334,9 @@ final class JobQueue {
           share.smallJobSlotCount -= job.isSmall() ? entry.slotCount() : 0;
           share.holders.remove(entry);
           share.runnable.remove(entry);
+          share.runnableExpress.remove(entry);
         });
+    expressSlotCount -= entry.express() ? entry.slotCount() : 0;
     if (--share.jobCount == 0) {
       shares.remove(share.key);
     }
@@ -287,7 +352,13 @@ final class JobQueue {
     if (!share.runnable.isEmpty()) {
       runnableShares.remove(share);
     }
+    if (!share.runnableExpress.isEmpty()) {
+      expressShares.remove(share);
+    }
     change.run();
+    if (!share.runnableExpress.isEmpty()) {
+      expressShares.add(share);
+    }
     if (!share.holders.isEmpty()) {
       holderShares.add(share);
     }

@@ -42,13 +42,31 @@ final class Preemptor {
       preemption = findOwnReducer(job, placement);
     }
     if (preemption == null && mayPreemptOthers && claimant.isRunnable() && isStarved(job)) {
-      Job holder = queue.findJobAboveFairShare(claimant);
-      if (holder == null) {
-        holder = queue.findLargeJob(claimant, MAX_SCANNED_JOBS);
-      }
-      preemption = holder == null ? null : findYoungestAttempt(holder, placement, true);
+      preemption = findFairShareVictim(claimant, placement);
     }
     return preemption;
+  }
+
+  private @Nullable Preemption findFairShareVictim(JobQueue.Entry claimant, Placement placement) {
+    Job holder = queue.findJobAboveFairShare(claimant);
+    if (holder == null) {
+      holder = queue.findLargeJob(claimant, MAX_SCANNED_JOBS);
+    }
+    if (holder != null && !queue.isProtected(holder, claimant.job())) {
+      return findYoungestAttempt(holder, placement, true);
+    }
+    return BoundedScan.findFirst(
+        queue.listExpressVictims(claimant, MAX_SCANNED_JOBS),
+        job -> findNoncriticalAttempt(job, placement));
+  }
+
+  /** Spares a stage's last wave, in which each restart would delay the end of {@code job}. */
+  private static @Nullable Preemption findNoncriticalAttempt(Job job, Placement placement) {
+    if (job.countAwaitedMaps() > 0 && !job.fetchingReducers.isEmpty()) {
+      return findVictim(job.fetchingReducers.reversed(), placement, true);
+    }
+    Stage stage = job.findRunnableStage();
+    return stage == null ? null : findVictim(stage.running.reversed(), placement, true);
   }
 
   private @Nullable Preemption findLowerRank(int rank, Placement placement) {
@@ -59,7 +77,7 @@ final class Preemptor {
     if (preemption == null) {
       preemption =
           BoundedScan.findFirst(
-              queue.listJobsBelow(rank, MAX_SCANNED_JOBS),
+              queue.listJobsBelow(rank, placement.stage.job, MAX_SCANNED_JOBS),
               job -> findYoungestAttempt(job, placement, false));
     }
     return preemption != null ? preemption : findWaitingReducer(rank, placement);
@@ -82,6 +100,7 @@ final class Preemptor {
                 attempt ->
                     job.fetchingReducers.contains(attempt)
                         || (attempt.isRunning()
+                            && !queue.isProtected(attempt.job, job)
                             && attempt.job.ledger.getPriority() < job.ledger.getPriority()))
             .toList();
     return findVictim(candidates, placement, false);

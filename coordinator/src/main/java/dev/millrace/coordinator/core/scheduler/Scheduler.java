@@ -64,7 +64,7 @@ public final class Scheduler {
     this.clock = clock;
     workers = new WorkerPool(outbox, clock);
     liveness = new LivenessMonitor(config, clock, workers);
-    queue = new JobQueue(clock);
+    queue = new JobQueue(clock, workers);
     attempts = new AttemptTracker(state.getLeader().getEpoch(), outbox, clock, workers, queue);
     outputs = new OutputTracker(outbox, clock, attempts);
     retries = new RetryPolicy(outbox, clock, workers, attempts);
