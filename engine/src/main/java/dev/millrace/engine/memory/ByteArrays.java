@@ -12,6 +12,9 @@ public final class ByteArrays {
   public static final int CACHE_LINE_BYTES = 64;
   public static final int MAX_MASKED_BYTES = 32;
 
+  /** The most bytes that {@link #copyPadded} overwrites after the target range. */
+  public static final int MAX_OVERRUN_BYTES = 16;
+
   private static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
   private static final VarHandle LONGS =
@@ -86,6 +89,15 @@ public final class ByteArrays {
       difference = getLong(left, leftOffset + length) ^ getLong(right, rightOffset + length);
     }
     return Math.min(maxLength, length + (Long.numberOfTrailingZeros(difference) >>> 3));
+  }
+
+  /** Loads a range into the cache. The caller must store the result, or the loads are removed. */
+  public static int loadCacheLines(byte[] bytes, int start, int end) {
+    int sum = 0;
+    for (int offset = start; offset < end; offset += CACHE_LINE_BYTES) {
+      sum += bytes[offset];
+    }
+    return sum;
   }
 
   /** Writes an unsigned LEB128 varint and returns the offset after it. */

@@ -103,14 +103,28 @@ final class KeyEntries {
     }
     int address = arena.allocateBytes(KEY_OFFSET + keyLength + payloadBytes);
     if (address != PageArena.NO_ADDRESS) {
-      byte[] page = arena.getPage(address);
-      int offset = PageArena.getOffset(address);
-      ByteArrays.setInt(page, offset, PARTITION_BYTES + keyLength);
-      ByteArrays.setInt(page, offset + SORT_KEY_OFFSET, Integer.reverseBytes(partition));
-      ByteArrays.copyPadded(key, keyOffset, page, offset + KEY_OFFSET, keyLength);
+      writeKey(address, partition, key, keyOffset, keyLength);
       addresses[count++] = address;
     }
     return address;
+  }
+
+  /** Writes the part of an entry that precedes its payload. */
+  void writeKey(int address, int partition, byte[] key, int keyOffset, int keyLength) {
+    byte[] page = arena.getPage(address);
+    int offset = PageArena.getOffset(address);
+    ByteArrays.setInt(page, offset, PARTITION_BYTES + keyLength);
+    ByteArrays.setInt(page, offset + SORT_KEY_OFFSET, Integer.reverseBytes(partition));
+    ByteArrays.copyPadded(key, keyOffset, page, offset + KEY_OFFSET, keyLength);
+  }
+
+  /** Makes the written entries at {@code source[start, end)} the only numbered ones. */
+  void selectEntries(int[] source, int start, int end) {
+    count = end - start;
+    if (addresses.length < count) {
+      addresses = new int[count + count / 8];
+    }
+    System.arraycopy(source, start, addresses, 0, count);
   }
 
   void clear() {

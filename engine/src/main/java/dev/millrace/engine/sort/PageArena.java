@@ -2,6 +2,7 @@ package dev.millrace.engine.sort;
 
 import static dev.millrace.engine.memory.ByteArrays.CACHE_LINE_BYTES;
 
+import dev.millrace.engine.memory.ByteArrays;
 import dev.millrace.engine.memory.TaskMemory;
 import java.util.Arrays;
 import java.util.List;
@@ -43,6 +44,15 @@ final class PageArena {
     return (address & ((1 << OFFSET_BITS) - 1)) << ALIGNMENT_BITS;
   }
 
+  static int alignLength(int length) {
+    return (length + (1 << ALIGNMENT_BITS) - 1) & -(1 << ALIGNMENT_BITS);
+  }
+
+  /** Returns the address that is {@code alignedLength} bytes after {@code address}. */
+  static int advanceAddress(int address, int alignedLength) {
+    return address + (alignedLength >>> ALIGNMENT_BITS);
+  }
+
   byte[] getPage(int address) {
     return pages[address >>> OFFSET_BITS];
   }
@@ -52,16 +62,26 @@ final class PageArena {
    * The first allocation always succeeds, so that any record can be processed.
    */
   int allocateBytes(int length) {
-    int alignedLength = (length + (1 << ALIGNMENT_BITS) - 1) & -(1 << ALIGNMENT_BITS);
+    int alignedLength = alignLength(length);
     allocatedBytes += length;
     allocationCount++;
     if (alignedLength > remainingBytes) {
       return allocateInNewPage(alignedLength);
     }
     int address = nextAddress;
-    nextAddress += alignedLength >>> ALIGNMENT_BITS;
+    nextAddress = advanceAddress(address, alignedLength);
     remainingBytes -= alignedLength;
     return address;
+  }
+
+  /** Records that allocations were divided into {@code count} further ranges. */
+  void countSubranges(int count) {
+    allocationCount += count;
+  }
+
+  /** Returns the mean length of the ranges, of which there must be at least one. */
+  long getMeanLength() {
+    return allocatedBytes / allocationCount;
   }
 
   /**
@@ -70,7 +90,7 @@ final class PageArena {
    * which makes each more than ten times cheaper than one that the next instruction waits for.
    */
   void prefetchRanges(int[] addresses, int start, int end) {
-    int lastOffset = (int) Math.min(MAX_PREFETCH_BYTES, allocatedBytes / allocationCount) - 1;
+    int lastOffset = (int) Math.min(MAX_PREFETCH_BYTES, getMeanLength()) - 1;
     for (int distance = 0; distance < lastOffset; distance += 2 * CACHE_LINE_BYTES) {
       loadBytes(
           addresses,
@@ -79,6 +99,26 @@ final class PageArena {
           distance,
           Math.min(lastOffset, distance + CACHE_LINE_BYTES),
           Math.min(lastOffset, distance + 2 * CACHE_LINE_BYTES));
+    }
+  }
+
+  /** Like {@link #prefetchRanges}, for ranges of which most directly follow their predecessor. */
+  void prefetchAscending(int[] addresses, int start, int end) {
+    int lastLength = (int) Math.min(MAX_PREFETCH_BYTES, getMeanLength()) + CACHE_LINE_BYTES;
+    int index = start;
+    while (index < end) {
+      int first = addresses[index];
+      int last;
+      do {
+        last = addresses[index++];
+      } while (index < end
+          && Integer.toUnsignedLong(addresses[index] - last)
+              <= MAX_PREFETCH_BYTES >>> ALIGNMENT_BITS
+          && (addresses[index] ^ first) >>> OFFSET_BITS == 0);
+      byte[] page = getPage(first);
+      prefetchedSum +=
+          ByteArrays.loadCacheLines(
+              page, getOffset(first), Math.min(page.length, getOffset(last) + lastLength));
     }
   }
 

@@ -5,7 +5,7 @@ import dev.millrace.engine.program.RecordBatch;
 import dev.millrace.engine.program.SortedRecords;
 
 /** Groups records in memory until it is full. A slot has one instance, which keeps its arrays. */
-final class RecordBuffer {
+final class RecordBuffer implements SortBuffer {
   /** The number of records that are hashed and prefetched together. */
   static final int CHUNK_RECORD_COUNT = 256;
 
@@ -53,11 +53,8 @@ final class RecordBuffer {
     remainingBypassCount = 0;
   }
 
-  /**
-   * Adds the records from {@code startIndex} on, and returns the index of the first that did not
-   * fit, or the record count. An empty buffer accepts at least one record.
-   */
-  int addRecords(RecordBatch batch, int startIndex) {
+  @Override
+  public int addRecords(RecordBatch batch, int startIndex) {
     int index = startIndex;
     while (index < batch.getRecordCount()) {
       int end = Math.min(batch.getRecordCount(), index + CHUNK_RECORD_COUNT);
@@ -72,13 +69,13 @@ final class RecordBuffer {
     return index;
   }
 
-  /** Returns the records by sort key (see {@link KeyEntries}), valid until {@link #clear}. */
-  SortedRecords sortRecords() {
+  @Override
+  public SortedRecords sortRecords() {
     return accumulator.openRecords(entries, sorter.sortEntries());
   }
 
-  /** Discards all records and returns their pages. */
-  void clear() {
+  @Override
+  public void clear() {
     accumulator.clear();
     entries.clear();
     table.clear();

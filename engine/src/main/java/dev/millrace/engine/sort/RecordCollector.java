@@ -10,9 +10,11 @@ import dev.millrace.engine.program.TaskContext;
 /** An external sort of the records that one map emits, within the slot's memory. */
 public final class RecordCollector implements RecordSink, AutoCloseable {
   private final TaskContext context;
-  private final RecordBuffer buffer;
+  private final TaskMemory memory;
   private final SpillSet spills;
   private final int sumWidth;
+  private SortBuffer buffer;
+  private boolean hasRecords;
   private int spillCount;
   private long spillNanos;
 
@@ -21,12 +23,21 @@ public final class RecordCollector implements RecordSink, AutoCloseable {
     this.context = context;
     this.spills = spills;
     this.sumWidth = sumWidth;
-    buffer = memory.getWorkspace(RecordBuffer.class, () -> new RecordBuffer(memory));
-    buffer.setSumWidth(sumWidth);
+    this.memory = memory;
+    RecordBuffer groups = memory.getWorkspace(RecordBuffer.class, () -> new RecordBuffer(memory));
+    groups.setSumWidth(sumWidth);
+    buffer = groups;
   }
 
   @Override
   public void writeBatch(RecordBatch batch) {
+    if (!hasRecords && BucketBuffer.isSuitedTo(batch)) {
+      BucketBuffer buckets =
+          memory.getWorkspace(BucketBuffer.class, () -> new BucketBuffer(memory));
+      buckets.setPartitionCount(context.getPartitionCount());
+      buffer = buckets;
+    }
+    hasRecords = true;
     int index = buffer.addRecords(batch, 0);
     while (index < batch.getRecordCount()) {
       spillBuffer();
