@@ -99,5 +99,4 @@ All but 5 and 6 came from the scenarios. Each fix was checked again at c8b926b.
 | 6 | A job's attempt statistics restart at zero after a failover; its counters do not | Documented |
 | 7 | After the first fix of 1, a seeded `static final Random` still committed a total that depends on scheduling | Fixed: the job is refused |
 
-The check for modified static objects covers the types that [api.md](../docs/api.md) lists. Static state in any other type or
-in a library can still make a result depend on scheduling.
+The fixes of 1 and 7 covered only some types. [Fresh static state for each task](state-between-tasks.md) later replaced both.

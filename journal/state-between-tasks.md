@@ -3,13 +3,13 @@
 Executors run many tasks, so anything that outlives a task can make a result depend on scheduling. The independent check
 found three such cases.
 
-| Case | Observed | Now |
+| Case | Observed | First fix |
 |---|---|---|
 | A `static final` set that removes duplicates | The cluster committed 30 and the sequential run 5, with only a warning | The job fails and names the field |
 | `System.setProperty` in `map` | A later job read the value | Each job has a copy of the properties |
 | A streaming mapper, as root, appends to a shipped file | Later tasks read the addition | Length and modification time are compared around each attempt, and the job fails |
 
-Options for static objects:
+## First design: fail a job that modifies static objects
 
 - Refusing every static field of a mutable type would also refuse constant tables such as `static final int[] DAYS`.
 - A class loader for each task would discard JIT-compiled code, and would still commit a total that depends on the split
@@ -22,5 +22,47 @@ Parsed side files had the same gap: only their size was compared. They now get t
 which are immutable.
 
 JDK and library objects other than arrays, collections, maps, atomics and text are not inspected, because formatters and
-parsers fill internal caches. State in such an object still gets only the warning. The second check found the common
-case, a seeded static `Random` (29,255 on the cluster, 30,308 sequentially), which submission now refuses.
+parsers fill internal caches. State in such an object got only the warning. The second check found the common
+case, a seeded static `Random` (29,255 on the cluster, 30,308 sequentially), which submission then refused.
+
+## Second design: each job instance starts with fresh static state
+
+The first design was wrong in both directions. It failed a harmless cache, and it let through a static `SimpleDateFormat`
+(whose `parse` changes its time zone), a `ThreadLocal`, an enum singleton and every static field of a library. Writing the
+tests found three more cases:
+
+- A static `HashSet` that each task fills and clears has equal content, but its capacity changes the iteration order.
+- `static { TimeZone.setDefault(...) }` applied only to an executor's first task, because each task resets the default.
+- A system property that one task set reached later tasks of the same job.
+
+| Option | Verdict |
+|---|---|
+| New classes for each task, unless the bytecode proves that there is no state | Simple, but a constant `int[]` or any library would cost JIT compilation and side-file parsing in each task |
+| Read the JDK's fields through `--add-opens` or `Unsafe` | Not built. `Unsafe` refuses lambdas and records, and lazily cached views such as `keySet` would count as changes |
+| Initialize all classes first, then take one snapshot | Runs initializers that the job would never run |
+| Chosen: keep the classes only while their state is provably unchanged | The loader appends a callback to each initializer, which hashes that class's static fields. After each job instance they are hashed again. A difference, or an object that cannot be read, discards the loader |
+
+A jar whose bytecode proves that it has no static state takes none of these steps, and still shares its classes between
+jobs. Fail-fast iterators detect the `HashSet` case without access to the JDK's fields. A `ThreadLocal` value of a job's
+class keeps a discarded loader alive, so an executor that reloads classes measures its live heap and metaspace after each
+attempt, and is replaced before they fill up.
+
+The static set that removes duplicates now commits a per-split result, the same everywhere, as an instance field always
+did. Submission's warning says so.
+
+Seconds for `millrace run` on 1 GB in 8 splits with one slot, before and after, alternately, on two cores of a loaded
+machine. Both versions wrote the same output.
+
+| Static state | Before | After | Classes |
+|---|---|---|---|
+| None | 3.2 2.0 1.7 | 2.9 1.6 1.5 | kept |
+| A constant `int[]` | 1.6 1.8 1.9 | 1.9 1.8 1.8 | kept |
+| A `HashMap` of a million entries, only read | 4.7 4.3 3.1 | 3.7 2.6 3.8 | kept |
+| Guava's `Splitter` and `ImmutableSet` | 3.5 2.5 2.7 | 3.1 2.5 3.0 | kept |
+| A `MessageDigest` | 2.5 2.6 2.3 | 3.1 3.3 3.5 | reloaded |
+| Jackson's `ObjectMapper` in an instance field | 2.9 3.0 2.6 | 8.6 7.4 6.6 | reloaded, for Jackson's own static fields |
+
+Jackson is the price: 2.5 times slower with 128 MB splits. `Line.getJsonField` avoids it.
+
+Still shared are the JDK's own registries (log managers, security providers, JDBC drivers) and files. A comparator that
+`Comparator.comparing` built is assumed to keep its contract, because its functions cannot be read.

@@ -11,6 +11,8 @@ import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.WorkerMessage;
 import dev.millrace.worker.process.ProcFiles;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -95,7 +97,18 @@ final class ExecutorIsolationTest {
     long pid = getExecutorPid(worker.runMap(job, 0, "retain"));
     DefineJob otherJob = worker.defineJob(worker.createJavaJob(2));
     assertThat(getExecutorPid(worker.runMap(otherJob, 0, "retain"))).isNotEqualTo(pid);
-    assertFailure(worker.runMap(otherJob, 1, "retain"), FailureCause.MEMORY_LIMIT, "64.0 MiB");
+    assertFailure(worker.runMap(otherJob, 1, "retain more"), FailureCause.MEMORY_LIMIT, "64.0 MiB");
+  }
+
+  @Test
+  void replacesAnExecutorBeforeDiscardedClassesExhaustItsHeap() throws Exception {
+    Set<Long> pids = new HashSet<>();
+    for (int mapIndex = 0; mapIndex < 8; mapIndex++) {
+      AttemptEnded ended = worker.runMap(job, mapIndex, "leak classes");
+      assertThat(ended.hasFailure()).as(ended.toString()).isFalse();
+      pids.add(getExecutorPid(ended));
+    }
+    assertThat(pids).hasSizeBetween(2, 4);
   }
 
   @Test

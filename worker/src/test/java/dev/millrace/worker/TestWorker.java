@@ -44,8 +44,11 @@ final class TestWorker implements AutoCloseable {
       import java.util.*;
 
       public class ScriptedJob implements Job<String, Long> {
-        // Stands for a library's cache: modifying a static collection would fail the job.
-        static final java.util.stream.Stream.Builder<byte[]> RETAINED = java.util.stream.Stream.builder();
+        static class Table { static final byte[][] ROWS = new byte[360][100_000]; }
+        static class SecondTable { static final byte[][] ROWS = new byte[360][100_000]; }
+        record Buffer(byte[][] rows) {
+          static final ThreadLocal<Buffer> CURRENT = ThreadLocal.withInitial(() -> new Buffer(new byte[120][100_000]));
+        }
 
         public void setUp(JobContext context) {
           context.getCounter("pid").add(ProcessHandle.current().pid());
@@ -59,7 +62,9 @@ final class TestWorker implements AutoCloseable {
             case "leak thread" -> new Thread(() -> new java.util.concurrent.Semaphore(0).acquireUninterruptibly()).start();
             case "set property" -> { if (System.setProperty("job", "set") != null) throw new Exception("already set"); }
             case "pause" -> Thread.sleep(200);
-            case "retain" -> { for (int i = 0; i < 360; i++) RETAINED.add(new byte[100_000]); }
+            case "retain" -> Objects.requireNonNull(Table.ROWS);
+            case "retain more" -> Objects.requireNonNull(SecondTable.ROWS);
+            case "leak classes" -> Buffer.CURRENT.get();
             case "print" -> System.out.println(TimeZone.getDefault().getID() + " "
                 + Locale.getDefault().equals(Locale.ROOT) + " " + java.nio.file.Path.of("\\u00e9"));
             default -> {}
@@ -234,9 +239,12 @@ final class TestWorker implements AutoCloseable {
                   .run(null, null, null, "-proc:none", source.toString()))
           .isZero();
       ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-      try (JarOutputStream jar = new JarOutputStream(bytes)) {
-        jar.putNextEntry(new JarEntry("ScriptedJob.class"));
-        Files.copy(directory.resolve("ScriptedJob.class"), jar);
+      try (JarOutputStream jar = new JarOutputStream(bytes);
+          var classFiles = Files.newDirectoryStream(directory, "*.class")) {
+        for (Path classFile : classFiles) {
+          jar.putNextEntry(new JarEntry(classFile.getFileName().toString()));
+          Files.copy(classFile, jar);
+        }
       }
       jobJar = bytes.toByteArray();
     }

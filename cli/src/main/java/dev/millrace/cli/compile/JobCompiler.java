@@ -80,7 +80,7 @@ public final class JobCompiler {
         .map(
             field ->
                 field.describeField()
-                    + " may be mutable; the job must not modify it. "
+                    + " may be mutable, and modifying it slows each task. "
                     + StaticFieldAnalysis.ADVICE)
         .toList();
   }

@@ -20,6 +20,8 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,7 +40,8 @@ class JarLoadingTest {
       throws IOException, JobCompileException {
     Path source =
         Files.writeString(
-            directory.resolve("WordCount.java"), JobCompilerTest.createSource(members, statement));
+            directory.resolve("WordCount.java"),
+            "import java.util.*; " + JobCompilerTest.createSource(members, statement));
     return Files.write(
         directory.resolve(JobSettings.JAR_ARTIFACT_NAME), SourceCompiler.compileToJar(source));
   }
@@ -50,15 +53,38 @@ class JarLoadingTest {
 
   /** Maps one line as a separate job; returns its counters. */
   private Map<String, Long> runJob(Map<String, String> parameters) {
+    try (JobProgram program = loadProgram(parameters)) {
+      return runTask(program);
+    }
+  }
+
+  private JobProgram loadProgram(Map<String, String> parameters) {
+    return loader.loadProgram(JobSettings.forJavaJob("WordCount"), parameters, directory);
+  }
+
+  private Map<String, Long> runTask(JobProgram program) {
     var context = new TaskContext(0, 1, directory);
     var chunks =
         new ArrayDeque<>(
             List.of(new InputChunk("a\n".getBytes(UTF_8), 0, 2, "file:/input", 0, null)));
-    try (JobProgram program =
-        loader.loadProgram(JobSettings.forJavaJob("WordCount"), parameters, directory)) {
-      program.map(context, chunks::poll, _ -> {});
-    }
+    program.map(context, chunks::poll, _ -> {});
     return context.getCounters();
+  }
+
+  /** Returns the value of {@code expression} in each of three tasks that share an executor. */
+  private List<Long> evaluateInTasks(String members, String expression) throws Exception {
+    compileJar(
+        members,
+        "try { output.getCounter(\"value\").add("
+            + expression
+            + "); } catch (Exception e) { throw new Error(e); }");
+    return collectTaskValues();
+  }
+
+  private List<Long> collectTaskValues() {
+    try (JobProgram program = loadProgram(Map.of())) {
+      return Stream.generate(() -> runTask(program).get("value")).limit(3).toList();
+    }
   }
 
   @Test
@@ -112,32 +138,70 @@ class JarLoadingTest {
   @CsvSource(
       delimiter = '|',
       value = {
-        "static final long[] STATE = {0}; | STATE[0]++;",
-        "static final java.util.Set<Long> STATE = new java.util.HashSet<>(); | STATE.add(0L);",
-        "static final java.util.Map<Long, int[]> STATE = java.util.Map.of(1L, new int[1]); | STATE.get(1L)[0]++;",
-        "static final java.util.concurrent.atomic.LongAdder STATE = new java.util.concurrent.atomic.LongAdder(); | STATE.increment();",
-        "static class Node { Node next = this; long count; } static final Node STATE = new Node(); | STATE.count++;",
-        "static final StringBuilder STATE = new StringBuilder(); | STATE.append(1);"
+        "static final long[] STATE = {0}; | ++STATE[0] | 1",
+        "static final Set<Long> STATE = new HashSet<>(); | STATE.add(0L) ? 1 : 2 | 1",
+        "static final Map<Long, int[]> STATE = Map.of(1L, new int[1]); | ++STATE.get(1L)[0] | 1",
+        "static final String[] STATE = {\"Aa\"}; | STATE[0].charAt(0) + (STATE[0] = \"BB\").length() | 67",
+        "static class Node { Node next = this; long count; } static final Node STATE = new Node(); | ++STATE.count | 1",
+        "enum Singleton { INSTANCE; long count; } | ++Singleton.INSTANCE.count | 1",
+        "static class Library { static long count; } | ++Library.count | 1",
+        "static final StringBuilder STATE = new StringBuilder(); | STATE.append(1).length() | 1",
+        "static final Random STATE = new Random(42); | STATE.nextInt() | -1170105035",
+        "static final ThreadLocal<long[]> STATE = ThreadLocal.withInitial(() -> new long[1]); | ++STATE.get()[0] | 1",
+        "static final java.util.function.LongSupplier STATE = new java.util.concurrent.atomic.AtomicLong()::incrementAndGet; | STATE.getAsLong() | 1",
+        "static final java.text.DateFormat STATE = new java.text.SimpleDateFormat(\"z\", Locale.US); | STATE.getTimeZone().getRawOffset() + STATE.parse(\"PST\").getTime() | 28800000",
+        "static final Set<Integer> STATE = new HashSet<>(); int getFirst() { STATE.addAll(List.of(1, 16)); int first = STATE.iterator().next(); for (int i = 0; i < 99; i++) STATE.add(i); STATE.clear(); return first; } | getFirst() | 16",
+        "static final List<Long> STATE = new ArrayList<>(); static class Plugin { static final boolean ADDED = STATE.add(0L); } | STATE.size() + (Plugin.ADDED ? 1 : 0) | 1",
+        "static { TimeZone.setDefault(TimeZone.getTimeZone(\"GMT+1\")); } | TimeZone.getDefault().getRawOffset() | 3600000",
+        "static { Locale.setDefault(Locale.GERMANY); } | Locale.getDefault().toString().length() | 5",
+        "; | System.setProperty(\"seen\", \"\") == null ? 1 : 2 | 1"
       })
-  void staticObjectMayBeReadButNotModified(String members, String modification) throws Exception {
-    compileJar(members, "output.getCounter(\"reads\").add(STATE == null ? 0 : 1);");
-    assertThat(runJob(Map.of())).containsEntry("reads", 1L);
+  void eachTaskStartsWithInitialStaticState(String members, String expression, long expected)
+      throws Exception {
+    assertThat(evaluateInTasks(members, expression)).containsExactly(expected, expected, expected);
+  }
 
-    compileJar(members, modification);
-    assertThatThrownBy(() -> runJob(Map.of()))
-        .hasMessageContaining("The job modified static field WordCount.STATE");
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "static final int[] STATE = {31, 28}; | STATE[1]",
+        "static final Map<String, Set<Long>> STATE = new HashMap<>() {{ put(\"a\", new HashSet<>()); }}; | STATE.toString()",
+        "static final Set<String> STATE = Collections.unmodifiableSet(new HashSet<>(Set.of(\"a\"))); | STATE.contains(\"a\")",
+        "static final Comparator<String> STATE = Comparator.comparing(String::length).reversed(); | STATE.compare(\"a\", \"b\")",
+        "static final Object[] STATE = {java.util.regex.Pattern.compile(\"a\"), java.time.format.DateTimeFormatter.ISO_DATE, Text.of(\"a\"), Map.of(1, 2), Set.of(), Thread.State.NEW}; | Arrays.hashCode(STATE)",
+        "static final System.Logger STATE = System.getLogger(\"job\"); | STATE.getName()",
+        "static class Library { static boolean isVerbose; static final String NAME = \"a\"; } | Library.isVerbose"
+      })
+  void tasksShareClassesWhoseStaticStateIsOnlyRead(String members, String expression)
+      throws Exception {
+    assertThat(
+            Set.copyOf(
+                evaluateInTasks(
+                    members, "List.of(getClass(), " + expression + ").get(0).hashCode()")))
+        .hasSize(1);
   }
 
   @Test
-  void staticObjectsAreAlsoCheckedInALargeJar() throws Exception {
-    Path jar = compileJar("static final long[] STATE = {0};", "STATE[0]++;");
+  void staticStateIsAlsoResetInALargeJar() throws Exception {
+    Path jar =
+        compileJar(
+            "static final long[] STATE = {0};", "output.getCounter(\"value\").add(++STATE[0]);");
     byte[] resource = new byte[1 << 20];
     new Random(1).nextBytes(resource);
     try (FileSystem entries = FileSystems.newFileSystem(jar)) {
       Files.write(entries.getPath("resource"), resource);
     }
-    assertThatThrownBy(() -> runJob(Map.of()))
-        .hasMessageContaining("The job modified static field WordCount.STATE");
+    assertThat(collectTaskValues()).containsExactly(1L, 1L, 1L);
+  }
+
+  @Test
+  void sideFileWithHiddenStateIsParsedForEachTask() throws Exception {
+    Files.writeString(directory.resolve("seed"), "");
+    String members =
+        "Random random; public void setUp(JobContext context) { random = context.loadSideFile(\"seed\", file -> new Random(42)); }";
+    assertThat(evaluateInTasks(members, "random.nextLong()"))
+        .containsOnly(new Random(42).nextLong());
   }
 
   @Test
@@ -156,15 +220,6 @@ class JarLoadingTest {
     compileJar(members, "budgets.put(\"a\", 4L);");
     assertThatThrownBy(() -> runJob(Map.of()))
         .hasMessageContaining("modified the parsed side file budgets");
-  }
-
-  @Test
-  void staticRandomGeneratorIsRefused() throws Exception {
-    Path jar =
-        compileJar(
-            "static final java.util.Random STATE = new java.util.Random(42);", "STATE.nextInt();");
-    assertThatThrownBy(() -> JobCompiler.compileJob(jar, null))
-        .hasMessageContaining("WordCount.STATE is a random generator, used in WordCount.map");
   }
 
   @Test

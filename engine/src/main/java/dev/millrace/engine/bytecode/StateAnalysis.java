@@ -191,6 +191,7 @@ public final class StateAnalysis {
       boolean isValueMethod =
           immutableTypes.isImmutable("L" + owner + ";")
               && !name.equals("now")
+              && !name.equals("setDefault")
               && !descriptor.contains("Ljava/lang/Object;");
       return isValueMethod
           || ImmutableTypes.isCollectionFactory(call)

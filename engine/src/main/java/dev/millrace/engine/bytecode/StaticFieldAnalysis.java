@@ -24,21 +24,13 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 
 /**
- * Finds static state, which outlives a task and so makes results depend on scheduling. Only the
- * job's own classes are checked, meaning those that share the first two segments of its package:
- * libraries keep harmless caches in static fields.
+ * Finds the static state that submission refuses or warns about. Only the job's own classes are
+ * checked, meaning those that share the first two segments of its package: an analyst cannot change
+ * a library.
  */
 public final class StaticFieldAnalysis {
   public static final String ADVICE =
-      "Static state outlives a task, so results would depend on scheduling. Use an instance field,"
-          + " a counter or a side file.";
-
-  /** Every use of a generator modifies it, in fields that the JDK does not expose. */
-  private static final Set<String> GENERATOR_DESCRIPTORS =
-      Set.of(
-          "Ljava/util/Random;",
-          "Ljava/util/SplittableRandom;",
-          "Ljava/util/random/RandomGenerator;");
+      "Tasks do not share static state: each starts with the initial values. Use an instance field, a counter or a side file.";
 
   /** A field, and the binary name of its class. */
   public record StaticField(String className, String name) {
@@ -65,10 +57,7 @@ public final class StaticFieldAnalysis {
     }
   }
 
-  /**
-   * Describes each assignment to a static field, and use of a static generator, in a method that
-   * the job can call.
-   */
+  /** Describes each assignment to a static field in a method that the job can call. */
   public List<String> describeModifications() {
     return List.copyOf(modifications);
   }
@@ -113,14 +102,11 @@ public final class StaticFieldAnalysis {
   private void visitFieldAccess(Method method, FieldInstruction access) {
     String owner = access.owner().asInternalName();
     addMethods(owner, _ -> false);
-    boolean isAssignment = access.opcode() == Opcode.PUTSTATIC;
-    if (isAssignment
-        || (access.opcode() == Opcode.GETSTATIC
-            && GENERATOR_DESCRIPTORS.contains(access.type().stringValue()))) {
+    if (access.opcode() == Opcode.PUTSTATIC) {
       modifications.add(
           "static field "
               + formatMember(owner, access.name().stringValue())
-              + (isAssignment ? " is assigned in " : " is a random generator, used in ")
+              + " is assigned in "
               + formatMember(method.owner(), method.model().methodName().stringValue()));
     }
   }

@@ -1,19 +1,14 @@
 package dev.millrace.engine.javajob;
 
 import dev.millrace.api.JobContext.Phase;
-import dev.millrace.engine.bytecode.StaticFieldAnalysis.StaticField;
 import dev.millrace.engine.program.InputSource;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.RecordSink;
 import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.program.TaskContext;
-import java.io.Closeable;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.ZoneOffset;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TimeZone;
@@ -26,20 +21,11 @@ public final class JavaProgram implements JobProgram {
   private final JobCode code;
   private final Map<String, String> parameters;
   private final SideFiles sideFiles;
-  private final StaticState staticState;
-  private final Closeable resources;
 
-  JavaProgram(
-      JobCode code,
-      Map<String, String> parameters,
-      Path artifactDirectory,
-      List<StaticField> mutableFields,
-      Closeable resources) {
+  JavaProgram(JobCode code, Map<String, String> parameters, SideFiles sideFiles) {
     this.code = code;
     this.parameters = Map.copyOf(parameters);
-    this.sideFiles = new SideFiles(artifactDirectory, code.jobClass.getJavaClass());
-    this.staticState = new StaticState(code.jobClass.getJavaClass(), mutableFields);
-    this.resources = resources;
+    this.sideFiles = sideFiles;
   }
 
   /**
@@ -52,9 +38,7 @@ public final class JavaProgram implements JobProgram {
     return new JavaProgram(
         new JobCode(JobClass.inspect(jobClass), true),
         parameters,
-        artifactDirectory,
-        List.of(),
-        () -> {});
+        new SideFiles(artifactDirectory, jobClass.getName()));
   }
 
   @Override
@@ -105,18 +89,19 @@ public final class JavaProgram implements JobProgram {
   }
 
   @Override
-  public void close() {
-    try {
-      resources.close();
-    } catch (IOException exception) {
-      throw new UncheckedIOException("cannot close the job's jar", exception);
-    }
-  }
+  public void close() {}
 
   /** Restores the defaults that user code is promised, which an earlier task may have changed. */
   static void resetProcessDefaults() {
     Locale.setDefault(Locale.ROOT);
     TimeZone.setDefault(UTC);
+  }
+
+  static boolean hasProcessDefaults() {
+    return Locale.getDefault().equals(Locale.ROOT)
+        && Locale.getDefault(Locale.Category.FORMAT).equals(Locale.ROOT)
+        && Locale.getDefault(Locale.Category.DISPLAY).equals(Locale.ROOT)
+        && TimeZone.getDefault().equals(UTC);
   }
 
   private void runInstance(
@@ -127,9 +112,10 @@ public final class JavaProgram implements JobProgram {
     thread.setContextClassLoader(code.jobClass.getJavaClass().getClassLoader());
     try {
       var instance = new JobInstance(code, context, phase, parameters, sideFiles);
-      staticState.recordInitialState();
       instance.runLoop(loopFactory.apply(instance));
-      staticState.checkUnmodified();
+    } catch (RuntimeException | Error failure) {
+      sideFiles.retainLookupTables(); // The others were not checked.
+      throw failure;
     } finally {
       thread.setContextClassLoader(engineLoader);
     }

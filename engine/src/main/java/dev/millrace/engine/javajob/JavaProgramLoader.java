@@ -2,8 +2,6 @@ package dev.millrace.engine.javajob;
 
 import dev.millrace.engine.bytecode.JarClasses;
 import dev.millrace.engine.bytecode.StateAnalysis;
-import dev.millrace.engine.bytecode.StaticFieldAnalysis;
-import dev.millrace.engine.bytecode.StaticFieldAnalysis.StaticField;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.TaskFailure;
@@ -12,7 +10,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.zip.ZipException;
@@ -27,14 +24,23 @@ public final class JavaProgramLoader {
 
   private static final int MAX_CACHED_JOB_COUNT = 8;
 
+  interface LoadStep<T> {
+    T load() throws IOException, ClassNotFoundException;
+  }
+
   /** Keyed by the job's class name and the jar's content; the most recently used entry is last. */
   private final SequencedMap<Map.Entry<String, ByteBuffer>, JobCode> cachedCode =
       new LinkedHashMap<>();
 
   public synchronized JobProgram loadProgram(
       String className, Map<String, String> parameters, Path artifactDirectory) {
+    return translateFailures(className, () -> loadJar(className, parameters, artifactDirectory));
+  }
+
+  /** Runs {@code step}, and throws its failure as a {@link TaskFailure}. */
+  static <T> T translateFailures(String className, LoadStep<T> step) {
     try {
-      return loadJar(className, parameters, artifactDirectory);
+      return step.load();
     } catch (ZipException | IllegalArgumentException exception) {
       throw new TaskFailure(
           TaskFailure.Kind.INVALID_JOB,
@@ -59,28 +65,19 @@ public final class JavaProgramLoader {
       throws IOException, ClassNotFoundException {
     Path jar = artifactDirectory.resolve(JobSettings.JAR_ARTIFACT_NAME);
     if (Files.size(jar) > MAX_ANALYZED_JAR_BYTES) {
-      JarClasses ownClasses =
-          JarClasses.readJar(jar, name -> StaticFieldAnalysis.isOwnClass(name, className));
-      List<StaticField> mutableFields =
-          new StaticFieldAnalysis(ownClasses, className).findMutableFields();
-      var loader = new JobClassLoader(jar);
-      return new JavaProgram(
-          loadCode(loader, className, true), parameters, artifactDirectory, mutableFields, loader);
+      return new ReloadingProgram(className, true, parameters, artifactDirectory);
     }
     var key = Map.entry(className, ByteBuffer.wrap(Files.readAllBytes(jar)));
     JobCode code = cachedCode.get(key);
     if (code == null) {
       JarClasses classes = JarClasses.readJar(jar, _ -> true);
       var analysis = new StateAnalysis(classes);
-      boolean isStateless = analysis.isFreeOfStaticState();
       boolean mayRetainViews = analysis.mayRetainViews(className);
+      if (!analysis.isFreeOfStaticState()) {
+        return new ReloadingProgram(className, mayRetainViews, parameters, artifactDirectory);
+      }
       var loader = new JobClassLoader(jar);
       code = loadCode(loader, className, mayRetainViews);
-      if (!isStateless) {
-        List<StaticField> mutableFields =
-            new StaticFieldAnalysis(classes, className).findMutableFields();
-        return new JavaProgram(code, parameters, artifactDirectory, mutableFields, loader);
-      }
       // The jar is deleted with its job, so the cached loader must never need it again.
       try (loader) {
         for (String name : classes.getBinaryNames()) {
@@ -92,11 +89,11 @@ public final class JavaProgramLoader {
     if (cachedCode.size() > MAX_CACHED_JOB_COUNT) {
       cachedCode.pollFirstEntry();
     }
-    return new JavaProgram(code, parameters, artifactDirectory, List.of(), () -> {});
+    return new JavaProgram(code, parameters, new SideFiles(artifactDirectory, className));
   }
 
   /** Closes {@code loader} if it fails. */
-  private static JobCode loadCode(JobClassLoader loader, String className, boolean mayRetainViews)
+  static JobCode loadCode(JobClassLoader loader, String className, boolean mayRetainViews)
       throws IOException, ClassNotFoundException {
     try {
       JavaProgram.resetProcessDefaults(); // Generating a codec initializes the job's enums.

@@ -8,7 +8,7 @@ import java.net.URLClassLoader;
 import java.nio.file.Path;
 
 /** Gives a job its jar, the API and the JDK, but neither the engine nor the engine's libraries. */
-public final class JobClassLoader extends URLClassLoader {
+public sealed class JobClassLoader extends URLClassLoader permits TrackingClassLoader {
   /** Identifies the job's frames in a stack trace. */
   static final String NAME = "job";
 
@@ -23,6 +23,10 @@ public final class JobClassLoader extends URLClassLoader {
         && !name.equals(TextAccess.class.getName())) {
       return Job.class.getClassLoader().loadClass(name);
     }
+    return findJarClass(name, packageName);
+  }
+
+  Class<?> findJarClass(String name, String packageName) throws ClassNotFoundException {
     return super.findClass(name);
   }
 }

@@ -5,6 +5,7 @@ import dev.millrace.api.Text;
 import dev.millrace.api.TextAccess;
 import dev.millrace.api.internal.Bytes;
 import dev.millrace.api.internal.Utf8;
+import dev.millrace.engine.bytecode.StaticFieldAnalysis;
 import dev.millrace.engine.program.TaskFailure;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,14 +16,15 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One job's side files, and their parsed forms that its tasks in this process share. */
 final class SideFiles {
   static final SideFile.Parser<Map<Text, Text>> LOOKUP_TABLE_PARSER = SideFiles::parseLookupTable;
 
-  /** {@code contentHash} is null if {@code value} is known to be immutable. */
-  private record ParsedFile(Object value, @Nullable Long contentHash) {}
+  /** {@code snapshot} is null for a lookup table, which is immutable. */
+  private record ParsedFile(Object value, @Nullable ObjectSnapshot snapshot) {}
 
   private record LocalFile(Path path) implements SideFile {
     @Override
@@ -53,14 +55,14 @@ final class SideFiles {
   }
 
   private final Path directory;
-  private final Class<?> jobClass;
+  private final String jobClassName;
 
   /** Keyed by the file's name and the parser's class. */
   private final Map<Map.Entry<String, Class<?>>, ParsedFile> parsedFiles = new HashMap<>();
 
-  SideFiles(Path directory, Class<?> jobClass) {
+  SideFiles(Path directory, String jobClassName) {
     this.directory = directory;
-    this.jobClass = jobClass;
+    this.jobClassName = jobClassName;
   }
 
   boolean containsFile(String name) {
@@ -78,23 +80,41 @@ final class SideFiles {
     if (isStateless(parser.getClass())) {
       parsedFiles.put(
           key,
-          new ParsedFile(value, parser.equals(LOOKUP_TABLE_PARSER) ? null : hashContent(value)));
+          new ParsedFile(
+              value, parser.equals(LOOKUP_TABLE_PARSER) ? null : new ObjectSnapshot(value)));
     }
     return value;
   }
 
-  /** Fails the task if it changed a parsed file that tasks share. */
+  /**
+   * Discards each parsed file that may have changed, so that the next task parses it again. Fails
+   * the task if it certainly changed one, unless the change may be in a library's cache.
+   */
   synchronized void checkUnmodified() {
-    for (var entry : parsedFiles.entrySet()) {
-      Long expectedHash = entry.getValue().contentHash();
-      if (expectedHash != null && expectedHash != hashContent(entry.getValue().value())) {
+    for (Map.Entry<String, Class<?>> key : List.copyOf(parsedFiles.keySet())) {
+      ParsedFile parsed = Objects.requireNonNull(parsedFiles.get(key));
+      if (parsed.snapshot() == null) {
+        continue;
+      }
+      var current = new ObjectSnapshot(parsed.value());
+      if (current.isUnchangedSince(parsed.snapshot())) {
+        parsedFiles.put(key, new ParsedFile(parsed.value(), current));
+        continue;
+      }
+      parsedFiles.remove(key);
+      if (current.isComplete() && current.getClasses().stream().noneMatch(this::isLibraryClass)) {
         throw new TaskFailure(
             TaskFailure.Kind.INVALID_JOB,
             "The job modified the parsed side file "
-                + entry.getKey().getKey()
+                + key.getKey()
                 + ", which tasks share; modify a copy");
       }
     }
+  }
+
+  /** Discards the results of the job's own parsers. */
+  synchronized void retainLookupTables() {
+    parsedFiles.values().removeIf(parsed -> parsed.snapshot() != null);
   }
 
   private static Map<Text, Text> parseLookupTable(SideFile file) throws IOException {
@@ -121,7 +141,8 @@ final class SideFiles {
         && parserClass.getDeclaredFields().length == 0;
   }
 
-  private long hashContent(Object value) {
-    return new ObjectGraphHasher(jobClass).hashGraph(value);
+  private boolean isLibraryClass(Class<?> type) {
+    return type.getClassLoader() instanceof JobClassLoader
+        && !StaticFieldAnalysis.isOwnClass(type.getNestHost().getName(), jobClassName);
   }
 }

@@ -1,47 +1,78 @@
 package dev.millrace.engine.javajob;
 
-import dev.millrace.engine.bytecode.StaticFieldAnalysis;
-import dev.millrace.engine.bytecode.StaticFieldAnalysis.StaticField;
-import dev.millrace.engine.program.TaskFailure;
+import java.lang.reflect.Array;
 import java.lang.reflect.Field;
-import java.util.HashMap;
-import java.util.List;
+import java.lang.reflect.Modifier;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
 
-/** Detects a task that modifies an object in one of the job's static fields. */
+/**
+ * The values that the static fields of one loader's classes had when each class was initialized.
+ * Any thread may add a class.
+ */
 final class StaticState {
-  private final Class<?> jobClass;
-  private final List<StaticField> fields;
-  private final Map<StaticField, Long> initialHashes = new HashMap<>();
+  private final Map<Field, ObjectSnapshot> snapshots = new ConcurrentHashMap<>();
 
-  StaticState(Class<?> jobClass, List<StaticField> fields) {
-    this.jobClass = jobClass;
-    this.fields = fields;
+  /** Inspected later, because listing fields while a class is being defined loads other classes. */
+  private final Queue<Class<?>> classesWithoutInitializer = new ConcurrentLinkedQueue<>();
+
+  private volatile @Nullable String untrackedClassName;
+
+  void addInitializedClass(Class<?> type) {
+    addFields(type, true);
   }
 
-  /** Initializes the fields' classes and hashes the fields, unless an earlier task has done so. */
-  synchronized void recordInitialState() {
-    fields.forEach(field -> initialHashes.computeIfAbsent(field, this::hashField));
+  void addClassWithoutInitializer(Class<?> type) {
+    classesWithoutInitializer.add(type);
   }
 
-  synchronized void checkUnmodified() {
-    for (StaticField field : fields) {
-      if (!Long.valueOf(hashField(field)).equals(initialHashes.get(field))) {
-        throw new TaskFailure(
-            TaskFailure.Kind.INVALID_JOB,
-            "The job modified " + field.describeField() + ". " + StaticFieldAnalysis.ADVICE);
+  void addUntrackedClass(String className) {
+    untrackedClassName = className;
+  }
+
+  /** Names a static field, unless all provably have their initial values. */
+  Optional<String> findPossibleChange() {
+    while (!classesWithoutInitializer.isEmpty()) {
+      addFields(classesWithoutInitializer.remove(), false);
+    }
+    for (Map.Entry<Field, ObjectSnapshot> entry : snapshots.entrySet()) {
+      Field field = entry.getKey();
+      String className = field.getDeclaringClass().getName();
+      try {
+        var current = new ObjectSnapshot(field.get(null));
+        if (!current.isUnchangedSince(entry.setValue(current))) {
+          return Optional.of("static field " + className + "." + field.getName());
+        }
+      } catch (IllegalAccessException | LinkageError _) {
+        addUntrackedClass(className);
       }
     }
+    return Optional.ofNullable(untrackedClassName).map(name -> "a static field of " + name);
   }
 
-  private long hashField(StaticField staticField) {
+  private void addFields(Class<?> type, boolean hasInitializer) {
     try {
-      Field field =
-          Class.forName(staticField.className(), true, jobClass.getClassLoader())
-              .getDeclaredField(staticField.name());
-      return new ObjectGraphHasher(jobClass).hashGraph(ObjectGraphHasher.readField(field, null));
-    } catch (ReflectiveOperationException | LinkageError thrown) {
-      throw UserErrors.createFailure("Cannot initialize " + staticField.describeField(), thrown);
+      for (Field field : type.getDeclaredFields()) {
+        // Without an initializer, a final field is a compile-time constant.
+        boolean isConstant =
+            Modifier.isFinal(field.getModifiers())
+                && (!hasInitializer || field.getType().isPrimitive());
+        if (Modifier.isStatic(field.getModifiers()) && !isConstant) {
+          field.setAccessible(true);
+          Object value = hasInitializer ? field.get(null) : getDefaultValue(field.getType());
+          snapshots.put(field, new ObjectSnapshot(value));
+        }
+      }
+    } catch (IllegalAccessException | LinkageError _) {
+      addUntrackedClass(type.getName());
     }
+  }
+
+  private static @Nullable Object getDefaultValue(Class<?> type) {
+    return Array.get(Array.newInstance(type, 1), 0);
   }
 }

@@ -37,6 +37,11 @@ public interface JobProgram extends AutoCloseable {
   /** Returns an encoded key as display text. */
   String describeKey(byte[] key);
 
+  /** Returns whether tasks discard their classes, which user code can keep from being unloaded. */
+  default boolean reloadsClasses() {
+    return false;
+  }
+
   @Override
   void close();
 }

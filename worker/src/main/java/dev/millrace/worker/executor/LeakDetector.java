@@ -1,6 +1,8 @@
 package dev.millrace.worker.executor;
 
 import dev.millrace.protocol.config.ByteSizes;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
 import java.util.Arrays;
 import java.util.Optional;
 
@@ -33,6 +35,15 @@ final class LeakDetector {
       }
     }
     return Optional.empty();
+  }
+
+  Optional<String> findLeakedMetaspace() {
+    return ManagementFactory.getMemoryPoolMXBeans().stream()
+        .filter(pool -> pool.getName().equals("Metaspace"))
+        .map(MemoryPoolMXBean::getUsage)
+        .filter(usage -> usage.getUsed() > usage.getMax() / 4)
+        .findAny()
+        .map(usage -> "jobs left " + ByteSizes.formatBytes(usage.getUsed()) + " of classes in it");
   }
 
   /** Judges the live heap, measured after the engine's buffers were released. */

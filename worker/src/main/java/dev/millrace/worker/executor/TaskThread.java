@@ -23,6 +23,7 @@ import dev.millrace.worker.shuffle.ShuffleLimits;
 import dev.millrace.worker.shuffle.client.ConnectionPool;
 import java.io.PrintStream;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -144,6 +145,9 @@ final class TaskThread {
     ExecutorReport.Builder outcome = ExecutorReport.newBuilder();
     try {
       outcome.setResult(computeResult(attempt));
+      if (programs.getProgram(attempt.job).reloadsClasses()) {
+        findLeakedClasses().ifPresent(outcome::setReplacementReason);
+      }
     } catch (RuntimeException | Error e) {
       outcome.setFailure(TaskMessages.toFailure(e));
       if (!(e instanceof TaskFailure)) {
@@ -168,7 +172,7 @@ final class TaskThread {
       LocalFiles.deleteRecursively(attempt.job.paths.getMapOutputFile(attempt.getId()));
     }
     attempt.job.checkArtifactsBeforeAttempt();
-    JobProgram program = programs.activateProgram(attempt.job);
+    JobProgram program = programs.getProgram(attempt.job);
     long startupNanos = System.nanoTime() - startNanos;
     TaskResources resources =
         new TaskResources(storage, memory, scratchDirectory, settings.getScratchLimitBytes());
@@ -177,11 +181,24 @@ final class TaskThread {
     return TaskMessages.toResult(result).putPhaseNanos("startup", startupNanos);
   }
 
+  /** A thread-local value or a registered driver retains discarded classes and their objects. */
+  private Optional<String> findLeakedClasses() {
+    // The engine's buffers are released only if the heap is too full with them.
+    return leakDetector
+        .findLeakedMemory(heapTrimmer.collectGarbage())
+        .flatMap(_ -> releaseBuffersAndFindLeak())
+        .or(leakDetector::findLeakedMetaspace);
+  }
+
+  private Optional<String> releaseBuffersAndFindLeak() {
+    memory = createMemory(settings);
+    return leakDetector.findLeakedMemory(heapTrimmer.collectGarbage());
+  }
+
   private void releaseIdleResources() {
     hasRunSinceCleanup = false;
     connections.close();
-    memory = createMemory(settings);
-    leakDetector.findLeakedMemory(heapTrimmer.collectGarbage()).ifPresent(this::waitForReplacement);
+    releaseBuffersAndFindLeak().ifPresent(this::waitForReplacement);
   }
 
   /**

@@ -1,0 +1,69 @@
+package dev.millrace.engine.bytecode;
+
+import static java.lang.constant.ConstantDescs.CD_Class;
+import static java.lang.constant.ConstantDescs.CD_MethodHandles;
+import static java.lang.constant.ConstantDescs.CD_MethodHandles_Lookup;
+import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_void;
+import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
+
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassHierarchyResolver;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.instruction.ReturnInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Makes a class's initializer end by passing the class to its loader, a {@link Consumer}. */
+public final class InitializerHook {
+  private static final ClassDesc CLASS_LOADER = ClassDesc.of(ClassLoader.class.getName());
+  private static final ClassDesc CONSUMER = ClassDesc.of(Consumer.class.getName());
+
+  private InitializerHook() {}
+
+  /**
+   * Returns the changed class file, or nothing if the class has no initializer.
+   *
+   * @param loader supplies the class files from which stack maps are computed
+   * @throws IllegalArgumentException if the class is malformed or its initializer too large
+   */
+  public static Optional<byte[]> instrumentClass(byte[] classFile, ClassLoader loader) {
+    ClassFile context =
+        ClassFile.of(
+            ClassFile.ClassHierarchyResolverOption.of(
+                ClassHierarchyResolver.ofResourceParsing(loader)));
+    ClassModel model = context.parse(classFile);
+    if (model.methods().stream().noneMatch(InitializerHook::isInitializer)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        context.transformClass(
+            model,
+            ClassTransform.transformingMethodBodies(
+                InitializerHook::isInitializer, InitializerHook::insertCallback)));
+  }
+
+  private static boolean isInitializer(MethodModel method) {
+    return method.methodName().equalsString(CLASS_INIT_NAME);
+  }
+
+  private static void insertCallback(CodeBuilder code, CodeElement element) {
+    if (element instanceof ReturnInstruction) {
+      // Class files older than Java 5 cannot load a class constant.
+      code.invokestatic(CD_MethodHandles, "lookup", MethodTypeDesc.of(CD_MethodHandles_Lookup))
+          .invokevirtual(CD_MethodHandles_Lookup, "lookupClass", MethodTypeDesc.of(CD_Class))
+          .dup()
+          .invokevirtual(CD_Class, "getClassLoader", MethodTypeDesc.of(CLASS_LOADER))
+          .checkcast(CONSUMER)
+          .swap()
+          .invokeinterface(CONSUMER, "accept", MethodTypeDesc.of(CD_void, CD_Object));
+    }
+    code.with(element);
+  }
+}
