@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.millrace.engine.bytecode.CsvCalls;
 import dev.millrace.engine.bytecode.JarClasses;
 import dev.millrace.engine.bytecode.StateAnalysis;
+import dev.millrace.engine.javajob.JobClassLoader;
 import dev.millrace.engine.loader.ProgramLoader;
 import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.JobProgram;
@@ -220,6 +222,24 @@ class JarLoadingTest {
     compileJar(members, "budgets.put(\"a\", 4L);");
     assertThatThrownBy(() -> runJob(Map.of()))
         .hasMessageContaining("modified the parsed side file budgets");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      quoteCharacter = '`',
+      value = {
+        "line.getField(';', 0); # ``",
+        "line.getCsvField(59); # ,",
+        "line.getCsvField(';', \"id\"); # ;",
+        "line.getText().splitCsv('|'); # |",
+        "line.getText().splitCsv(line == null ? ';' : ','); # `\t,;|`",
+        "Optional.of(';').map(line.getText()::splitCsv); # `\t,;|`"
+      })
+  void findsCsvDelimiters(String statement, String expected) throws Exception {
+    try (var jobLoader = new JobClassLoader(compileJar("", statement))) {
+      assertThat(CsvCalls.findDelimiters(jobLoader.loadClass("WordCount"))).isEqualTo(expected);
+    }
   }
 
   @Test

@@ -96,7 +96,7 @@ class PythonJobTest extends LocalRunFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"a.csv, 2", "a.csv, 1000", "a.txt, 14", "a.txt, 1000"})
+  @CsvSource({"a.csv, 2", "a.csv, 1000", "a.txt, 2", "a.txt, 14", "a.txt, 1000"})
   void lineBreakInCsvFieldFailsAJobThatFiltersRawLines(String fileName, int splitBytes)
       throws IOException {
     writeInput(fileName, "view,\"first\nclick,5\nlast\"\n");
@@ -110,6 +110,21 @@ class PythonJobTest extends LocalRunFixture {
             """);
     assertThat(captureError(1, job, "--reducers", 0, "--split-size", splitBytes))
         .contains("the line at offset 0 has an unbalanced quote");
+  }
+
+  @Test
+  void logBesideACsvFileMayHaveUnbalancedQuotes() throws IOException {
+    writeInput("a.csv", "click,5\n");
+    writeInput("b.log", "view\t\"truncated\nview\ta,\"b\nview {\"a\":1,\"b\n");
+    Path job =
+        writeFile(
+            "job.py",
+            """
+            def map(line, context):
+                if line.startswith("click"):
+                    yield tuple(context.parse_csv(line))
+            """);
+    assertThat(computeParts(job, "--reducers", 0)).containsExactly("click\t5\n");
   }
 
   @Test

@@ -1,12 +1,11 @@
 package dev.millrace.engine.javajob;
 
-import dev.millrace.engine.bytecode.MethodReferences;
+import dev.millrace.engine.bytecode.CsvCalls;
 import dev.millrace.engine.codec.Codec;
 import dev.millrace.engine.codec.CodecGenerator;
 import dev.millrace.engine.codec.ColumnFormatter;
 import dev.millrace.engine.codec.Encoding;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -18,7 +17,7 @@ final class JobCode {
   /** Whether a line or a view of it may be used after the map call that received it. */
   final boolean mayRetainViews;
 
-  final boolean readsCsv;
+  final String csvDelimiters;
   final Codec keyCodec;
   final Codec valueCodec;
   final Map<Class<?>, Codec> outputCodecs = new ConcurrentHashMap<>();
@@ -31,9 +30,7 @@ final class JobCode {
   JobCode(JobClass jobClass, boolean mayRetainViews) {
     this.jobClass = jobClass;
     this.mayRetainViews = mayRetainViews;
-    this.readsCsv =
-        MethodReferences.mayCallApiMethod(
-            jobClass.getJavaClass(), Set.of("getCsvField", "splitCsv"));
+    this.csvDelimiters = CsvCalls.findDelimiters(jobClass.getJavaClass());
     this.keyCodec = CodecGenerator.generateCodec(jobClass.keyType(), Encoding.KEY);
     this.valueCodec = CodecGenerator.generateCodec(jobClass.valueType(), Encoding.VALUE);
   }

@@ -41,7 +41,8 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
     this.context = instance.context;
     this.guard = instance.guard;
     this.counters = instance.counters;
-    this.scanner = new LineScanner(input, !instance.code.mayRetainViews, instance.code.readsCsv);
+    this.scanner =
+        new LineScanner(input, !instance.code.mayRetainViews, instance.code.csvDelimiters);
     this.sink = sink;
     this.keyCodec = instance.code.keyCodec;
     this.valueCodec = instance.code.valueCodec;

@@ -24,18 +24,22 @@ final class FileState {
   /** Whether the job contains a call of a CSV method, so that {@link #isCsv} may become true. */
   final boolean mayBeCsv;
 
+  /** The delimiters of those calls. */
+  final String csvDelimiters;
+
   /** The offset of the first line with an unbalanced quote that the split has passed, or -1. */
   long unbalancedLineOffset = -1;
 
   private final byte @Nullable [] header;
   private @Nullable Header parsedHeader;
 
-  FileState(InputChunk firstChunk, int requestedDialect, boolean mayBeCsv) {
+  FileState(InputChunk firstChunk, int requestedDialect, String csvDelimiters) {
     this.uri = firstChunk.path();
     this.path = removeScheme(uri);
     this.header = firstChunk.header();
     this.requestedDialect = requestedDialect;
-    this.mayBeCsv = mayBeCsv;
+    this.mayBeCsv = !csvDelimiters.isEmpty();
+    this.csvDelimiters = csvDelimiters;
     this.isCsv = mayBeCsv && hasCsvExtension(path);
   }
 

@@ -69,8 +69,8 @@ public final class LineBlock {
   /**
    * Checks a line after the job has seen it, even if the job ignored it or caught an exception.
    *
-   * @throws UnbalancedQuoteException if the file is read as CSV, and this line or an earlier one of
-   *     the split is part of a record
+   * @throws UnbalancedQuoteException if the line starts a CSV record of several lines, or if the
+   *     file is read as CSV and this line or an earlier one of the split has an unbalanced quote
    */
   public void checkRecordComplete(int lineIndex) {
     if (file.mayBeCsv || file.isCsv) {
@@ -80,12 +80,25 @@ public final class LineBlock {
 
   private void checkQuotesBalanced(int lineIndex) {
     if (!Dialect.isCsv(dialect)
-        && file.unbalancedLineOffset < 0
         && CsvFields.hasOddQuoteCount(bytes, getLineStart(lineIndex), getLineEnd(lineIndex))) {
-      file.unbalancedLineOffset = baseOffset + getLineStart(lineIndex);
+      recordUnbalancedLine(getLineStart(lineIndex), getLineEnd(lineIndex));
     }
     if (file.isCsv && file.unbalancedLineOffset >= 0) {
       throw new UnbalancedQuoteException(file.unbalancedLineOffset);
+    }
+  }
+
+  /**
+   * A stray quote in a log is harmless. The rest of a CSV record may be parsed in another split.
+   */
+  private void recordUnbalancedLine(int start, int end) {
+    if (file.unbalancedLineOffset < 0) {
+      file.unbalancedLineOffset = baseOffset + start;
+    }
+    for (int index = 0; index < file.csvDelimiters.length(); index++) {
+      if (CsvFields.endsInQuotedField(bytes, start, end, file.csvDelimiters.charAt(index))) {
+        throw new UnbalancedQuoteException(baseOffset + start);
+      }
     }
   }
 

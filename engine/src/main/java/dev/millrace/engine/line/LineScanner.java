@@ -17,7 +17,7 @@ public final class LineScanner {
 
   private final InputSource input;
   private final boolean reusesBuffers;
-  private final boolean readsCsv;
+  private final String csvDelimiters;
   private final SeparatorIndex index = new SeparatorIndex();
   private final ByteMatcher matcher = new ByteMatcher();
   private long[] lineFeeds = {};
@@ -33,12 +33,12 @@ public final class LineScanner {
    * Creates a scanner.
    *
    * @param reusesBuffers whether nothing refers to a block's lines once the next block is read
-   * @param readsCsv whether the job contains a call of a CSV method
+   * @param csvDelimiters the delimiters of the job's calls of CSV methods
    */
-  public LineScanner(InputSource input, boolean reusesBuffers, boolean readsCsv) {
+  public LineScanner(InputSource input, boolean reusesBuffers, String csvDelimiters) {
     this.input = input;
     this.reusesBuffers = reusesBuffers;
-    this.readsCsv = readsCsv;
+    this.csvDelimiters = csvDelimiters;
   }
 
   /** Returns the next block, or null at the end of the split. */
@@ -60,7 +60,9 @@ public final class LineScanner {
     if (file == null || !file.uri.equals(next.path())) {
       file =
           new FileState(
-              next, file == null ? Dialect.ofDelimited('\t') : file.requestedDialect, readsCsv);
+              next,
+              file == null ? Dialect.ofDelimited('\t') : file.requestedDialect,
+              csvDelimiters);
     }
     int paddedEnd = next.end() + InputChunk.PADDING_BYTES;
     bytes =

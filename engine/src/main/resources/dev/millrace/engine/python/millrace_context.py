@@ -72,18 +72,32 @@ class Context:
 class QuoteCheck:
     """Refuses unbalanced quotes in a CSV file, also in lines that the job does not parse."""
 
-    def __init__(self, context):
+    def __init__(self, context, delimiters):
         self._context = context
         self._unbalanced_offsets = {}
+        # RFC 4180 fields, of which the last is quoted and not closed.
+        template = r'(?:(?:{open_field}"|[^"\t{delimiter}]*){delimiter})*{open_field}'
+        self._first_line_pattern = re.compile(
+            "|".join(
+                template.format(open_field='"[^"]*(?:""[^"]*)*', delimiter=re.escape(delimiter))
+                for delimiter in delimiters
+            ).encode()
+        )
 
-    @staticmethod
-    def is_needed(job_file):
-        """Returns whether job_file or a shipped module names a CSV parser."""
+    @classmethod
+    def create_if_needed(cls, context, job_file):
+        """Returns None unless job_file or a shipped module names a CSV parser."""
+        source = b""
         for path in {job_file, *(name for name in os.listdir() if name.endswith(".py"))}:
-            with open(path, "rb") as source:
-                if re.search(rb"parse_csv|csv\.(Dict)?[Rr]eader|from csv import", source.read()):
-                    return True
-        return False
+            with open(path, "rb") as source_file:
+                source += source_file.read() + b"\n"
+        calls = b"".join(re.findall(rb"(?:parse_csv|csv\.reader|DictReader|from csv import).*", source))
+        if not calls:
+            return None
+        # Any literal may be the delimiter, except that most tabs are for splitting TSV.
+        literals = re.findall(rb"""["']([;|])["']""", source)
+        delimiters = {",", *(literal.decode() for literal in literals)}
+        return cls(context, delimiters | {"\t"} if rb"\t" in calls else delimiters)
 
     def check_line(self, line, offset):
         """Sets context.quote_error if the file is CSV and this or an earlier line is unbalanced."""
@@ -91,7 +105,10 @@ class QuoteCheck:
         path = context.input_path
         if line.count(b'"') % 2:
             self._unbalanced_offsets.setdefault(path, offset)
-            if "csv" in os.path.basename(path).lower().split(".")[1:]:
+            if self._first_line_pattern.fullmatch(line):
+                self._unbalanced_offsets[path] = offset
+                context.last_csv_path = path
+            elif "csv" in os.path.basename(path).lower().split(".")[1:]:
                 context.last_csv_path = path
         if path in self._unbalanced_offsets and path == context.last_csv_path:
             context.quote_error = UnbalancedQuoteError(

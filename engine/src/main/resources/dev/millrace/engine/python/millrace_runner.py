@@ -69,8 +69,7 @@ class Task:
         self.commit_counts()
         self.output_type = b"R" if phase in ("map", "combine") else b"W"
         if function_name == "map":
-            if QuoteCheck.is_needed(job_file):
-                self.quote_check = QuoteCheck(self.context)
+            self.quote_check = QuoteCheck.create_if_needed(self.context, job_file)
             for frame in self.frames:
                 self.map_chunk(function, *frame)
         else:

@@ -127,19 +127,37 @@ class JobFailuresTest {
     }
   }
 
-  @Test
-  void csvFileIsCheckedIfAnotherClassParsesIt() {
+  @ParameterizedTest
+  @ValueSource(strings = {"a.csv", "part-00000"})
+  void fileIsCheckedIfAnotherClassParsesItsText(String fileName) {
     String content = "ignored,\"first\nmiddle,1\nignored\"";
-    assertThatThrownBy(new JobTester(IndirectCsv.class).addInputFile("a.csv", content)::runJob)
+    assertThatThrownBy(new JobTester(IndirectCsv.class).addInputFile(fileName, content)::runJob)
         .hasMessageContaining("the CSV line at offset 0 has an unbalanced quote");
   }
 
-  @Test
-  void fileThatIsNotReadAsCsvMayHaveUnbalancedQuotes() {
+  @ParameterizedTest
+  @ValueSource(strings = {"ignored,\"", "ignored,,\"a\t\"\"b\"\"\",\"\",\"c\"\",d"})
+  void firstLineOfARecordIsRefusedInASplitThatParsesNoLine(String line) {
+    assertThatThrownBy(new JobTester(TolerantCsv.class).addLines("ignored 5\"", line)::runJob)
+        .hasMessageContaining("the CSV line at offset 11 has an unbalanced quote");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\t5\" disk",
+        "\t\"truncated",
+        "\ta,\"b",
+        " - - \"GET /a,b",
+        " {\"a\":1,\"b",
+        ",\"a\"b,\"c",
+        ";\"a"
+      })
+  void fileThatIsNotReadAsCsvMayHaveUnbalancedQuotes(String suffix) {
     JobTester tester =
         new JobTester(TolerantCsv.class)
             .addInputFile("a.csv", "a,1")
-            .addInputFile("b.log", "ignored\t5\" disk");
+            .addInputFile("b.log", "ignored" + suffix);
     assertThat(tester.runJob().getRows()).containsExactly("a");
   }
 

@@ -45,7 +45,7 @@ class LineScannerTest {
           new InputChunk(
               bytes, 2, 2 + (int) (offset - chunkOffset), "hdfs://name:1/a b", chunkOffset, null));
     }
-    var scanner = new LineScanner(chunks::poll, reusesBuffers, false);
+    var scanner = new LineScanner(chunks::poll, reusesBuffers, "");
     for (LineBlock block = scanner.readBlock(); block != null; block = scanner.readBlock()) {
       for (int index = 0; index < block.getLineCount(); index++) {
         if (!block.isLineEmpty(index)) {
