@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.coordinator.core.model.ModelCluster;
 import dev.millrace.coordinator.core.model.ModelJob;
 import dev.millrace.coordinator.core.view.JobStatus;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -53,5 +54,19 @@ class ExpressQuotaTest {
     cluster.runFor(2_000);
 
     assertThat(cluster.getStatus(billing).summary().maps().running()).isEqualTo(24);
+  }
+
+  @Test
+  void aTinyJobDoesNotQueueBehindLargerExpressJobs() {
+    for (String user : List.of("alice", "bob", "carol")) {
+      ModelJob medium = new ModelJob("medium-" + user, 10, 1);
+      medium.splitBytes = 4 << 20;
+      medium.request.setUser(user);
+      cluster.submitJob(medium);
+    }
+    ModelJob tiny = new ModelJob("tiny", 1, 1);
+    tiny.splitBytes = 2 << 20;
+
+    assertThat(cluster.runJob(tiny).summary().elapsedMillis()).isLessThan(2_500);
   }
 }

@@ -34,6 +34,9 @@ final class JobQueue {
 
   private static final int EXPRESS_QUOTA_PERCENT = 10;
 
+  /** An express job without a slot may preempt one with more than this multiple of its input. */
+  private static final int EXPRESS_PREEMPTION_SIZE_RATIO = 4;
+
   /** A small job that runs longer than this is slow for its size, and loses the express quota. */
   private static final long EXPRESS_DURATION_MILLIS = 10_000;
 
@@ -60,7 +63,7 @@ final class JobQueue {
     private final ShareKey key;
     private final NavigableSet<Entry> runnable = new TreeSet<>(BY_SLOTS);
     private final NavigableSet<Entry> holders = new TreeSet<>(BY_SLOTS.reversed());
-    private final NavigableSet<Entry> runnableExpress = new TreeSet<>(BY_SLOTS);
+    private final NavigableSet<Entry> runnableExpress = new TreeSet<>(BY_SIZE);
     private int slotCount;
     private int smallJobSlotCount;
     private int jobCount;
@@ -77,6 +80,9 @@ final class JobQueue {
 
   private static final Comparator<Entry> BY_ORDER =
       Comparator.comparingLong(Entry::order).thenComparingLong(entry -> entry.job().sequence);
+  private static final Comparator<Entry> BY_SIZE =
+      Comparator.<Entry>comparingLong(entry -> entry.job().ledger.getPlannedInputBytes())
+          .thenComparing(BY_ORDER);
   private static final Comparator<Entry> BY_SLOTS =
       Comparator.comparingInt(Entry::slotCount)
           .thenComparing(entry -> !entry.job().isSmall())
@@ -108,7 +114,7 @@ final class JobQueue {
       new TreeSet<>(
           Comparator.<Share>comparingInt(share -> -share.key.priority())
               .thenComparingInt(share -> share.smallJobSlotCount)
-              .thenComparing(share -> share.runnableExpress.first(), BY_ORDER));
+              .thenComparing(share -> share.runnableExpress.first(), BY_SIZE));
   private int waitingReducerCount;
   private int expressSlotCount;
 
@@ -160,9 +166,21 @@ final class JobQueue {
 
   /** Lists the jobs from which {@code claimant} may take a slot of the express quota. */
   List<Job> listExpressVictims(Entry claimant, int limit) {
-    return claimant.express() && expressSlotCount < getExpressQuota()
-        ? streamHolders(Integer.MAX_VALUE).filter(job -> !job.isExpress()).limit(limit).toList()
-        : List.of();
+    if (!claimant.express()) {
+      return List.of();
+    }
+    if (expressSlotCount < getExpressQuota()) {
+      return streamHolders(Integer.MAX_VALUE).filter(job -> !job.isExpress()).limit(limit).toList();
+    }
+    long minInputBytes =
+        EXPRESS_PREEMPTION_SIZE_RATIO * claimant.job().ledger.getPlannedInputBytes();
+    return claimant.slotCount() > 0
+        ? List.of()
+        : streamHolders(claimant.demandRank() + 1)
+            .limit(BoundedScan.LIMIT)
+            .filter(job -> job.isExpress() && job.ledger.getPlannedInputBytes() > minInputBytes)
+            .limit(limit)
+            .toList();
   }
 
   /** Returns the number of reducers in the cluster that wait for maps. */
