@@ -31,3 +31,8 @@ The guess that a tenth of the slots bounds billing at 1.11x was wrong for long t
 youngest task, which then ended a whole task after the rest. A flood gets only the quota, by design. A cluster of
 fewer than ten slots has no quota, because one slot there is more than billing may lose. Input size does not bound a
 job's time, so the quota lapses after 10 s.
+
+On real processes (`bench/run night --seconds 60`, seeds 1 to 3, 24 slots on 32 idle cores, 796fd38) the p99 was **9.6x**,
+1.5x and 1.9x. The model had lacked the night's 40 MB jobs, which are express too and, being older, kept the quota. The
+smallest input now goes first. Letting it also preempt a larger express job (73ea557) was removed: the victim took the
+slot back as its fair share, and simulation seed 877 found a scheduling pass that never ended.

@@ -64,6 +64,7 @@ class ExpressQuotaTest {
       medium.request.setUser(user);
       cluster.submitJob(medium);
     }
+    cluster.runFor(1_800); // The running maps end 0.3 s later.
     ModelJob tiny = new ModelJob("tiny", 1, 1);
     tiny.splitBytes = 2 << 20;
 

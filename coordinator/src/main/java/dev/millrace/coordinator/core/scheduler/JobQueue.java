@@ -34,9 +34,6 @@ final class JobQueue {
 
   private static final int EXPRESS_QUOTA_PERCENT = 10;
 
-  /** An express job without a slot may preempt one with more than this multiple of its input. */
-  private static final int EXPRESS_PREEMPTION_SIZE_RATIO = 4;
-
   /** A small job that runs longer than this is slow for its size, and loses the express quota. */
   private static final long EXPRESS_DURATION_MILLIS = 10_000;
 
@@ -166,21 +163,9 @@ final class JobQueue {
 
   /** Lists the jobs from which {@code claimant} may take a slot of the express quota. */
   List<Job> listExpressVictims(Entry claimant, int limit) {
-    if (!claimant.express()) {
-      return List.of();
-    }
-    if (expressSlotCount < getExpressQuota()) {
-      return streamHolders(Integer.MAX_VALUE).filter(job -> !job.isExpress()).limit(limit).toList();
-    }
-    long minInputBytes =
-        EXPRESS_PREEMPTION_SIZE_RATIO * claimant.job().ledger.getPlannedInputBytes();
-    return claimant.slotCount() > 0
-        ? List.of()
-        : streamHolders(claimant.demandRank() + 1)
-            .limit(BoundedScan.LIMIT)
-            .filter(job -> job.isExpress() && job.ledger.getPlannedInputBytes() > minInputBytes)
-            .limit(limit)
-            .toList();
+    return claimant.express() && expressSlotCount < getExpressQuota()
+        ? streamHolders(Integer.MAX_VALUE).filter(job -> !job.isExpress()).limit(limit).toList()
+        : List.of();
   }
 
   /** Returns the number of reducers in the cluster that wait for maps. */
