@@ -1,10 +1,10 @@
 package dev.millrace.engine.merge;
 
-import java.io.OutputStream;
+import dev.millrace.engine.segment.ByteSink;
 import java.util.List;
 
 /** Fills a list of pages in order. */
-final class PageOutput extends OutputStream {
+final class PageOutput implements ByteSink {
   private final List<byte[]> pages;
   private final int pageBytes;
   private long position;
@@ -15,12 +15,7 @@ final class PageOutput extends OutputStream {
   }
 
   @Override
-  public void write(int value) {
-    write(new byte[] {(byte) value}, 0, 1);
-  }
-
-  @Override
-  public void write(byte[] bytes, int offset, int length) {
+  public void writeBytes(byte[] bytes, int offset, int length) {
     for (int end = offset + length; offset < end; ) {
       int pageOffset = (int) (position % pageBytes);
       int count = Math.min(end - offset, pageBytes - pageOffset);

@@ -13,7 +13,6 @@ import dev.millrace.engine.segment.SegmentSink;
 import dev.millrace.engine.segment.SegmentSummary;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
@@ -23,8 +22,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
-import org.apache.commons.io.IOUtils;
-import org.apache.commons.io.input.TeeInputStream;
 
 /**
  * Receives, verifies and keeps one segment of each map for one partition. Transfers run outside the
@@ -144,22 +141,15 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
       SegmentCodec codec, SegmentIdentity identity, int length, InputStream input)
       throws IOException {
     byte[] bytes = new byte[length + TaskMemory.PADDING_BYTES];
-    IOUtils.readFully(input, bytes, 0, length);
-    SegmentSummary summary = new BlockReader(codec, identity, bytes, 0, length).verifySegment();
-    return commitRun(identity, summary, MemoryRun.ofArray(identity, summary, bytes));
+    var output = new PageOutput(List.of(bytes), length);
+    SegmentSummary summary = BlockReader.copySegment(codec, identity, input, length, output);
+    return commitRun(identity, length, summary, MemoryRun.ofArray(identity, summary, bytes));
   }
 
   private long receiveLargeSegment(
       SegmentCodec codec, SegmentIdentity identity, long length, InputStream input)
       throws IOException {
-    boolean maySpill = !isSinglePass && length <= memory.getRecordBudgetBytes() / 4;
-    List<byte[]> pages;
-    synchronized (this) {
-      checkRunning();
-      // A duplicate must not spill, because the final merge may already be reading the runs.
-      boolean isNew = !acceptedMaps.get(identity.mapIndex());
-      pages = updateRuns(() -> runs.acquirePages(length, maySpill && isNew));
-    }
+    List<byte[]> pages = acquirePages(identity, length);
     if (pages.isEmpty()) {
       return receiveIntoFile(codec, identity, length, input);
     }
@@ -167,40 +157,46 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
     SegmentSummary summary = null;
     try {
       var output = new PageOutput(pages, memory.getPageBytes());
-      summary = copySegment(codec, identity, length, input, output);
+      summary = BlockReader.copySegment(codec, identity, input, length, output);
     } finally {
       if (summary == null) {
         pages.forEach(memory::releasePage);
       }
     }
-    return commitRun(identity, summary, new MemoryRun(identity, summary, pages, true));
+    return commitRun(identity, length, summary, new MemoryRun(identity, summary, pages, true));
+  }
+
+  /** Returns pages for a large segment, or an empty list if it should be stored in a file. */
+  private synchronized List<byte[]> acquirePages(SegmentIdentity identity, long length) {
+    checkRunning();
+    // A file then costs no merge pass, and its memory in the page cache is reclaimable, whereas
+    // pages stay resident for later tasks (journal/reduce-side-merge.md).
+    if (isSinglePass && memory.getReservedBytes() + length > memory.getRecordBudgetBytes() / 2) {
+      return List.of();
+    }
+    // A duplicate must not spill, because the final merge may already be reading the runs.
+    boolean maySpill =
+        !isSinglePass
+            && length <= memory.getRecordBudgetBytes() / 4
+            && !acceptedMaps.get(identity.mapIndex());
+    return updateRuns(() -> runs.acquirePages(length, maySpill));
   }
 
   private long receiveIntoFile(
       SegmentCodec codec, SegmentIdentity identity, long length, InputStream input)
       throws IOException {
     Path path = scratch.allocateSpillPath();
-    try (var output = ScratchOutput.createConcurrent(scratch, path)) {
-      SegmentSummary summary = copySegment(codec, identity, length, input, output);
+    try (var output = ScratchOutput.createFile(scratch, path, memory)) {
+      SegmentSummary summary =
+          BlockReader.copySegment(codec, identity, input, length, output::write);
       output.finish();
-      return commitRun(identity, summary, new FileRun(path, identity, summary));
+      return commitRun(identity, length, summary, new FileRun(path, identity, summary));
     }
-  }
-
-  private static SegmentSummary copySegment(
-      SegmentCodec codec,
-      SegmentIdentity identity,
-      long length,
-      InputStream input,
-      OutputStream output)
-      throws IOException {
-    return new BlockReader(codec, identity, new TeeInputStream(input, output), length)
-        .verifySegment();
   }
 
   /** Adds a run to the store, or discards it if it is a duplicate or comes too late. */
   private synchronized long commitRun(
-      SegmentIdentity identity, SegmentSummary summary, SortedRun run) {
+      SegmentIdentity identity, long receivedBytes, SegmentSummary summary, SortedRun run) {
     if (hasEnded() || acceptedMaps.get(identity.mapIndex())) {
       switch (run) {
         case MemoryRun memoryRun -> memoryRun.releasePages(memory);
@@ -212,7 +208,7 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
     return updateRuns(
         () -> {
           runs.addRun(run);
-          return markAccepted(identity, summary);
+          return markAccepted(identity, receivedBytes, summary);
         });
   }
 
@@ -236,14 +232,14 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
     }
   }
 
-  private long markAccepted(SegmentIdentity identity, SegmentSummary summary) {
+  private long markAccepted(SegmentIdentity identity, long receivedBytes, SegmentSummary summary) {
     acceptedMaps.set(identity.mapIndex());
     digests[identity.mapIndex()] = summary.digest();
     Totals previous = totals;
     var updated =
         new Totals(
             previous.segmentCount() + 1,
-            previous.storedBytes() + summary.length(),
+            previous.storedBytes() + receivedBytes,
             previous.recordCount() + summary.recordCount());
     totals = updated;
     if (updated.segmentCount() == mapCount) {

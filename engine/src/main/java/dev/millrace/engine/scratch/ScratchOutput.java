@@ -2,7 +2,6 @@ package dev.millrace.engine.scratch;
 
 import dev.millrace.engine.memory.TaskMemory;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -12,42 +11,31 @@ import java.nio.file.StandardOpenOption;
  * Writes a new file within an attempt's scratch limit, and reports errors as task failures. The
  * file is never synced: its content is checksummed and can be recomputed.
  */
-public final class ScratchOutput extends OutputStream {
-  private static final int BUFFER_BYTES = 512 << 10;
-
-  private record WriteBuffer(ByteBuffer buffer) {}
-
+public final class ScratchOutput implements AutoCloseable {
   private final ScratchSpace scratch;
   private final Path path;
   private final FileChannel channel;
+  private final WriteBufferPool bufferPool;
   private final ByteBuffer buffer;
   private long flushedBytes;
   private boolean closed;
 
-  private ScratchOutput(ScratchSpace scratch, Path path, ByteBuffer buffer) {
+  private ScratchOutput(ScratchSpace scratch, Path path, WriteBufferPool bufferPool) {
     this.scratch = scratch;
     this.path = path;
-    this.buffer = buffer.clear();
+    this.bufferPool = bufferPool;
     try {
       channel = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
     } catch (IOException e) {
       throw ScratchSpace.createDiskFailure(e);
     }
+    buffer = bufferPool.acquireBuffer();
   }
 
-  /**
-   * Creates a file that is written through the slot's buffer, so only one may be open at a time.
-   */
-  public static ScratchOutput createExclusive(ScratchSpace scratch, Path path, TaskMemory memory) {
-    WriteBuffer shared =
-        memory.getWorkspace(
-            WriteBuffer.class, () -> new WriteBuffer(ByteBuffer.allocateDirect(BUFFER_BYTES)));
-    return new ScratchOutput(scratch, path, shared.buffer());
-  }
-
-  /** Creates a file with a buffer of its own. */
-  public static ScratchOutput createConcurrent(ScratchSpace scratch, Path path) {
-    return new ScratchOutput(scratch, path, ByteBuffer.allocate(BUFFER_BYTES / 4));
+  /** Creates a file that is written through one of the buffers of the slot with {@code memory}. */
+  public static ScratchOutput createFile(ScratchSpace scratch, Path path, TaskMemory memory) {
+    return new ScratchOutput(
+        scratch, path, memory.getWorkspace(WriteBufferPool.class, WriteBufferPool::new));
   }
 
   /** Returns the number of bytes written. */
@@ -55,12 +43,6 @@ public final class ScratchOutput extends OutputStream {
     return flushedBytes + buffer.position();
   }
 
-  @Override
-  public void write(int value) {
-    write(new byte[] {(byte) value}, 0, 1);
-  }
-
-  @Override
   public void write(byte[] bytes, int offset, int length) {
     while (length > buffer.remaining()) {
       int count = buffer.remaining();
@@ -94,6 +76,7 @@ public final class ScratchOutput extends OutputStream {
       throw ScratchSpace.createDiskFailure(e);
     }
     closed = true;
+    bufferPool.releaseBuffer(buffer);
     return flushedBytes;
   }
 
@@ -104,6 +87,7 @@ public final class ScratchOutput extends OutputStream {
       return;
     }
     closed = true;
+    bufferPool.releaseBuffer(buffer);
     try {
       channel.close();
     } catch (IOException _) {

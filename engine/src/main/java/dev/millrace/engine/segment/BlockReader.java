@@ -17,6 +17,9 @@ public final class BlockReader {
 
   static final int WINDOW_BYTES = BLOCK_BYTES + 3 * LOOKAHEAD_BYTES;
 
+  /** Reading several blocks at once from a socket saves system calls and acknowledgements. */
+  private static final int RECEIVE_WINDOW_BYTES = 5 * BLOCK_BYTES;
+
   private static final byte[] EMPTY = {};
 
   private final SegmentCodec codec;
@@ -33,7 +36,15 @@ public final class BlockReader {
   private int maxDecodedLength;
   private @Nullable SegmentSummary summary;
 
-  // The current block. Its array extends at least PADDING_BYTES past its end.
+  // The latest verified block, in clear text: its header, and then its payload.
+  private byte[] storedBytes = EMPTY;
+  private int headerStart;
+  private int payloadStart;
+  private int payloadEnd;
+  private SegmentCompression compression = SegmentCompression.NONE;
+  private int rawLength;
+
+  // The current block, decompressed. Its array extends at least PADDING_BYTES past its end.
   byte[] blockBytes = EMPTY;
   int blockStart;
   int blockEnd;
@@ -83,19 +94,46 @@ public final class BlockReader {
     return identity;
   }
 
-  /** Verifies the whole segment without decompressing it. */
-  public SegmentSummary verifySegment() throws IOException {
-    while (summary == null) {
-      readBlock(false);
-    }
-    return summary;
+  /**
+   * Verifies the next {@code length} bytes of {@code input} without decompressing them, and writes
+   * them to {@code output} as an unencrypted segment, which is never longer.
+   *
+   * @return the summary of the segment that was written
+   */
+  public static SegmentSummary copySegment(
+      SegmentCodec codec, SegmentIdentity identity, InputStream input, long length, ByteSink output)
+      throws IOException {
+    byte[] window =
+        codec.getReceiveBuffer(Math.clamp(length, 0, RECEIVE_WINDOW_BYTES) + PADDING_BYTES);
+    return new BlockReader(codec, identity, length, input, window, 0).copyBlocks(output);
   }
 
-  /** Advances to the next block that is not empty, or returns false at the end of the segment. */
+  private SegmentSummary copyBlocks(ByteSink output) throws IOException {
+    BlockSealer clearSealer = codec.getChecksumSealer();
+    TagChain clearChain = clearSealer.createChain(identity, EMPTY);
+    long copiedBytes = 0;
+    while (summary == null) {
+      readBlock();
+      if (sealer instanceof CipherSealer) {
+        clearSealer.sealBlock(clearChain, storedBytes, headerStart, payloadStart, payloadEnd);
+      }
+      int blockLength = payloadEnd + clearSealer.getTagBytes() - headerStart;
+      output.writeBytes(storedBytes, headerStart, blockLength);
+      copiedBytes += blockLength;
+    }
+    return new SegmentSummary(
+        copiedBytes, summary.recordCount(), summary.digest(), summary.decodeBytes());
+  }
+
+  /**
+   * Advances to the next block that is not empty, or returns false at the end of the segment, which
+   * must be unencrypted.
+   */
   boolean nextBlock() throws IOException {
     while (summary == null) {
-      readBlock(true);
-      if (blockEnd > blockStart) {
+      readBlock();
+      if (rawLength > 0) {
+        decodeBlock();
         return true;
       }
     }
@@ -111,15 +149,20 @@ public final class BlockReader {
     return new CorruptSegmentException("The " + length + "-byte " + identity + " " + problem);
   }
 
-  private void readBlock(boolean decode) throws IOException {
+  private void readBlock() throws IOException {
     int start = position;
     long header = readVarint();
-    SegmentCompression compression =
+    SegmentCompression storedCompression =
         SegmentCompression.findByCode((int) header & (BlockWriter.LAST_BLOCK_FLAG - 1));
     long storedLength = header >>> BlockWriter.LENGTH_SHIFT;
-    long rawLength = compression == SegmentCompression.NONE ? storedLength : readVarint();
-    if (compression == null || rawLength > BLOCK_BYTES || storedLength > rawLength) {
+    long decodedLength = storedCompression == SegmentCompression.NONE ? storedLength : readVarint();
+    if (storedCompression == null || decodedLength > BLOCK_BYTES || storedLength > decodedLength) {
       throw createException("has an invalid block header");
+    }
+    compression = storedCompression;
+    rawLength = (int) decodedLength;
+    if (compression != SegmentCompression.NONE) {
+      maxDecodedLength = Math.max(maxDecodedLength, rawLength);
     }
     boolean isLast = (header & BlockWriter.LAST_BLOCK_FLAG) != 0;
     long recordCount = isLast ? readVarint() : 0;
@@ -127,50 +170,52 @@ public final class BlockReader {
     int headerLength = position - start + (isLast ? Long.BYTES : 0);
     position = start;
     requireBytes(headerLength + (int) storedLength + sealer.getTagBytes());
-    int payloadStart = position + headerLength;
-    readPayload(compression, payloadStart, (int) storedLength, (int) rawLength, decode);
+    verifyBlock(headerLength, (int) storedLength);
     if (isLast) {
       if (position != limit || unreadBytes != 0) {
         throw createException("has bytes after its last block");
       }
-      long digest = ByteArrays.getLong(window, payloadStart - Long.BYTES);
+      long digest = ByteArrays.getLong(storedBytes, payloadStart - Long.BYTES);
       long decodeBytes = SegmentSummary.computeDecodeBytes(maxKeyLength, maxDecodedLength);
       summary = new SegmentSummary(length, recordCount, digest, decodeBytes);
     }
   }
 
-  /** Verifies the block at the position and moves past it. */
-  private void readPayload(
-      SegmentCompression compression,
-      int payloadStart,
-      int storedLength,
-      int rawLength,
-      boolean decode)
-      throws CorruptSegmentException {
-    boolean isEncrypted = sealer instanceof CipherSealer;
-    byte[] payload = isEncrypted ? codec.getTransientBuffer(storedLength) : window;
-    int end = payloadStart + storedLength;
-    if (!sealer.openBlock(chain, window, position, payloadStart, end, payload)) {
+  /** Verifies and decrypts the block at the position, and moves past it. */
+  private void verifyBlock(int headerLength, int storedLength) throws CorruptSegmentException {
+    if (sealer instanceof CipherSealer) {
+      storedBytes =
+          codec.getTransientBuffer(headerLength + storedLength + BlockSealer.MAX_TAG_BYTES);
+      headerStart = 0;
+      System.arraycopy(window, position, storedBytes, 0, headerLength);
+    } else {
+      storedBytes = window;
+      headerStart = position;
+    }
+    payloadStart = headerStart + headerLength;
+    payloadEnd = payloadStart + storedLength;
+    int end = position + headerLength + storedLength;
+    if (!sealer.openBlock(chain, window, position, position + headerLength, end, storedBytes)) {
       throw createException(
           "fails its checksum at offset " + (length - unreadBytes - (limit - position)));
     }
     position = end + sealer.getTagBytes();
-    if (!isEncrypted && compression == SegmentCompression.NONE) {
-      setBlock(window, payloadStart, rawLength);
+  }
+
+  private void decodeBlock() throws CorruptSegmentException {
+    if (compression == SegmentCompression.NONE) {
+      setBlock(storedBytes, payloadStart, rawLength);
       return;
     }
-    maxDecodedLength = Math.max(maxDecodedLength, rawLength);
-    if (decode) {
-      if (decoded.length < rawLength + PADDING_BYTES) {
-        decoded = new byte[rawLength + PADDING_BYTES];
-      }
-      int payloadOffset = isEncrypted ? 0 : payloadStart;
-      if (codec.decompressBlock(compression, payload, payloadOffset, storedLength, decoded)
-          != rawLength) {
-        throw createException("has a block that does not decompress to " + rawLength + " bytes");
-      }
-      setBlock(decoded, 0, rawLength);
+    if (decoded.length < rawLength + PADDING_BYTES) {
+      decoded = new byte[rawLength + PADDING_BYTES];
     }
+    int storedLength = payloadEnd - payloadStart;
+    if (codec.decompressBlock(compression, storedBytes, payloadStart, storedLength, decoded)
+        != rawLength) {
+      throw createException("has a block that does not decompress to " + rawLength + " bytes");
+    }
+    setBlock(decoded, 0, rawLength);
   }
 
   private void setBlock(byte[] bytes, int offset, int blockLength) {
@@ -202,10 +247,16 @@ public final class BlockReader {
     if (input != null && missingBytes > 0) {
       System.arraycopy(window, position, window, 0, availableBytes);
       position = 0;
-      limit = availableBytes + missingBytes;
-      unreadBytes -= missingBytes;
-      if (input.readNBytes(window, availableBytes, missingBytes) < missingBytes) {
-        throw new EOFException("The input ended within the " + length + "-byte " + identity);
+      limit = availableBytes;
+      while (limit < availableBytes + missingBytes) {
+        int count =
+            input.read(
+                window, limit, (int) Math.min(unreadBytes, window.length - PADDING_BYTES - limit));
+        if (count < 0) {
+          throw new EOFException("The input ended within the " + length + "-byte " + identity);
+        }
+        limit += count;
+        unreadBytes -= count;
       }
     }
   }

@@ -25,7 +25,8 @@ sealed interface BlockSealer permits ChecksumSealer, CipherSealer {
   void sealBlock(TagChain chain, byte[] bytes, int start, int payloadStart, int end);
 
   /**
-   * Returns whether the tag is valid. A cipher also decrypts the payload into {@code plaintext}.
+   * Returns whether the tag is valid. A cipher also decrypts the payload into {@code plaintext}, at
+   * the offset {@code payloadStart - start}.
    */
   boolean openBlock(
       TagChain chain, byte[] bytes, int start, int payloadStart, int end, byte[] plaintext);

@@ -78,7 +78,8 @@ final class CipherSealer implements BlockSealer {
       TagChain chain, byte[] bytes, int start, int payloadStart, int end, byte[] plaintext) {
     try {
       startBlock(Cipher.DECRYPT_MODE, chain, bytes, start, payloadStart);
-      cipher.doFinal(bytes, payloadStart, end + MAX_TAG_BYTES - payloadStart, plaintext, 0);
+      cipher.doFinal(
+          bytes, payloadStart, end + MAX_TAG_BYTES - payloadStart, plaintext, payloadStart - start);
       return true;
     } catch (AEADBadTagException _) {
       return false;

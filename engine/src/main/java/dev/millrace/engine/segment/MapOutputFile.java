@@ -91,8 +91,8 @@ public final class MapOutputFile implements Closeable {
     try (InputStream input = Files.newInputStream(path);
         var codec = new SegmentCodec(encoding)) {
       input.skipNBytes(range.offset());
-      new BlockReader(codec, new SegmentIdentity(mapIndex, partition), input, range.length())
-          .verifySegment();
+      var identity = new SegmentIdentity(mapIndex, partition);
+      BlockReader.copySegment(codec, identity, input, range.length(), (_, _, _) -> {});
     } catch (EOFException _) {
       throw new CorruptSegmentException(path + " ends within partition " + partition);
     }

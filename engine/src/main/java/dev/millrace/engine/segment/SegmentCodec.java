@@ -30,6 +30,7 @@ public final class SegmentCodec implements AutoCloseable {
   private @Nullable ZstdCompressCtx zstdCompressor;
   private @Nullable ZstdDecompressCtx zstdDecompressor;
   private byte[] transientBuffer = new byte[0];
+  private byte[] receiveBuffer = new byte[0];
 
   public SegmentCodec(SegmentEncoding encoding) {
     this.encoding = encoding;
@@ -37,6 +38,10 @@ public final class SegmentCodec implements AutoCloseable {
 
   SegmentCompression getCompression() {
     return encoding.compression();
+  }
+
+  BlockSealer getChecksumSealer() {
+    return checksumSealer;
   }
 
   BlockSealer getSealer(SegmentIdentity identity) {
@@ -58,6 +63,14 @@ public final class SegmentCodec implements AutoCloseable {
     return transientBuffer;
   }
 
+  /** Like {@link #getTransientBuffer}, for a buffer that is in use for a whole segment. */
+  byte[] getReceiveBuffer(int length) {
+    if (receiveBuffer.length < length) {
+      receiveBuffer = new byte[length];
+    }
+    return receiveBuffer;
+  }
+
   /** Compresses a block into at most {@link #MAX_COMPRESSED_BYTES}; returns the new length. */
   int compressBlock(
       SegmentCompression compression,
@@ -67,7 +80,7 @@ public final class SegmentCodec implements AutoCloseable {
       byte[] target,
       int targetOffset) {
     return switch (compression) {
-      case NONE -> copyBlock(source, offset, length, target, targetOffset);
+      case NONE -> throw new IllegalArgumentException("compression is NONE");
       case LZ4 ->
           Lz4.FACTORY
               .fastCompressor()
@@ -87,7 +100,7 @@ public final class SegmentCodec implements AutoCloseable {
   int decompressBlock(
       SegmentCompression compression, byte[] source, int offset, int length, byte[] target) {
     return switch (compression) {
-      case NONE -> copyBlock(source, offset, length, target, 0);
+      case NONE -> throw new IllegalArgumentException("compression is NONE");
       case LZ4 ->
           Lz4.FACTORY
               .safeDecompressor()
@@ -111,11 +124,5 @@ public final class SegmentCodec implements AutoCloseable {
     if (zstdDecompressor != null) {
       zstdDecompressor.close();
     }
-  }
-
-  private static int copyBlock(
-      byte[] source, int offset, int length, byte[] target, int targetOffset) {
-    System.arraycopy(source, offset, target, targetOffset, length);
-    return length;
   }
 }

@@ -19,10 +19,9 @@ public record SegmentEncoding(SegmentCompression compression, @Nullable SecretKe
     return new SegmentEncoding(SegmentCompression.ZSTD, new SecretKeySpec(jobKey, "AES"));
   }
 
-  /** Returns the encoding with which to write spills, which only the local disk has to carry. */
+  /** Returns the encoding of spills and received segments, which never leave their machine. */
   public SegmentEncoding forSpills() {
-    return compression == SegmentCompression.ZSTD
-        ? new SegmentEncoding(SegmentCompression.LZ4, key)
-        : this;
+    return new SegmentEncoding(
+        compression == SegmentCompression.ZSTD ? SegmentCompression.LZ4 : compression, null);
   }
 }

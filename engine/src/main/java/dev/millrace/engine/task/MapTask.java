@@ -115,7 +115,7 @@ public final class MapTask implements Task {
 
   private MapOutputWriter.Summary writeSegments(SortedRecords records, ScratchSpace scratch) {
     try (var codec = new SegmentCodec(definition.encoding());
-        var output = ScratchOutput.createExclusive(scratch, outputFile, resources.memory())) {
+        var output = ScratchOutput.createFile(scratch, outputFile, resources.memory())) {
       var writer =
           new MapOutputWriter(codec, output, definition.taskIndex(), definition.partitionCount());
       if (definition.program().hasCombiner()) {

@@ -1,13 +1,8 @@
 package dev.millrace.bench.micro;
 
-import dev.millrace.engine.memory.TaskMemory;
 import dev.millrace.engine.merge.SegmentStore;
 import dev.millrace.engine.program.RecordBatch;
-import dev.millrace.engine.segment.BlockReader;
 import dev.millrace.engine.segment.MapOutputFile;
-import dev.millrace.engine.segment.RecordCursor;
-import dev.millrace.engine.segment.SegmentCodec;
-import dev.millrace.engine.segment.SegmentIdentity;
 import dev.millrace.engine.sort.RecordCollector;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -45,9 +40,7 @@ public class ReduceSideBenchmark extends EngineBenchmark {
   /** The stage to time. */
   public enum Stage {
     RECEIVE,
-    MERGE,
-    /** The alternative to merging: decodes the segments in map order and sorts their records. */
-    RESORT
+    MERGE
   }
 
   @Param public Stage stage;
@@ -57,7 +50,6 @@ public class ReduceSideBenchmark extends EngineBenchmark {
   @Param("false")
   public boolean crossesNetwork;
 
-  /** Each followed by padding. */
   private final List<byte[]> segments = new ArrayList<>();
 
   private Slot slot;
@@ -73,7 +65,7 @@ public class ReduceSideBenchmark extends EngineBenchmark {
       try (RecordCollector collector = slot.collectRecords(batches, shape.getSumWidth());
           var file = MapOutputFile.open(slot.writeOutput(collector.sortRecords(), mapIndex))) {
         MapOutputFile.SegmentRange range = file.locateSegment(0);
-        ByteBuffer segment = ByteBuffer.allocate((int) range.length() + TaskMemory.PADDING_BYTES);
+        ByteBuffer segment = ByteBuffer.allocate((int) range.length());
         file.getChannel().read(segment, range.offset());
         segments.add(segment.array());
       }
@@ -93,33 +85,15 @@ public class ReduceSideBenchmark extends EngineBenchmark {
     return switch (stage) {
       case RECEIVE -> receiveSegments();
       case MERGE -> Slot.consumeRecords(store.mergeSegments());
-      case RESORT -> resortSegments();
     };
   }
 
   private long receiveSegments() throws IOException {
     for (int mapIndex = 0; mapIndex < segments.size(); mapIndex++) {
       byte[] segment = segments.get(mapIndex);
-      store.acceptSegment(
-          mapIndex, segment.length - TaskMemory.PADDING_BYTES, new ByteArrayInputStream(segment));
+      store.acceptSegment(mapIndex, segment.length, new ByteArrayInputStream(segment));
     }
     return store.getTotals().storedBytes();
-  }
-
-  private long resortSegments() throws IOException {
-    var batch = new RecordBatch(1, 0);
-    try (SegmentCodec codec = slot.createCodec();
-        RecordCollector collector = slot.collectRecords(List.of(), 0)) {
-      for (int mapIndex = 0; mapIndex < segments.size(); mapIndex++) {
-        byte[] segment = segments.get(mapIndex);
-        var identity = new SegmentIdentity(mapIndex, 0);
-        var blocks =
-            new BlockReader(codec, identity, segment, 0, segment.length - TaskMemory.PADDING_BYTES);
-        copyRecords(new RecordCursor(blocks), batch, collector);
-      }
-      batch.flushTo(collector);
-      return Slot.consumeRecords(collector.sortRecords());
-    }
   }
 
   @TearDown(Level.Invocation)
@@ -130,24 +104,5 @@ public class ReduceSideBenchmark extends EngineBenchmark {
   @TearDown
   public void closeSlot() throws IOException {
     slot.close();
-  }
-
-  private static void copyRecords(
-      RecordCursor cursor, RecordBatch batch, RecordCollector collector) {
-    while (cursor.nextKey()) {
-      while (cursor.nextValue()) {
-        batch.addRecord(
-            cursor.getKeyBytes(),
-            0,
-            cursor.getKeyLength(),
-            cursor.getValueBytes(),
-            cursor.getValueOffset(),
-            cursor.getValueLength());
-        batch.setLastPartition(0);
-        if (batch.isFull()) {
-          batch.flushTo(collector);
-        }
-      }
-    }
   }
 }

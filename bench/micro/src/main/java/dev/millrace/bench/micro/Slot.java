@@ -57,7 +57,7 @@ final class Slot implements AutoCloseable {
   Path writeOutput(SortedRecords records, int mapIndex) throws IOException {
     Files.deleteIfExists(outputFile);
     try (var codec = new SegmentCodec(encoding);
-        var output = ScratchOutput.createExclusive(scratch, outputFile, memory)) {
+        var output = ScratchOutput.createFile(scratch, outputFile, memory)) {
       var writer = new MapOutputWriter(codec, output, mapIndex, context.getPartitionCount());
       writer.writeRecords(records);
       writer.finish();
