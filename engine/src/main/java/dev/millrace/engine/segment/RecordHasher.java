@@ -1,7 +1,5 @@
 package dev.millrace.engine.segment;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import dev.millrace.engine.memory.ByteArrays;
 
 /**
@@ -9,7 +7,6 @@ import dev.millrace.engine.memory.ByteArrays;
  * record's partition, key and value.
  */
 public final class RecordHasher {
-  private static final Hasher64 HASHER = Hashing.rapidhashV3();
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private long keyHash;
@@ -21,7 +18,7 @@ public final class RecordHasher {
 
   /** Sets the partition and key of the values that follow. */
   public void setKey(int partition, byte[] key, int offset, int length) {
-    keyHash = (HASHER.hashBytesToLong(key, offset, length) + partition) * MULTIPLIER;
+    keyHash = (ContentHash.hashBytes(key, offset, length) + partition) * MULTIPLIER;
     keyLength = length;
   }
 
@@ -54,7 +51,7 @@ public final class RecordHasher {
     return length < Long.BYTES
         ? (ByteArrays.getMaskedWord(value, offset, length, 0) | (1L << (length * Byte.SIZE)))
             * MULTIPLIER
-        : HASHER.hashBytesToLong(value, offset, length);
+        : ContentHash.hashBytes(value, offset, length);
   }
 
   private static long mixBits(long value) {

@@ -16,6 +16,7 @@ public final class DataPathJitOptions {
             "sun.nio.ch.*::*",
             "sun.nio.fs.*::*",
             "javax.crypto.*::*",
+            "com.sun.crypto.provider.*::*",
             "dev.millrace.storage.*::*",
             "dev.millrace.engine.input.SplitReader::*",
             "dev.millrace.engine.input.RangeReader::*",
@@ -25,7 +26,17 @@ public final class DataPathJitOptions {
             "dev.millrace.engine.segment.RecordWriter::writeKey",
             "dev.millrace.engine.sort.*::prefetch*",
             "dev.millrace.engine.merge.LoserTree::advanceWinner",
+            "dev.millrace.engine.merge.LoserTree::buildSubtree",
+            "dev.millrace.engine.merge.LoserTree::playTiedMatch",
             "dev.millrace.engine.merge.RunStore::*",
+            "dev.millrace.engine.merge.SegmentStore*::*",
+            "dev.millrace.engine.segment.BlockReader::*",
+            "dev.millrace.engine.segment.ContentHash::hashStripes",
+            "dev.millrace.engine.segment.RecordCursor::nextKey",
+            "dev.millrace.engine.task.ReduceInput::next*",
+            "dev.millrace.engine.codec.ColumnFormatter::appendColumn",
+            "dev.millrace.engine.codec.RowBuffer::appendLong",
+            "dev.millrace.engine.codec.RowBuffer::appendText",
             "com.dynatrace.hash4j.*::hashBytesToLong")
         .map(pattern -> "-XX:CompileCommand=dontinline," + pattern)
         .toList();
