@@ -1,3 +1,4 @@
+# max() drops the instance label, so that a change of leader does not restart a "for" period.
 groups:
   - name: millrace
     rules:
@@ -11,7 +12,7 @@ groups:
         labels: {severity: page}
         annotations: {summary: The leader cannot write its log. No job can commit.}
       - alert: MillraceDeadlineAtRisk
-        expr: millrace_jobs_at_risk > 0
+        expr: max(millrace_jobs_at_risk) > 0
         for: 5m
         labels: {severity: page}
         annotations: {summary: A job may miss its deadline. Run millrace jobs --active.}
@@ -21,11 +22,14 @@ groups:
         labels: {severity: page}
         annotations: {summary: More than a tenth of the workers are gone.}
       - alert: MillraceJobFailed
-        expr: increase(millrace_jobs_failed_total[15m]) > 0
+        # The second term finds a job that failed before the first scrape of a new leader.
+        expr: >
+          increase(millrace_jobs_failed_total[15m]) > 0
+          or (millrace_jobs_failed_total > 0 unless millrace_jobs_failed_total offset 15m)
         labels: {severity: ticket}
         annotations: {summary: A job failed or was cancelled. Run millrace jobs.}
       - alert: MillraceWorkersSuspect
-        expr: millrace_workers_suspect > 0
+        expr: max(millrace_workers_suspect) > 0
         for: 30m
         labels: {severity: ticket}
         annotations: {summary: A worker is slow or failing. Run millrace workers.}
