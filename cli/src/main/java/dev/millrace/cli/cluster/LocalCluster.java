@@ -5,6 +5,7 @@ import dev.millrace.cli.client.RequestRefusedException;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.cli.support.Polling;
+import dev.millrace.cli.support.Processes;
 import dev.millrace.coordinator.core.view.JobSummary;
 import dev.millrace.coordinator.core.view.WorkerView;
 import dev.millrace.coordinator.http.AccessTokens;

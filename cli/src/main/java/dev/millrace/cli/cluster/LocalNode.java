@@ -2,6 +2,7 @@ package dev.millrace.cli.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.millrace.cli.support.Processes;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -4,6 +4,7 @@ import dev.millrace.cli.client.ApiClient;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.Distribution;
 import dev.millrace.cli.support.ExitCode;
+import dev.millrace.cli.support.Watchdog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -13,16 +14,19 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/**
- * A local cluster that ends with this process. A watchdog shell blocks on a pipe from this process,
- * and runs {@code cluster stop --delete} if the pipe closes first, as it does after SIGKILL.
- */
+/** A local cluster that ends with this process, even after SIGKILL. */
 public final class TemporaryCluster implements AutoCloseable {
   private static final long RESTART_INTERVAL_MILLIS = 2_000;
 
+  /** Takes the launcher and the directory. The launcher fails if its installation was deleted. */
+  private static final String CLEAN_UP_SCRIPT =
+      """
+      "$1" cluster stop --delete --dir "$2" || { kill -s KILL $(cat "$2"/nodes/*/pid); rm -rf "$2"; }
+      """;
+
   private final ClusterDirectory directory;
   private final LocalCluster cluster;
-  private final Process watchdog;
+  private final Watchdog watchdog;
   private final CompletableFuture<Optional<Exception>> startFailure = new CompletableFuture<>();
   private boolean closed;
 
@@ -30,17 +34,10 @@ public final class TemporaryCluster implements AutoCloseable {
     directory = new ClusterDirectory(Files.createTempDirectory("millrace-cluster-"));
     cluster =
         new LocalCluster(directory, ClusterSpec.EMPTY.resizeCluster(1, workerCount, 0, settings));
-    ProcessBuilder builder =
-        Distribution.createLauncherBuilder(
-            List.of("cluster", "stop", "--delete", "--dir", directory.path().toString()));
-    builder
-        .command()
-        .addAll(0, List.of("/bin/sh", "-c", "read -r line; exec \"$@\"", "millrace-watchdog"));
-    watchdog =
-        Processes.detachCommand(builder)
-            .redirectErrorStream(true)
-            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-            .start();
+    ProcessBuilder launcher =
+        Distribution.createLauncherBuilder(List.of(directory.path().toString()));
+    launcher.environment().put("MILLRACE_AOT", "off");
+    watchdog = Watchdog.start(CLEAN_UP_SCRIPT, launcher);
   }
 
   /** Starts a coordinator and one worker that uses the whole machine, and returns at once. */
@@ -85,7 +82,7 @@ public final class TemporaryCluster implements AutoCloseable {
     closed = true;
     try {
       cluster.deleteCluster();
-      watchdog.toHandle().destroyForcibly();
+      watchdog.close();
     } catch (IOException | CommandException e) {
       System.err.println(
           "The temporary cluster will be removed in the background: " + e.getMessage());

@@ -1,5 +1,6 @@
 package dev.millrace.cli.compile;
 
+import dev.millrace.cli.support.TemporaryDirectory;
 import dev.millrace.engine.bytecode.JarClasses;
 import dev.millrace.engine.bytecode.StaticFieldAnalysis;
 import dev.millrace.engine.javajob.JobClass;
@@ -36,11 +37,9 @@ public final class JobCompiler {
         throw new JobCompileException("job file " + file + " is neither a .java nor a .jar file");
       }
       byte[] content = SourceCompiler.compileToJar(file);
-      Path jar = Files.createTempFile("millrace-job", ".jar");
-      try {
-        return checkJar(Files.write(jar, content), file, className);
-      } finally {
-        Files.delete(jar);
+      try (var directory = TemporaryDirectory.create()) {
+        Path jar = Files.write(directory.getPath().resolve("job.jar"), content);
+        return checkJar(jar, file, className);
       }
     } catch (IOException | IllegalArgumentException exception) {
       throw new JobCompileException("cannot read " + file + ": " + exception, exception);

@@ -1,6 +1,7 @@
 package dev.millrace.cli.compile;
 
 import dev.millrace.api.Job;
+import dev.millrace.cli.support.Distribution;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -94,7 +95,8 @@ final class SourceCompiler {
     }
     try (StandardJavaFileManager fileManager =
         compiler.getStandardFileManager(null, Locale.ROOT, StandardCharsets.UTF_8)) {
-      fileManager.setLocationFromPaths(StandardLocation.CLASS_PATH, List.of(getApiLocation()));
+      fileManager.setLocationFromPaths(
+          StandardLocation.CLASS_PATH, List.of(Distribution.findClassPathEntry(Job.class)));
       var collector = new ClassCollector(fileManager);
       var diagnostics = new StringWriter();
       if (!compiler
@@ -113,11 +115,6 @@ final class SourceCompiler {
     } catch (CharacterCodingException exception) {
       throw new JobCompileException(source + " is not valid UTF-8", exception);
     }
-  }
-
-  private static Path getApiLocation() {
-    return Path.of(
-        URI.create(Job.class.getProtectionDomain().getCodeSource().getLocation().toString()));
   }
 
   /** Entries are stored, because deflated bytes depend on the version of zlib. */

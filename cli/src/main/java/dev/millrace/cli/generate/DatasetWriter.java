@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.millrace.cli.submit.JobDefinition;
 import dev.millrace.cli.submit.LocalArtifact;
 import dev.millrace.cli.submit.PreparedProgram;
+import dev.millrace.cli.support.Watchdog;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.storage.StagingLayout;
 import dev.millrace.storage.Storage;
@@ -34,7 +35,7 @@ public record DatasetWriter(Dataset dataset, EventFormat format, Storage storage
   public void writeFiles(StoragePath output, boolean isCompressed) throws IOException {
     var generator = new EventGenerator(dataset);
     var staging = new StagingLayout(output, UUID.randomUUID());
-    try {
+    try (var _ = Watchdog.forPath(staging.getRoot())) {
       staging.createDirectories(storage);
       IntStream.range(0, dataset.fileCount())
           .parallel()

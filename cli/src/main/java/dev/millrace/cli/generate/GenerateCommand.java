@@ -8,6 +8,7 @@ import dev.millrace.cli.support.ExitCode;
 import dev.millrace.cli.support.JsonOption;
 import dev.millrace.cli.support.OutputPaths;
 import dev.millrace.cli.support.TemporaryDirectory;
+import dev.millrace.cli.support.Watchdog;
 import dev.millrace.storage.RoutingStorage;
 import dev.millrace.storage.StoragePath;
 import java.io.IOException;
@@ -92,7 +93,8 @@ public final class GenerateCommand implements Callable<Integer> {
 
   private int generateOnCluster(DatasetWriter writer, StoragePath output) throws IOException {
     StoragePath input = output.getParent().resolve(".millrace-generate-" + UUID.randomUUID());
-    try (var directory = TemporaryDirectory.create()) {
+    try (var _ = Watchdog.forPath(input);
+        var directory = TemporaryDirectory.create()) {
       return new JobRunner(
               connection.createClient(ConnectionOptions.JOB_RETRY_TIMEOUT), json.isEnabled())
           .runJob(

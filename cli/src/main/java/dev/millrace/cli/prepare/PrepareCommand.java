@@ -4,6 +4,7 @@ import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.Distribution;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.cli.support.JsonOption;
+import dev.millrace.cli.support.Watchdog;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.apache.commons.io.FileUtils;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -85,7 +87,7 @@ public final class PrepareCommand implements Callable<Integer> {
   private void createCaches(Path cacheDirectory) throws IOException {
     FileTime startTime = FileTime.from(Instant.now());
     requireSuccess(startLauncher("record", "prepare", "--train"));
-    List<Process> creators = new ArrayList<>();
+    List<CompletableFuture<Process>> creators = new ArrayList<>();
     for (String role : LAUNCHER_ROLES) {
       creators.add(startLauncher("create", role));
     }
@@ -108,7 +110,9 @@ public final class PrepareCommand implements Callable<Integer> {
     Files.move(file, cacheDirectory.resolve(role + ".aot"), StandardCopyOption.ATOMIC_MOVE);
   }
 
-  private Process startLauncher(String mode, String... arguments) throws IOException {
+  /** Starts a process that ends with this one, and returns its exit. */
+  private CompletableFuture<Process> startLauncher(String mode, String... arguments)
+      throws IOException {
     ProcessBuilder builder = Distribution.createLauncherBuilder(List.of(arguments));
     // The training cluster must not receive the user's token or certificate settings.
     builder
@@ -116,15 +120,18 @@ public final class PrepareCommand implements Callable<Integer> {
         .keySet()
         .removeIf(name -> name.startsWith("MILLRACE_") && !name.equals("MILLRACE_JAVA_HOME"));
     builder.environment().put("MILLRACE_AOT", mode);
-    return builder
-        .directory(cacheRoot.toFile())
-        .redirectErrorStream(true)
-        .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()))
-        .start();
+    Process process =
+        builder
+            .directory(cacheRoot.toFile())
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()))
+            .start();
+    Watchdog watchdog = Watchdog.forChild(process);
+    return process.onExit().whenComplete((_, _) -> watchdog.close());
   }
 
-  private void requireSuccess(Process process) {
-    if (process.onExit().join().exitValue() != 0) {
+  private void requireSuccess(CompletableFuture<Process> exit) {
+    if (exit.join().exitValue() != 0) {
       throw new CommandException(
           ExitCode.FAILED, "cannot create the start-up caches; see " + getLogFile());
     }

@@ -3,6 +3,7 @@ package dev.millrace.cli.sequential;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.cli.support.OutputPaths;
+import dev.millrace.cli.support.Watchdog;
 import dev.millrace.engine.input.SplitReader;
 import dev.millrace.engine.output.BadRecordWriter;
 import dev.millrace.engine.output.OutputCompression;
@@ -40,7 +41,8 @@ final class CommittingRun {
 
   LocalResult runAndCommit() throws IOException {
     Runtime.getRuntime().addShutdownHook(new Thread(this::deleteStaging));
-    try (SequentialRunner runner = job.createRunner(reducerCount)) {
+    try (var _ = Watchdog.forPath(layout.getRoot());
+        SequentialRunner runner = job.createRunner(reducerCount)) {
       storage.createDirectories(getPartDirectory());
       storage.createDirectory(getBadRecordDirectory());
       for (int splitIndex = 0; splitIndex < job.splits.size(); splitIndex++) {

@@ -1,26 +1,33 @@
 package dev.millrace.cli.support;
 
-import java.net.URISyntaxException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import picocli.CommandLine.IVersionProvider;
 
 /** The installation from which this process runs. */
 public final class Distribution implements IVersionProvider {
   /** Returns the directory that holds {@code bin}, {@code lib} and {@code examples}. */
   public static Path getRootDirectory() {
-    try {
-      Path location =
-          Path.of(Distribution.class.getProtectionDomain().getCodeSource().getLocation().toURI());
-      // Tests and IDEs load classes from cli/target/classes or from a jar in cli/target.
-      Path root =
-          location.resolveSibling("").endsWith("lib")
-              ? location.resolveSibling("..")
-              : location.resolveSibling("millrace");
-      return root.normalize();
-    } catch (URISyntaxException e) {
-      throw new IllegalStateException("the class path entry of the command line is not a URI", e);
-    }
+    Path location = findClassPathEntry(Distribution.class);
+    // Tests and IDEs load classes from cli/target/classes or from a jar in cli/target.
+    Path root =
+        location.resolveSibling("").endsWith("lib")
+            ? location.resolveSibling("..")
+            : location.resolveSibling("millrace");
+    return root.normalize();
+  }
+
+  /**
+   * Returns the jar or directory that holds {@code type}. Its {@code CodeSource} has no location if
+   * the start-up cache was created under another path.
+   */
+  public static Path findClassPathEntry(Class<?> type) {
+    String resourceName = "/" + type.getName().replace('.', '/') + ".class";
+    String url = Objects.requireNonNull(type.getResource(resourceName)).toString();
+    String entryUrl = url.substring(0, url.length() - resourceName.length());
+    return Path.of(URI.create(entryUrl.replaceFirst("^jar:(.*)!$", "$1")));
   }
 
   /** Returns a builder that runs {@code bin/millrace} with {@code arguments} on this JDK. */

@@ -1,23 +1,28 @@
 package dev.millrace.cli.support;
 
+import dev.millrace.storage.StoragePath;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.commons.io.FileUtils;
+import org.jspecify.annotations.Nullable;
 
-/** A private directory that is deleted when it is closed or the JVM shuts down. */
+/** A private directory that is deleted when it is closed or this process ends in any way. */
 public final class TemporaryDirectory implements AutoCloseable {
+  /** The parent of all instances, so that a process starts only one watchdog. */
+  private static @Nullable Path processDirectory;
+
   private final Path path;
-  private final Thread shutdownHook = new Thread(this::deleteDirectory);
 
   private TemporaryDirectory(Path path) {
     this.path = path;
   }
 
-  public static TemporaryDirectory create() throws IOException {
-    var directory = new TemporaryDirectory(Files.createTempDirectory("millrace-"));
-    Runtime.getRuntime().addShutdownHook(directory.shutdownHook);
-    return directory;
+  public static synchronized TemporaryDirectory create() throws IOException {
+    if (processDirectory == null) {
+      processDirectory = createProcessDirectory();
+    }
+    return new TemporaryDirectory(Files.createTempDirectory(processDirectory, ""));
   }
 
   public Path getPath() {
@@ -26,10 +31,19 @@ public final class TemporaryDirectory implements AutoCloseable {
 
   @Override
   public void close() {
-    deleteDirectory();
+    FileUtils.deleteQuietly(path.toFile());
   }
 
-  private void deleteDirectory() {
-    FileUtils.deleteQuietly(path.toFile());
+  private static Path createProcessDirectory() throws IOException {
+    Path directory = Files.createTempDirectory("millrace-");
+    Watchdog watchdog = Watchdog.forPath(StoragePath.of(directory));
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> {
+                  FileUtils.deleteQuietly(directory.toFile());
+                  watchdog.close();
+                }));
+    return directory;
   }
 }

@@ -1,9 +1,11 @@
 package dev.millrace.systemtests.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.millrace.systemtests.SharedCluster;
 import dev.millrace.systemtests.client.Cli;
+import dev.millrace.systemtests.client.CommandResult;
 import dev.millrace.systemtests.cluster.NodeProcess;
 import dev.millrace.systemtests.support.Ports;
 import java.nio.file.Files;
@@ -65,6 +67,9 @@ class DeploymentIT {
         }
         bin/millrace prepare >&2
         echo "prepared $(count_caches)"
+        mkdir 'moved 1' && mv bin conf lib cache 'moved 1'
+        'moved 1/bin/millrace' run examples/WordCount.java --input examples --sample 1 >&2
+        mv 'moved 1'/* .
         mv lib/build.id original.id && echo another-build > lib/build.id
         echo "upgraded $(count_caches)"
         mv original.id lib/build.id && touch lib/millrace-engine.jar
@@ -129,6 +134,20 @@ class DeploymentIT {
                   .exitCode())
           .isEqualTo(3);
     }
+  }
+
+  @Test
+  void alertRulesPassTheirUnitTests() {
+    String script =
+        """
+        command -v promtool >/dev/null || exit 127
+        promtool test rules src/test/resources/prometheus-alerts-test.yml
+        """;
+
+    CommandResult result = Cli.runProcess(new ProcessBuilder("sh", "-c", script));
+
+    assumeTrue(result.exitCode() != 127, "promtool is not installed");
+    assertThat(result.requireSuccess().stdout()).contains("SUCCESS");
   }
 
   @Test

@@ -1,8 +1,10 @@
 package dev.millrace.systemtests.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.millrace.systemtests.SharedCluster;
 import dev.millrace.systemtests.client.Cli;
 import dev.millrace.systemtests.client.CommandResult;
@@ -11,6 +13,7 @@ import dev.millrace.systemtests.support.Processes;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -74,6 +77,48 @@ class LocalClusterIT {
   }
 
   @Test
+  void concurrentJobsStayDistinctWhileTheClockIsFrozen() throws Exception {
+    assumeTrue(Files.isExecutable(Path.of("/usr/bin/faketime")), "faketime is not installed");
+    String script =
+        """
+        "$0" cluster start --dir cluster --workers 1 --slots 2 --task-memory 128m >&2
+        index=0
+        for output in contested contested contested first second; do
+          printf 'key\\t%d\\n' $((++index)) > input-$index
+          { "$0" run --cluster cluster --mapper cat --input input-$index --output $output >&2 &&
+            cmp input-$index $output/part-00000; echo "$output $?"; } &
+        done
+        wait
+        "$0" jobs --cluster cluster --json > jobs.json
+        "$0" cluster stop --dir cluster >&2
+        """;
+    ProcessBuilder builder = Cli.buildProcess().directory(directory.toFile());
+    builder.environment().put("FAKETIME_FORCE_MONOTONIC_FIX", "0"); // It makes timed waits spin.
+    builder.environment().put("NO_FAKE_STAT", "1");
+    builder
+        .command()
+        .addAll(
+            0,
+            List.of(
+                "faketime",
+                "-m",
+                "--exclude-monotonic",
+                "-f",
+                "2100-01-01 00:00:00",
+                "bash",
+                "-c",
+                script));
+
+    assertThat(Cli.runProcess(builder).requireSuccess().stdout().lines())
+        .containsExactlyInAnyOrder(
+            "contested 0", "contested 2", "contested 2", "first 0", "second 0");
+    JsonNode jobs = new ObjectMapper().readTree(directory.resolve("jobs.json").toFile());
+    assertThat(jobs.findValues("submitEpochMillis"))
+        .hasSize(3)
+        .allMatch(time -> time.asLong() > Instant.parse("2099-01-01T00:00:00Z").toEpochMilli());
+  }
+
+  @Test
   void sparesProcessThatReusesPidAndFilesOfOthers() throws Exception {
     var cluster = new StartedCluster(directory);
     killNode(cluster.startNodes("--workers", 0).at("/coordinators/0"));
@@ -104,8 +149,7 @@ class LocalClusterIT {
     Processes.sendSignal(signal, List.of(client.toHandle()));
 
     Polling.waitUntil(
-        "the cluster's directory is deleted",
-        () -> temporaryDirectory.toFile().list((_, name) -> name.contains("cluster")).length == 0);
+        "all temporary files are deleted", () -> temporaryDirectory.toFile().list().length == 0);
     Polling.waitUntil(
         "all processes have ended", () -> StartedCluster.findProcesses(directory).isEmpty());
     assertThat(job.getOutputDirectory().getParent()).isEmptyDirectory();

@@ -1,10 +1,7 @@
-package dev.millrace.cli.cluster;
+package dev.millrace.cli.support;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.millrace.cli.support.CommandException;
-import dev.millrace.cli.support.ExitCode;
-import dev.millrace.cli.support.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,7 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 
 /** Detaches, identifies and stops processes that need not be children of this one. */
-final class Processes {
+public final class Processes {
   private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
   private static final boolean HAS_PROC_FILE_SYSTEM = Files.exists(Path.of("/proc/self/stat"));
   // Indexes into the fields that follow the command name in /proc/PID/stat; see proc_pid_stat(5).
@@ -28,7 +25,7 @@ final class Processes {
   private Processes() {}
 
   /** Changes {@code builder} so that neither Ctrl-C nor a closed terminal reaches its process. */
-  static ProcessBuilder detachCommand(ProcessBuilder builder) {
+  public static ProcessBuilder detachCommand(ProcessBuilder builder) {
     // Both replace themselves with the command, which keeps the PID. macOS has no setsid.
     builder
         .command()
@@ -41,7 +38,7 @@ final class Processes {
    * ended. On Linux it avoids {@link ProcessHandle.Info#startInstant}, which changes when the clock
    * is set, and {@link ProcessHandle#isAlive}, which is true for a zombie.
    */
-  static Optional<String> findIdentity(ProcessHandle process) {
+  public static Optional<String> findIdentity(ProcessHandle process) {
     if (!HAS_PROC_FILE_SYSTEM) {
       return process.info().startInstant().filter(_ -> process.isAlive()).map(Instant::toString);
     }
@@ -60,14 +57,14 @@ final class Processes {
   }
 
   /** Sends SIGTERM, and SIGKILL to the processes that remain after a timeout. */
-  static void stopProcesses(List<ProcessHandle> processes) {
+  public static void stopProcesses(List<ProcessHandle> processes) {
     processes.forEach(ProcessHandle::destroy);
     if (!waitForExit(processes)) {
       killProcesses(processes);
     }
   }
 
-  static void killProcesses(List<ProcessHandle> processes) {
+  public static void killProcesses(List<ProcessHandle> processes) {
     processes.forEach(ProcessHandle::destroyForcibly);
     if (!waitForExit(processes)) {
       throw new CommandException(
@@ -76,7 +73,7 @@ final class Processes {
   }
 
   /** Lists the children of {@code parents} in one pass over the process table. */
-  static List<ProcessHandle> listChildren(List<ProcessHandle> parents) {
+  public static List<ProcessHandle> listChildren(List<ProcessHandle> parents) {
     Set<ProcessHandle> parentSet = new HashSet<>(parents);
     return ProcessHandle.allProcesses()
         .filter(process -> process.parent().filter(parentSet::contains).isPresent())

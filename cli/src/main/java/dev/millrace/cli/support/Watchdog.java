@@ -1,0 +1,56 @@
+package dev.millrace.cli.support;
+
+import dev.millrace.storage.StoragePath;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * Cleans up after this process, even after SIGKILL: a detached shell blocks on a pipe from this
+ * process, and runs a script if the pipe closes before {@link #close} is called.
+ */
+public final class Watchdog implements AutoCloseable {
+  private final Process shell;
+
+  private Watchdog(Process shell) {
+    this.shell = shell;
+  }
+
+  /** Starts a watchdog whose {@code script} has the command of {@code builder} as its arguments. */
+  public static Watchdog start(String script, ProcessBuilder builder) throws IOException {
+    builder
+        .command()
+        .addAll(0, List.of("/bin/sh", "-c", "read -r line; " + script, "millrace-watchdog"));
+    return new Watchdog(
+        Processes.detachCommand(builder)
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .start());
+  }
+
+  /** Starts a watchdog that deletes the file or directory {@code path}. */
+  public static Watchdog forPath(StoragePath path) throws IOException {
+    return start(
+        "exec \"$@\"",
+        path.isLocal()
+            ? new ProcessBuilder("rm", "-rf", path.path())
+            : new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-cp",
+                System.getProperty("java.class.path"),
+                DeletePathMain.class.getName(),
+                path.toString()));
+  }
+
+  /** Starts a watchdog that kills {@code child}. Close it as soon as {@code child} has exited. */
+  public static Watchdog forChild(Process child) throws IOException {
+    return start("kill -s KILL \"$1\"", new ProcessBuilder(Long.toString(child.pid())));
+  }
+
+  /** Waits for the shell, because a JVM exits 300 ms later while it has a live child. */
+  @Override
+  public void close() {
+    shell.toHandle().destroyForcibly(); // Process.destroyForcibly would also close the pipe.
+    shell.onExit().join();
+  }
+}

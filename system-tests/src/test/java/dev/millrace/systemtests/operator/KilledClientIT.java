@@ -1,0 +1,88 @@
+package dev.millrace.systemtests.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.systemtests.client.Cli;
+import dev.millrace.systemtests.support.FileTrees;
+import dev.millrace.systemtests.support.Polling;
+import dev.millrace.systemtests.support.Processes;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A client command that receives SIGKILL leaves no process and no temporary file. */
+class KilledClientIT {
+  @TempDir private Path directory;
+  private Path temporaryDirectory;
+  private Path installation;
+
+  @BeforeEach
+  void copyInstallation() throws IOException {
+    temporaryDirectory = Files.createDirectory(directory.resolve("tmp"));
+    installation = Files.createDirectory(directory.resolve("installation"));
+    Processes.runCommand(
+        "bash",
+        "-c",
+        "cp -R \"$0\"/{bin,conf,lib,examples} \"$1\"",
+        Cli.DISTRIBUTION.toString(),
+        installation.toString());
+  }
+
+  @Test
+  void sequentialRunLeavesNoStagingDirectory() throws IOException {
+    var job = new GatedJob(directory, "sequential");
+    Process client = startClient(job.createArguments(), "--sequential");
+    job.waitUntilStarted();
+
+    killAndWaitForCleanUp(client);
+
+    assertThat(job.getOutputDirectory().getParent()).isEmptyDirectory();
+  }
+
+  @Test
+  void prepareEndsItsTrainingRun() throws IOException {
+    Process client = startClient("prepare");
+    Polling.waitUntil(
+        "the training worker runs",
+        () ->
+            client
+                .descendants()
+                .anyMatch(
+                    process -> process.info().commandLine().orElse("").contains("Main worker")));
+
+    killAndWaitForCleanUp(client);
+
+    assertThat(FileTrees.listFiles(installation.resolve("cache")))
+        .noneMatch(file -> file.endsWith("executor.new"));
+  }
+
+  @Test
+  void temporaryClusterEndsAlthoughItsInstallationWasDeleted() throws IOException {
+    var job = new GatedJob(directory, "uninstalled");
+    Process client = startClient(job.createArguments());
+    job.waitUntilStarted();
+    Files.delete(installation.resolve("bin/millrace"));
+
+    killAndWaitForCleanUp(client);
+  }
+
+  private Process startClient(Object... arguments) throws IOException {
+    ProcessBuilder builder = Cli.buildProcess(arguments);
+    builder.command().set(0, installation.resolve("bin/millrace").toString());
+    builder.environment().put("TMPDIR", temporaryDirectory.toString());
+    builder.environment().put("MILLRACE_AOT", "off");
+    return builder.start();
+  }
+
+  private void killAndWaitForCleanUp(Process client) {
+    assertThat(temporaryDirectory).isNotEmptyDirectory();
+    client.destroyForcibly();
+    Polling.waitUntil(
+        "all temporary files are deleted", () -> temporaryDirectory.toFile().list().length == 0);
+    Polling.waitUntil(
+        "all processes have ended", () -> StartedCluster.findProcesses(directory).isEmpty());
+  }
+}
