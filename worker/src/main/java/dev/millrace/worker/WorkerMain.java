@@ -4,9 +4,11 @@ import dev.millrace.protocol.config.ConfigException;
 import dev.millrace.protocol.config.ConfigKey;
 import dev.millrace.protocol.config.ConfigKeys;
 import dev.millrace.protocol.config.NodeConfig;
+import dev.millrace.protocol.security.ClusterKeys;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -24,6 +26,7 @@ public final class WorkerMain {
         --config FILE            The cluster's configuration file.
         --coordinators LIST      HOST:PORT of each coordinator's control port, comma-separated.
         --key-directory DIR      Holds cluster.secret and, off loopback, cluster.crt.
+        --secret-from-stdin      Read cluster.secret from stdin, and keep it from tasks.
         --data-directory DIR     Local disk for map output and scratch files.
         --id ID                  Unique in the cluster. Default: from the host and data directory.
         --slots N                Concurrent tasks. Default: one a processor, if memory allows.
@@ -71,8 +74,7 @@ public final class WorkerMain {
             Runtime.getRuntime().halt(1);
           }
         });
-    try (WorkerServer server =
-        WorkerServer.start(WorkerOptions.fromConfig(parseArguments(arguments)))) {
+    try (WorkerServer server = startServer(arguments)) {
       server.runUntilClosed();
       return 0;
     } catch (ConfigException e) {
@@ -85,7 +87,18 @@ public final class WorkerMain {
     }
   }
 
-  static NodeConfig parseArguments(List<String> arguments) {
+  static WorkerServer startServer(List<String> arguments) throws IOException {
+    List<String> settings = new ArrayList<>(arguments);
+    boolean isSecretOnStdin = settings.remove(ProtectedSecret.OPTION);
+    WorkerOptions options = WorkerOptions.fromConfig(parseArguments(settings));
+    return WorkerServer.start(
+        options,
+        isSecretOnStdin
+            ? ProtectedSecret.readKeys(options.keyDirectory())
+            : ClusterKeys.load(options.keyDirectory()));
+  }
+
+  private static NodeConfig parseArguments(List<String> arguments) {
     NodeConfig config = NodeConfig.of(Map.of());
     Map<String, String> overrides = new HashMap<>();
     for (Iterator<String> iterator = arguments.iterator(); iterator.hasNext(); ) {

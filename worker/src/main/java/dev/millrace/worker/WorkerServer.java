@@ -33,9 +33,8 @@ public final class WorkerServer implements AutoCloseable {
   }
 
   /** Recovers the data directory, starts the executors, and starts looking for the leader. */
-  public static WorkerServer start(WorkerOptions options) throws IOException {
+  public static WorkerServer start(WorkerOptions options, ClusterKeys keys) throws IOException {
     boolean isOffLoopback = isOffLoopback(options);
-    ClusterKeys keys = ClusterKeys.load(options.keyDirectory());
     DataDirectory disk = DataDirectory.open(options.dataDirectory());
     ShuffleServer shuffleServer;
     try {
@@ -74,7 +73,8 @@ public final class WorkerServer implements AutoCloseable {
             identity,
             disk,
             shuffleServer,
-            new ExecutorLauncher(settings, options.executorOptions()));
+            new ExecutorLauncher(
+                settings, disk.getTemporaryDirectory(), options.executorOptions()));
     daemon.start(options.coordinators(), keys);
     LOG.info(
         "Worker {} listens on {} with {} slots of {}",

@@ -9,10 +9,20 @@ import dev.millrace.protocol.message.AttemptPhase;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.WorkerMessage;
+import dev.millrace.worker.disk.LocalFiles;
 import dev.millrace.worker.process.ProcFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -134,6 +144,60 @@ final class ExecutorIsolationTest {
     worker.removeJob(job);
     assertThat(getExecutorPid(worker.runMap(worker.defineJob(worker.createJavaJob(1)), 0, "a")))
         .isNotEqualTo(pid);
+  }
+
+  @Test
+  void threadsOfThreeHundredLeakingJobsDoNotAccumulate() throws Exception {
+    Map<Long, Integer> leakCountsByPid = new HashMap<>();
+    List<DefineJob> activeJobs = new ArrayList<>();
+    for (int index = 0; index < 300; index++) {
+      activeJobs.add(worker.defineJob(worker.createJavaJob(1)));
+      long pid = getExecutorPid(worker.runMap(activeJobs.getLast(), 0, "leak thread"));
+      leakCountsByPid.merge(pid, 1, Integer::sum);
+      if (activeJobs.size() == 60) {
+        activeJobs.forEach(worker::removeJob);
+        activeJobs.clear();
+      }
+    }
+
+    assertThat(Collections.max(leakCountsByPid.values())).isLessThanOrEqualTo(48);
+    Fixtures.waitUntil(
+        () -> leakCountsByPid.keySet().stream().allMatch(pid -> ProcessHandle.of(pid).isEmpty()));
+  }
+
+  @Test
+  void replacesAnExecutorAndDeletesItsTemporaryFilesAfterFiveHundredJobs() throws Exception {
+    List<Long> pids = new ArrayList<>();
+    for (int index = 0; index < 501; index++) {
+      DefineJob nextJob = worker.defineJob(worker.createJavaJob(1));
+      pids.add(getExecutorPid(worker.runMap(nextJob, 0, "create temporary file")));
+      worker.removeJob(nextJob);
+    }
+
+    assertThat(Collections.frequency(pids, pids.getFirst())).isEqualTo(500);
+    assertThat(listTemporaryFiles()).hasSize(1);
+    worker.restartWorker();
+    assertThat(listTemporaryFiles()).isEmpty();
+  }
+
+  @Test
+  void failureToUnpackANativeLibraryIsAWorkerFault() throws Exception {
+    worker.runMap(job, 0, "a");
+    LocalFiles.deleteRecursively(worker.directory.resolve("data/executor-tmp"));
+    DefineJob.Builder builder = worker.createJavaJob(2).setReducerCount(0);
+    builder.getProgramBuilder().putSettings("output.compression", "ZSTD");
+    DefineJob compressingJob = worker.defineJob(builder);
+
+    assertFailure(worker.runMap(compressingJob, 0, "a"), FailureCause.WORKER_FAULT, "zstd");
+    assertThat(worker.runMap(compressingJob, 1, "a").hasResult()).isTrue();
+  }
+
+  private List<Path> listTemporaryFiles() throws IOException {
+    try (Stream<Path> paths = Files.walk(worker.directory.resolve("data/executor-tmp"))) {
+      return paths.filter(Files::isRegularFile).toList();
+    } catch (NoSuchFileException e) {
+      return List.of();
+    }
   }
 
   @Test

@@ -61,6 +61,7 @@ final class TestWorker implements AutoCloseable {
             case "spin" -> { while (true) java.util.concurrent.locks.LockSupport.parkNanos(1000); }
             case "leak thread" -> new Thread(() -> new java.util.concurrent.Semaphore(0).acquireUninterruptibly()).start();
             case "set property" -> { if (System.setProperty("job", "set") != null) throw new Exception("already set"); }
+            case "create temporary file" -> java.io.File.createTempFile("leaked", "").deleteOnExit();
             case "pause" -> Thread.sleep(200);
             case "retain" -> Objects.requireNonNull(Table.ROWS);
             case "retain more" -> Objects.requireNonNull(SecondTable.ROWS);
@@ -220,8 +221,7 @@ final class TestWorker implements AutoCloseable {
             "--slots=1",
             "--task-memory=64m",
             "--scratch-limit=4m");
-    WorkerServer started =
-        WorkerServer.start(WorkerOptions.fromConfig(WorkerMain.parseArguments(arguments)));
+    WorkerServer started = WorkerMain.startServer(arguments);
     server = started;
     exitFailure =
         CompletableFuture.supplyAsync(

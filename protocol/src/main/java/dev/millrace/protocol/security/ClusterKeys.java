@@ -3,6 +3,7 @@ package dev.millrace.protocol.security;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterKeys {
   /** Needed by coordinators and workers. */
   public static final String SECRET_FILE_NAME = "cluster.secret";
+
+  private static final int MAX_SECRET_FILE_BYTES = 1024;
 
   private final Path directory;
   private final byte[] secret;
@@ -43,9 +46,17 @@ public final class ClusterKeys {
     if (Files.getPosixFilePermissions(file).contains(PosixFilePermission.OTHERS_READ)) {
       throw new IOException("every user can read " + file + "; set its mode to 0600");
     }
-    String text = new String(Files.readAllBytes(file), US_ASCII).strip();
+    try (InputStream input = Files.newInputStream(file)) {
+      return readSecret(input, file.toString(), directory);
+    }
+  }
+
+  /** Reads the secret from {@code input}, and the other keys from {@code directory}. */
+  public static ClusterKeys readSecret(InputStream input, String inputName, Path directory)
+      throws IOException {
+    String text = new String(input.readNBytes(MAX_SECRET_FILE_BYTES), US_ASCII).strip();
     if (!text.matches("[0-9a-f]{64}")) {
-      throw new IOException(file + " is not a cluster secret: expected 64 hexadecimal digits");
+      throw new IOException(inputName + " is not a cluster secret: expected 64 hexadecimal digits");
     }
     return new ClusterKeys(directory, HexFormat.of().parseHex(text));
   }

@@ -24,6 +24,7 @@ import org.slf4j.LoggerFactory;
  * cluster-id             the format version, and the cluster that the directory belongs to
  * artifacts/             see ArtifactCache
  * jobs/UUID/             see JobPaths
+ * executor-tmp/N/        java.io.tmpdir of one executor
  * </pre>
  */
 public final class DataDirectory implements AutoCloseable {
@@ -61,6 +62,7 @@ public final class DataDirectory implements AutoCloseable {
       }
       DataDirectory directory = new DataDirectory(root, channel);
       directory.readClusterId();
+      LocalFiles.deleteRecursively(directory.getTemporaryDirectory());
       return directory;
     } catch (IOException e) {
       channel.close();
@@ -97,6 +99,10 @@ public final class DataDirectory implements AutoCloseable {
 
   public JobPaths getJobPaths(JobKey job) {
     return JobPaths.of(root, job);
+  }
+
+  public Path getTemporaryDirectory() {
+    return root.resolve("executor-tmp");
   }
 
   public ArtifactCache createArtifactCache() {

@@ -6,11 +6,13 @@ import java.lang.management.MemoryPoolMXBean;
 import java.util.Arrays;
 import java.util.Optional;
 
-/** Finds what user code has left in this JVM. Each result is a reason to replace the executor. */
+/** Finds what jobs have left in this JVM. Each result is a reason to replace the executor. */
 final class LeakDetector {
   private static final int MAX_THREAD_COUNT = 48;
+  private static final int MAX_JOB_COUNT = 500;
 
   private final ThreadGroup taskThreads;
+  private int endedJobCount;
 
   /** Creates a detector. Threads that user code starts inherit the group {@code taskThreads}. */
   LeakDetector(ThreadGroup taskThreads) {
@@ -44,6 +46,16 @@ final class LeakDetector {
         .filter(usage -> usage.getUsed() > usage.getMax() / 4)
         .findAny()
         .map(usage -> "jobs left " + ByteSizes.formatBytes(usage.getUsed()) + " of classes in it");
+  }
+
+  /**
+   * Counts an ended job. The JVM keeps a few kilobytes for each job class that it has unloaded, and
+   * only its exit frees them ({@code journal/leaks.md}).
+   */
+  Optional<String> countEndedJob() {
+    return ++endedJobCount >= MAX_JOB_COUNT
+        ? Optional.of("it has run " + endedJobCount + " jobs")
+        : Optional.empty();
   }
 
   /** Judges the live heap, measured after the engine's buffers were released. */

@@ -42,6 +42,11 @@ final class TaskMessages {
     if (failure instanceof TaskFailure expected) {
       return createFailure(FailureCause.valueOf(expected.getKind().name()), expected.getMessage());
     }
+    // zstd-jni reports this when it cannot write its native library, as on a full disk.
+    if (failure instanceof ExceptionInInitializerError
+        && String.valueOf(failure.getMessage()).startsWith("Cannot unpack")) {
+      return createFailure(FailureCause.WORKER_FAULT, failure.toString());
+    }
     StringWriter trace = new StringWriter();
     failure.printStackTrace(new PrintWriter(trace));
     // Both causes spend the retry limit, so an error that recurs ends the job.

@@ -93,7 +93,10 @@ final class TaskThread {
           programs.closeProgram(job);
           children.killAll();
           connections.closeIdleConnections(ShuffleLimits.CLIENT_IDLE_TIMEOUT);
-          leakDetector.findLeakedThread().ifPresent(this::waitForReplacement);
+          leakDetector
+              .findLeakedThread()
+              .or(leakDetector::countEndedJob)
+              .ifPresent(this::waitForReplacement);
           heapTrimmer.collectIfGrown();
         });
   }

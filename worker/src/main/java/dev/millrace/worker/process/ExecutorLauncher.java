@@ -1,6 +1,7 @@
 package dev.millrace.worker.process;
 
 import dev.millrace.protocol.message.ExecutorSettings;
+import dev.millrace.protocol.security.PrivateFiles;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -34,13 +36,17 @@ public final class ExecutorLauncher {
           + "=$!; exec \"$@\" 3<&-";
 
   private final ExecutorSettings settings;
+  private final Path temporaryRoot;
+  private final AtomicLong executorCount = new AtomicLong();
   private final List<String> command = new ArrayList<>();
 
   /** The ahead-of-time cache, which may not have been built yet. */
   private volatile @Nullable Path cacheFile;
 
   /** Creates a launcher. {@code extraOptions} are JVM options that override the defaults. */
-  public ExecutorLauncher(ExecutorSettings settings, List<String> extraOptions) {
+  public ExecutorLauncher(
+      ExecutorSettings settings, Path temporaryRoot, List<String> extraOptions) {
+    this.temporaryRoot = temporaryRoot;
     this.settings = settings;
     if (Files.isExecutable(Path.of("/usr/bin/setsid"))) {
       command.add("/usr/bin/setsid");
@@ -60,8 +66,18 @@ public final class ExecutorLauncher {
     return settings;
   }
 
-  Process startProcess(Path socketFile) throws IOException {
+  /**
+   * Returns an unused path, which the caller deletes after the executor's exit. Executors are
+   * killed, so {@code File.deleteOnExit} never runs in them.
+   */
+  Path allocateTemporaryDirectory() {
+    return temporaryRoot.resolve(Long.toString(executorCount.getAndIncrement()));
+  }
+
+  Process startProcess(Path socketFile, Path temporaryDirectory) throws IOException {
+    PrivateFiles.createDirectories(temporaryDirectory);
     List<String> arguments = new ArrayList<>(command);
+    arguments.add("-Djava.io.tmpdir=" + temporaryDirectory);
     Path cache = cacheFile;
     if (cache != null && Files.exists(cache)) {
       arguments.add("-XX:AOTCache=" + cache);

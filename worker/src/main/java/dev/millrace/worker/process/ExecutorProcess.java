@@ -9,12 +9,14 @@ import dev.millrace.protocol.message.ExecutorSettings;
 import dev.millrace.protocol.transport.Closeables;
 import dev.millrace.protocol.transport.Frames;
 import dev.millrace.protocol.transport.MessageSender;
+import dev.millrace.worker.disk.LocalFiles;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.SocketChannel;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -73,8 +75,9 @@ public final class ExecutorProcess {
   private int superviseProcess(ExecutorLauncher launcher, Listener listener) {
     Process started = null;
     Thread outputReader = null;
+    Path temporaryDirectory = launcher.allocateTemporaryDirectory();
     try (ExecutorSocket socket = new ExecutorSocket()) {
-      Process child = launcher.startProcess(socket.getFile());
+      Process child = launcher.startProcess(socket.getFile(), temporaryDirectory);
       started = child;
       setProcess(child);
       outputReader =
@@ -95,6 +98,7 @@ public final class ExecutorProcess {
     try {
       int exitCode =
           started == null || outputReader == null ? -1 : waitForExit(started, outputReader);
+      LocalFiles.deleteRecursively(temporaryDirectory);
       if (sender == null) {
         launcher.recordFailedStart(exitCode);
         Thread.sleep(FAILED_START_DELAY);
