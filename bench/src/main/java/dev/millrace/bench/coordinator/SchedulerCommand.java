@@ -4,7 +4,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -15,6 +19,7 @@ import picocli.CommandLine.Option;
 public final class SchedulerCommand implements Callable<Integer> {
   private static final int SMALL_JOB_MAP_COUNT = 300;
   private static final int SMALL_JOB_REDUCER_COUNT = 10;
+  private static final long LATE_DELAY_NANOS = 20_000_000;
 
   @Option(names = "--dir", description = "Holds the log and the output.")
   private Path directory = Path.of(System.getProperty("java.io.tmpdir"));
@@ -89,5 +94,19 @@ public final class SchedulerCommand implements Callable<Integer> {
         Long.parseLong(peakMemory.replaceAll("\\D", "")) >> 10,
         recorder.totalBytes.sum() >> 20,
         recorder.locationBytes.sum() >> 20);
+    printLateAssignments(recorder, arrivals.getMin());
+  }
+
+  private static void printLateAssignments(FleetRecorder recorder, long startNanos) {
+    Map<Long, Long> countsBySecond =
+        recorder.assignments.stream()
+            .filter(assignment -> assignment.delayNanos() > LATE_DELAY_NANOS)
+            .collect(
+                Collectors.groupingBy(
+                    assignment ->
+                        TimeUnit.NANOSECONDS.toSeconds(assignment.arrivalNanos() - startNanos),
+                    TreeMap::new,
+                    Collectors.counting()));
+    System.out.println("  assignments over 20 ms, by second: " + countsBySecond);
   }
 }

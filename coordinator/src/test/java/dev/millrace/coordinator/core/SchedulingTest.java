@@ -155,4 +155,16 @@ class SchedulingTest {
   private int countRunningMaps(ModelJob job) {
     return cluster.getStatus(job).summary().maps().running();
   }
+
+  @Test
+  void aJobWithSeveralFullLocationDeltasCommitsAndKeepsItsTimeline() {
+    ModelJob job = new ModelJob("job", 17_000, 2);
+    job.mapCpuMillis = 1;
+    job.mapDiskMillis = 0;
+    job.request.setBackupsEnabled(false);
+
+    cluster.runJob(job);
+
+    assertThat(cluster.getTimeline(job)).hasSize(17_002);
+  }
 }

@@ -130,7 +130,7 @@ public final class JobQueries {
             : JobEnded.newBuilder()
                 .setSubmission(driver.ledger.getSubmission())
                 .setTotals(driver.buildTotals())
-                .addAllInputFiles(JobReports.listInputFiles(driver.ledger))
+                .addAllInputFiles(driver.ledger.getInputFiles())
                 .addAllPartitions(JobReports.listPartitions(driver.ledger))
                 .build();
     return JobReports.buildReport(getStatus(jobId), files);

@@ -6,6 +6,7 @@ import dev.millrace.coordinator.core.CoreConfig;
 import dev.millrace.coordinator.core.event.Command;
 import dev.millrace.coordinator.core.event.StorageOperation;
 import dev.millrace.coordinator.core.event.StorageResult;
+import dev.millrace.coordinator.core.scheduler.FinalTimeline;
 import dev.millrace.coordinator.core.scheduler.JobActivity;
 import dev.millrace.coordinator.core.scheduler.Scheduler;
 import dev.millrace.coordinator.core.state.ClusterState;
@@ -46,7 +47,7 @@ public final class JobRegistry {
   private final Scheduler scheduler;
   private final Map<String, JobDriver> drivers = new LinkedHashMap<>();
   private final Map<String, JobActivity> finalActivities = new HashMap<>();
-  private final SequencedMap<String, List<AttemptView>> finalTimelines = new LinkedHashMap<>();
+  private final SequencedMap<String, FinalTimeline> finalTimelines = new LinkedHashMap<>();
   private final Map<String, Set<Runnable>> endCallbacks = new HashMap<>();
   private long retainedAttemptCount;
   private long submittedCount;
@@ -122,9 +123,11 @@ public final class JobRegistry {
 
   List<AttemptView> getTimeline(String jobId) {
     JobLedger ledger = state.findActiveJob(jobId);
-    return ledger != null
-        ? scheduler.buildTimeline(ledger.getKey())
-        : finalTimelines.getOrDefault(jobId, List.of());
+    if (ledger != null) {
+      return scheduler.buildTimeline(ledger.getKey());
+    }
+    FinalTimeline timeline = finalTimelines.get(jobId);
+    return timeline == null ? List.of() : timeline.listAttempts();
   }
 
   /** Runs {@code callback} once: when the job's end is durable, or after the timeout. */
@@ -189,7 +192,7 @@ public final class JobRegistry {
                     .setFailure(failure == null ? "" : failure)
                     .setEndEpochMillis(clock.getEpochMillis())
                     .setTotals(driver.buildTotals())
-                    .addAllInputFiles(JobReports.listInputFiles(ledger))
+                    .addAllInputFiles(ledger.getInputFiles())
                     .addAllPartitions(JobReports.listPartitions(ledger))));
     outbox.runWhenDurable(() -> reportEnd(ledger.getId(), failure));
     deleteStaging(submission, driver.storage);
@@ -232,18 +235,18 @@ public final class JobRegistry {
         });
   }
 
-  private void retainTimeline(String jobId, List<AttemptView> timeline) {
+  private void retainTimeline(String jobId, FinalTimeline timeline) {
     while (!finalTimelines.isEmpty()
-        && retainedAttemptCount + timeline.size() > MAX_HISTORY_ATTEMPTS) {
+        && retainedAttemptCount + timeline.getAttemptCount() > MAX_HISTORY_ATTEMPTS) {
       removeTimeline(finalTimelines.firstEntry().getKey());
     }
     finalTimelines.put(jobId, timeline);
-    retainedAttemptCount += timeline.size();
+    retainedAttemptCount += timeline.getAttemptCount();
   }
 
   private void removeTimeline(String jobId) {
-    List<AttemptView> timeline = finalTimelines.remove(jobId);
-    retainedAttemptCount -= timeline == null ? 0 : timeline.size();
+    FinalTimeline timeline = finalTimelines.remove(jobId);
+    retainedAttemptCount -= timeline == null ? 0 : timeline.getAttemptCount();
   }
 
   private void evictHistory() {

@@ -4,40 +4,19 @@ import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.view.JobReport;
 import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.coordinator.core.view.PartitionView;
-import dev.millrace.protocol.log.InputFileSummary;
 import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.log.PartitionSummary;
-import dev.millrace.protocol.log.PlannedSplit;
 import dev.millrace.protocol.log.WinnerChosen;
 import dev.millrace.protocol.message.ReduceResult;
 import dev.millrace.protocol.message.StagedFile;
 import dev.millrace.storage.StagingLayout;
 import java.util.HexFormat;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /** Builds the per-file parts of a job's report. */
 final class JobReports {
 
   private JobReports() {}
-
-  static List<InputFileSummary> listInputFiles(JobLedger ledger) {
-    Map<String, Long> lengths = new LinkedHashMap<>();
-    for (PlannedSplit split : ledger.getPlan().getSplitsList()) {
-      split
-          .getRangesList()
-          .forEach(range -> lengths.putIfAbsent(range.getUri(), range.getFileLength()));
-    }
-    return lengths.entrySet().stream()
-        .map(
-            file ->
-                InputFileSummary.newBuilder()
-                    .setUri(file.getKey())
-                    .setLength(file.getValue())
-                    .build())
-        .toList();
-  }
 
   static List<PartitionSummary> listPartitions(JobLedger ledger) {
     return ledger

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * subscribers, and every other subscriber gets a hint to copy them from its parent.
  */
 final class LocationList {
-  private static final int MAX_DELTA_ENTRIES = 50_000;
+  private static final int MAX_DELTA_ENTRIES = 8_192;
   private static final int MAX_MESSAGES_PER_MILLI = 5;
   private static final int FAN_OUT = 16;
 
@@ -29,7 +29,11 @@ final class LocationList {
   private static final int SHORT_DELTA_ENTRIES = 64;
   private static final int SHORT_DELTA_TOTAL_ENTRIES = 250_000;
 
-  private record Entry(AttemptId attempt, int sourceIndex) {}
+  private record Entry(int mapIndex, int epoch, int attemptNumber, int sourceIndex) {
+    Entry(AttemptId attempt, int sourceIndex) {
+      this(attempt.getTaskIndex(), attempt.getEpoch(), attempt.getNumber(), sourceIndex);
+    }
+  }
 
   /** Subscribers at the same position are sent the same message instance. */
   private record Position(int sourceCount, int entryCount) {}
@@ -42,6 +46,13 @@ final class LocationList {
   private final List<ShuffleSource> sources = new ArrayList<>();
   private final List<Entry> entries = new ArrayList<>();
   private final Map<Position, LocationDelta> cachedDeltas = new HashMap<>();
+
+  /**
+   * The list's prefix in full deltas, built as it grows, so that no subscriber pays for all of it.
+   */
+  private final Map<Position, LocationDelta> prefixDeltas = new HashMap<>();
+
+  private Position prefixEnd = new Position(0, 0);
   private boolean fetchEagerly;
   private boolean changed;
   private long lastBroadcastMillis;
@@ -116,6 +127,12 @@ final class LocationList {
   private void markChanged() {
     changed = true;
     cachedDeltas.clear();
+    if (entries.size() - prefixEnd.entryCount() == MAX_DELTA_ENTRIES) {
+      LocationDelta delta = buildDelta(prefixEnd);
+      var _ = delta.getSerializedSize(); // Memoized now, instead of when all are sent at once.
+      prefixDeltas.put(prefixEnd, delta);
+      prefixEnd = new Position(sources.size(), entries.size());
+    }
   }
 
   private void sendChanges(Outbox outbox, Participant subscriber) {
@@ -155,15 +172,16 @@ final class LocationList {
   private void sendDeltas(Outbox outbox, Participant subscriber) {
     while (subscriber.sentEntryCount < entries.size()
         || subscriber.sentFetchEagerly != fetchEagerly) {
-      LocationDelta delta =
-          cachedDeltas.computeIfAbsent(
-              new Position(subscriber.sentSourceCount, subscriber.sentEntryCount),
-              this::buildDelta);
+      Position position = new Position(subscriber.sentSourceCount, subscriber.sentEntryCount);
+      LocationDelta delta = prefixDeltas.get(position);
+      if (delta == null) {
+        delta = cachedDeltas.computeIfAbsent(position, this::buildDelta);
+      }
       outbox.sendMessage(
           subscriber.worker.connectionId, CoordinatorMessage.newBuilder().setLocationDelta(delta));
-      subscriber.sentSourceCount = sources.size();
+      subscriber.sentSourceCount += delta.getSourcesCount();
       subscriber.sentEntryCount += delta.getMapIndexesCount();
-      subscriber.sentFetchEagerly = fetchEagerly;
+      subscriber.sentFetchEagerly = delta.getFetchEagerly();
     }
   }
 
@@ -179,10 +197,10 @@ final class LocationList {
         entries.subList(
             from.entryCount(), Math.min(entries.size(), from.entryCount() + MAX_DELTA_ENTRIES))) {
       delta
-          .addMapIndexes(entry.attempt().getTaskIndex())
+          .addMapIndexes(entry.mapIndex())
           .addSourceIndexes(entry.sourceIndex())
-          .addAttemptEpochs(entry.attempt().getEpoch())
-          .addAttemptNumbers(entry.attempt().getNumber());
+          .addAttemptEpochs(entry.epoch())
+          .addAttemptNumbers(entry.attemptNumber());
     }
     return delta.build();
   }

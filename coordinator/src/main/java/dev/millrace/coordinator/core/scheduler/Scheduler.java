@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /** The entry point of this package: it routes worker messages and ticks to the policies. */
 public final class Scheduler {
   /** What remains of a job's scheduling state after its end. */
-  public record RemovedJob(JobActivity activity, List<AttemptView> timeline) {}
+  public record RemovedJob(JobActivity activity, FinalTimeline timeline) {}
 
   /** The interval of the work that visits every active job. */
   private static final long SWEEP_INTERVAL_MILLIS = 60;
@@ -119,7 +119,7 @@ public final class Scheduler {
     passDue = true;
     return new RemovedJob(
         JobExplainer.describeJob(job, workers, clock.getActiveMillis()),
-        job.timeline.listAttempts());
+        job.timeline.toFinalTimeline(clock));
   }
 
   /** Revokes the winners whose files storage has lost. */

@@ -1,6 +1,7 @@
 package dev.millrace.coordinator.core.scheduler;
 
 import dev.millrace.coordinator.core.state.JobLedger;
+import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.coordinator.core.view.AttemptState;
 import dev.millrace.coordinator.core.view.AttemptView;
@@ -22,7 +23,7 @@ final class Timeline {
   private static final int RECENT_FAILURE_COUNT = 5;
 
   private final List<AttemptView> inheritedWinners;
-  private final SequencedMap<AttemptId, Attempt> attempts = new LinkedHashMap<>();
+  private final SequencedMap<AttemptId, Attempt> attempts;
   private final Deque<AttemptView> recentFailures = new ArrayDeque<>();
   private final int capacity;
 
@@ -32,9 +33,9 @@ final class Timeline {
             .flatMap(kind -> ledger.getWinners(kind).streamWinners())
             .map(Timeline::toView)
             .toList();
-    capacity =
-        ATTEMPTS_PER_TASK * (ledger.getPlan().getSplitsCount() + ledger.getPlan().getReducerCount())
-            + EXTRA_ATTEMPTS;
+    int taskCount = ledger.getPlan().getSplitsCount() + ledger.getPlan().getReducerCount();
+    attempts = LinkedHashMap.newLinkedHashMap(taskCount); // Rehashing would stall the event loop.
+    capacity = ATTEMPTS_PER_TASK * taskCount + EXTRA_ATTEMPTS;
   }
 
   /** Returns the winners that previous leaders logged. */
@@ -63,6 +64,11 @@ final class Timeline {
 
   List<AttemptView> listRecentFailures() {
     return List.copyOf(recentFailures);
+  }
+
+  /** This timeline must not change afterwards. */
+  FinalTimeline toFinalTimeline(LogicalClock clock) {
+    return new FinalTimeline(inheritedWinners, attempts.values(), clock);
   }
 
   List<AttemptView> listAttempts() {

@@ -2,6 +2,7 @@ package dev.millrace.coordinator.core.state;
 
 import dev.millrace.protocol.log.AttemptSpent;
 import dev.millrace.protocol.log.CommitDecided;
+import dev.millrace.protocol.log.InputFileSummary;
 import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.protocol.log.JobSubmitted;
 import dev.millrace.protocol.log.JobTotals;
@@ -14,6 +15,9 @@ import dev.millrace.protocol.message.InputRange;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.protocol.message.TaskKind;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
@@ -29,6 +33,7 @@ public final class JobLedger {
   private final WinnerTotals totals = new WinnerTotals();
   private final NavigableSet<Integer> nondeterministicMaps = new TreeSet<>();
   private final long plannedInputBytes;
+  private final List<InputFileSummary> inputFiles;
   private int largestReduceIndex;
   private long largestReduceBytes;
   private int priority;
@@ -41,6 +46,7 @@ public final class JobLedger {
     reduces = new WinnerTable(submission.getPlan().getReducerCount());
     plannedInputBytes =
         submission.getPlan().getSplitsList().stream().mapToLong(JobLedger::sumRangeBytes).sum();
+    inputFiles = listInputFiles(submission.getPlan());
     priority = submission.getRequest().getPriority();
     commitRound = submission.getCommitRound();
   }
@@ -71,6 +77,10 @@ public final class JobLedger {
 
   public long getPlannedInputBytes() {
     return plannedInputBytes;
+  }
+
+  public List<InputFileSummary> getInputFiles() {
+    return inputFiles;
   }
 
   public long getSplitBytes(int mapIndex) {
@@ -228,5 +238,22 @@ public final class JobLedger {
       bytes += range.getLength();
     }
     return bytes;
+  }
+
+  private static List<InputFileSummary> listInputFiles(JobPlan plan) {
+    Map<String, Long> lengths = new LinkedHashMap<>();
+    for (PlannedSplit split : plan.getSplitsList()) {
+      split
+          .getRangesList()
+          .forEach(range -> lengths.putIfAbsent(range.getUri(), range.getFileLength()));
+    }
+    return lengths.entrySet().stream()
+        .map(
+            file ->
+                InputFileSummary.newBuilder()
+                    .setUri(file.getKey())
+                    .setLength(file.getValue())
+                    .build())
+        .toList();
   }
 }
