@@ -17,7 +17,7 @@ public final class JitOptions {
         "-XX:CompileCommand=inline,dev.millrace.api.Text::substring",
         // These run once for each block or on slow paths. Inlining would only compile them again
         // for each caller and each job.
-        "-XX:CompileCommand=dontinline,dev.millrace.engine.line.ByteMatcher::*",
+        "-XX:CompileCommand=dontinline,dev.millrace.engine.line.ByteMatcher::*Words",
         "-XX:CompileCommand=dontinline,dev.millrace.engine.line.LineScanner::*",
         "-XX:CompileCommand=dontinline,dev.millrace.engine.line.SeparatorIndex::*",
         "-XX:CompileCommand=dontinline,dev.millrace.engine.line.LineBlock::scan*");

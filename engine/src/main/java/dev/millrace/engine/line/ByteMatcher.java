@@ -42,23 +42,30 @@ final class ByteMatcher {
     copyWords(wordMasks, 0, masks, groupCount);
   }
 
-  boolean isAscii(int groupCount) {
-    return collectHighBits(words, groupCount * Long.BYTES) == 0;
+  /** Like {@link #matchBytes}, for line feeds; returns whether the whole block is ASCII. */
+  boolean matchLineFeeds(long[] masks, int groupCount) {
+    long highBits = matchLineFeedWords(words, groupCount * Long.BYTES, wordMasks);
+    copyWords(wordMasks, 0, masks, groupCount);
+    return highBits == 0;
   }
 
   /** The mask is applied inside the loop because C2 does not vectorize a bare reduction. */
-  private static long collectHighBits(long[] words, int wordCount) {
-    long union = 0;
+  private static long matchLineFeedWords(long[] words, int wordCount, byte[] wordMasks) {
+    long highBits = 0;
     for (int index = 0; index < wordCount; index++) {
-      union |= words[index] & Bytes.HIGH_BITS;
+      highBits |= words[index] & Bytes.HIGH_BITS;
+      wordMasks[index] = matchWord(words[index], Bytes.LOW_BITS * '\n');
     }
-    return union;
+    return highBits;
+  }
+
+  private static byte matchWord(long word, long pattern) {
+    return (byte) ((Bytes.matchAllZeros(word ^ pattern) * GATHER_HIGH_BITS) >>> 56);
   }
 
   private static void matchWords(long[] words, int wordCount, long pattern, byte[] wordMasks) {
     for (int index = 0; index < wordCount; index++) {
-      long matches = Bytes.matchAllZeros(words[index] ^ pattern);
-      wordMasks[index] = (byte) ((matches * GATHER_HIGH_BITS) >>> 56);
+      wordMasks[index] = matchWord(words[index], pattern);
     }
   }
 

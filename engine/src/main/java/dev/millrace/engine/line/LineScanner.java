@@ -29,6 +29,9 @@ public final class LineScanner {
   private byte[] bytes = {};
   private int position;
 
+  /** Whether the range that the matcher last loaded is ASCII. */
+  private boolean isAscii;
+
   /**
    * Creates a scanner.
    *
@@ -92,7 +95,7 @@ public final class LineScanner {
     }
     position = start + length;
     int groupCount = Math.ceilDiv(length, Long.SIZE);
-    boolean isValid = matcher.isAscii(groupCount) || Utf8.isValid(bytes, start, position);
+    boolean isValid = isAscii || Utf8.isValid(bytes, start, position);
     int dialect =
         isValid && Dialect.isIndexable(file.requestedDialect)
             ? file.requestedDialect
@@ -127,7 +130,8 @@ public final class LineScanner {
       carriageReturns = new long[groupCount];
     }
     matcher.loadBlock(bytes, start, groupCount);
-    matchRange(length, '\n', lineFeeds);
+    isAscii = matcher.matchLineFeeds(lineFeeds, groupCount);
+    clearMasksAfter(length, lineFeeds);
     for (int group = groupCount - 1; group >= 0; group--) {
       if (lineFeeds[group] != 0) {
         return (group + 1) * Long.SIZE - Long.numberOfLeadingZeros(lineFeeds[group]);
@@ -152,8 +156,11 @@ public final class LineScanner {
   }
 
   private void matchRange(int length, char target, long[] masks) {
-    int groupCount = Math.ceilDiv(length, Long.SIZE);
-    matcher.matchBytes(target, masks, groupCount);
-    masks[groupCount - 1] &= -1L >>> (groupCount * Long.SIZE - length);
+    matcher.matchBytes(target, masks, Math.ceilDiv(length, Long.SIZE));
+    clearMasksAfter(length, masks);
+  }
+
+  private static void clearMasksAfter(int length, long[] masks) {
+    masks[(length - 1) / Long.SIZE] &= -1L >>> -length;
   }
 }

@@ -41,6 +41,10 @@ final class KeyEntries {
     return addresses[entryIndex];
   }
 
+  static int getPayloadOffset(int address, int keyLength) {
+    return PageArena.getOffset(address) + KEY_OFFSET + keyLength;
+  }
+
   static int getSortKeyLength(byte[] page, int entryOffset) {
     return ByteArrays.getInt(page, entryOffset);
   }
@@ -72,14 +76,23 @@ final class KeyEntries {
     if (length > ByteArrays.MAX_MASKED_BYTES) {
       return Arrays.equals(page, start, start + length, key, offset, offset + length);
     }
-    return (xorWords(page, start, key, offset, length, 0)
-            | xorWords(page, start, key, offset, length, 1)
-            | xorWords(page, start, key, offset, length, 2)
-            | xorWords(page, start, key, offset, length, 3))
+    if (length <= 2 * Long.BYTES) {
+      return (xorMaskedWords(page, start, key, offset, length, 0)
+              | xorMaskedWords(page, start, key, offset, length, 1))
+          == 0;
+    }
+    int lastPair = length - 2 * Long.BYTES;
+    return (xorPairs(page, start, key, offset)
+            | xorPairs(page, start + lastPair, key, offset + lastPair))
         == 0;
   }
 
-  private static long xorWords(
+  private static long xorPairs(byte[] page, int start, byte[] key, int offset) {
+    return (ByteArrays.getLong(page, start) ^ ByteArrays.getLong(key, offset))
+        | (ByteArrays.getLong(page, start + 8) ^ ByteArrays.getLong(key, offset + 8));
+  }
+
+  private static long xorMaskedWords(
       byte[] page, int start, byte[] key, int offset, int length, int wordIndex) {
     return ByteArrays.getMaskedWord(page, start, length, wordIndex)
         ^ ByteArrays.getMaskedWord(key, offset, length, wordIndex);

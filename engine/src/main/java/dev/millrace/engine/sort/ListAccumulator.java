@@ -42,7 +42,25 @@ final class ListAccumulator implements ValueAccumulator {
   }
 
   @Override
-  public boolean reserveValue(RecordBatch batch, int recordIndex) {
+  public void startEntry(int entryIndex, byte[] page, int offset) {
+    ByteArrays.setInt(page, offset, entryIndex);
+  }
+
+  @Override
+  public int addValues(
+      PageArena keys, int[] addresses, RecordBatch batch, int start, int firstIndex, int count) {
+    for (int index = firstIndex; index < count; index++) {
+      if (!tryStoreValue(batch, start + index)) {
+        return index;
+      }
+      int address = addresses[index];
+      int offset = KeyEntries.getPayloadOffset(address, batch.getKeyLength(start + index));
+      entryIndexes[valueCount++] = ByteArrays.getInt(keys.getPage(address), offset);
+    }
+    return count;
+  }
+
+  private boolean tryStoreValue(RecordBatch batch, int recordIndex) {
     if (valueCount == handles.length && !tryGrowArrays()) {
       return false;
     }
@@ -61,19 +79,6 @@ final class ListAccumulator implements ValueAccumulator {
     ByteArrays.copyPadded(
         batch.getBytes(), offset, arena.getPage(address), PageArena.getOffset(address), length);
     handles[valueCount] = Long.MIN_VALUE | ((long) length << Integer.SIZE) | address;
-    return true;
-  }
-
-  @Override
-  public void startEntry(
-      int entryIndex, byte[] page, int offset, RecordBatch batch, int recordIndex) {
-    ByteArrays.setInt(page, offset, entryIndex);
-    entryIndexes[valueCount++] = entryIndex;
-  }
-
-  @Override
-  public boolean tryAddValue(byte[] page, int offset, RecordBatch batch, int recordIndex) {
-    entryIndexes[valueCount++] = ByteArrays.getInt(page, offset);
     return true;
   }
 
@@ -147,10 +152,13 @@ final class ListAccumulator implements ValueAccumulator {
     @Override
     public boolean nextKey() {
       position = end;
-      if (!nextGroup()) {
-        return false;
+      // A key has no values if memory was exhausted after its entry had been added.
+      while (position == end) {
+        if (!nextGroup()) {
+          return false;
+        }
+        end = sortedEnds[groupEnd - 1];
       }
-      end = sortedEnds[groupEnd - 1];
       return true;
     }
 

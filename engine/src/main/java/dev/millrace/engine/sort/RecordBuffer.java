@@ -4,10 +4,14 @@ import dev.millrace.engine.memory.TaskMemory;
 import dev.millrace.engine.program.RecordBatch;
 import dev.millrace.engine.program.SortedRecords;
 
-/** Groups records in memory until it is full. A slot has one instance, which keeps its arrays. */
+/**
+ * Groups records in memory until it is full. A slot has one instance, which keeps its arrays.
+ *
+ * <p>Each step is a loop of its own over a chunk of records, in which no branch depends on whether
+ * a key is new. The processor can then overlap the work and the cache misses of several records.
+ */
 final class RecordBuffer implements SortBuffer {
-  /** The number of records that are hashed and prefetched together. */
-  static final int CHUNK_RECORD_COUNT = 256;
+  private static final int CHUNK_RECORD_COUNT = 256;
 
   /**
    * An entry takes about 40 bytes in arrays, and a value 20: together about a quarter of the
@@ -17,29 +21,32 @@ final class RecordBuffer implements SortBuffer {
 
   private static final int BUDGET_BYTES_PER_VALUE = 128;
 
-  // If a sample of look-ups has too few hits, the table is bypassed for a while. With uniform keys
-  // that happens from about as many distinct ones as the buffer has entries.
-  private static final int ENTRIES_PER_SAMPLED_RECORD = 32;
-  private static final int MAX_SAMPLE_SIZE = 32 << 10;
-  private static final int MAX_RECORDS_PER_HIT = 64;
-  private static final int BYPASSED_SAMPLE_COUNT = 15;
+  /** Within a page's padding, and far enough to reach the second cache line of most entries. */
+  private static final int PREFETCH_DISTANCE_BYTES = 48;
 
-  private final int sampleSize;
+  private final int maxChunkBytes;
+
+  // By a record's index within the chunk.
   private final int[] hashes = new int[CHUNK_RECORD_COUNT];
+  private final int[] addresses = new int[CHUNK_RECORD_COUNT];
+
+  /** The chunk's indexes that {@link #selectRecords} selected. */
+  private final int[] selection = new int[CHUNK_RECORD_COUNT];
+
   private final KeyEntries entries;
   private final KeyTable table;
   private final KeySorter sorter;
   private final ListAccumulator lists;
   private ValueAccumulator accumulator;
-  private int sampledRecordCount;
-  private int sampledHitCount;
-  private int remainingBypassCount;
+
+  @SuppressWarnings("unused") // Written so that the JIT compiler keeps the prefetching loads.
+  private int prefetchedSum;
 
   RecordBuffer(TaskMemory memory) {
     int maxEntryCount = (int) (memory.getBudgetBytes() / BUDGET_BYTES_PER_ENTRY);
-    sampleSize = Math.min(MAX_SAMPLE_SIZE, maxEntryCount / ENTRIES_PER_SAMPLED_RECORD);
+    maxChunkBytes = memory.getPageBytes();
     entries = new KeyEntries(memory, maxEntryCount);
-    table = new KeyTable(entries, maxEntryCount);
+    table = new KeyTable(maxEntryCount);
     sorter = new KeySorter(entries);
     lists = new ListAccumulator(memory, (int) (memory.getBudgetBytes() / BUDGET_BYTES_PER_VALUE));
     accumulator = lists;
@@ -48,20 +55,14 @@ final class RecordBuffer implements SortBuffer {
   /** Prepares the empty buffer for a sum job's records, or for any other's if the width is 0. */
   void setSumWidth(int sumWidth) {
     accumulator = sumWidth == 0 ? lists : new SumAccumulator(sumWidth);
-    sampledRecordCount = 0;
-    sampledHitCount = 0;
-    remainingBypassCount = 0;
   }
 
   @Override
   public int addRecords(RecordBatch batch, int startIndex) {
     int index = startIndex;
     while (index < batch.getRecordCount()) {
-      int end = Math.min(batch.getRecordCount(), index + CHUNK_RECORD_COUNT);
-      index =
-          remainingBypassCount > 0
-              ? appendRecords(batch, index, end)
-              : groupRecords(batch, index, end);
+      int end = findChunkEnd(batch, index);
+      index = addValues(batch, index, resolveKeys(batch, index, end));
       if (index < end) {
         break;
       }
@@ -81,85 +82,123 @@ final class RecordBuffer implements SortBuffer {
     table.clear();
   }
 
-  /** Gives each record an entry of its own. */
-  private int appendRecords(RecordBatch batch, int start, int end) {
-    for (int index = start; index < end; index++) {
-      if (!accumulator.reserveValue(batch, index)
-          || addEntry(batch, index) == PageArena.NO_ADDRESS) {
-        return index;
-      }
+  /** Limits a chunk's bytes, so that its keys cannot take the memory that its values need. */
+  private int findChunkEnd(RecordBatch batch, int start) {
+    int count = Math.min(batch.getRecordCount() - start, CHUNK_RECORD_COUNT);
+    while (batch.getKeyOffset(start + count - 1) - batch.getKeyOffset(start) > maxChunkBytes) {
+      count /= 2;
     }
-    remainingBypassCount -= end - start;
-    return end;
+    return start + count;
   }
 
-  /** Adds each record to the entry that the table has for its key, if there is one. */
-  private int groupRecords(RecordBatch batch, int start, int end) {
-    hashKeys(batch, start, end);
-    table.prefetchKeys(hashes, end - start);
+  /** Fills {@link #addresses}; returns the first record that got no entry, or {@code end}. */
+  private int resolveKeys(RecordBatch batch, int start, int end) {
+    int count = end - start;
+    hashKeys(batch, start, count);
+    table.findEntries(hashes, addresses, count);
+    int candidateCount = selectRecords(count, true);
+    prefetchCandidates(candidateCount);
+    verifyCandidates(batch, start, candidateCount);
+    int missCount = selectRecords(count, false);
+    int resolvedCount = resolveMisses(batch, start, missCount);
+    return resolvedCount == missCount ? end : start + selection[resolvedCount];
+  }
+
+  private void hashKeys(RecordBatch batch, int start, int count) {
     byte[] bytes = batch.getBytes();
-    int previousEntryCount = entries.getCount();
-    for (int index = start; index < end; index++) {
-      if (!accumulator.reserveValue(batch, index)) {
-        return index;
-      }
-      int keyLength = batch.getKeyLength(index);
-      int hash = hashes[index - start];
-      int address = table.findEntry(hash, bytes, batch.getKeyOffset(index), keyLength);
-      if (address == PageArena.NO_ADDRESS
-          || !accumulator.tryAddValue(
-              entries.arena.getPage(address), getPayloadOffset(address, keyLength), batch, index)) {
-        address = addEntry(batch, index);
-        if (address == PageArena.NO_ADDRESS) {
-          return index;
-        }
-        table.putEntry(hash, address);
-      }
-    }
-    updateSample(end - start, entries.getCount() - previousEntryCount);
-    return end;
-  }
-
-  private void hashKeys(RecordBatch batch, int start, int end) {
-    byte[] bytes = batch.getBytes();
-    for (int index = start; index < end; index++) {
-      hashes[index - start] =
-          KeyTable.hashKey(bytes, batch.getKeyOffset(index), batch.getKeyLength(index));
+    for (int index = 0; index < count; index++) {
+      hashes[index] =
+          KeyTable.hashKey(
+              bytes, batch.getKeyOffset(start + index), batch.getKeyLength(start + index));
     }
   }
 
-  private void updateSample(int recordCount, int missCount) {
-    sampledRecordCount += recordCount;
-    sampledHitCount += recordCount - missCount;
-    if (sampledRecordCount >= sampleSize) {
-      if (sampledHitCount * MAX_RECORDS_PER_HIT < sampledRecordCount) {
-        remainingBypassCount = BYPASSED_SAMPLE_COUNT * sampleSize;
-        // Bypassed records get newer entries than those in the table.
-        table.clear();
+  /** Selects the records with or without an address, and returns their number. */
+  private int selectRecords(int count, boolean hasAddress) {
+    int inversion = hasAddress ? -1 : 0;
+    int selectedCount = 0;
+    for (int index = 0; index < count; index++) {
+      selection[selectedCount] = index;
+      selectedCount += (addresses[index] ^ inversion) >>> 31;
+    }
+    return selectedCount;
+  }
+
+  private void prefetchCandidates(int selectedCount) {
+    int sum = 0;
+    for (int position = 0; position < selectedCount; position++) {
+      int address = addresses[selection[position]];
+      byte[] page = entries.arena.getPage(address);
+      int offset = PageArena.getOffset(address);
+      sum += page[offset] + page[offset + PREFETCH_DISTANCE_BYTES];
+    }
+    prefetchedSum = sum;
+  }
+
+  /** Removes the addresses of entries that have only the hash of the record's key. */
+  private void verifyCandidates(RecordBatch batch, int start, int selectedCount) {
+    for (int position = 0; position < selectedCount; position++) {
+      int index = selection[position];
+      if (!hasKey(addresses[index], batch, start + index)) {
+        addresses[index] = PageArena.NO_ADDRESS;
       }
-      sampledRecordCount = 0;
-      sampledHitCount = 0;
     }
   }
 
-  private int addEntry(RecordBatch batch, int index) {
+  /** Returns how many of the selected records got an entry before memory was exhausted. */
+  private int resolveMisses(RecordBatch batch, int start, int selectedCount) {
+    for (int position = 0; position < selectedCount; position++) {
+      int index = selection[position];
+      // An earlier record of the chunk may have added the key.
+      int address = table.findEntry(hashes[index]);
+      if (address != PageArena.NO_ADDRESS && hasKey(address, batch, start + index)) {
+        addresses[index] = address;
+      } else if (!tryAddEntry(batch, start, index)) {
+        return position;
+      }
+    }
+    return selectedCount;
+  }
+
+  /** Returns the first record whose value did not fit, or {@code end}. */
+  private int addValues(RecordBatch batch, int start, int end) {
+    int index = accumulator.addValues(entries.arena, addresses, batch, start, 0, end - start);
+    // A sum that would overflow continues in another entry.
+    while (start + index < end
+        && accumulator instanceof SumAccumulator
+        && tryAddEntry(batch, start, index)) {
+      index = accumulator.addValues(entries.arena, addresses, batch, start, index, end - start);
+    }
+    return start + index;
+  }
+
+  private boolean hasKey(int address, RecordBatch batch, int recordIndex) {
+    return entries.hasKey(
+        address,
+        batch.getBytes(),
+        batch.getKeyOffset(recordIndex),
+        batch.getKeyLength(recordIndex));
+  }
+
+  private boolean tryAddEntry(RecordBatch batch, int start, int index) {
     int entryIndex = entries.getCount();
-    int keyLength = batch.getKeyLength(index);
+    int keyLength = batch.getKeyLength(start + index);
     int address =
         entries.addEntry(
-            batch.getPartition(index),
+            batch.getPartition(start + index),
             batch.getBytes(),
-            batch.getKeyOffset(index),
+            batch.getKeyOffset(start + index),
             keyLength,
             accumulator.getPayloadBytes());
-    if (address != PageArena.NO_ADDRESS) {
-      byte[] page = entries.arena.getPage(address);
-      accumulator.startEntry(entryIndex, page, getPayloadOffset(address, keyLength), batch, index);
+    if (address == PageArena.NO_ADDRESS) {
+      return false;
     }
-    return address;
-  }
-
-  private static int getPayloadOffset(int address, int keyLength) {
-    return PageArena.getOffset(address) + KeyEntries.KEY_OFFSET + keyLength;
+    accumulator.startEntry(
+        entryIndex,
+        entries.arena.getPage(address),
+        KeyEntries.getPayloadOffset(address, keyLength));
+    table.putEntry(hashes[index], address);
+    addresses[index] = address;
+    return true;
   }
 }

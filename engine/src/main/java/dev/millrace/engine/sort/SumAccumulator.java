@@ -11,9 +11,11 @@ import dev.millrace.engine.program.RecordBatch;
  */
 final class SumAccumulator implements ValueAccumulator {
   private final int sumWidth;
+  private final byte[] zeros;
 
   SumAccumulator(int sumWidth) {
     this.sumWidth = sumWidth;
+    this.zeros = createValueBuffer(sumWidth);
   }
 
   static byte[] createValueBuffer(int sumWidth) {
@@ -26,31 +28,37 @@ final class SumAccumulator implements ValueAccumulator {
   }
 
   @Override
-  public boolean reserveValue(RecordBatch batch, int recordIndex) {
-    return true;
+  public void startEntry(int entryIndex, byte[] page, int offset) {
+    // A page is padded, and the bytes after its latest entry are unused.
+    ByteArrays.copyPadded(zeros, 0, page, offset, getPayloadBytes());
   }
 
   @Override
-  public void startEntry(
-      int entryIndex, byte[] page, int offset, RecordBatch batch, int recordIndex) {
+  public int addValues(
+      PageArena keys, int[] addresses, RecordBatch batch, int start, int firstIndex, int count) {
     long[] addends = batch.getSums();
-    for (int component = 0; component < sumWidth; component++) {
-      ByteArrays.setLong(
-          page, offset + component * Long.BYTES, addends[recordIndex * sumWidth + component]);
+    for (int index = firstIndex; index < count; index++) {
+      int address = addresses[index];
+      int offset = KeyEntries.getPayloadOffset(address, batch.getKeyLength(start + index));
+      if (!tryAddValue(keys.getPage(address), offset, addends, (start + index) * sumWidth)) {
+        return index;
+      }
     }
+    return count;
   }
 
-  @Override
-  public boolean tryAddValue(byte[] page, int offset, RecordBatch batch, int recordIndex) {
-    long[] addends = batch.getSums();
-    int firstAddend = recordIndex * sumWidth;
-    long overflow = 0;
-    for (int component = 0; component < sumWidth; component++) {
-      long previous = ByteArrays.getLong(page, offset + component * Long.BYTES);
-      long addend = addends[firstAddend + component];
-      long sum = previous + addend;
-      overflow |= (previous ^ sum) & (addend ^ sum);
-      ByteArrays.setLong(page, offset + component * Long.BYTES, sum);
+  private boolean tryAddValue(byte[] page, int offset, long[] addends, int firstAddend) {
+    // Entering a loop costs more than adding a few components.
+    long overflow = addComponent(page, offset, addends[firstAddend]);
+    if (sumWidth > 1) {
+      overflow |= addComponent(page, offset + Long.BYTES, addends[firstAddend + 1]);
+    }
+    if (sumWidth > 2) {
+      overflow |= addComponent(page, offset + 2 * Long.BYTES, addends[firstAddend + 2]);
+    }
+    for (int component = 3; component < sumWidth; component++) {
+      overflow |=
+          addComponent(page, offset + component * Long.BYTES, addends[firstAddend + component]);
     }
     if (overflow >= 0) {
       return true;
@@ -61,6 +69,14 @@ final class SumAccumulator implements ValueAccumulator {
           page, offset + component * Long.BYTES, sum - addends[firstAddend + component]);
     }
     return false;
+  }
+
+  /** Returns a negative number if the sum has wrapped around. */
+  private static long addComponent(byte[] page, int offset, long addend) {
+    long previous = ByteArrays.getLong(page, offset);
+    long sum = previous + addend;
+    ByteArrays.setLong(page, offset, sum);
+    return (previous ^ sum) & (addend ^ sum);
   }
 
   @Override

@@ -6,14 +6,17 @@ import dev.millrace.engine.program.RecordBatch;
 sealed interface ValueAccumulator permits SumAccumulator, ListAccumulator {
   int getPayloadBytes();
 
-  /** Makes room for a record's value, or returns false if memory is exhausted. */
-  boolean reserveValue(RecordBatch batch, int recordIndex);
+  /** Initializes the payload, at {@code offset}, of a new entry without values. */
+  void startEntry(int entryIndex, byte[] page, int offset);
 
-  /** Makes the reserved value the first of the new entry whose payload is at {@code offset}. */
-  void startEntry(int entryIndex, byte[] page, int offset, RecordBatch batch, int recordIndex);
-
-  /** Adds the reserved value to an entry, or returns false if it needs a new entry. */
-  boolean tryAddValue(byte[] page, int offset, RecordBatch batch, int recordIndex);
+  /**
+   * For each index from {@code firstIndex} up to {@code count}, adds the value of record {@code
+   * start + index} to the entry at {@code addresses[index]} of {@code keys}.
+   *
+   * @return the first index whose value did not fit, or {@code count}
+   */
+  int addValues(
+      PageArena keys, int[] addresses, RecordBatch batch, int start, int firstIndex, int count);
 
   /** Returns the records of {@code entries} in the order that {@link KeySorter} computed. */
   BufferedRecords openRecords(KeyEntries entries, int[] order);
