@@ -54,6 +54,12 @@ public final class RoutingStorage implements Storage {
   }
 
   @Override
+  public StorageOutput createFile(StoragePath file, List<String> replicaHosts)
+      throws StorageException {
+    return selectStorage(file).createFile(file, replicaHosts);
+  }
+
+  @Override
   public void createDirectory(StoragePath directory) throws StorageException {
     selectStorage(directory).createDirectory(directory);
   }

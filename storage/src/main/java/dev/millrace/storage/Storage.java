@@ -53,6 +53,12 @@ public interface Storage extends AutoCloseable {
    */
   StorageOutput createFile(StoragePath file) throws StorageException;
 
+  /** Creates {@code file}, preferably on {@code replicaHosts} if storage places replicas. */
+  default StorageOutput createFile(StoragePath file, List<String> replicaHosts)
+      throws StorageException {
+    return createFile(file);
+  }
+
   /**
    * Creates {@code directory} unless it exists. It is durable after {@link #syncDirectory} on its
    * parent.

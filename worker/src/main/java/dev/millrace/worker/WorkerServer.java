@@ -63,6 +63,7 @@ public final class WorkerServer implements AutoCloseable {
             .setWorkerId(options.workerId())
             .setIncarnation(new SecureRandom().nextLong())
             .setHost(options.advertisedHost())
+            .setHostProcessorCount(options.hostProcessorCount())
             .setShufflePort(
                 options.advertisedPort() != 0 ? options.advertisedPort() : shuffleServer.getPort())
             .setSlotCount(options.slotCount())

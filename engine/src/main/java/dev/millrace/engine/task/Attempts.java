@@ -44,7 +44,10 @@ final class Attempts {
 
   static OutputWriter createOutput(TaskDefinition definition, Storage storage) {
     return new OutputWriter(
-        storage, getRowFile(definition), OutputCompression.fromSettings(definition.settings()));
+        storage,
+        getRowFile(definition),
+        OutputCompression.fromSettings(definition.settings()),
+        definition.replicaHosts());
   }
 
   static StagedFile describeFile(StoragePath path, OutputSummary summary) {

@@ -109,7 +109,13 @@ final class TaskFixture {
   private TaskDefinition defineTask(JobProgram program, int taskIndex) {
     StoragePath stagedFile = StoragePath.of(directory.resolve("attempt-" + attemptCount++));
     return new TaskDefinition(
-        program, new JobSettings(Map.of()), encoding, taskIndex, partitionCount, stagedFile);
+        program,
+        new JobSettings(Map.of()),
+        encoding,
+        taskIndex,
+        partitionCount,
+        stagedFile,
+        List.of());
   }
 
   private TaskResources getResources() {

@@ -15,6 +15,7 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -47,6 +48,7 @@ import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
 /** Storage on one HDFS name service. */
 public final class HdfsStorage implements Storage {
   private static final int BUFFER_BYTES = 64 << 10;
+  private static final int DEFAULT_DATANODE_PORT = 9866;
 
   private final DistributedFileSystem fileSystem;
   private final Configuration site;
@@ -140,6 +142,18 @@ public final class HdfsStorage implements Storage {
 
   @Override
   public StorageOutput createFile(StoragePath file) throws StorageException {
+    return createFile(file, List.of());
+  }
+
+  /** The NameNode still applies its rack, space and staleness rules to {@code replicaHosts}. */
+  @Override
+  public StorageOutput createFile(StoragePath file, List<String> replicaHosts)
+      throws StorageException {
+    // If no DataNode has this port, the NameNode matches the host alone.
+    InetSocketAddress[] favoredNodes =
+        replicaHosts.stream()
+            .map(host -> InetSocketAddress.createUnresolved(host, DEFAULT_DATANODE_PORT))
+            .toArray(InetSocketAddress[]::new);
     return callHadoop(
         file,
         () -> {
@@ -149,14 +163,19 @@ public final class HdfsStorage implements Storage {
           EnumSet<CreateFlag> flags =
               EnumSet.of(CreateFlag.CREATE, CreateFlag.SYNC_BLOCK, CreateFlag.SHOULD_REPLICATE);
           OutputStream stream =
-              fileSystem.createNonRecursive(
-                  toHadoopPath(file),
-                  FsPermission.getFileDefault(),
-                  flags,
-                  BUFFER_BYTES,
-                  replication,
-                  site.getLongBytes("dfs.blocksize", defaults.getBlockSize()),
-                  null);
+              fileSystem
+                  .getClient()
+                  .create(
+                      validatePath(file),
+                      FsPermission.getFileDefault(),
+                      flags,
+                      /* createParent= */ false,
+                      replication,
+                      site.getLongBytes("dfs.blocksize", defaults.getBlockSize()),
+                      /* progress= */ null,
+                      BUFFER_BYTES,
+                      /* checksumOpt= */ null,
+                      favoredNodes);
           return new HdfsOutput(fileSystem.getClient(), file, stream, replication);
         });
   }

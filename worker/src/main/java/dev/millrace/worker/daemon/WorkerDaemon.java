@@ -18,6 +18,7 @@ import dev.millrace.protocol.security.ClusterKeys;
 import dev.millrace.worker.disk.DataDirectory;
 import dev.millrace.worker.process.ExecutorLauncher;
 import dev.millrace.worker.process.HeapTrimmer;
+import dev.millrace.worker.process.ProcFiles;
 import dev.millrace.worker.shuffle.server.ShuffleServer;
 import java.io.IOException;
 import java.util.List;
@@ -57,6 +58,7 @@ public final class WorkerDaemon implements AutoCloseable {
   private volatile long freeDiskBytes;
   private volatile @Nullable IOException fatalFailure;
   private volatile boolean closed;
+  private boolean cold = true;
 
   /** Creates a daemon. {@code identity} holds the fields of a registration that never change. */
   public WorkerDaemon(
@@ -132,11 +134,15 @@ public final class WorkerDaemon implements AutoCloseable {
         heartbeat.addAttempts(attempt.progress);
       }
     }
+    if (heartbeat.getAttemptsCount() > 0) {
+      heartbeat.setHostCpuTimes(ProcFiles.readCpuTimes());
+    }
     link.sendHeartbeat(heartbeat.build());
     jobs.startDeferredDiskWork();
   }
 
   private void startAttempt(StartAttempt start) {
+    cold = false;
     LocalJob job = jobs.findJob(start.getAttempt().getJob());
     if (job != null) {
       attempts.startAttempt(job, start);
@@ -190,7 +196,8 @@ public final class WorkerDaemon implements AutoCloseable {
   private final class LinkHandler implements CoordinatorLink.Handler {
     @Override
     public Register createRegistration() {
-      Register.Builder registration = identity.toBuilder().setClusterId(disk.getClusterId());
+      Register.Builder registration =
+          identity.toBuilder().setClusterId(disk.getClusterId()).setCold(cold);
       attempts.listAttempts().forEach(attempt -> registration.addRunning(attempt.getId()));
       jobs.addInventory(registration);
       return registration.build();

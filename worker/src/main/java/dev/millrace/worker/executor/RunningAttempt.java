@@ -71,7 +71,8 @@ final class RunningAttempt implements PartitionFetcher.Listener {
             job.keys.getEncoding(),
             taskIndex,
             definition.getReducerCount(),
-            stagedFile);
+            stagedFile,
+            command.getStart().getReplicaHostsList());
     if (getId().getKind() == TaskKind.MAP) {
       InputSplit split = TaskMessages.toSplit(command.getStart().getSplitList());
       return runCancellably(

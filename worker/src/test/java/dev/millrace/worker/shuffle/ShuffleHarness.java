@@ -200,7 +200,8 @@ final class ShuffleHarness implements AutoCloseable, PartitionFetcher.Listener {
         keys.getEncoding(),
         taskIndex,
         job.getReducerCount(),
-        StoragePath.of(createPath()));
+        StoragePath.of(createPath()),
+        List.of());
   }
 
   private TaskResources createResources(TaskMemory memory) {

@@ -52,6 +52,12 @@ final class Job {
   boolean expressTimerStarted;
   boolean expressExpired;
 
+  /** Some map has run on a host that stores its split. */
+  boolean hasLocalInput;
+
+  /** When its first attempt succeeded. */
+  long firstResultMillis = Long.MAX_VALUE;
+
   /** When a map output last became available. */
   long lastOutputMillis;
 

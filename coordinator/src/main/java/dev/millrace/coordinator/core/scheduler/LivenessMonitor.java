@@ -66,8 +66,8 @@ final class LivenessMonitor {
       worker.silent = false;
       silent.remove(worker);
       workers.reindexHealth(worker);
-      // A worker that is known to be slow says nothing about the load of the others.
-      if (worker.problem == null
+      // A host that is known to be slow says nothing about the load of the others.
+      if (workers.getFailureDomain(worker).stream().allMatch(peer -> peer.problem == null)
           && recoveredWorkers.addReport(worker, nowMillis)
               >= Math.max(
                   MIN_MASS_SILENCE_COUNT, OVERLOAD_RECOVERED_FRACTION * workers.getWorkerCount())) {

@@ -2,6 +2,7 @@ package dev.millrace.coordinator.core.scheduler;
 
 import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.protocol.message.ShuffleSource;
+import dev.millrace.protocol.message.TaskKind;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -33,6 +34,9 @@ final class Placement {
   /** A suspect worker gets a task only while a backup of it would not delay the job. */
   private static final int PROBE_BACKLOG_WAVES = 2;
 
+  /** The time that a new executor may need to load and compile the code of a stage. */
+  private static final long COLD_START_MILLIS = 5_000;
+
   final Stage stage;
   private final Job job;
   private final WorkerPool workers;
@@ -41,6 +45,7 @@ final class Placement {
   private final boolean allowSuspects;
   private final boolean allowProbe;
   private final boolean allowAvoided;
+  private final boolean allowCold;
 
   Placement(Stage stage, WorkerPool workers, long nowMillis) {
     this.stage = stage;
@@ -56,6 +61,11 @@ final class Placement {
             || blockedMillis > Math.max(MIN_HEALTHY_WORKER_WAIT_MILLIS, preferenceMillis);
     allowAvoided = blockedMillis > Math.max(MIN_PREFERRED_WORKER_WAIT_MILLIS, preferenceMillis);
     allowProbe = stage.pending.size() > PROBE_BACKLOG_WAVES * workers.getSlotCount();
+    allowCold =
+        blockedMillis > MIN_HEALTHY_WORKER_WAIT_MILLIS
+            || stage.durations.getTypicalMillis()
+                    * Math.ceilDiv(stage.pending.size(), Math.max(1, workers.getSlotCount()))
+                > COLD_START_MILLIS;
     allowRemote = isRemoteReadFaster();
   }
 
@@ -74,6 +84,9 @@ final class Placement {
     if (match == null && (allowSuspects || allowProbe)) {
       match = BoundedScan.findRotating(workers.idleSuspects, this::matchWorker);
     }
+    if (match == null && job.unsharedWorkerCount > 0) {
+      match = BoundedScan.findRotating(workers.idleSpares, this::matchWorker);
+    }
     return match;
   }
 
@@ -90,6 +103,22 @@ final class Placement {
       task = findAllowedTask(stage.pending.all, worker);
     }
     return task == null ? null : new Match(task, worker);
+  }
+
+  /**
+   * Returns whether a worker started after the job's first result, and has finished no task of this
+   * stage.
+   */
+  boolean isColdStart(Worker worker) {
+    if (worker.coldStartMillis <= job.firstResultMillis) {
+      return false;
+    }
+    Participant participant = job.participants.get(worker);
+    return participant == null
+        || (stage.kind == TaskKind.MAP
+                ? participant.finishedMapCount
+                : participant.finishedReduceCount)
+            == 0;
   }
 
   /** Compares the cost of a remote read with the past and the expected wait for a local slot. */
@@ -137,6 +166,9 @@ final class Placement {
     if (!worker.isUsable()
         || (participant != null
             && (participant.pathsNotShared || participant.backoffUntilMillis > nowMillis))) {
+      return false;
+    }
+    if (!allowCold && isColdStart(worker)) {
       return false;
     }
     boolean probed =

@@ -149,7 +149,8 @@ public final class Scheduler {
       // Other messages were in flight when this leader closed the connection.
       Worker admitted =
           message.hasRegister()
-              ? membership.registerWorker(connectionId, message.getRegister())
+              ? membership.registerWorker(
+                  connectionId, message.getRegister(), clock.getActiveMillis())
               : null;
       if (admitted != null) {
         grace.onRegistration(admitted);
@@ -257,6 +258,9 @@ public final class Scheduler {
 
   private void onHeartbeat(Worker worker, Heartbeat heartbeat) {
     worker.freeDiskBytes = heartbeat.getFreeDiskBytes();
+    if (heartbeat.hasHostCpuTimes()) {
+      workers.recordCpuTimes(worker, heartbeat.getHostCpuTimes());
+    }
     outbox.sendMessage(
         worker.connectionId,
         CoordinatorMessage.newBuilder()

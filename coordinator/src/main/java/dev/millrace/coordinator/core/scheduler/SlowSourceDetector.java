@@ -4,6 +4,10 @@ import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.protocol.message.AttemptProgress;
 import dev.millrace.protocol.message.SourceWait;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.SequencedCollection;
 
 /** Finds workers that hold up reducers by serving slowly, and reruns their maps elsewhere. */
 final class SlowSourceDetector {
@@ -56,16 +60,16 @@ final class SlowSourceDetector {
     }
     double totalRate = (double) report.getProcessedBytes() / (double) Math.max(1, fetchMillis);
     for (SourceWait wait : report.getSourceWaitsList()) {
-      Worker source = workers.findById(wait.getWorkerId());
-      Participant holder = source == null ? null : job.participants.get(source);
-      if (holder == null || holder.outputs.isEmpty() || wait.getElapsedMillis() < minWaitMillis) {
+      List<Participant> holders =
+          wait.getElapsedMillis() < minWaitMillis ? List.of() : findHolders(job, wait);
+      if (holders.isEmpty()) {
         continue;
       }
-      boolean isLast = !hasBacklog || backlog < 2 * holder.outputs.size();
+      boolean isLast = !hasBacklog || backlog < 2 * countOutputs(holders);
       boolean isOutlier =
           OUTLIER_RATE_FACTOR * (double) wait.getReceivedBytes() / wait.getElapsedMillis()
               < totalRate;
-      if ((isLast || isOutlier) && blameSource(reducer, holder, wait)) {
+      if ((isLast || isOutlier) && blameSource(reducer, holders, wait)) {
         blocked |= isLast;
       }
     }
@@ -95,43 +99,86 @@ final class SlowSourceDetector {
     }
   }
 
+  /** Returns the holders of output that a request waits for. */
+  private List<Participant> findHolders(Job job, SourceWait wait) {
+    Worker source = workers.findById(wait.getWorkerId());
+    if (source == null) {
+      return List.of();
+    }
+    List<Participant> holders =
+        listHolders(
+            job, wait.getUsesGateway() ? workers.getFailureDomain(source) : List.of(source));
+    // A gateway may be waiting for one other worker, which the direct requests will then identify.
+    boolean isAmbiguous =
+        wait.getUsesGateway()
+            && (holders.size() == 1 || holders.stream().anyMatch(holder -> holder.worker.silent));
+    return isAmbiguous ? List.of() : holders;
+  }
+
+  private static List<Participant> listHolders(Job job, Collection<Worker> candidates) {
+    return candidates.stream()
+        .map(job.participants::get)
+        .filter(Objects::nonNull)
+        .filter(holder -> !holder.outputs.isEmpty())
+        .toList();
+  }
+
   /** Counts a complaint, and returns whether other evidence supports it. */
-  private boolean blameSource(Attempt reducer, Participant holder, SourceWait wait) {
-    int reporterCount =
-        holder.worker.slowFetchReporters.addReport(reducer.worker, clock.getActiveMillis());
-    if (reporterCount < Math.min(QUORUM, reducer.job.reduces.tasks.size())
-        && !holder.worker.isSuspect()) {
+  private boolean blameSource(Attempt reducer, List<Participant> holders, SourceWait wait) {
+    Job job = reducer.job;
+    long nowMillis = clock.getActiveMillis();
+    // The workers of a host share its link and disks, so the first collects complaints for all.
+    SequencedCollection<Worker> domain = workers.getFailureDomain(holders.getFirst().worker);
+    int reporterCount = domain.getFirst().slowFetchReporters.addReport(reducer.worker, nowMillis);
+    if (reporterCount < Math.min(QUORUM, job.reduces.tasks.size())
+        && !holders.getFirst().worker.isSuspect()) {
       return false;
     }
+    List<Participant> blamed =
+        holders.getFirst().worker.silent ? holders : listHolders(job, domain);
     // A rerun may displace reducers, which lose their fetch and then repeat it.
-    long nowMillis = clock.getActiveMillis();
     double costMillis =
-        RERUN_COST_FRACTION * estimateRerunMillis(holder)
+        RERUN_COST_FRACTION * estimateRerunMillis(blamed)
             + 2.0 * (double) reducer.projectFetchMillis(nowMillis);
     int requiredVotes =
         Math.clamp(
-            reducer.job.locations.getSubscriberCount() / 5,
-            Math.min(QUORUM, reducer.job.locations.getSubscriberCount()),
+            job.locations.getSubscriberCount() / 5,
+            Math.min(QUORUM, job.locations.getSubscriberCount()),
             MAX_REQUIRED_VOTES);
-    if (estimateRemainingMillis(holder, wait) > costMillis
-        && holder.worker.rerunVoters.addReport(reducer.worker, nowMillis) >= requiredVotes
-        && workers.reportSlowness(holder, Worker.Problem.SLOW_SHUFFLE)) {
-      relocateOutputs(holder);
+    if (estimateDelayMillis(holders, wait) > costMillis
+        && domain.getFirst().rerunVoters.addReport(reducer.worker, nowMillis) >= requiredVotes) {
+      for (Participant holder : blamed) {
+        if (workers.reportSlowness(holder, Worker.Problem.SLOW_SHUFFLE)) {
+          relocateOutputs(holder);
+        }
+      }
     }
     return true;
   }
 
-  private static double estimateRemainingMillis(Participant holder, SourceWait wait) {
-    if (wait.getReceivedBytes() == 0) {
-      return wait.getElapsedMillis();
-    }
-    double expectedBytes = (double) holder.storedBytes / holder.job.reduces.tasks.size();
-    return wait.getElapsedMillis() * (expectedBytes / (double) wait.getReceivedBytes() - 1);
+  /** Returns the rest of this request's time, plus the whole of it for each queued wave. */
+  private static double estimateDelayMillis(List<Participant> holders, SourceWait wait) {
+    Stage reduces = holders.getFirst().job.reduces;
+    double expectedBytes =
+        (double) holders.stream().mapToLong(holder -> holder.storedBytes).sum()
+            / reduces.tasks.size();
+    double remainingMillis =
+        wait.getReceivedBytes() == 0
+            ? wait.getElapsedMillis()
+            : wait.getElapsedMillis()
+                * Math.max(0, expectedBytes / (double) wait.getReceivedBytes() - 1);
+    double queuedWaves = (double) reduces.pending.size() / reduces.running.size();
+    return remainingMillis + queuedWaves * (wait.getElapsedMillis() + remainingMillis);
   }
 
-  private double estimateRerunMillis(Participant holder) {
-    return (double) holder.job.maps.durations.getTypicalMillis()
-        * Math.ceilDiv(
-            holder.outputs.size(), Math.max(1, workers.getSlotCount() - holder.worker.slotCount));
+  private double estimateRerunMillis(List<Participant> holders) {
+    int otherSlotCount =
+        workers.getSlotCount() - holders.stream().mapToInt(holder -> holder.worker.slotCount).sum();
+    return (double) holders.getFirst().job.maps.durations.getTypicalMillis()
+        * Math.ceilDiv(countOutputs(holders), Math.max(1, otherSlotCount));
+  }
+
+  private static int countOutputs(List<Participant> holders) {
+    return holders.stream().mapToInt(holder -> holder.outputs.size()).sum();
   }
 }

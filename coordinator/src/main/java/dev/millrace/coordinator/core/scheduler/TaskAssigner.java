@@ -41,6 +41,8 @@ final class TaskAssigner {
   /** Notes that an attempt's executor is now warm for its job. */
   void onSuccess(Attempt attempt) {
     attempt.job.warmWorkers.addFirst(attempt.worker);
+    attempt.job.firstResultMillis =
+        Math.min(attempt.job.firstResultMillis, clock.getActiveMillis());
     if (attempt.task.stage.kind == TaskKind.MAP) {
       attempt.participant.finishedMapCount++;
       queueCandidates.add(attempt.worker);
@@ -125,8 +127,11 @@ final class TaskAssigner {
     if (match.task().hosts.contains(match.worker().host)) {
       job.localityWaitSinceMillis = -1;
     }
-    // A job that has to preempt for its fair share, or to use suspect workers, is still blocked.
-    if (match.worker().isHealthy() && (preemption == null || !preemption.forFairShare())) {
+    // A job that has to preempt for its fair share, or to use suspect or cold workers, is still
+    // blocked.
+    if (match.worker().isHealthy()
+        && !placement.isColdStart(match.worker())
+        && (preemption == null || !preemption.forFairShare())) {
       job.blockedSinceMillis = clock.getActiveMillis();
     }
     return true;

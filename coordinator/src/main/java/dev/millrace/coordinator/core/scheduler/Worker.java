@@ -24,6 +24,13 @@ final class Worker {
     Problem(String description) {
       this.description = description;
     }
+
+    /**
+     * Returns whether the cause is probably the host, so another worker there would be no better.
+     */
+    boolean isSlowness() {
+      return this == SLOW || this == SLOW_SHUFFLE;
+    }
   }
 
   final long connectionId;
@@ -33,6 +40,10 @@ final class Worker {
   final ShuffleSource source;
   final int slotCount;
   final long taskMemoryBytes;
+  final int hostProcessorCount;
+
+  /** When it registered without having run any attempt, or -1. */
+  final long coldStartMillis;
 
   /** Attempts whose end is unreported. The first {@code slotCount} run, and the rest are queued. */
   final List<Attempt> attempts = new ArrayList<>();
@@ -46,6 +57,9 @@ final class Worker {
 
   boolean connected = true;
   boolean draining;
+
+  /** The other workers of its host keep the processors busy; see {@link SlotLimit}. */
+  boolean spare;
 
   /** It has missed several heartbeats, but has not timed out yet. */
   boolean silent;
@@ -61,7 +75,7 @@ final class Worker {
   /** The latest measured ratio of its attempts' duration to their peers'. */
   double slowdown = 1;
 
-  Worker(long connectionId, Register register) {
+  Worker(long connectionId, Register register, long nowMillis) {
     this.connectionId = connectionId;
     id = register.getWorkerId();
     incarnation = register.getIncarnation();
@@ -74,6 +88,8 @@ final class Worker {
             .build();
     slotCount = register.getSlotCount();
     taskMemoryBytes = register.getTaskMemoryBytes();
+    hostProcessorCount = register.getHostProcessorCount();
+    coldStartMillis = register.getCold() ? nowMillis : -1;
   }
 
   /** Returns whether it may be given attempts at all. */
@@ -82,7 +98,7 @@ final class Worker {
   }
 
   boolean isHealthy() {
-    return isUsable() && problem == null;
+    return isUsable() && problem == null && !spare;
   }
 
   boolean isSuspect() {

@@ -65,7 +65,7 @@ final class WorkerMembership {
   }
 
   /** Returns the admitted worker, or null if the registration was refused. */
-  @Nullable Worker registerWorker(long connectionId, Register register) {
+  @Nullable Worker registerWorker(long connectionId, Register register, long nowMillis) {
     Worker previous = workers.findById(register.getWorkerId());
     String refusal = findRefusal(register, previous);
     if (refusal != null) {
@@ -78,7 +78,7 @@ final class WorkerMembership {
     if (previous != null) {
       disconnectWorker(previous, "it opened a new connection");
     }
-    Worker worker = new Worker(connectionId, register);
+    Worker worker = new Worker(connectionId, register, nowMillis);
     worker.draining = state.isDraining(worker.id);
     workers.addWorker(worker);
     liveness.onMessage(worker);

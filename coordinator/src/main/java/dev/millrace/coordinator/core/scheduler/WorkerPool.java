@@ -4,12 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
+import dev.millrace.protocol.message.CpuTimes;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.SequencedCollection;
 import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -19,11 +22,22 @@ final class WorkerPool {
   private static final long PROBLEM_DURATION_MILLIS = 60_000;
   private static final double MAX_AVOIDED_FRACTION = 0.12;
 
+  /**
+   * With fewer hosts, a slow one cannot be told from the others, so each worker is judged alone.
+   */
+  private static final int MIN_COMPARABLE_HOSTS = 3;
+
+  /** HDFS gives up on a silent DataNode after 10.5 minutes by default. */
+  private static final long LOST_HOST_MILLIS = 660_000;
+
   /** Healthy workers with a free slot. */
   final HostIndex<Worker> idle = new HostIndex<>();
 
   /** Usable workers that have a problem and a free slot. */
   final SequencedSet<Worker> idleSuspects = new LinkedHashSet<>();
+
+  /** Usable spare workers with a free slot. */
+  final SequencedSet<Worker> idleSpares = new LinkedHashSet<>();
 
   final HostIndex<Worker> healthyByHost = new HostIndex<>();
 
@@ -31,6 +45,7 @@ final class WorkerPool {
   private final LogicalClock clock;
   private final Map<Long, Worker> byConnection = new HashMap<>();
   private final Map<String, Worker> byId = new LinkedHashMap<>();
+  private final Map<String, Host> hosts = new HashMap<>();
   private final Set<Worker> healthy = new HashSet<>();
   private final Set<Worker> suspects = new HashSet<>();
 
@@ -38,6 +53,8 @@ final class WorkerPool {
   private final SequencedSet<Worker> withProblem = new LinkedHashSet<>();
 
   private int slotCount;
+  private int activeWorkerCount;
+  private long hostLostUntilMillis;
 
   WorkerPool(Outbox outbox, LogicalClock clock) {
     this.outbox = outbox;
@@ -72,14 +89,38 @@ final class WorkerPool {
     return suspects.size();
   }
 
+  /** Returns the number of slots, without those of spare workers. */
   int getSlotCount() {
     return slotCount;
+  }
+
+  /** Returns the workers that share the fate of {@code worker}, itself included. */
+  SequencedCollection<Worker> getFailureDomain(Worker worker) {
+    return hosts.size() < MIN_COMPARABLE_HOSTS ? List.of(worker) : getHost(worker).workers;
+  }
+
+  /** Returns whether some of several hosts are suspect, or were lost recently. */
+  boolean hasUnhealthyHosts() {
+    return hosts.size() >= MIN_COMPARABLE_HOSTS
+        && (!suspects.isEmpty() || clock.getActiveMillis() < hostLostUntilMillis);
+  }
+
+  void recordCpuTimes(Worker reporter, CpuTimes times) {
+    Host host = getHost(reporter);
+    if (host.slotLimit.recordCpuTimes(
+        times, host.slotCount, () -> needsSlots(host), clock.getActiveMillis())) {
+      selectSpares(host);
+    }
   }
 
   void addWorker(Worker worker) {
     byConnection.put(worker.connectionId, worker);
     byId.put(worker.id, worker);
-    slotCount += worker.slotCount;
+    Host host =
+        hosts.computeIfAbsent(worker.host, name -> new Host(name, worker.hostProcessorCount));
+    host.workers.add(worker);
+    host.slotCount += worker.slotCount;
+    countActive(host, worker, 1);
     reindexHealth(worker);
   }
 
@@ -88,8 +129,15 @@ final class WorkerPool {
     byConnection.remove(worker.connectionId);
     byId.remove(worker.id);
     withProblem.remove(worker);
-    slotCount -= worker.slotCount;
+    Host host = getHost(worker);
+    host.workers.remove(worker);
+    host.slotCount -= worker.slotCount;
+    countActive(host, worker, worker.spare ? 0 : -1);
     reindexHealth(worker);
+    if (host.workers.isEmpty()) {
+      hosts.remove(host.name);
+      hostLostUntilMillis = clock.getActiveMillis() + LOST_HOST_MILLIS;
+    }
   }
 
   /**
@@ -98,7 +146,9 @@ final class WorkerPool {
    */
   boolean reportProblem(Worker worker, Worker.Problem problem) {
     if (worker.problem == null) {
-      if (withProblem.size() >= MAX_AVOIDED_FRACTION * getWorkerCount()) {
+      // The limit never splits a host.
+      if (withProblem.size() >= MAX_AVOIDED_FRACTION * activeWorkerCount
+          && getFailureDomain(worker).stream().allMatch(peer -> peer.problem == null)) {
         return false;
       }
       outbox.logWarning("Avoiding worker " + worker.id + ": " + problem.description);
@@ -138,6 +188,11 @@ final class WorkerPool {
 
   /** Must follow each change of a worker's connected, draining, silent or problem field. */
   void reindexHealth(Worker worker) {
+    reindexWorker(worker);
+    selectSpares(getHost(worker));
+  }
+
+  private void reindexWorker(Worker worker) {
     setMembership(healthy, worker, worker.isHealthy());
     setMembership(suspects, worker, worker.isSuspect());
     healthyByHost.setMembership(worker.host, worker, worker.isHealthy());
@@ -147,8 +202,57 @@ final class WorkerPool {
   /** Must follow each change of a worker's attempts. */
   void reindexLoad(Worker worker) {
     idle.setMembership(worker.host, worker, worker.hasFreeSlot() && worker.isHealthy());
-    setMembership(
-        idleSuspects, worker, worker.hasFreeSlot() && worker.isUsable() && !worker.isHealthy());
+    boolean isAvailable = worker.hasFreeSlot() && worker.isUsable();
+    setMembership(idleSuspects, worker, isAvailable && !worker.spare && worker.problem != null);
+    setMembership(idleSpares, worker, isAvailable && worker.spare);
+  }
+
+  private Host getHost(Worker worker) {
+    return requireNonNull(hosts.get(worker.host));
+  }
+
+  /** Keeps the earliest workers active, because their executors are the warmest. */
+  private void selectSpares(Host host) {
+    if (host.activeSlotCount == host.slotCount
+        && host.slotCount <= host.slotLimit.getLimit(host.slotCount)) {
+      return;
+    }
+    int selectedSlotCount = 0;
+    for (Worker worker : host.workers) {
+      boolean spare = selectedSlotCount >= host.slotLimit.getLimit(host.slotCount);
+      if (!worker.draining && (worker.problem == null || worker.problem.isSlowness())) {
+        selectedSlotCount += worker.slotCount;
+      }
+      if (spare != worker.spare) {
+        worker.spare = spare;
+        countActive(host, worker, spare ? -1 : 1);
+        reindexWorker(worker);
+      }
+    }
+  }
+
+  private void countActive(Host host, Worker worker, int change) {
+    activeWorkerCount += change;
+    slotCount += change * worker.slotCount;
+    host.activeSlotCount += change * worker.slotCount;
+  }
+
+  private boolean needsSlots(Host host) {
+    int freeOrWaitingCount = 0;
+    for (Worker worker : healthyByHost.getElements(host.name)) {
+      // More reducers would not speed up fetches that wait for maps or for the network.
+      freeOrWaitingCount +=
+          worker.slotCount
+              - (int)
+                  worker.attempts.stream()
+                      .filter(
+                          attempt ->
+                              !attempt.task.stage.pending.isEmpty()
+                                  && !attempt.job.fetchingReducers.contains(attempt))
+                      .count();
+    }
+    return healthyByHost.getHosts().contains(host.name)
+        && freeOrWaitingCount <= host.activeSlotCount / 10;
   }
 
   private static void setMembership(Set<Worker> set, Worker worker, boolean member) {

@@ -94,14 +94,13 @@ public final class PartitionFetcher implements AutoCloseable {
       for (Map.Entry<SourceState, Fetch> entry : fetches.entrySet()) {
         Fetch fetch = entry.getValue();
         fetchedCount += fetch.getAcceptedCount();
-        if (progress.getSourceWaitsCount() < MAX_REPORTED_WAITS
-            && !fetch.usesGateway()
-            && fetch.isWaitingForSource()) {
+        if (progress.getSourceWaitsCount() < MAX_REPORTED_WAITS && fetch.isWaitingForSource()) {
           progress.addSourceWaits(
               SourceWait.newBuilder()
                   .setWorkerId(entry.getKey().source.getWorkerId())
                   .setElapsedMillis((int) fetch.getElapsedMillis())
-                  .setReceivedBytes(fetch.getReceivedBytes()));
+                  .setReceivedBytes(fetch.getReceivedBytes())
+                  .setUsesGateway(fetch.usesGateway()));
         }
       }
       progress.setFetchedMapCount(fetchedCount);
