@@ -58,7 +58,7 @@ public final class WorkerDaemon implements AutoCloseable {
   private volatile long freeDiskBytes;
   private volatile @Nullable IOException fatalFailure;
   private volatile boolean closed;
-  private boolean cold = true;
+  private long startedAttemptCount;
 
   /** Creates a daemon. {@code identity} holds the fields of a registration that never change. */
   public WorkerDaemon(
@@ -142,7 +142,7 @@ public final class WorkerDaemon implements AutoCloseable {
   }
 
   private void startAttempt(StartAttempt start) {
-    cold = false;
+    startedAttemptCount++;
     LocalJob job = jobs.findJob(start.getAttempt().getJob());
     if (job != null) {
       attempts.startAttempt(job, start);
@@ -197,7 +197,9 @@ public final class WorkerDaemon implements AutoCloseable {
     @Override
     public Register createRegistration() {
       Register.Builder registration =
-          identity.toBuilder().setClusterId(disk.getClusterId()).setCold(cold);
+          identity.toBuilder()
+              .setClusterId(disk.getClusterId())
+              .setStartedAttemptCount(startedAttemptCount);
       attempts.listAttempts().forEach(attempt -> registration.addRunning(attempt.getId()));
       jobs.addInventory(registration);
       return registration.build();

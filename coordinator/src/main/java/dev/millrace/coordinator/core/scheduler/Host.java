@@ -1,14 +1,14 @@
 package dev.millrace.coordinator.core.scheduler;
 
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The workers of one machine. They share its processors, disks and link. */
 final class Host {
   final String name;
 
-  /** In registration order. */
-  final SequencedSet<Worker> workers = new LinkedHashSet<>();
+  /** The warmest at registration first, and otherwise in registration order. */
+  final List<Worker> workers = new ArrayList<>();
 
   final SlotLimit slotLimit;
 
@@ -20,5 +20,19 @@ final class Host {
   Host(String name, int processorCount) {
     this.name = name;
     slotLimit = new SlotLimit(processorCount);
+  }
+
+  void addWorker(Worker worker) {
+    int index = workers.size();
+    while (index > 0 && workers.get(index - 1).earlierAttemptCount < worker.earlierAttemptCount) {
+      index--;
+    }
+    workers.add(index, worker);
+    slotCount += worker.slotCount;
+  }
+
+  void removeWorker(Worker worker) {
+    workers.remove(worker);
+    slotCount -= worker.slotCount;
   }
 }

@@ -15,6 +15,7 @@ final class LivenessMonitor {
   private static final int MAX_HEARTBEATS_PER_MILLI = 5;
   private static final int MAX_SCALED_INTERVAL_MILLIS = 800;
   private static final int SILENT_HEARTBEAT_COUNT = 6;
+  private static final int SPARE_INTERVAL_FACTOR = 4;
   private static final double GAP_SMOOTHING = 0.01;
 
   /** Lengthens the timeout while many workers are silent, which points at overload or our link. */
@@ -53,9 +54,14 @@ final class LivenessMonitor {
         Math.min(workers.getWorkerCount() / MAX_HEARTBEATS_PER_MILLI, MAX_SCALED_INTERVAL_MILLIS));
   }
 
+  /** A spare worker has no progress to report, and its heartbeats take CPU from its host. */
+  int getHeartbeatIntervalMillis(Worker worker) {
+    return (isIdleSpare(worker) ? SPARE_INTERVAL_FACTOR : 1) * getHeartbeatIntervalMillis();
+  }
+
   void onMessage(Worker worker) {
     long nowMillis = clock.getActiveMillis();
-    if (worker.lastHeardEpochMillis != 0) {
+    if (worker.lastHeardEpochMillis != 0 && !worker.spare) {
       meanGapMillis +=
           GAP_SMOOTHING * ((double) (nowMillis - worker.lastHeardMillis) - meanGapMillis);
     }
@@ -67,7 +73,8 @@ final class LivenessMonitor {
       silent.remove(worker);
       workers.reindexHealth(worker);
       // A host that is known to be slow says nothing about the load of the others.
-      if (workers.getFailureDomain(worker).stream().allMatch(peer -> peer.problem == null)
+      if (!worker.spare
+          && workers.getFailureDomain(worker).stream().allMatch(peer -> peer.problem == null)
           && recoveredWorkers.addReport(worker, nowMillis)
               >= Math.max(
                   MIN_MASS_SILENCE_COUNT, OVERLOAD_RECOVERED_FRACTION * workers.getWorkerCount())) {
@@ -117,6 +124,12 @@ final class LivenessMonitor {
   /** Returns whether so many workers are or were silent that overload is the likely cause. */
   boolean isMassSilence() {
     return clock.getActiveMillis() < overloadUntilMillis || isMajoritySilent();
+  }
+
+  private boolean isIdleSpare(Worker worker) {
+    return worker.spare
+        && worker.attempts.isEmpty()
+        && SILENT_HEARTBEAT_COUNT * getHeartbeatIntervalMillis() <= config.workerTimeoutMillis();
   }
 
   private boolean isMajoritySilent() {

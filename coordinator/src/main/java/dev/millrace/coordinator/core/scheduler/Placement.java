@@ -34,6 +34,9 @@ final class Placement {
   /** A suspect worker gets a task only while a backup of it would not delay the job. */
   private static final int PROBE_BACKLOG_WAVES = 2;
 
+  private static final long PROBE_BACKLOG_MILLIS = 3_000;
+  private static final int FAILURES_BEFORE_SPARE = 3;
+
   /** The time that a new executor may need to load and compile the code of a stage. */
   private static final long COLD_START_MILLIS = 5_000;
 
@@ -60,12 +63,13 @@ final class Placement {
         workers.getHealthyCount() == 0
             || blockedMillis > Math.max(MIN_HEALTHY_WORKER_WAIT_MILLIS, preferenceMillis);
     allowAvoided = blockedMillis > Math.max(MIN_PREFERRED_WORKER_WAIT_MILLIS, preferenceMillis);
-    allowProbe = stage.pending.size() > PROBE_BACKLOG_WAVES * workers.getSlotCount();
-    allowCold =
-        blockedMillis > MIN_HEALTHY_WORKER_WAIT_MILLIS
-            || stage.durations.getTypicalMillis()
-                    * Math.ceilDiv(stage.pending.size(), Math.max(1, workers.getSlotCount()))
-                > COLD_START_MILLIS;
+    long backlogMillis =
+        stage.durations.getTypicalMillis()
+            * Math.ceilDiv(stage.pending.size(), Math.max(1, workers.getSlotCount()));
+    allowProbe =
+        stage.pending.size() > PROBE_BACKLOG_WAVES * workers.getSlotCount()
+            && backlogMillis > PROBE_BACKLOG_MILLIS;
+    allowCold = blockedMillis > MIN_HEALTHY_WORKER_WAIT_MILLIS || backlogMillis > COLD_START_MILLIS;
     allowRemote = isRemoteReadFaster();
   }
 
@@ -84,10 +88,21 @@ final class Placement {
     if (match == null && (allowSuspects || allowProbe)) {
       match = BoundedScan.findRotating(workers.idleSuspects, this::matchWorker);
     }
-    if (match == null && job.unsharedWorkerCount > 0) {
-      match = BoundedScan.findRotating(workers.idleSpares, this::matchWorker);
+    Match spare =
+        needsSpare(match) ? BoundedScan.findRotating(workers.idleSpares, this::matchWorker) : null;
+    return spare != null ? spare : match;
+  }
+
+  /** Returns whether a spare may be the only kind of worker that can run the job. */
+  private boolean needsSpare(@Nullable Match match) {
+    if (match == null) {
+      return job.unsharedWorkerCount > 0;
     }
-    return match;
+    Participant participant = job.participants.get(match.worker());
+    return job.infrastructureFailure != null
+        && participant != null
+        && participant.consecutiveFailureCount >= FAILURES_BEFORE_SPARE
+        && stage.running.size() < workers.getSlotCount();
   }
 
   /** Returns the best pending task for a worker, whether or not it has a free slot. */

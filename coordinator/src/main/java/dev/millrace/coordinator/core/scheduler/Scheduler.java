@@ -266,7 +266,7 @@ public final class Scheduler {
         CoordinatorMessage.newBuilder()
             .setPing(
                 Ping.newBuilder()
-                    .setHeartbeatIntervalMillis(liveness.getHeartbeatIntervalMillis())));
+                    .setHeartbeatIntervalMillis(liveness.getHeartbeatIntervalMillis(worker))));
     for (AttemptProgress report : heartbeat.getAttemptsList()) {
       Attempt attempt = worker.findAttempt(report.getAttempt());
       if (attempt != null && attempt.isRunning()) {

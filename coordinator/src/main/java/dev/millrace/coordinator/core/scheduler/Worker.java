@@ -42,6 +42,9 @@ final class Worker {
   final long taskMemoryBytes;
   final int hostProcessorCount;
 
+  /** The attempts that the process had started when it registered. */
+  final long earlierAttemptCount;
+
   /** When it registered without having run any attempt, or -1. */
   final long coldStartMillis;
 
@@ -89,7 +92,9 @@ final class Worker {
     slotCount = register.getSlotCount();
     taskMemoryBytes = register.getTaskMemoryBytes();
     hostProcessorCount = register.getHostProcessorCount();
-    coldStartMillis = register.getCold() ? nowMillis : -1;
+    earlierAttemptCount = register.getStartedAttemptCount();
+    coldStartMillis =
+        register.hasStartedAttemptCount() && earlierAttemptCount == 0 ? nowMillis : -1;
   }
 
   /** Returns whether it may be given attempts at all. */

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class WorkerPool {
   private static final long PROBLEM_DURATION_MILLIS = 60_000;
   private static final double MAX_AVOIDED_FRACTION = 0.12;
+  private static final double BUSY_SLOT_FRACTION = 0.85;
 
   /**
    * With fewer hosts, a slow one cannot be told from the others, so each worker is judged alone.
@@ -118,8 +119,7 @@ final class WorkerPool {
     byId.put(worker.id, worker);
     Host host =
         hosts.computeIfAbsent(worker.host, name -> new Host(name, worker.hostProcessorCount));
-    host.workers.add(worker);
-    host.slotCount += worker.slotCount;
+    host.addWorker(worker);
     countActive(host, worker, 1);
     reindexHealth(worker);
   }
@@ -130,8 +130,7 @@ final class WorkerPool {
     byId.remove(worker.id);
     withProblem.remove(worker);
     Host host = getHost(worker);
-    host.workers.remove(worker);
-    host.slotCount -= worker.slotCount;
+    host.removeWorker(worker);
     countActive(host, worker, worker.spare ? 0 : -1);
     reindexHealth(worker);
     if (host.workers.isEmpty()) {
@@ -211,7 +210,7 @@ final class WorkerPool {
     return requireNonNull(hosts.get(worker.host));
   }
 
-  /** Keeps the earliest workers active, because their executors are the warmest. */
+  /** Keeps the same workers active as far as possible, because their executors are warm. */
   private void selectSpares(Host host) {
     if (host.activeSlotCount == host.slotCount
         && host.slotCount <= host.slotLimit.getLimit(host.slotCount)) {
@@ -237,22 +236,17 @@ final class WorkerPool {
     host.activeSlotCount += change * worker.slotCount;
   }
 
+  /** More reducers would not speed up fetches that wait for maps or for the network. */
   private boolean needsSlots(Host host) {
-    int freeOrWaitingCount = 0;
-    for (Worker worker : healthyByHost.getElements(host.name)) {
-      // More reducers would not speed up fetches that wait for maps or for the network.
-      freeOrWaitingCount +=
-          worker.slotCount
-              - (int)
-                  worker.attempts.stream()
-                      .filter(
-                          attempt ->
-                              !attempt.task.stage.pending.isEmpty()
-                                  && !attempt.job.fetchingReducers.contains(attempt))
-                      .count();
-    }
-    return healthyByHost.getHosts().contains(host.name)
-        && freeOrWaitingCount <= host.activeSlotCount / 10;
+    long workingCount =
+        healthyByHost.getElements(host.name).stream()
+            .flatMap(worker -> worker.attempts.stream())
+            .filter(
+                attempt ->
+                    !attempt.task.stage.pending.isEmpty()
+                        && !attempt.job.fetchingReducers.contains(attempt))
+            .count();
+    return workingCount >= BUSY_SLOT_FRACTION * host.activeSlotCount;
   }
 
   private static void setMembership(Set<Worker> set, Worker worker, boolean member) {

@@ -32,6 +32,7 @@ import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,12 +92,25 @@ public final class ModelCluster {
 
   public void addWorkers(int count, int slotCount) {
     for (int added = 0; added < count; added++) {
-      ModelWorker worker =
-          new ModelWorker(this, "worker-" + workers.size(), "host-" + workers.size(), slotCount);
-      workers.add(worker);
-      workersById.put(worker.id, worker);
+      addWorker("host-" + workers.size(), slotCount);
     }
     runFor(4 * STEP_MILLIS);
+  }
+
+  /** Adds one host with {@code workerCount} single-slot workers, and returns them. */
+  public List<ModelWorker> addHost(int workerCount, int processorCount) {
+    String host = "host-" + workers.size();
+    List<ModelWorker> added = Stream.generate(() -> addWorker(host, 1)).limit(workerCount).toList();
+    added.forEach(worker -> worker.hostProcessorCount = processorCount);
+    runFor(4 * STEP_MILLIS);
+    return added;
+  }
+
+  private ModelWorker addWorker(String host, int slotCount) {
+    ModelWorker worker = new ModelWorker(this, "worker-" + workers.size(), host, slotCount);
+    workers.add(worker);
+    workersById.put(worker.id, worker);
+    return worker;
   }
 
   public long getNowMillis() {

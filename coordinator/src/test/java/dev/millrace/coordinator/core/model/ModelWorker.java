@@ -7,6 +7,7 @@ import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.CoordinatorMessage;
+import dev.millrace.protocol.message.CpuTimes;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.Heartbeat;
 import dev.millrace.protocol.message.JobKey;
@@ -14,6 +15,7 @@ import dev.millrace.protocol.message.LocationDelta;
 import dev.millrace.protocol.message.LocationHint;
 import dev.millrace.protocol.message.OutputLost;
 import dev.millrace.protocol.message.Register;
+import dev.millrace.protocol.message.StartAttempt;
 import dev.millrace.protocol.message.WorkerMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -55,6 +57,14 @@ public final class ModelWorker {
   public double diskSlowdown = 1;
   public double linkSlowdown = 1;
 
+  /** The CPU utilization that its heartbeats report for its host. */
+  public double hostUtilization = 1;
+
+  /** Every command to start an attempt that it has received. */
+  public final List<StartAttempt> receivedStarts = new ArrayList<>();
+
+  int hostProcessorCount;
+
   /** A paused worker keeps its connection open, and neither works nor sends. */
   public boolean paused;
 
@@ -70,10 +80,12 @@ public final class ModelWorker {
   private final Map<JobKey, Locations> locations = new HashMap<>();
   private final Queue<CoordinatorMessage> inbox = new ArrayDeque<>();
   private boolean alive = true;
+  private long startedAttemptCount;
   private long incarnation;
   private long connectionId = -1;
   private int heartbeatIntervalMillis = 200;
   private long nextHeartbeatMillis;
+  private double idleMillis;
   private int outboundCount;
   private int previousOutboundCount;
 
@@ -89,6 +101,7 @@ public final class ModelWorker {
     alive = false;
     attempts.clear();
     warmJobs.clear();
+    startedAttemptCount = 0;
   }
 
   public void restartProcess(boolean keepDisk) {
@@ -152,6 +165,7 @@ public final class ModelWorker {
   }
 
   void advanceTime(int stepMillis) {
+    idleMillis += stepMillis * (1 - hostUtilization);
     previousOutboundCount = outboundCount;
     outboundCount = 0;
     if (!isServing()) {
@@ -174,6 +188,10 @@ public final class ModelWorker {
           WorkerMessage.newBuilder()
               .setHeartbeat(
                   Heartbeat.newBuilder()
+                      .setHostCpuTimes(
+                          CpuTimes.newBuilder()
+                              .setTotal(cluster.getNowMillis())
+                              .setIdle((long) idleMillis))
                       .addAllAttempts(
                           listRunningAttempts().stream()
                               .map(ModelAttempt::buildProgress)
@@ -198,6 +216,8 @@ public final class ModelWorker {
                     .setIncarnation(incarnation)
                     .setHost(host)
                     .setSlotCount(slotCount)
+                    .setHostProcessorCount(hostProcessorCount)
+                    .setStartedAttemptCount(startedAttemptCount)
                     .addAllRunning(attempts.stream().map(attempt -> attempt.id).toList())
                     .addAllFinished(finished.values())
                     .addAllJobs(jobs)));
@@ -210,6 +230,8 @@ public final class ModelWorker {
       case START_ATTEMPT -> {
         AttemptId attempt = message.getStartAttempt().getAttempt();
         assertThat(jobs).contains(attempt.getJob());
+        startedAttemptCount++;
+        receivedStarts.add(message.getStartAttempt());
         attempts.add(new ModelAttempt(cluster, this, attempt, warmJobs.add(attempt.getJob())));
       }
       case CANCEL_ATTEMPT -> cancelAttempts(message.getCancelAttempt().getAttempt()::equals);

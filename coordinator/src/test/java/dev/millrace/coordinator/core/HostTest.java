@@ -1,0 +1,163 @@
+package dev.millrace.coordinator.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.coordinator.core.model.ModelCluster;
+import dev.millrace.coordinator.core.model.ModelJob;
+import dev.millrace.coordinator.core.model.ModelWorker;
+import dev.millrace.coordinator.core.view.AttemptReason;
+import dev.millrace.coordinator.core.view.AttemptState;
+import dev.millrace.coordinator.core.view.AttemptView;
+import dev.millrace.protocol.message.AttemptFailure;
+import dev.millrace.protocol.message.FailureCause;
+import dev.millrace.protocol.message.StartAttempt;
+import dev.millrace.protocol.message.TaskKind;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Policies for workers that share a machine with each other, or with storage. */
+class HostTest {
+  private final ModelCluster cluster = new ModelCluster(CoreConfig.DEFAULT, 1);
+  private final ModelJob job = new ModelJob("job", 100, 20);
+
+  @Test
+  void aSaturatedHostUsesOnlyTheWorkersThatItsProcessorsNeed() {
+    List<ModelWorker> workers = cluster.addHost(20, 4);
+    cluster.runJob(job);
+
+    assertThat(listUsedWorkers()).isEqualTo(workers.subList(0, 5));
+  }
+
+  @Test
+  void aModeratelyOversubscribedHostUsesAllWorkers() {
+    cluster.addHost(8, 2);
+    cluster.runJob(job);
+
+    assertThat(listUsedWorkers()).hasSize(8);
+  }
+
+  @Test
+  void sparesAreUsedOnlyWhileTasksLeaveTheProcessorsIdle() {
+    List<ModelWorker> workers = cluster.addHost(20, 4);
+    workers.forEach(worker -> worker.hostUtilization = 0.05);
+    assertThat(cluster.runJob(job).summary().elapsedMillis()).isLessThan(8_500);
+    assertThat(listUsedWorkers()).hasSize(20);
+
+    workers.forEach(worker -> worker.hostUtilization = 1);
+    cluster.runJob(new ModelJob("saturating", 100, 1));
+    workers.forEach(worker -> worker.receivedStarts.clear());
+    cluster.runJob(new ModelJob("later", 20, 1));
+    assertThat(listUsedWorkers()).isEqualTo(workers.subList(0, 5));
+  }
+
+  @Test
+  void aSpareReplacesALostWorker() {
+    List<ModelWorker> workers = cluster.addHost(20, 4);
+    cluster.scheduleAction(2_500, workers.getFirst()::killProcess);
+    cluster.runJob(job);
+
+    assertThat(listUsedWorkers()).isEqualTo(workers.subList(0, 6));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"PATH_NOT_SHARED", "WORKER_FAULT", "STORAGE_UNAVAILABLE"})
+  void aJobFinishesIfOnlyTheLastSpareCanRunIt(FailureCause cause) {
+    String lastId = cluster.addHost(20, 4).getLast().id;
+    ModelJob small = new ModelJob("small", 4, 1);
+    small.outcomeEditor =
+        (workerId, ended) -> {
+          if (!workerId.equals(lastId)) {
+            ended.setFailure(AttemptFailure.newBuilder().setCause(cause));
+          }
+        };
+
+    cluster.runJob(small);
+    assertThat(cluster.getTimeline(small))
+        .filteredOn(attempt -> attempt.state() == AttemptState.SUCCEEDED)
+        .extracting(AttemptView::workerId)
+        .containsOnly(lastId);
+  }
+
+  @Test
+  void theWarmWorkersStayActiveAfterAFailover() {
+    List<ModelWorker> workers = cluster.addHost(20, 4);
+    cluster.runJob(job);
+    workers.subList(0, 5).forEach(worker -> worker.paused = true);
+    cluster.restartCoordinator();
+    cluster.runFor(100);
+    workers.forEach(worker -> worker.paused = false);
+    cluster.runFor(100);
+    cluster.runJob(new ModelJob("later", 20, 1));
+
+    assertThat(listUsedWorkers()).isEqualTo(workers.subList(0, 5));
+  }
+
+  @Test
+  void aWorkerThatRestartsNearTheEndOfAJobGetsNoneOfItsTasks() {
+    cluster.addWorkers(20, 1);
+    job.noise = 0.1;
+    job.mapCpuMillis = 600;
+    job.reduceCpuMillis = 300;
+    ModelWorker victim = cluster.workers.getFirst();
+    victim.killProcess();
+    cluster.scheduleAction(2_000, () -> victim.restartProcess(false));
+    cluster.runJob(job);
+    assertThat(victim.receivedStarts).isEmpty();
+
+    cluster.runJob(new ModelJob("later", 20, 1));
+    assertThat(victim.receivedStarts).isNotEmpty();
+  }
+
+  @Test
+  void allOutputsOfAHostWithASlowLinkRerunTogether() {
+    for (int index = 0; index < 5; index++) {
+      cluster.addHost(4, 4);
+    }
+    job.segmentBytes = 1 << 20;
+    cluster.scheduleAction(
+        5_150, () -> cluster.workers.subList(0, 4).forEach(worker -> worker.linkSlowdown = 100));
+    cluster.runJob(job);
+
+    assertThat(
+            cluster.getTimeline(job).stream()
+                .filter(attempt -> attempt.reason() == AttemptReason.SLOW_SOURCE)
+                .map(AttemptView::taskIndex)
+                .distinct())
+        .hasSize(20);
+  }
+
+  @Test
+  void outputReplicasAvoidASilentHostAndAreOtherwiseLeftToStorage() {
+    cluster.addWorkers(20, 1);
+    job.splitHosts = index -> List.of("host-" + index % 20, "host-" + (index + 1) % 20);
+    cluster.runJob(job);
+    assertThat(listReduceStarts()).hasSize(20).allMatch(start -> start.getReplicaHostsCount() == 0);
+
+    cluster.workers.forEach(worker -> worker.receivedStarts.clear());
+    cluster.workers.getFirst().paused = true;
+    ModelJob later = new ModelJob("later", 100, 10);
+    later.splitHosts = job.splitHosts;
+    cluster.runJob(later);
+    assertThat(listReduceStarts())
+        .isNotEmpty()
+        .allSatisfy(
+            start ->
+                assertThat(List.copyOf(start.getReplicaHostsList()))
+                    .hasSize(3)
+                    .doesNotHaveDuplicates()
+                    .doesNotContain("host-0"));
+  }
+
+  private List<ModelWorker> listUsedWorkers() {
+    return cluster.workers.stream().filter(worker -> !worker.receivedStarts.isEmpty()).toList();
+  }
+
+  private List<StartAttempt> listReduceStarts() {
+    return cluster.workers.stream()
+        .flatMap(worker -> worker.receivedStarts.stream())
+        .filter(start -> start.getAttempt().getKind() == TaskKind.REDUCE)
+        .toList();
+  }
+}
