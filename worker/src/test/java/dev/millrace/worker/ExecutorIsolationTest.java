@@ -2,6 +2,7 @@ package dev.millrace.worker;
 
 import static dev.millrace.worker.TestWorker.getExecutorPid;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptId;
@@ -235,6 +236,6 @@ final class ExecutorIsolationTest {
     coordinator.takeMessage(WorkerMessage::hasTaskLog);
     assertThat(ProcFiles.listSession(pid)).hasSizeGreaterThanOrEqualTo(4);
     ProcessHandle.of(pid).orElseThrow().destroyForcibly();
-    Fixtures.waitUntil(() -> ProcFiles.listSession(pid).isEmpty());
+    await().forever().until(() -> ProcFiles.listSession(pid).isEmpty());
   }
 }

@@ -13,7 +13,6 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.UUID;
-import java.util.function.BooleanSupplier;
 
 /** Builders that several tests share. */
 public final class Fixtures {
@@ -68,12 +67,5 @@ public final class Fixtures {
       throws NoSuchAlgorithmException {
     String sha256 = HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(content));
     return Artifact.newBuilder().setName(name).setSha256(sha256).setLength(content.length).build();
-  }
-
-  /** Polls {@code condition}. The test's timeout bounds the wait. */
-  public static void waitUntil(BooleanSupplier condition) throws InterruptedException {
-    while (!condition.getAsBoolean()) {
-      Thread.sleep(10);
-    }
   }
 }

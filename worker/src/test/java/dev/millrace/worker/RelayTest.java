@@ -1,6 +1,7 @@
 package dev.millrace.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.CoordinatorMessage;
@@ -36,11 +37,13 @@ final class RelayTest {
       worker.defineJob(definition.setArtifactPeer(peer.getSource()));
       AttemptId reduce = worker.startReduce(job);
       // The hint is repeated, because on a loaded machine the peer can miss the timeout.
-      Fixtures.waitUntil(
-          () -> {
-            sendHint(worker, job, peer.getSource(), 1);
-            return worker.coordinator.hasMessage(FakeCoordinator::reportsOneFetchedMap);
-          });
+      await()
+          .forever()
+          .until(
+              () -> {
+                sendHint(worker, job, peer.getSource(), 1);
+                return worker.coordinator.hasMessage(FakeCoordinator::reportsOneFetchedMap);
+              });
       assertThat(worker.getPaths(job).getArtifactDirectory().resolve("side.bin"))
           .hasBinaryContent(sideFile);
       assertThat(

@@ -1,6 +1,7 @@
 package dev.millrace.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptId;
@@ -77,7 +78,7 @@ final class WorkerRecoveryTest {
     assertThat(TestWorker.readOutput(job, coordinator.takeEnd(reduce))).isEqualTo("a\t2\n");
 
     worker.removeJob(job);
-    Fixtures.waitUntil(() -> !Files.exists(worker.getPaths(job).directory()));
+    await().forever().until(() -> !Files.exists(worker.getPaths(job).directory()));
     coordinator.disconnect();
     assertThat(coordinator.takeRegistration().getJobsList()).isEmpty();
   }
@@ -89,7 +90,7 @@ final class WorkerRecoveryTest {
         coordinator.takeEnd(worker.startMap(loser.toBuilder().setNumber(1).build(), "winner\n"));
     assertThat(worker.getPaths(job).getMapOutputFile(loser)).exists();
     worker.cancelAttempt(loser);
-    Fixtures.waitUntil(() -> !Files.exists(worker.getPaths(job).getMapOutputFile(loser)));
+    await().forever().until(() -> !Files.exists(worker.getPaths(job).getMapOutputFile(loser)));
     assertThat(worker.restartWorker().getFinishedList()).containsExactly(winner);
 
     sendLocation(coordinator, 0, winner);

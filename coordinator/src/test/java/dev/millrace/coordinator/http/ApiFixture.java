@@ -1,6 +1,7 @@
 package dev.millrace.coordinator.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.awaitility.Awaitility.await;
 
 import dev.millrace.coordinator.http.api.Json;
 import dev.millrace.coordinator.server.CoordinatorServer;
@@ -16,6 +17,7 @@ import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -64,10 +66,11 @@ final class ApiFixture implements AutoCloseable {
     api.serveRequests(server.getService());
   }
 
-  ApiFixture waitForLeader() throws InterruptedException {
-    while (server.getService().getLeadership().leaderUrl() == null) {
-      Thread.sleep(5);
-    }
+  ApiFixture waitForLeader() {
+    await()
+        .forever()
+        .pollInterval(Duration.ofMillis(5))
+        .until(() -> server.getService().getLeadership().leaderUrl() != null);
     return this;
   }
 

@@ -2,6 +2,7 @@ package dev.millrace.coordinator.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import dev.millrace.coordinator.core.event.Caller;
@@ -173,11 +174,10 @@ class CoordinatorServerTest {
   }
 
   /** Waits until {@code server} names {@code leaderUrl} as the leader. */
-  private static CoordinatorServer awaitLeader(CoordinatorServer server, String leaderUrl)
-      throws InterruptedException {
-    while (!leaderUrl.equals(server.getService().getLeadership().leaderUrl())) {
-      Thread.sleep(10);
-    }
+  private static CoordinatorServer awaitLeader(CoordinatorServer server, String leaderUrl) {
+    await()
+        .forever()
+        .until(() -> leaderUrl.equals(server.getService().getLeadership().leaderUrl()));
     return server;
   }
 

@@ -3,6 +3,7 @@ package dev.millrace.engine.pipe;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
@@ -13,7 +14,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,10 +43,12 @@ class CommandRunnerTest {
   @Timeout(60)
   void awaitHelperThreads() throws InterruptedException {
     System.setErr(standardError);
-    waitUntil(
-        () ->
-            Thread.getAllStackTraces().keySet().stream()
-                .noneMatch(thread -> thread.getName().startsWith("pipe-")));
+    await()
+        .forever()
+        .until(
+            () ->
+                Thread.getAllStackTraces().keySet().stream()
+                    .noneMatch(thread -> thread.getName().startsWith("pipe-")));
   }
 
   @Test
@@ -130,7 +132,7 @@ class CommandRunnerTest {
     CompletableFuture<Void> run =
         CompletableFuture.runAsync(
             () -> runCommand("trap '' TERM; " + START_ORPHAN + "sleep 1000"));
-    waitUntil(() -> Files.exists(scratchDirectory.resolve("pid")));
+    await().forever().until(() -> Files.exists(scratchDirectory.resolve("pid")));
     context.cancel();
     assertThatThrownBy(run::join)
         .cause()
@@ -164,13 +166,9 @@ class CommandRunnerTest {
   /** A killed orphan that nothing reaps stays listed, but has no executable. */
   private void awaitOrphanExit() throws IOException, InterruptedException {
     long pid = Long.parseLong(Files.readString(scratchDirectory.resolve("pid")).strip());
-    waitUntil(() -> ProcessHandle.of(pid).flatMap(process -> process.info().command()).isEmpty());
-  }
-
-  private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
-    while (!condition.getAsBoolean()) {
-      Thread.sleep(10);
-    }
+    await()
+        .forever()
+        .until(() -> ProcessHandle.of(pid).flatMap(process -> process.info().command()).isEmpty());
   }
 
   private static final class CollectedOutput implements PipeProtocol.Consumer {

@@ -10,6 +10,7 @@ import dev.millrace.protocol.message.AttemptResult;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.MapResult;
 import dev.millrace.protocol.message.TaskKind;
+import dev.millrace.storage.file.LocalTrees;
 import dev.millrace.worker.Fixtures;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -60,7 +61,7 @@ final class DataDirectoryTest {
           assertThat(recovered.mapAttempts())
               .hasSizeLessThan(3)
               .isEqualTo(written.subList(0, count));
-          assertThat(LocalFiles.listDirectory(paths.directory())).hasSize(count + 1);
+          assertThat(LocalTrees.listEntries(paths.directory())).hasSize(count + 1);
         }
       }
     }
@@ -100,7 +101,7 @@ final class DataDirectoryTest {
         cache.installArtifact(
             Fixtures.createArtifact("file", content), paths, (_, output) -> output.write(content));
       }
-      assertThat(LocalFiles.listDirectory(root.resolve("artifacts")))
+      assertThat(LocalTrees.listEntries(root.resolve("artifacts")))
           .hasSize(ArtifactCache.MAX_FILE_COUNT);
     }
   }

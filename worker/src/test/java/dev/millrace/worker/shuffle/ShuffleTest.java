@@ -2,6 +2,7 @@ package dev.millrace.worker.shuffle;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
 import dev.millrace.protocol.message.DefineJob;
@@ -135,8 +136,9 @@ final class ShuffleTest {
       CompletableFuture<String> rows = harness.startReduce(0);
       for (int mapIndex = 0; mapIndex < 10; mapIndex++) {
         String prefix = "stopped" + mapIndex;
-        Fixtures.waitUntil(
-            () -> harness.failures.stream().anyMatch(text -> text.startsWith(prefix)));
+        await()
+            .forever()
+            .until(() -> harness.failures.stream().anyMatch(text -> text.startsWith(prefix)));
         harness.runMap(servers.getLast(), mapIndex, 1, "key\t" + mapIndex);
         harness.publishLocation(servers.getLast().source(), mapIndex, 1);
       }
@@ -201,10 +203,12 @@ final class ShuffleTest {
         socket
             .getOutputStream()
             .write(ByteBuffer.allocate(11).putShort((short) 0).putLong(100).array());
-        Fixtures.waitUntil(
-            () ->
-                harness.failures.stream()
-                    .anyMatch(text -> text.startsWith("stalled: no bytes arrived")));
+        await()
+            .forever()
+            .until(
+                () ->
+                    harness.failures.stream()
+                        .anyMatch(text -> text.startsWith("stalled: no bytes arrived")));
         harness.publishLocation(server.source(), 0, 1);
         assertThat(rows.get()).isEqualTo("key\tfirst\nkey\tsecond\n");
       }
