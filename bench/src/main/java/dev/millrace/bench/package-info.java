@@ -1,4 +1,4 @@
-/** The command line of the benchmarks, which {@code bench/run} starts. */
+/** The command line of the benchmarks, which {@code bench/run} starts. Runs on the main thread. */
 @NullMarked
 package dev.millrace.bench;
 

@@ -9,11 +9,11 @@ import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.coordinator.http.api.JobSubmission;
 import dev.millrace.protocol.config.HostPort;
 import dev.millrace.protocol.security.ClusterKeys;
+import dev.millrace.protocol.transport.LoopbackPorts;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.systemtests.client.Cli;
 import dev.millrace.systemtests.cluster.NodeProcess;
 import dev.millrace.systemtests.support.FileTrees;
-import dev.millrace.systemtests.support.Ports;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.net.URI;
@@ -46,8 +46,8 @@ final class CoordinatorNodes implements AutoCloseable {
     keys = ClusterKeys.load(keyDirectory);
     for (int index = 0; index < count; index++) {
       String id = "coordinator-" + index;
-      int httpPort = Ports.allocatePort();
-      int controlPort = Ports.allocatePort();
+      int httpPort = LoopbackPorts.allocatePort();
+      int controlPort = LoopbackPorts.allocatePort();
       ProcessBuilder builder =
           Cli.buildProcess(
               "coordinator",

@@ -1,5 +1,6 @@
 package dev.millrace.cli.cluster;
 
+import dev.millrace.protocol.transport.LoopbackPorts;
 import java.io.IOException;
 import java.net.URI;
 import java.util.ArrayList;
@@ -36,14 +37,15 @@ record ClusterSpec(
   ClusterSpec resizeCluster(
       int coordinatorCount, int newWorkerCount, int dataNodeCount, Map<String, String> newSettings)
       throws IOException {
-    var ports = new PortAllocator(listPorts());
+    LoopbackPorts.reservePorts(listPorts());
     List<CoordinatorPorts> newCoordinators = new ArrayList<>(coordinators);
     while (newCoordinators.size() < coordinatorCount) {
-      newCoordinators.add(new CoordinatorPorts(ports.allocatePort(), ports.allocatePort()));
+      newCoordinators.add(
+          new CoordinatorPorts(LoopbackPorts.allocatePort(), LoopbackPorts.allocatePort()));
     }
     List<Integer> newDataNodePorts = new ArrayList<>(dataNodePorts);
     while (newDataNodePorts.size() < dataNodeCount) {
-      newDataNodePorts.add(ports.allocatePort());
+      newDataNodePorts.add(LoopbackPorts.allocatePort());
     }
     Map<String, String> mergedSettings = new TreeMap<>(settings);
     mergedSettings.putAll(newSettings);
@@ -51,7 +53,7 @@ record ClusterSpec(
         FORMAT_VERSION,
         newCoordinators.subList(0, coordinatorCount),
         newWorkerCount,
-        nameNodePort == 0 && dataNodeCount > 0 ? ports.allocatePort() : nameNodePort,
+        nameNodePort == 0 && dataNodeCount > 0 ? LoopbackPorts.allocatePort() : nameNodePort,
         newDataNodePorts,
         mergedSettings);
   }

@@ -10,6 +10,7 @@ import dev.millrace.coordinator.core.view.JobSummary;
 import dev.millrace.coordinator.core.view.WorkerView;
 import dev.millrace.coordinator.http.AccessTokens;
 import dev.millrace.protocol.security.ClusterKeys;
+import dev.millrace.protocol.transport.LoopbackPorts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -123,7 +124,7 @@ final class LocalCluster {
         () ->
             coordinators.isEmpty()
                 || spec.coordinators().stream()
-                    .allMatch(ports -> PortAllocator.isFree(ports.httpPort())));
+                    .allMatch(ports -> LoopbackPorts.isFree(ports.httpPort())));
     Processes.killProcesses(Stream.concat(processes.stream(), executors.stream()).toList());
     directory.deleteFiles();
   }

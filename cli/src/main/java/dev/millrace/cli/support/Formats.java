@@ -45,7 +45,9 @@ public final class Formats {
     return (int) (fraction * 100) + "%";
   }
 
-  /** Makes control characters other than tab and line feed visible, so no terminal obeys them. */
+  /**
+   * Makes control characters other than tab and line feed visible, so no terminal interprets them.
+   */
   public static String escapeControlCharacters(String text) {
     StringBuilder escaped = new StringBuilder(text.length());
     for (int index = 0; index < text.length(); index++) {

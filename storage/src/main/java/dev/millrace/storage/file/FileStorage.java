@@ -12,7 +12,6 @@ import dev.millrace.storage.StorageOutput;
 import dev.millrace.storage.StoragePath;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
@@ -29,7 +28,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 
 /** Storage on a POSIX file system. */
 public final class FileStorage implements Storage {
@@ -64,7 +62,7 @@ public final class FileStorage implements Storage {
   public List<FileStatus> listDirectory(StoragePath directory) throws StorageException {
     List<FileStatus> entries = new ArrayList<>();
     try {
-      for (Path entry : listEntries(toLocalPath(directory))) {
+      for (Path entry : LocalTrees.listEntries(toLocalPath(directory))) {
         StoragePath path = StoragePath.of(entry);
         // An undecodable name would otherwise look like a file that was deleted meanwhile.
         if (!toLocalPath(path).equals(entry)) {
@@ -186,7 +184,7 @@ public final class FileStorage implements Storage {
   @Override
   public void deleteRecursively(StoragePath path) throws StorageException {
     try {
-      deleteTree(toLocalPath(path));
+      LocalTrees.deleteTree(toLocalPath(path));
     } catch (IOException e) {
       throw translateException(path, e);
     }
@@ -241,27 +239,6 @@ public final class FileStorage implements Storage {
             (long) requireNonNull(attributes.get("size")),
             ((FileTime) requireNonNull(attributes.get("lastModifiedTime")))
                 .to(TimeUnit.NANOSECONDS)));
-  }
-
-  private static void deleteTree(Path path) throws IOException {
-    try {
-      if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
-        for (Path entry : listEntries(path)) {
-          deleteTree(entry);
-        }
-      }
-      Files.delete(path);
-    } catch (NoSuchFileException _) {
-      // The path is already deleted.
-    }
-  }
-
-  private static List<Path> listEntries(Path directory) throws IOException {
-    try (Stream<Path> entries = Files.list(directory)) {
-      return entries.toList();
-    } catch (UncheckedIOException e) {
-      throw requireNonNull(e.getCause());
-    }
   }
 
   private static Path toLocalPath(StoragePath path) throws StorageException {

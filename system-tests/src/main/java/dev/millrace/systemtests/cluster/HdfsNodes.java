@@ -1,9 +1,9 @@
 package dev.millrace.systemtests.cluster;
 
+import dev.millrace.protocol.transport.LoopbackPorts;
 import dev.millrace.systemtests.client.Cli;
 import dev.millrace.systemtests.support.FileTrees;
 import dev.millrace.systemtests.support.Polling;
-import dev.millrace.systemtests.support.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,16 +22,16 @@ public final class HdfsNodes implements AutoCloseable {
 
   HdfsNodes(Path clusterDirectory) throws IOException {
     this.clusterDirectory = clusterDirectory;
-    nameNodeAddress = "127.0.0.1:" + Ports.allocatePort();
+    nameNodeAddress = "127.0.0.1:" + LoopbackPorts.allocatePort();
     addDaemon("namenode", "namenode");
     for (int i = 0; i < DATANODE_COUNT; i++) {
       addDaemon(
           "datanode-" + i,
           "datanode",
           "--port",
-          Ports.allocatePort(),
+          LoopbackPorts.allocatePort(),
           "--ipc-port",
-          Ports.allocatePort());
+          LoopbackPorts.allocatePort());
     }
   }
 

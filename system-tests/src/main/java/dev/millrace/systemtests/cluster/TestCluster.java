@@ -2,11 +2,11 @@ package dev.millrace.systemtests.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.millrace.protocol.transport.LoopbackPorts;
 import dev.millrace.systemtests.client.Cli;
 import dev.millrace.systemtests.client.ClusterClient;
 import dev.millrace.systemtests.support.Gates;
 import dev.millrace.systemtests.support.Polling;
-import dev.millrace.systemtests.support.Ports;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
@@ -48,8 +48,8 @@ public final class TestCluster implements AutoCloseable {
       List<Integer> controlPorts = new ArrayList<>();
       List<String> urls = new ArrayList<>();
       for (int i = 0; i < spec.coordinatorCount(); i++) {
-        int httpPort = Ports.allocatePort();
-        controlPorts.add(Ports.allocatePort());
+        int httpPort = LoopbackPorts.allocatePort();
+        controlPorts.add(LoopbackPorts.allocatePort());
         urls.add((usesTls ? "https://" : "http://") + spec.host() + ":" + httpPort);
         String id = "coordinator-" + i;
         ProcessBuilder builder =

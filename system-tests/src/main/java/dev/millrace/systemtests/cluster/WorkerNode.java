@@ -3,10 +3,10 @@ package dev.millrace.systemtests.cluster;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import dev.millrace.protocol.transport.LoopbackPorts;
 import dev.millrace.systemtests.client.Cli;
 import dev.millrace.systemtests.support.FileTrees;
 import dev.millrace.systemtests.support.Gates;
-import dev.millrace.systemtests.support.Ports;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -49,7 +49,7 @@ public final class WorkerNode implements AutoCloseable {
       controlLinks.add(
           new Link(id, new InetSocketAddress(spec.host(), port), new Gates<>(), index));
     }
-    int shufflePort = Ports.allocatePort();
+    int shufflePort = LoopbackPorts.allocatePort();
     shuffleLink =
         new Link(id, new InetSocketAddress(spec.host(), shufflePort), transferGates, index);
     ProcessBuilder builder =

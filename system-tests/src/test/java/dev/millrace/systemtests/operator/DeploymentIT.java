@@ -3,11 +3,11 @@ package dev.millrace.systemtests.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.millrace.protocol.transport.LoopbackPorts;
 import dev.millrace.systemtests.SharedCluster;
 import dev.millrace.systemtests.client.Cli;
 import dev.millrace.systemtests.client.CommandResult;
 import dev.millrace.systemtests.cluster.NodeProcess;
-import dev.millrace.systemtests.support.Ports;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -87,8 +87,8 @@ class DeploymentIT {
   void servesOnlyHttpsWhenNotBoundToLoopback() throws Exception {
     Path keys = directory.resolve("keys");
     Cli.runCommand("keys", "generate", "--dir", keys).requireSuccess();
-    int httpPort = Ports.allocatePort();
-    int controlPort = Ports.allocatePort();
+    int httpPort = LoopbackPorts.allocatePort();
+    int controlPort = LoopbackPorts.allocatePort();
     Path config =
         Files.writeString(
             directory.resolve("millrace.properties"),

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.millrace.protocol.message.Artifact;
 import dev.millrace.protocol.security.Digests;
 import dev.millrace.protocol.security.PrivateFiles;
+import dev.millrace.storage.file.LocalTrees;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -134,7 +135,7 @@ public final class ArtifactCache {
       PrivateFiles.createDirectories(directory);
       Files.copy(file, cachedFile, StandardCopyOption.REPLACE_EXISTING);
       List<Map.Entry<Path, FileTime>> entries = new ArrayList<>();
-      for (Path entry : LocalFiles.listDirectory(directory)) {
+      for (Path entry : LocalTrees.listEntries(directory)) {
         entries.add(Map.entry(entry, Files.getLastModifiedTime(entry)));
       }
       entries.sort(Map.Entry.comparingByValue(Comparator.reverseOrder()));

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.security.PrivateFiles;
+import dev.millrace.storage.file.LocalTrees;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -63,7 +64,7 @@ public final class InventoryFile {
         attemptsByFile.put(file, ended);
       }
     }
-    for (Path entry : LocalFiles.listDirectory(paths.directory())) {
+    for (Path entry : LocalTrees.listEntries(paths.directory())) {
       if (!attemptsByFile.containsKey(entry) && !entry.equals(paths.getInventoryFile())) {
         LocalFiles.deleteRecursively(entry);
       }

@@ -1,12 +1,8 @@
 package dev.millrace.worker.disk;
 
+import dev.millrace.storage.file.LocalTrees;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
-import java.util.List;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,24 +12,11 @@ public final class LocalFiles {
 
   private LocalFiles() {}
 
-  static List<Path> listDirectory(Path directory) throws IOException {
-    try (Stream<Path> entries = Files.list(directory)) {
-      return entries.toList();
-    }
-  }
-
-  /**
-   * Deletes as much of {@code path} as it can, including directories that a task made read-only,
-   * and logs the rest. It follows no link.
-   */
+  /** Deletes as much of {@code path} as it can, and logs a failure. */
   public static void deleteRecursively(Path path) {
     try {
-      if (Files.isDirectory(path) && !Files.isSymbolicLink(path)) {
-        Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
-        listDirectory(path).forEach(LocalFiles::deleteRecursively);
-      }
-      Files.deleteIfExists(path);
-    } catch (IOException | UncheckedIOException e) {
+      LocalTrees.deleteTree(path);
+    } catch (IOException e) {
       LOG.warn("Cannot delete {}: {}", path, e.toString());
     }
   }

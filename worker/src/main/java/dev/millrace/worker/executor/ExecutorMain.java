@@ -22,7 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 
-/** Connects to the worker's socket, whose path is the only argument, and obeys its commands. */
+/** Connects to the worker's socket, whose path is the only argument, and handles its commands. */
 public final class ExecutorMain {
   private static final int TASK_OUTPUT_PART_BYTES = 32 << 10;
 
@@ -34,7 +34,7 @@ public final class ExecutorMain {
       BoundedOutput taskOutput = new BoundedOutput(TASK_OUTPUT_PART_BYTES);
       MessageSender<ExecutorReport> reports =
           MessageSender.start(Channels.newOutputStream(channel), channel);
-      obeyCommands(
+      handleCommands(
           new DataInputStream(new BufferedInputStream(Channels.newInputStream(channel))),
           reports,
           taskOutput);
@@ -47,7 +47,7 @@ public final class ExecutorMain {
     }
   }
 
-  private static void obeyCommands(
+  private static void handleCommands(
       DataInputStream input, MessageSender<ExecutorReport> reports, BoundedOutput taskOutput)
       throws IOException {
     ExecutorSettings settings = readCommand(input).getSettings();
