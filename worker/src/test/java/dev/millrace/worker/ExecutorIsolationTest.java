@@ -162,8 +162,11 @@ final class ExecutorIsolationTest {
     }
 
     assertThat(Collections.max(leakCountsByPid.values())).isLessThanOrEqualTo(48);
-    Fixtures.waitUntil(
-        () -> leakCountsByPid.keySet().stream().allMatch(pid -> ProcessHandle.of(pid).isEmpty()));
+    await()
+        .forever()
+        .until(
+            () ->
+                leakCountsByPid.keySet().stream().allMatch(pid -> ProcessHandle.of(pid).isEmpty()));
   }
 
   @Test
