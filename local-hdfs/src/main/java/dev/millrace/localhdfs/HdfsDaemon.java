@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.HdfsConfiguration;
+import org.apache.hadoop.hdfs.qjournal.server.JournalNode;
 import org.apache.hadoop.hdfs.server.datanode.DataNode;
 import org.apache.hadoop.hdfs.server.namenode.NameNode;
 import org.apache.hadoop.metrics2.lib.DefaultMetricsSystem;
@@ -22,7 +23,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Runs a NameNode or a DataNode in the foreground. */
+/** Runs a NameNode, a DataNode or a JournalNode in the foreground. */
 @Command(
     name = "hdfs-daemon",
     showDefaultValues = true,
@@ -46,6 +47,7 @@ public final class HdfsDaemon implements Callable<Integer> {
           entry("dfs.namenode.datanode.registration.ip-hostname-check", "false"),
           entry("dfs.namenode.http-address", "127.0.0.1:0"),
           entry("dfs.datanode.http.address", "127.0.0.1:0"),
+          entry("dfs.journalnode.http-address", "127.0.0.1:0"),
           entry("dfs.client.socket-timeout", "6000"),
           entry("dfs.datanode.socket.write.timeout", "60000"),
           entry("dfs.datanode.scan.period.hours", "-1"),
@@ -57,10 +59,11 @@ public final class HdfsDaemon implements Callable<Integer> {
 
   enum Role {
     NAMENODE,
-    DATANODE
+    DATANODE,
+    JOURNALNODE
   }
 
-  @Parameters(description = "namenode or datanode")
+  @Parameters(description = "namenode, datanode or journalnode")
   private Role role = Role.NAMENODE;
 
   @Option(names = "--dir", required = true, description = "The daemon's own directory.")
@@ -78,7 +81,9 @@ public final class HdfsDaemon implements Callable<Integer> {
   @Option(names = "--port", description = "A DataNode's data port; 0 selects a free one.")
   private int dataPort;
 
-  @Option(names = "--ipc-port", description = "A DataNode's RPC port; 0 selects a free one.")
+  @Option(
+      names = "--ipc-port",
+      description = "A DataNode's or JournalNode's RPC port; 0 selects a free one.")
   private int ipcPort;
 
   @Option(names = "--replication", description = "The NameNode's default number of replicas.")
@@ -105,6 +110,7 @@ public final class HdfsDaemon implements Callable<Integer> {
     switch (role) {
       case NAMENODE -> runNameNode(createConfiguration());
       case DATANODE -> runDataNode(createConfiguration());
+      case JOURNALNODE -> runJournalNode(createConfiguration());
     }
     return 1; // A daemon stops by itself only after a failure.
   }
@@ -138,6 +144,15 @@ public final class HdfsDaemon implements Callable<Integer> {
     }
   }
 
+  private void runJournalNode(Configuration configuration)
+      throws IOException, InterruptedException {
+    JournalNode journalNode = new JournalNode();
+    journalNode.setConf(configuration);
+    journalNode.start();
+    markReady();
+    Thread.currentThread().join();
+  }
+
   private void markReady() throws IOException {
     Files.writeString(directory.resolve("ready"), ProcessHandle.current().pid() + "\n");
   }
@@ -158,6 +173,9 @@ public final class HdfsDaemon implements Callable<Integer> {
     configuration.set("dfs.namenode.rpc-bind-host", bindHost);
     configuration.set("dfs.datanode.address", bindHost + ":" + dataPort);
     configuration.set("dfs.datanode.ipc.address", bindHost + ":" + ipcPort);
+    configuration.set("dfs.journalnode.rpc-address", bindHost + ":" + ipcPort);
+    configuration.set(
+        "dfs.journalnode.edits.dir", directory.resolve("edits").toAbsolutePath().toString());
     if (advertisedHost != null || !bindHost.equals("0.0.0.0")) {
       configuration.set(
           "dfs.datanode.hostname", Objects.requireNonNullElse(advertisedHost, bindHost));

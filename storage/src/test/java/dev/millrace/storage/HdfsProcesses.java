@@ -26,18 +26,22 @@ final class HdfsProcesses implements AutoCloseable {
       throws IOException {
     this.directory = directory;
     this.jvmOptions = jvmOptions;
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      nameNodePort = socket.getLocalPort();
-    }
+    nameNodePort = findFreePort();
     arguments.addAll(List.of("--namenode", "127.0.0.1:" + nameNodePort, "--block-size", "1m"));
     settings.forEach((key, value) -> arguments.add("--set=" + key + "=" + value));
+  }
+
+  static int findFreePort() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return socket.getLocalPort();
+    }
   }
 
   StoragePath getRoot() {
     return StoragePath.parse("hdfs://127.0.0.1:" + nameNodePort);
   }
 
-  /** Starts daemons named {@code namenode} or {@code datanodeN}, and waits until they serve. */
+  /** Starts daemons named by their role and an optional digit, and waits until they serve. */
   void startDaemons(String... names) throws Exception {
     for (String name : names) {
       Files.deleteIfExists(directory.resolve(name).resolve("ready"));
@@ -46,6 +50,7 @@ final class HdfsProcesses implements AutoCloseable {
           List.of(
               "dev.millrace.localhdfs.HdfsDaemon",
               name.replaceAll("[0-9]", ""),
+              "--set=dfs.ha.namenode.id=" + name,
               "--dir=" + directory.resolve(name)));
       command.addAll(arguments);
       processes.put(
