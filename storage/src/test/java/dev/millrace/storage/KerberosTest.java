@@ -96,6 +96,8 @@ class KerberosTest {
     private Client() {}
 
     public static void main(String[] arguments) throws Exception {
+      // A Java job reads its input under a context class loader that cannot see Hadoop.
+      Thread.currentThread().setContextClassLoader(ClassLoader.getPlatformClassLoader());
       try (Storage storage = new RoutingStorage()) {
         StoragePath root = StoragePath.parse(arguments[0]).resolve("data");
         storage.createDirectory(root);

@@ -70,8 +70,6 @@ final class HadoopConfigurations {
 
   static Configuration createClientConfiguration(Configuration site) {
     Configuration configuration = new Configuration();
-    // The context class loader may be a job's, which this long-lived object must not retain.
-    configuration.setClassLoader(HadoopConfigurations.class.getClassLoader());
     DEFAULTS.forEach(configuration::set);
     if (site.get("dfs.client.read.shortcircuit") == null) {
       SHORT_CIRCUIT_DEFAULTS.forEach(configuration::set);

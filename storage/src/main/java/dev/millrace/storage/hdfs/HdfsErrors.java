@@ -24,11 +24,20 @@ final class HdfsErrors {
 
   private HdfsErrors() {}
 
+  /**
+   * Hadoop keeps the context class loader of its first call, and finds its Kerberos support through
+   * it. That must not be a job's loader.
+   */
   static <T> T callHadoop(StoragePath path, HadoopCall<T> call) throws StorageException {
+    Thread thread = Thread.currentThread();
+    ClassLoader callerLoader = thread.getContextClassLoader();
+    thread.setContextClassLoader(HdfsErrors.class.getClassLoader());
     try {
       return call.call();
     } catch (IOException | IllegalArgumentException e) {
       throw translateException(path, e);
+    } finally {
+      thread.setContextClassLoader(callerLoader);
     }
   }
 

@@ -63,10 +63,10 @@ public final class HdfsStorage implements Storage {
    */
   public static Storage connect(StoragePath path, Map<String, String> environment)
       throws StorageException {
-    Configuration site = HadoopConfigurations.loadSiteConfiguration(environment);
     return callHadoop(
         path,
         () -> {
+          Configuration site = HadoopConfigurations.loadSiteConfiguration(environment);
           Configuration configuration = HadoopConfigurations.createClientConfiguration(site);
           URI uri =
               path.authority().isEmpty()
@@ -75,7 +75,8 @@ public final class HdfsStorage implements Storage {
           if (!StoragePath.HDFS_SCHEME.equals(uri.getScheme()) || uri.getHost() == null) {
             throw new StorageException(
                 path
-                    + " names no valid NameNode; write hdfs://HOST:PORT/path, or set HADOOP_CONF_DIR");
+                    + " names no valid NameNode; write hdfs://HOST:PORT/path, or set HADOOP_CONF_DIR"
+                    + " for the client and all nodes");
           }
           // An observer NameNode must not answer from before another process's write.
           configuration.set("dfs.client.failover.observer.auto-msync-period." + uri.getHost(), "0");
