@@ -3,10 +3,10 @@ package dev.millrace.systemtests.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.millrace.protocol.transport.LoopbackPorts;
 import dev.millrace.systemtests.client.Cli;
 import dev.millrace.systemtests.client.CommandResult;
 import dev.millrace.systemtests.cluster.NodeProcess;
-import dev.millrace.systemtests.support.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -60,7 +60,7 @@ class ProtectedSecretIT {
   void workerRefusesKeysThatTasksCouldRead() throws IOException {
     Files.writeString(directory.resolve("admin.token"), "token");
 
-    CommandResult result = Cli.runProcess(buildWorker(directory, Ports.allocatePort()));
+    CommandResult result = Cli.runProcess(buildWorker(directory, LoopbackPorts.allocatePort()));
 
     assertThat(result.exitCode()).isEqualTo(2);
     assertThat(result.stderr()).contains("tasks could read", "admin.token");
