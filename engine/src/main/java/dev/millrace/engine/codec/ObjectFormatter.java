@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Formats objects as output columns by their run-time class, which may be any supported type. */
 public final class ObjectFormatter {
-  private static final String VALUE_NAME = "value";
+  public static final String VALUE_NAME = "value";
 
   private record TypeFormat(Codec codec, ColumnFormatter formatter) {}
 

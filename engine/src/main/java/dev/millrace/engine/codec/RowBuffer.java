@@ -5,6 +5,7 @@ import dev.millrace.api.internal.Utf8;
 import dev.millrace.engine.program.RowSink;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Optional;
 
 /**
  * Collects output rows. Each column is appended with a tab, and a row's last tab becomes its LF.
@@ -20,6 +21,11 @@ public final class RowBuffer {
   private int position;
   private int rowCount;
 
+  /** For each text that has not been checked: the start of its row, its start and its end. */
+  private int[] uncheckedOffsets = new int[0];
+
+  private int uncheckedOffsetCount;
+
   /** Text that would break the structure of a row. */
   public static final class BrokenRowException extends IllegalArgumentException {
     private static final long serialVersionUID = 1;
@@ -28,6 +34,9 @@ public final class RowBuffer {
       super(message);
     }
   }
+
+  /** A finished row whose last column has a line feed. */
+  public record BrokenRow(String leadingColumns, BrokenRowException cause) {}
 
   /**
    * Appends a text column.
@@ -38,15 +47,66 @@ public final class RowBuffer {
   public void appendText(byte[] source, int start, int end, boolean allowsTabs, String name) {
     boolean hasLineFeed = Bytes.containsByte(source, start, end, (byte) '\n');
     if (hasLineFeed || (!allowsTabs && Bytes.containsByte(source, start, end, (byte) '\t'))) {
-      throw new BrokenRowException(
-          name
-              + " contains a "
-              + (hasLineFeed ? "line feed" : "tab")
-              + ", which would break the row: "
-              + Utf8.quoteExcerpt(source, start, end));
+      throw createException(name, hasLineFeed ? "line feed" : "tab", source, start, end);
     }
     appendBytes(source, start, end - start);
     bytes[position++] = '\t';
+  }
+
+  /**
+   * Ends the row with text that may contain tabs. The caller must call {@link #findBrokenRow}
+   * before {@link #flushTo}; one search of the whole buffer is faster than one of each text.
+   */
+  public void endRowWithUncheckedText(byte[] source, int start, int end) {
+    if (uncheckedOffsetCount == uncheckedOffsets.length) {
+      uncheckedOffsets = Arrays.copyOf(uncheckedOffsets, 2 * uncheckedOffsetCount + 3);
+    }
+    appendBytes(source, start, end - start);
+    uncheckedOffsets[uncheckedOffsetCount] = rowStart;
+    uncheckedOffsets[uncheckedOffsetCount + 1] = position - (end - start);
+    uncheckedOffsets[uncheckedOffsetCount + 2] = position++;
+    uncheckedOffsetCount += 3;
+    endRow();
+  }
+
+  /** Returns the first row whose unchecked text, the column {@code name}, has a line feed. */
+  public Optional<BrokenRow> findBrokenRow(String name) {
+    if (uncheckedOffsetCount > 0 && countLineFeeds(bytes, rowStart) != rowCount) {
+      for (int index = 0; index < uncheckedOffsetCount; index += 3) {
+        int keyStart = uncheckedOffsets[index];
+        int start = uncheckedOffsets[index + 1];
+        int end = uncheckedOffsets[index + 2];
+        if (Bytes.containsByte(bytes, start, end, (byte) '\n')) {
+          return Optional.of(
+              new BrokenRow(
+                  getColumnText(keyStart, start),
+                  createException(name, "line feed", bytes, start, end)));
+        }
+      }
+    }
+    uncheckedOffsetCount = 0;
+    return Optional.empty();
+  }
+
+  /** C2 vectorizes this loop. */
+  private static long countLineFeeds(byte[] bytes, int length) {
+    int wordCount = length / Long.BYTES;
+    long count = 0;
+    for (int index = 0; index < wordCount; index++) {
+      long word = Bytes.readWord(bytes, index * Long.BYTES);
+      count += Long.bitCount(Bytes.matchAllZeros(word ^ (Bytes.LOW_BITS * '\n')));
+    }
+    return count + Bytes.countByte(bytes, wordCount * Long.BYTES, length, (byte) '\n');
+  }
+
+  private static BrokenRowException createException(
+      String name, String character, byte[] source, int start, int end) {
+    return new BrokenRowException(
+        name
+            + " contains a "
+            + character
+            + ", which would break the row: "
+            + Utf8.quoteExcerpt(source, start, end));
   }
 
   /** Appends a column that is known to contain neither a tab nor a line feed. */
@@ -113,8 +173,11 @@ public final class RowBuffer {
 
   /** Returns the columns of the unfinished row. */
   public String getRowText() {
-    return new String(
-        bytes, rowStart, Math.max(0, position - rowStart - 1), StandardCharsets.UTF_8);
+    return getColumnText(rowStart, position);
+  }
+
+  private String getColumnText(int start, int end) {
+    return new String(bytes, start, Math.max(0, end - start - 1), StandardCharsets.UTF_8);
   }
 
   public boolean isFull() {
@@ -123,6 +186,9 @@ public final class RowBuffer {
 
   /** Passes the finished rows to {@code sink} and empties the buffer. */
   public void flushTo(RowSink sink) {
+    if (uncheckedOffsetCount > 0) {
+      throw new IllegalStateException("the buffer has text that findBrokenRow has not accepted");
+    }
     if (rowCount > 0) {
       sink.writeRows(bytes, 0, rowStart, rowCount);
     }

@@ -3,6 +3,8 @@ package dev.millrace.engine.javajob;
 import dev.millrace.api.Counter;
 import dev.millrace.api.Job;
 import dev.millrace.api.Output;
+import dev.millrace.api.Text;
+import dev.millrace.api.TextAccess;
 import dev.millrace.engine.codec.Codec;
 import dev.millrace.engine.codec.ObjectFormatter;
 import dev.millrace.engine.codec.RowBuffer;
@@ -10,6 +12,7 @@ import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Reduces each group of a partition and formats its rows. This is a {@link ClassCopy} template. */
@@ -50,7 +53,7 @@ final class ReduceLoop implements Runnable, Output {
     while (cursor.nextGroup()) {
       reduceGroup();
     }
-    rows.flushTo(sink);
+    flushRows();
   }
 
   private void reduceGroup() {
@@ -84,8 +87,14 @@ final class ReduceLoop implements Runnable, Output {
   @Override
   public void write(Object value) {
     startRow();
-    appendObject(value, true);
-    endRow();
+    if (value instanceof Text text) {
+      rows.endRowWithUncheckedText(
+          TextAccess.getBytes(text), TextAccess.getStart(text), TextAccess.getEnd(text));
+      flushRowsIfFull();
+    } else {
+      appendObject(value, true);
+      endRow();
+    }
   }
 
   @Override
@@ -119,7 +128,7 @@ final class ReduceLoop implements Runnable, Output {
       cursor.appendGroupColumns(keyColumns);
       isKeyFormatted = true;
     } catch (IllegalArgumentException exception) {
-      throw failRow(exception);
+      throw failRow(cursor.describeKey(), exception);
     }
   }
 
@@ -127,19 +136,31 @@ final class ReduceLoop implements Runnable, Output {
     try {
       formatter.appendObject(value, allowsTabs, rows);
     } catch (IllegalArgumentException exception) {
-      throw failRow(exception);
+      throw failRow(cursor.describeKey(), exception);
     }
   }
 
   private void endRow() {
     rows.endRow();
+    flushRowsIfFull();
+  }
+
+  private void flushRowsIfFull() {
     if (rows.isFull()) {
-      guard.flushRows(rows, sink);
+      flushRows();
     }
   }
 
-  private TaskFailure failRow(IllegalArgumentException exception) {
-    TaskFailure failure = UserErrors.createRowFailure(cursor.describeKey(), exception);
+  private void flushRows() {
+    Optional<RowBuffer.BrokenRow> broken = rows.findBrokenRow(ObjectFormatter.VALUE_NAME);
+    if (broken.isPresent()) {
+      throw failRow(UserErrors.quoteText(broken.get().leadingColumns()), broken.get().cause());
+    }
+    guard.flushRows(rows, sink);
+  }
+
+  private TaskFailure failRow(String quotedKey, IllegalArgumentException exception) {
+    TaskFailure failure = UserErrors.createRowFailure(quotedKey, exception);
     guard.recordFailure(failure);
     return failure;
   }

@@ -224,6 +224,37 @@ class JobFailuresTest {
         .hasMessageContainingAll("key contains a line feed", "\"first\\nsecond\"");
   }
 
+  static class WritesText implements Job<Long, Text> {
+    @Override
+    public void map(Line line, Emitter<Long, Text> output) {
+      output.emit(line.getJsonField("key").parseLong(), line.getJsonField("value"));
+    }
+
+    @Override
+    public void reduce(Long key, Iterable<Text> values, Output output) {
+      for (Text value : values) {
+        try {
+          output.write(value);
+        } catch (RuntimeException _) {
+          // Catching the failure must not let the task succeed.
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 7777, 19_999})
+  void lineFeedInTextValueFailsWithItsOwnKeyNamed(int brokenKey) {
+    var tester = new JobTester(WritesText.class).setReducerCount(1);
+    for (int key = 0; key < 20_000; key++) {
+      tester.addLines(
+          "{\"key\":%d,\"value\":\"a\\tb%s\"}".formatted(key, key == brokenKey ? "\\n" : ""));
+    }
+    assertThatThrownBy(tester::runJob)
+        .hasMessageContainingAll(
+            "key \"" + brokenKey + "\"", "value contains a line feed", "\"a\\tb\\n\"");
+  }
+
   static class EmitsInTearDown extends Concatenation {
     private Emitter<String, String> emitter;
 
