@@ -30,10 +30,10 @@ public final class TaskMemory {
   private final long budgetBytes;
   private final int pageBytes;
 
-  private final Map<Class<?>, Object> workspaces = new HashMap<>();
   private long reservedBytes;
 
-  /** Soft, so that the heap left to a job's own code does not depend on earlier jobs. */
+  // Soft, so that the heap left to a job's own code does not depend on earlier jobs.
+  private final Map<Class<?>, SoftReference<Object>> workspaces = new HashMap<>();
   private SoftReference<ArrayDeque<byte[]>> pool = new SoftReference<>(new ArrayDeque<>());
 
   public TaskMemory(long budgetBytes) {
@@ -115,7 +115,13 @@ public final class TaskMemory {
 
   /** Returns this slot's only instance of {@code type}, a holder of reusable buffers. */
   public synchronized <T> T getWorkspace(Class<T> type, Supplier<T> factory) {
-    return type.cast(workspaces.computeIfAbsent(type, _ -> factory.get()));
+    SoftReference<Object> reference = workspaces.get(type);
+    Object workspace = reference == null ? null : reference.get();
+    if (workspace == null) {
+      workspace = factory.get();
+      workspaces.put(type, new SoftReference<>(workspace));
+    }
+    return type.cast(workspace);
   }
 
   private ArrayDeque<byte[]> getFreePages() {

@@ -171,7 +171,7 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
     checkRunning();
     // A file then costs no merge pass, and its memory in the page cache is reclaimable, whereas
     // pages stay resident for later tasks (journal/reduce-side-merge.md).
-    if (isSinglePass && memory.getReservedBytes() + length > memory.getRecordBudgetBytes() / 2) {
+    if (isSinglePass && memory.getReservedBytes() + length > memory.getBudgetBytes() / 2) {
       return List.of();
     }
     // A duplicate must not spill, because the final merge may already be reading the runs.

@@ -7,6 +7,7 @@ import dev.millrace.engine.memory.ByteArrays;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,7 @@ public final class BlockReader {
   private final SegmentIdentity identity;
   private final long length;
   private final @Nullable InputStream input;
-  private final byte[] window;
+  private byte[] window;
   private int position;
   private int limit;
   private long unreadBytes;
@@ -52,13 +53,7 @@ public final class BlockReader {
   /** Reads {@code length} bytes of {@code input}, and no more. */
   public BlockReader(SegmentCodec codec, SegmentIdentity identity, InputStream input, long length)
       throws IOException {
-    this(
-        codec,
-        identity,
-        length,
-        input,
-        new byte[Math.clamp(length, 0, WINDOW_BYTES) + PADDING_BYTES],
-        0);
+    this(codec, identity, length, input, EMPTY, 0);
   }
 
   /** Reads a segment in place, from an array that is padded like a page. */
@@ -245,7 +240,13 @@ public final class BlockReader {
     }
     int missingBytes = (int) Math.min(unreadBytes, byteCount + LOOKAHEAD_BYTES - availableBytes);
     if (input != null && missingBytes > 0) {
-      System.arraycopy(window, position, window, 0, availableBytes);
+      if (availableBytes + missingBytes > window.length - PADDING_BYTES) {
+        // The slack lets later blocks, whose lengths vary a little, use the same array.
+        int capacity = Math.min(WINDOW_BYTES, byteCount + byteCount / 64 + LOOKAHEAD_BYTES);
+        window = Arrays.copyOfRange(window, position, position + capacity + PADDING_BYTES);
+      } else {
+        System.arraycopy(window, position, window, 0, availableBytes);
+      }
       position = 0;
       limit = availableBytes;
       while (limit < availableBytes + missingBytes) {

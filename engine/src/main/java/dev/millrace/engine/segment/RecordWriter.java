@@ -16,7 +16,6 @@ public final class RecordWriter {
   static final int KEY_FLAG = 1;
 
   private static final int BLOCK_START = BlockWriter.HEADER_BYTES;
-  private static final int BLOCK_END = BLOCK_START + SegmentCodec.BLOCK_BYTES;
 
   /** The varints of a key or value, unlike its bytes, never continue in the next block. */
   private static final int MAX_VARINTS_BYTES = 15;
@@ -24,7 +23,8 @@ public final class RecordWriter {
   private final SegmentCodec codec;
   private final ByteSink output;
   private final boolean hasSourceIndexes;
-  private final byte[] block = new byte[BLOCK_END + PADDING_BYTES];
+  private final int blockEnd;
+  private final byte[] block;
 
   private final BlockWriter blocks;
   private int position = BLOCK_START;
@@ -37,6 +37,8 @@ public final class RecordWriter {
   public RecordWriter(SegmentCodec codec, ByteSink output, SegmentIdentity identity) {
     this.codec = codec;
     this.output = output;
+    blockEnd = BLOCK_START + codec.getBlockBytes();
+    block = new byte[blockEnd + PADDING_BYTES];
     hasSourceIndexes = identity.isSpill();
     blocks = new BlockWriter(codec, output, identity);
   }
@@ -112,13 +114,13 @@ public final class RecordWriter {
   }
 
   private void reserveVarints() {
-    if (position > BLOCK_END - MAX_VARINTS_BYTES) {
+    if (position > blockEnd - MAX_VARINTS_BYTES) {
       flushBlock();
     }
   }
 
   private void writeBytes(byte[] source, int offset, int length) {
-    if (length <= BLOCK_END - position) {
+    if (length <= blockEnd - position) {
       ByteArrays.copyPadded(source, offset, block, position, length);
       position += length;
     } else {
@@ -127,10 +129,10 @@ public final class RecordWriter {
   }
 
   private void writeAcrossBlocks(byte[] source, int offset, int length) {
-    while (length > BLOCK_END - position) {
-      int count = BLOCK_END - position;
+    while (length > blockEnd - position) {
+      int count = blockEnd - position;
       System.arraycopy(source, offset, block, position, count);
-      position = BLOCK_END;
+      position = blockEnd;
       flushBlock();
       offset += count;
       length -= count;

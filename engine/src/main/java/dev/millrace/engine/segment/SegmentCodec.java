@@ -14,6 +14,9 @@ public final class SegmentCodec implements AutoCloseable {
   /** The greatest length of a block before compression. */
   static final int BLOCK_BYTES = 32 << 10;
 
+  /** Only compression gains from long blocks. A merge keeps more short ones in the L2 cache. */
+  private static final int UNCOMPRESSED_BLOCK_BYTES = 8 << 10;
+
   /** More than either library's bound for an incompressible block. */
   static final int MAX_COMPRESSED_BYTES = BLOCK_BYTES + BLOCK_BYTES / 64;
 
@@ -38,6 +41,11 @@ public final class SegmentCodec implements AutoCloseable {
 
   SegmentCompression getCompression() {
     return encoding.compression();
+  }
+
+  /** Returns the length, before compression, of the blocks that writers fill. */
+  int getBlockBytes() {
+    return getCompression() == SegmentCompression.NONE ? UNCOMPRESSED_BLOCK_BYTES : BLOCK_BYTES;
   }
 
   BlockSealer getChecksumSealer() {

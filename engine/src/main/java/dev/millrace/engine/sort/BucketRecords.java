@@ -6,7 +6,7 @@ import dev.millrace.engine.program.SortedRecords;
 /** Iterates over a {@link BucketBuffer}, and sorts each bucket just before it is read. */
 final class BucketRecords extends SortedRecords {
   /** A longer bucket would leave the cache between its sort and its reading. */
-  private static final int MAX_CACHED_BYTES = Integer.getInteger("mc", 1 << 20);
+  private static final int MAX_CACHED_BYTES = 1 << 20;
 
   private static final int PREFETCH_COUNT = 64;
 

@@ -120,12 +120,12 @@ class SegmentIntegrityTest {
             isEncrypted ? SegmentEncoding.forNetwork(new byte[32]).key() : null);
     var program = new ScriptedProgram(List.of(List.of(new Emitted("key", "abc".repeat(50_000)))));
     byte[] segment = worker.runMap(program, 0).readSegment(0);
-    int blockLength = 3 + (32 << 10) + (isEncrypted ? 16 : 4);
+    int blockLength = 3 + (8 << 10) + (isEncrypted ? 16 : 4);
     int second = (isEncrypted ? 12 : 0) + blockLength;
     int third = second + blockLength;
     assertThat(Arrays.copyOfRange(segment, third, third + 3))
         .as("the header of a full block")
-        .containsExactly(0x80, 0x80, 0x10);
+        .containsExactly(0x80, 0x80, 0x04);
 
     byte[] exchanged = segment.clone();
     System.arraycopy(segment, second, exchanged, third, blockLength);
