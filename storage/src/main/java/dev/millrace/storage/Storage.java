@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * A thread-safe hierarchical file store. {@link RoutingStorage} serves every supported URI.
+ * A thread-safe hierarchical file store. {@code RoutingStorage} serves every supported URI.
  *
  * <p>Only {@link #createDirectories} creates parent directories, so renaming a directory away
  * fences everyone who would write into it. Streams report failures as {@link StorageException}s

@@ -3,6 +3,7 @@ package dev.millrace.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.millrace.storage.routing.RoutingStorage;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;

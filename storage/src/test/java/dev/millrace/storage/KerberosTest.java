@@ -3,6 +3,7 @@ package dev.millrace.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.storage.routing.RoutingStorage;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

@@ -2,6 +2,7 @@ package dev.millrace.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.storage.routing.RoutingStorage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

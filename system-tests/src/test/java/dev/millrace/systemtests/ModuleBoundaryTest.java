@@ -5,6 +5,7 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPac
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideOutsideOfPackages;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
@@ -58,6 +59,17 @@ class ModuleBoundaryTest {
         .should()
         .dependOnClassesThat(
             resideInAPackage("dev.millrace..").and(resideOutsideOfPackages(allowedPackages)))
+        .check(CLASSES);
+  }
+
+  @Test
+  void packagesHaveNoCycles() {
+    // The training run for the start-up caches calls the command line that started it.
+    slices()
+        .matching("dev.millrace.(**)")
+        .should()
+        .beFreeOfCycles()
+        .ignoreDependency("dev.millrace.cli.prepare.TrainingRun", "dev.millrace.cli.Main")
         .check(CLASSES);
   }
 

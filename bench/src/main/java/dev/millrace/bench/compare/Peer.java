@@ -1,6 +1,6 @@
 package dev.millrace.bench.compare;
 
-import dev.millrace.bench.Checkout;
+import dev.millrace.bench.support.Checkout;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;

@@ -1,6 +1,6 @@
 package dev.millrace.bench.compare;
 
-import dev.millrace.bench.Checkout;
+import dev.millrace.bench.support.Checkout;
 import dev.millrace.cli.run.ProgramOptions;
 import dev.millrace.cli.submit.PreparedProgram;
 import java.nio.file.Path;

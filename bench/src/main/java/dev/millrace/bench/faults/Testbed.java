@@ -1,6 +1,6 @@
 package dev.millrace.bench.faults;
 
-import dev.millrace.bench.Checkout;
+import dev.millrace.bench.support.Checkout;
 import dev.millrace.cli.client.ApiClient;
 import dev.millrace.cli.client.ClusterAddress;
 import dev.millrace.cli.generate.Dataset;
@@ -14,9 +14,9 @@ import dev.millrace.coordinator.core.view.JobState;
 import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.coordinator.http.api.JobSubmission;
 import dev.millrace.coordinator.http.api.JobSubmission.ArtifactReference;
-import dev.millrace.storage.RoutingStorage;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.routing.RoutingStorage;
 import dev.millrace.systemtests.cluster.ClusterSpec;
 import dev.millrace.systemtests.cluster.TestCluster;
 import dev.millrace.systemtests.support.FileTrees;

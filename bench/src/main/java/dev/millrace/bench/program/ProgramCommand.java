@@ -1,6 +1,6 @@
 package dev.millrace.bench.program;
 
-import dev.millrace.bench.Checkout;
+import dev.millrace.bench.support.Checkout;
 import dev.millrace.cli.compile.CompiledJob;
 import dev.millrace.cli.compile.JobCompileException;
 import dev.millrace.cli.compile.JobCompiler;

@@ -1,6 +1,7 @@
 package dev.millrace.cli.sequential;
 
 import dev.millrace.cli.submit.JobDefinition;
+import dev.millrace.cli.submit.ReplayHint;
 import dev.millrace.cli.submit.SubmitOptions;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;

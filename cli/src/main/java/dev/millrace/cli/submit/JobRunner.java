@@ -1,7 +1,6 @@
 package dev.millrace.cli.submit;
 
 import dev.millrace.cli.client.ApiClient;
-import dev.millrace.cli.sequential.ReplayHint;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.cli.support.Formats;

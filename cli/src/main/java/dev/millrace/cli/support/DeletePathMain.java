@@ -1,8 +1,8 @@
 package dev.millrace.cli.support;
 
-import dev.millrace.storage.RoutingStorage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.routing.RoutingStorage;
 
 /** Deletes the storage URI that is its only argument, for a {@link Watchdog}. */
 final class DeletePathMain {

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.millrace.storage.RoutingStorage;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.routing.RoutingStorage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

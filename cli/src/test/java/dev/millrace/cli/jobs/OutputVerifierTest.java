@@ -3,9 +3,9 @@ package dev.millrace.cli.jobs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.coordinator.core.view.PartitionView;
-import dev.millrace.storage.RoutingStorage;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.routing.RoutingStorage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -11,6 +11,7 @@ import dev.millrace.coordinator.core.job.RequestHandler;
 import dev.millrace.coordinator.core.job.StorageDispatcher;
 import dev.millrace.coordinator.core.scheduler.Scheduler;
 import dev.millrace.coordinator.core.state.ClusterState;
+import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.protocol.log.LeaderElected;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.millrace.coordinator.core.event.Effects;
 import dev.millrace.coordinator.core.event.Event;
 import dev.millrace.coordinator.core.state.ClusterState;
+import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.protocol.log.LogRecord;
 import java.util.List;
 import java.util.random.RandomGenerator;

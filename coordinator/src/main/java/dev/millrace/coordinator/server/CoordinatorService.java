@@ -2,6 +2,7 @@ package dev.millrace.coordinator.server;
 
 import dev.millrace.coordinator.core.event.Caller;
 import dev.millrace.coordinator.core.event.Request;
+import dev.millrace.coordinator.core.event.RequestRejectedException;
 import java.io.InputStream;
 import java.util.List;
 

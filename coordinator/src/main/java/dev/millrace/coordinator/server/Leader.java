@@ -10,6 +10,7 @@ import dev.millrace.coordinator.core.event.Effects;
 import dev.millrace.coordinator.core.event.Event;
 import dev.millrace.coordinator.core.event.RejectionReason;
 import dev.millrace.coordinator.core.event.Request;
+import dev.millrace.coordinator.core.event.RequestRejectedException;
 import dev.millrace.coordinator.core.event.StorageOperation;
 import dev.millrace.coordinator.core.event.StorageResult;
 import dev.millrace.coordinator.log.LeadershipLostException;

@@ -3,6 +3,7 @@ package dev.millrace.coordinator.server;
 import dev.millrace.coordinator.core.event.Caller;
 import dev.millrace.coordinator.core.event.RejectionReason;
 import dev.millrace.coordinator.core.event.Request;
+import dev.millrace.coordinator.core.event.RequestRejectedException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;

@@ -1,6 +1,6 @@
 package dev.millrace.coordinator.server;
 
-import dev.millrace.coordinator.core.CoreConfig;
+import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.protocol.config.ConfigException;
 import dev.millrace.protocol.config.ConfigKeys;
 import dev.millrace.protocol.config.NodeConfig;

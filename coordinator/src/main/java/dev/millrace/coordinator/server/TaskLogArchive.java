@@ -2,6 +2,7 @@ package dev.millrace.coordinator.server;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.millrace.coordinator.core.event.RejectionReason;
+import dev.millrace.coordinator.core.event.RequestRejectedException;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.TaskLog;
 import dev.millrace.protocol.message.TaskLogFile;

@@ -1,8 +1,8 @@
 package dev.millrace.coordinator.simulation;
 
 import com.google.protobuf.InvalidProtocolBufferException;
-import dev.millrace.coordinator.core.CoreConfig;
 import dev.millrace.coordinator.core.StateMachine;
+import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.protocol.log.LogBatch;
 import dev.millrace.protocol.log.LogPosition;
 import java.io.UncheckedIOException;

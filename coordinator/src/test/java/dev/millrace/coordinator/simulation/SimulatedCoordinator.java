@@ -1,7 +1,7 @@
 package dev.millrace.coordinator.simulation;
 
-import dev.millrace.coordinator.core.CoreConfig;
 import dev.millrace.coordinator.core.StateMachine;
+import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.log.LeadershipLostException;
 import dev.millrace.coordinator.log.LogCorruptException;
 import dev.millrace.coordinator.log.LogDirectory;

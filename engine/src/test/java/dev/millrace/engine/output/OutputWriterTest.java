@@ -3,8 +3,8 @@ package dev.millrace.engine.output;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.millrace.storage.RoutingStorage;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.routing.RoutingStorage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

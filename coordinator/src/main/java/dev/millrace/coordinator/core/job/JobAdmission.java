@@ -1,12 +1,13 @@
 package dev.millrace.coordinator.core.job;
 
 import com.google.protobuf.ByteString;
-import dev.millrace.coordinator.core.CoreConfig;
 import dev.millrace.coordinator.core.event.Caller;
 import dev.millrace.coordinator.core.event.RejectionReason;
+import dev.millrace.coordinator.core.event.RequestRejectedException;
 import dev.millrace.coordinator.core.event.StorageOperation;
 import dev.millrace.coordinator.core.event.StorageResult;
 import dev.millrace.coordinator.core.state.ClusterState;
+import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.OutputReservations;

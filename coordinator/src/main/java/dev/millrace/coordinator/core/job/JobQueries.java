@@ -2,6 +2,7 @@ package dev.millrace.coordinator.core.job;
 
 import dev.millrace.coordinator.core.event.Command;
 import dev.millrace.coordinator.core.event.RejectionReason;
+import dev.millrace.coordinator.core.event.RequestRejectedException;
 import dev.millrace.coordinator.core.scheduler.JobActivity;
 import dev.millrace.coordinator.core.state.ClusterState;
 import dev.millrace.coordinator.core.state.JobLedger;

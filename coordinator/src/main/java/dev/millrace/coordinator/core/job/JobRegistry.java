@@ -2,7 +2,6 @@ package dev.millrace.coordinator.core.job;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.millrace.coordinator.core.CoreConfig;
 import dev.millrace.coordinator.core.event.Command;
 import dev.millrace.coordinator.core.event.StorageOperation;
 import dev.millrace.coordinator.core.event.StorageResult;
@@ -10,6 +9,7 @@ import dev.millrace.coordinator.core.scheduler.FinalTimeline;
 import dev.millrace.coordinator.core.scheduler.JobActivity;
 import dev.millrace.coordinator.core.scheduler.Scheduler;
 import dev.millrace.coordinator.core.state.ClusterState;
+import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.core.state.JobHistory;
 import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.LogicalClock;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.millrace.coordinator.core.event.Caller;
 import dev.millrace.coordinator.core.event.RejectionReason;
 import dev.millrace.coordinator.core.event.Request;
+import dev.millrace.coordinator.core.event.RequestRejectedException;
 import dev.millrace.coordinator.core.scheduler.ClusterActivity;
 import dev.millrace.coordinator.core.scheduler.Scheduler;
 import dev.millrace.coordinator.core.state.ClusterState;

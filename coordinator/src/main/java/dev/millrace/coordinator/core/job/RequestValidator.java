@@ -1,8 +1,9 @@
 package dev.millrace.coordinator.core.job;
 
-import dev.millrace.coordinator.core.CoreConfig;
 import dev.millrace.coordinator.core.event.Caller;
 import dev.millrace.coordinator.core.event.RejectionReason;
+import dev.millrace.coordinator.core.event.RequestRejectedException;
+import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.protocol.message.JobRequest;
 import java.util.regex.Pattern;
 

@@ -3,6 +3,7 @@ package dev.millrace.coordinator.core.job;
 import dev.millrace.coordinator.core.event.Caller;
 import dev.millrace.coordinator.core.event.RejectionReason;
 import dev.millrace.coordinator.core.event.Request;
+import dev.millrace.coordinator.core.event.RequestRejectedException;
 import dev.millrace.coordinator.core.state.ClusterState;
 import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.coordinator.core.view.TokenView;

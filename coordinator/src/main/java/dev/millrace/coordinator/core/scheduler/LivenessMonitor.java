@@ -1,6 +1,6 @@
 package dev.millrace.coordinator.core.scheduler;
 
-import dev.millrace.coordinator.core.CoreConfig;
+import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import java.util.LinkedHashSet;
 import java.util.List;

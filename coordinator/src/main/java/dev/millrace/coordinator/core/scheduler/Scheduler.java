@@ -2,8 +2,8 @@ package dev.millrace.coordinator.core.scheduler;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.millrace.coordinator.core.CoreConfig;
 import dev.millrace.coordinator.core.state.ClusterState;
+import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;

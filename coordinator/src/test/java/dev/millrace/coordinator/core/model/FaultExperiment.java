@@ -1,6 +1,6 @@
 package dev.millrace.coordinator.core.model;
 
-import dev.millrace.coordinator.core.CoreConfig;
+import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.coordinator.core.view.JobStatus;
 import java.util.ArrayList;

@@ -2,7 +2,6 @@ package dev.millrace.coordinator.core.model;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.millrace.coordinator.core.CoreConfig;
 import dev.millrace.coordinator.core.StateMachine;
 import dev.millrace.coordinator.core.event.Caller;
 import dev.millrace.coordinator.core.event.Command;
@@ -12,6 +11,7 @@ import dev.millrace.coordinator.core.event.RejectionReason;
 import dev.millrace.coordinator.core.event.Request;
 import dev.millrace.coordinator.core.event.StorageOperation;
 import dev.millrace.coordinator.core.event.StorageResult;
+import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.coordinator.core.view.JobState;
 import dev.millrace.coordinator.core.view.JobStatus;

@@ -1,4 +1,4 @@
-package dev.millrace.coordinator.core;
+package dev.millrace.coordinator.core.state;
 
 /**
  * Timeouts and limits of the state machine.

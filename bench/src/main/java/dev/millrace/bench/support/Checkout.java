@@ -1,4 +1,4 @@
-package dev.millrace.bench;
+package dev.millrace.bench.support;
 
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;

@@ -1,5 +1,11 @@
-package dev.millrace.storage;
+package dev.millrace.storage.routing;
 
+import dev.millrace.storage.FileStatus;
+import dev.millrace.storage.LocatedStatus;
+import dev.millrace.storage.Storage;
+import dev.millrace.storage.StorageException;
+import dev.millrace.storage.StorageOutput;
+import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.file.FileStorage;
 import dev.millrace.storage.hdfs.HdfsStorage;
 import java.io.InputStream;

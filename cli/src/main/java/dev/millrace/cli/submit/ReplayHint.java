@@ -1,4 +1,4 @@
-package dev.millrace.cli.sequential;
+package dev.millrace.cli.submit;
 
 import dev.millrace.engine.pipe.ShellWords;
 import java.util.ArrayList;
