@@ -8,8 +8,8 @@ import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.log.UnownedStaging;
 import dev.millrace.protocol.message.JobKey;
+import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Deletes the staging directories that no job owns. Each path is logged before it is created, so a
@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
  */
 final class StagingSweeper {
   private static final long MIN_INTERVAL_MILLIS = 1_000;
-  private static final long MAX_INTERVAL_MILLIS = TimeUnit.DAYS.toMillis(7);
+  private static final long MAX_INTERVAL_MILLIS = Duration.ofDays(7).toMillis();
 
   /** Above this count, which only a flood of refused submissions reaches, a path is swept once. */
   private static final int MAX_TRACKED_PATHS = 10_000;
