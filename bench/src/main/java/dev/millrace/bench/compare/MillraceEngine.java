@@ -68,7 +68,15 @@ record MillraceEngine(
     if (status.summary().state() != JobState.COMMITTED) {
       throw new IOException("the job failed: " + status.summary());
     }
-    System.err.println("  " + jobId + " " + status.phaseMillis() + " " + status.attempts());
+    System.err.println(
+        "  "
+            + jobId
+            + " "
+            + status.phaseMillis()
+            + " "
+            + status.milestoneMillis()
+            + " "
+            + status.attempts());
     return seconds;
   }
 

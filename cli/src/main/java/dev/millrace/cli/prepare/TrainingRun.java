@@ -2,12 +2,18 @@ package dev.millrace.cli.prepare;
 
 import dev.millrace.cli.Main;
 import dev.millrace.cli.cluster.TemporaryCluster;
+import dev.millrace.cli.generate.Dataset;
+import dev.millrace.cli.generate.DatasetWriter;
+import dev.millrace.cli.generate.EventFormat;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.Distribution;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.cli.support.Polling;
 import dev.millrace.cli.support.TemporaryDirectory;
 import dev.millrace.protocol.config.ConfigKeys;
+import dev.millrace.storage.RoutingStorage;
+import dev.millrace.storage.StoragePath;
+import dev.millrace.worker.executor.ExecutorTraining;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,14 +22,18 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Runs typical commands on a temporary cluster while each JVM records the classes that it uses. */
 final class TrainingRun {
-  private static final int RECORD_COUNT = 40_000;
+  private static final int FILE_COUNT = 3;
+  private static final int SMALL_FILE_EVENT_COUNT = 30;
+
+  /** Enough for the recorded profiles to cover the branches that large splits take. */
+  private static final int LARGE_FILE_EVENT_COUNT = 80_000;
+
   private static final List<String> EXAMPLES =
-      List.of("BillingRollup", "BillingRollupPlain", "BillingRollupStrings", "GroupByUser");
+      List.of("BillingRollup", "BillingRollupPlain", "GroupByUser");
   private static final Duration EXECUTOR_EXIT_TIMEOUT = Duration.ofMinutes(10);
 
   private final Path directory;
@@ -39,7 +49,10 @@ final class TrainingRun {
       // An argument file allows spaces in the path.
       Path optionFile = directory.getPath().resolve("executor.options");
       Path cacheOutput = directory.getPath().resolve("executor.aot");
-      Files.writeString(optionFile, "\"-XX:AOTCacheOutput=" + cacheOutput + "\"\n");
+      Files.writeString(
+          optionFile,
+          "\"-XX:AOTCacheOutput=%s\" \"-D%s=%s\"\n"
+              .formatted(cacheOutput, ExecutorTraining.DIRECTORY_PROPERTY, directory.getPath()));
       Map<String, String> settings =
           Map.of(
               ConfigKeys.WORKER_SLOTS.name(),
@@ -58,14 +71,15 @@ final class TrainingRun {
   }
 
   private void runJobsAndQueries() throws IOException {
-    Files.write(
-        directory.resolve("input"),
-        IntStream.range(0, RECORD_COUNT).mapToObj(TrainingRun::formatRecord).toList());
+    Path largeInput = generateInput(LARGE_FILE_EVENT_COUNT);
     for (String name : EXAMPLES) {
-      runJob(
-          name, Distribution.getRootDirectory().resolve("examples/" + name + ".java").toString());
+      runExample(name, largeInput);
     }
-    runJob("streaming", "--mapper=cat", "--reducer=cat", "--json");
+    // A method that is hot in training is compiled early in every executor that calls it at all.
+    // For String.split that would take 0.2 s.
+    Path smallInput = generateInput(SMALL_FILE_EVENT_COUNT);
+    runExample("BillingRollupStrings", smallInput);
+    runJob("streaming", smallInput, "--mapper=cat", "--reducer=cat", "--json");
     for (String command : List.of("status", "wait", "logs", "verify")) {
       runCommand(List.of(command, EXAMPLES.getFirst()));
     }
@@ -73,11 +87,27 @@ final class TrainingRun {
     runCommand(List.of("workers"));
   }
 
-  private void runJob(String jobId, String... programArguments) {
+  private Path generateInput(int eventsPerFile) throws IOException {
+    Path input = directory.resolve("input-" + eventsPerFile);
+    var dataset =
+        new Dataset(
+            FILE_COUNT, eventsPerFile, Dataset.DEFAULT_CAMPAIGN_COUNT, Dataset.DEFAULT_SKEW, 0);
+    try (var storage = new RoutingStorage()) {
+      new DatasetWriter(dataset, EventFormat.TSV, storage).writeFiles(StoragePath.of(input), false);
+    }
+    return input;
+  }
+
+  private void runExample(String name, Path input) {
+    Path source = Distribution.getRootDirectory().resolve("examples/" + name + ".java");
+    runJob(name, input, source.toString());
+  }
+
+  private void runJob(String jobId, Path input, String... programArguments) {
     List<String> arguments =
-        new ArrayList<>(List.of("run", "--job-id=" + jobId, "--reducers=3", "--split-size=512k"));
+        new ArrayList<>(List.of("run", "--job-id=" + jobId, "--reducers=3", "--split-size=16m"));
     arguments.addAll(List.of(programArguments));
-    arguments.add("--input=" + directory.resolve("input"));
+    arguments.add("--input=" + input);
     arguments.add("--output=" + directory.resolve(jobId));
     runCommand(arguments);
   }
@@ -89,16 +119,6 @@ final class TrainingRun {
     if (Main.runCommand(all) != 0) {
       throw new CommandException(ExitCode.FAILED, "the training command " + arguments + " failed");
     }
-  }
-
-  /** Returns a line with the fields that the examples read. */
-  private static String formatRecord(int index) {
-    return index
-        + "\t2027-01-01T"
-        + (10 + index % 7)
-        + ":00:00Z\t"
-        + (index % 9 == 0 ? "click" : "impression")
-        + ("\t" + index % 997).repeat(9);
   }
 
   /** Ends the executor with SIGTERM, so that it writes its cache. Its worker would use SIGKILL. */

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.HdfsConfiguration;
 import org.apache.hadoop.security.SecurityUtil;
 import org.apache.hadoop.security.UserGroupInformation;
 
@@ -69,7 +70,8 @@ final class HadoopConfigurations {
   }
 
   static Configuration createClientConfiguration(Configuration site) {
-    Configuration configuration = new Configuration();
+    // Loading HdfsConfiguration later would make a plain Configuration parse its XML files again.
+    Configuration configuration = new HdfsConfiguration();
     DEFAULTS.forEach(configuration::set);
     if (site.get("dfs.client.read.shortcircuit") == null) {
       SHORT_CIRCUIT_DEFAULTS.forEach(configuration::set);

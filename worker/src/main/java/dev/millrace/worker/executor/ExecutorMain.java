@@ -31,6 +31,7 @@ public final class ExecutorMain {
   public static void main(String[] arguments) {
     PrintStream nativeError = System.err;
     try (SocketChannel channel = SocketChannel.open(UnixDomainSocketAddress.of(arguments[0]))) {
+      ExecutorTraining.runIfRequested();
       BoundedOutput taskOutput = new BoundedOutput(TASK_OUTPUT_PART_BYTES);
       MessageSender<ExecutorReport> reports =
           MessageSender.start(Channels.newOutputStream(channel), channel);

@@ -47,6 +47,17 @@ public final class ExecutorJvmOptions {
           "-Djdk.readPollers=1",
           "-Djdk.writePollers=1");
 
+  /**
+   * For jobs that create many short strings ({@code journal/job-code-generation.md}): short copies
+   * become one masked move if the processor has AVX-512, and allocation prefetches for writing. The
+   * JVM chooses both for Intel processors only.
+   */
+  private static final List<String> AMD64_TUNING =
+      List.of(
+          "-XX:ArrayOperationPartialInlineSize=32",
+          "-XX:AllocatePrefetchInstr=3",
+          "-XX:AllocatePrefetchDistance=512");
+
   private ExecutorJvmOptions() {}
 
   public static long getYoungGenerationBytes(long heapBytes) {
@@ -66,6 +77,9 @@ public final class ExecutorJvmOptions {
     options.addAll(DETERMINISM);
     options.addAll(FAILURE_HANDLING);
     options.addAll(FOOTPRINT);
+    if ("amd64".equals(System.getProperty("os.arch"))) {
+      options.addAll(AMD64_TUNING);
+    }
     options.addAll(JitOptions.getJvmOptions());
     options.addAll(DataPathJitOptions.getJvmOptions());
     return options;

@@ -1,0 +1,52 @@
+package dev.millrace.storage.hdfs;
+
+import dev.millrace.storage.Storage;
+import dev.millrace.storage.StorageException;
+import dev.millrace.storage.StoragePath;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.Map;
+
+/** Loads the Hadoop client without a NameNode, so that a start-up cache can record its classes. */
+public final class HdfsTraining {
+  private static final String HOST = "127.0.0.1";
+
+  private interface StorageCall {
+    void run() throws IOException;
+  }
+
+  private HdfsTraining() {}
+
+  /** Makes a task's calls to a private server that closes each connection. */
+  public static void exerciseClient() throws IOException {
+    try (var server = new ServerSocket(0, 1, InetAddress.ofLiteral(HOST))) {
+      Thread.startVirtualThread(() -> closeConnections(server));
+      StoragePath path = StoragePath.parse("hdfs://" + HOST + ":" + server.getLocalPort() + "/a");
+      try (Storage storage = HdfsStorage.connect(path, Map.of())) {
+        expectFailure(() -> storage.findStatus(path));
+        expectFailure(() -> storage.openFile(path, 0).close());
+        expectFailure(() -> storage.createFile(path).close());
+      }
+    }
+  }
+
+  private static void expectFailure(StorageCall call) throws IOException {
+    try {
+      call.run();
+    } catch (StorageException _) {
+      return;
+    }
+    throw new IOException("an HDFS call succeeded without a NameNode");
+  }
+
+  private static void closeConnections(ServerSocket server) {
+    try {
+      while (true) {
+        server.accept().close();
+      }
+    } catch (IOException _) {
+      // The server was closed.
+    }
+  }
+}

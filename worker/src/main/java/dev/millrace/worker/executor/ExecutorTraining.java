@@ -1,0 +1,70 @@
+package dev.millrace.worker.executor;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.millrace.engine.memory.TaskMemory;
+import dev.millrace.engine.program.RecordBatch;
+import dev.millrace.engine.program.TaskContext;
+import dev.millrace.engine.scratch.ScratchOutput;
+import dev.millrace.engine.scratch.ScratchSpace;
+import dev.millrace.engine.segment.MapOutputFile;
+import dev.millrace.engine.segment.MapOutputWriter;
+import dev.millrace.engine.segment.SegmentCodec;
+import dev.millrace.engine.segment.SegmentEncoding;
+import dev.millrace.storage.hdfs.HdfsTraining;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * Runs the code that tasks need on separate machines but not on the local cluster whose executor
+ * records the start-up cache: the Hadoop client, compression and encryption.
+ */
+public final class ExecutorTraining {
+  /** The system property that gives the recording executor a directory for temporary files. */
+  public static final String DIRECTORY_PROPERTY = "millrace.training-directory";
+
+  private static final int PARTITION_COUNT = 6_000;
+  private static final int KEY_BYTES = 32;
+
+  private ExecutorTraining() {}
+
+  static void runIfRequested() throws IOException {
+    String directory = System.getProperty(DIRECTORY_PROPERTY);
+    if (directory != null) {
+      HdfsTraining.exerciseClient();
+      exerciseNetworkEncoding(Files.createTempDirectory(Path.of(directory), "segments-"));
+    }
+  }
+
+  private static void exerciseNetworkEncoding(Path directory) throws IOException {
+    SegmentEncoding encoding = SegmentEncoding.forNetwork(new byte[KEY_BYTES]);
+    Path file = directory.resolve("output");
+    var scratch = new ScratchSpace(new TaskContext(0, PARTITION_COUNT, directory), Long.MAX_VALUE);
+    try (var codec = new SegmentCodec(encoding);
+        var output = ScratchOutput.createFile(scratch, file, new TaskMemory(16 << 20))) {
+      var writer = new MapOutputWriter(codec, output, 0, PARTITION_COUNT);
+      var batch = new RecordBatch(PARTITION_COUNT, 0);
+      for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+        addRecords(batch, partition);
+        batch.flushTo(writer);
+      }
+      writer.finish();
+    }
+    try (MapOutputFile output = MapOutputFile.open(file)) {
+      for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+        output.verifySegment(0, partition, encoding);
+      }
+    }
+  }
+
+  /** Segments of different lengths use different compressions. */
+  private static void addRecords(RecordBatch batch, int partition) {
+    int recordCount = partition % 500 == 0 ? 5_000 : partition % 40;
+    for (int index = 0; index < recordCount; index++) {
+      byte[] key = Integer.toString(1_000_000 + 997 * index).getBytes(UTF_8);
+      batch.addRecord(key, 0, key.length, key, 0, key.length);
+      batch.setLastPartition(partition);
+    }
+  }
+}
