@@ -33,11 +33,11 @@ depend on processes, sockets or timing also have one on real processes (the `*IT
 | 25 | A lost attempt wakes | `ProtocolTest.aWorkerThatWakesAfterItsTimeoutDoesNotReplaceAWinner`; `SingleFaultIT`: `PAUSE_WORKER` |
 | 26 | Two leaders | `LogTest.compactionKeepsAPausedLeaderFenced`; `SingleFaultIT`: `PAUSE_LEADER` |
 | 27 | Partial output is visible | `SimulationTest.invariantsHoldWithAFaultAtEveryStorageStep`; `SingleFaultIT`: the `COMMIT` cases |
-| 28 | Concurrent submissions | `FailureCasesIT.acceptsExactlyOneOfSeveralJobsForOneOutputDirectory` (the clock is not frozen: staging names are random UUIDs) |
+| 28 | Concurrent submissions | `FailureCasesIT.acceptsExactlyOneOfSeveralJobsForOneOutputDirectory`, `LocalClusterIT.concurrentJobsStayDistinctWhileTheClockIsFrozen` |
 | 29 | Reducers hold every slot | `RecoveryTest.finishesOnOneWorkerWithOneSlot`; `SingleFaultIT`: `SINGLE_SURVIVOR` |
 | 30 | Exclusion leaves no worker | `RetryTest.aTaskThatFailedEverywhereStillRunsOnTheLastWorker` |
 | 31 | Full disk, leaked files | `FileOutputTest.failedWriteOrSyncIsReportedAsTransient`; `SingleFaultIT`: `FULL_DISK` |
 | 32 | Counters count reruns | `ExactCountersChecker`, in every fault test |
 | 33 | A pipe's failure is ignored | `CommandRunnerTest.nonZeroExitAfterHalfTheOutputFails`, `CommandRunnerTest.inputFailureIsNotAnEndOfInput` |
 | 34 | Pipes hang | `CommandRunnerTest.drainsAFloodOnStderrWhileBothOtherPipesAreFull`, `CommandRunnerTest.grandchildThatHoldsStdoutFailsTheTaskAndIsKilled` |
-| 35 | Jobs leak threads | `ExecutorIsolationTest.replacesAnExecutorInWhichAJobLeftAThread` (one job, not 300: each leak costs a JVM start) |
+| 35 | Jobs leak threads | `ExecutorIsolationTest.replacesAnExecutorInWhichAJobLeftAThread`, `ExecutorIsolationTest.threadsOfThreeHundredLeakingJobsDoNotAccumulate`; `bench/run soak --jobs 300 --leak-threads` |

@@ -31,5 +31,5 @@ collection.
 | Executor heap, KiB | 10,242 | 11,269 | 12,272 | 9,294 | 10,321 | 11,327 |
 | Executor resident, MiB | 159 | 162 | 165 | 168 | 166 | 167 |
 
-Threads, descriptors and worker disk did not grow. The executor's heap rises by 1 KiB a job and fell back once; we did not
-find out what holds that memory. Node logs and stored artifacts are not sampled.
+Threads, descriptors and worker disk did not grow. The executor's heap rises by 1 KiB a job and fell back once;
+[leaks.md](leaks.md) follows that up. Node logs and stored artifacts are not sampled.

@@ -1,7 +1,7 @@
 # What the code assumes about HDFS, POSIX and NFS
 
 Read against the Hadoop 3.5.0 sources and excerpts of fsync(2), link(2), nfs(5) and the glibc manual on `rename`.
-No NFS server was available, so the NFS rows rest on the documentation alone.
+The test machine's kernel has no NFS client, so the NFS rows rest on the documentation alone.
 
 | Assumption | Finding | Consequence |
 |---|---|---|
@@ -16,6 +16,20 @@ No NFS server was available, so the NFS rows rest on the documentation alone.
 | A failed `link` had no effect | Not on NFS. | The log reads the index back and compares bytes; the commit looks at the source and the tombstone. |
 | `stat` is current | **Wrong** on NFS: attributes and absent names are cached for up to 60 s, so a changed input could pass its check. `open` always consults the server. | `findStatus` opens the path, or the parent of an absent path, before it trusts `stat`. |
 | Renaming a directory away fences its writers | Not on NFS, where the old name stays cached. | Batch 0 is deleted first, and a writer opens it after each append. |
+| A failed `rename` had no effect | Not on NFS (rename(2), BUGS). On HDFS `rename2` is `@AtMostOnce`, which holds only while the retry cache has the call. | The commit judges by the source and the tombstone, and assembly by a listing. |
+| `fsync` of a directory reaches the disk | On NFS it does nothing (`nfs_fsync_dir`), because directory operations are synchronous there. | That is true only of a `sync` export, which the docs require. |
+| The Hadoop client works on any thread | **Wrong.** `SecurityUtil` loads its `SecurityInfo` providers through the context class loader of its first caller. | Under a job's loader, Kerberos failed for the life of the executor ([deployment.md](deployment.md)). Calls now set Hadoop's own loader. |
+| A newly active or observer NameNode knows every block's locations | An observer redirects a listing without locations to the active one (`checkBlockLocationsWhenObserver`). A new active one has no such check outside safe mode. | At worst a reducer runs again. None did in seven failovers during jobs with 300 reducers. |
+
+## Compression libraries
+
+| Assumption | Finding | Consequence |
+|---|---|---|
+| Native libraries leave no file | **Wrong** for lz4-java, which relies on `deleteOnExit` and never sweeps a copy whose lock file remains. | Each killed executor leaked one ([leaks.md](leaks.md)). |
+| zstd-jni fails only on bad data | **Wrong.** It throws `ExceptionInInitializerError` if it cannot write its library, as on a full disk. | That spent a retry. It is now a worker fault. |
+| zstd-jni reports a cut in a later frame | Version 1.6.0-1 does. One revision of its source appears not to, if both frames share a buffer. | `CompressedInputTest.truncationAtEveryInteriorByteFails` guards upgrades. |
+| Every frame has a checksum | Not in Zstandard, where it is optional. | The docs claimed so, and are corrected. |
+| Other tools' files are readable | Yes: `pigz -i`, `pigz -11`, `gzip --rsyncable`, `pzstd`, `zstd --long=27`, `pbzip2`, `lbzip2`. `zstd --long=30` is refused. `gzip`, `zstd` and `bzip2` read our output. | |
 
 ## HDFS client behavior
 

@@ -44,4 +44,4 @@ One worker with two slots ran small rollups, eight at a time, each with a differ
 | 6,000 | 36, 33, 60 | 101, 102 | 28, 25 | 50, 49 | 536 KB |
 
 Samples between these reached 114 MB. The executors' heaps stayed at 23 MB, but native memory tracking shows code, class metadata
-and locks still rising by about 1.5 MB in 1,000 jobs. The cause was not found.
+and locks still rising by about 1.5 MB in 1,000 jobs. [leaks.md](leaks.md) has the cause.

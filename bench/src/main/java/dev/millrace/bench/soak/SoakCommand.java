@@ -34,6 +34,11 @@ public final class SoakCommand implements Callable<Integer> {
   @Option(names = "--clients", description = "Concurrent jobs.")
   private int clientCount = 3;
 
+  @Option(
+      names = "--leak-threads",
+      description = "Run only Java jobs that each leave a thread running.")
+  private boolean leaksThreads;
+
   @Option(names = "--set", paramLabel = "KEY=VALUE", description = "A setting for every node.")
   private Map<String, String> settings = new HashMap<>();
 
@@ -45,7 +50,7 @@ public final class SoakCommand implements Callable<Integer> {
     try (var directory = TemporaryDirectory.create();
         var cluster = TemporaryCluster.start(workerCount, settings);
         ExecutorService clients = Executors.newFixedThreadPool(clientCount)) {
-      var jobs = new SoakJobs(directory.getPath(), cluster.getDirectory());
+      var jobs = new SoakJobs(directory.getPath(), cluster.getDirectory(), leaksThreads);
       cluster.getClient();
       for (int round = 0; round < ROUND_COUNT; round++) {
         jobs.runJobs(clients, round * roundJobCount, roundJobCount);

@@ -22,9 +22,11 @@ final class SoakJobs {
 
   private final Path directory;
   private final Path clusterDirectory;
+  private final boolean leaksThreads;
   private final Path repeatedSource;
 
-  SoakJobs(Path directory, Path clusterDirectory) throws IOException {
+  SoakJobs(Path directory, Path clusterDirectory, boolean leaksThreads) throws IOException {
+    this.leaksThreads = leaksThreads;
     this.directory = directory;
     this.clusterDirectory = clusterDirectory;
     Files.writeString(directory.resolve("input"), "a\nb\n".repeat(LINE_COUNT));
@@ -69,6 +71,9 @@ final class SoakJobs {
   /** Returns whether the job had the expected outcome. */
   private boolean runJob(int index) throws IOException {
     String id = "soak-" + index;
+    if (leaksThreads) {
+      return runJavaJob(id, writeSource(index));
+    }
     return switch (index % 10) {
       case 0 -> submitJob(id, "--mapper=echo failing >&2; exit 1", "--max-attempts=2") == 1;
       case 1 ->
@@ -94,12 +99,15 @@ final class SoakJobs {
       import dev.millrace.api.*;
 
       public class Count%d implements SumJob<String, Long> {
+        public void setUp(JobContext context) {
+          if (%b) new Thread(() -> new java.util.concurrent.Semaphore(0).acquireUninterruptibly()).start();
+        }
         public void map(Line line, Emitter<String, Long> output) {
           output.emit(line.toString(), 1L);
         }
       }
       """
-            .formatted(variant);
+            .formatted(variant, leaksThreads);
     return Files.writeString(directory.resolve("Count" + variant + ".java"), source);
   }
 

@@ -73,7 +73,10 @@ final class Standby {
         boolean probeAtOnce = firstReplay;
         firstReplay = false;
         return new Election(machine, followLog(reader, identity, probeAtOnce, backoff));
-      } catch (StorageUnavailableException | PathNotFoundException e) {
+      } catch (PathNotFoundException e) {
+        LOG.info("Replaying the log from its newest snapshot: {}", e.getMessage());
+        backoff.sleepUnlessCancelled(POLL_INTERVAL_MILLIS);
+      } catch (StorageUnavailableException e) {
         backoff.awaitRetry(e);
       } catch (StorageException e) {
         if (firstReplay && ++failedReplayCount == MAX_FAILED_REPLAYS) {

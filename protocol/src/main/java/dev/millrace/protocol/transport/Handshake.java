@@ -22,8 +22,11 @@ import javax.net.ssl.SSLSocket;
  * </pre>
  */
 final class Handshake {
-  /** Incremented by a change to the messages that an older node would misinterpret. */
-  static final int PROTOCOL_VERSION = 1;
+  /**
+   * Incremented by a change that an older node would misinterpret: in messages, segments, the
+   * encoding of keys and values, the partition hash or the record hash.
+   */
+  static final int PROTOCOL_VERSION = 2;
 
   private static final int MAGIC = 0x4d4c5243; // "MLRC"
   private static final int GREETING_BYTES = 2 * Integer.BYTES + Secrets.LENGTH_BYTES;

@@ -11,6 +11,7 @@ import java.net.Socket;
 import java.net.SocketException;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,6 +22,7 @@ public final class MessageServer implements AutoCloseable {
   private static final int BACKLOG = 4096;
   private static final int HANDSHAKE_TIMEOUT_MILLIS = 30_000;
   private static final long ACCEPT_RETRY_NANOS = 100_000_000;
+  private static final long WARNING_INTERVAL_NANOS = 5_000_000_000L;
 
   /** Serves one connection, which is closed when the handler returns or throws. */
   @FunctionalInterface
@@ -31,6 +33,7 @@ public final class MessageServer implements AutoCloseable {
   private final ServerSocket serverSocket;
   private final Handshake handshake;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+  private final AtomicLong nextWarningNanos = new AtomicLong(System.nanoTime());
 
   private MessageServer(ServerSocket serverSocket, ClusterKeys keys) {
     this.serverSocket = serverSocket;
@@ -107,7 +110,13 @@ public final class MessageServer implements AutoCloseable {
     } catch (EOFException | SocketException e) {
       LOG.debug("The connection from {} was closed", socket.getRemoteSocketAddress(), e);
     } catch (IOException e) {
-      LOG.warn("Disconnecting {}: {}", socket.getRemoteSocketAddress(), e.getMessage());
+      // A refused worker connects again several times a second.
+      long nowNanos = System.nanoTime();
+      long dueNanos = nextWarningNanos.get();
+      if (nowNanos - dueNanos >= 0
+          && nextWarningNanos.compareAndSet(dueNanos, nowNanos + WARNING_INTERVAL_NANOS)) {
+        LOG.warn("Disconnecting {}: {}", socket.getRemoteSocketAddress(), e.getMessage());
+      }
     } finally {
       sockets.remove(socket);
     }
