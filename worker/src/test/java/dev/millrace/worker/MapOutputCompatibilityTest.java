@@ -1,0 +1,38 @@
+package dev.millrace.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.protocol.message.AttemptEnded;
+import dev.millrace.protocol.message.DefineJob;
+import dev.millrace.protocol.security.Digests;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** During a rolling upgrade, reducers read the map output of another release. */
+@Timeout(120)
+final class MapOutputCompatibilityTest {
+  @Test
+  void mapOutputChangesOnlyWithTheProtocolVersion(@TempDir Path directory) throws Exception {
+    String input =
+        IntStream.range(0, 150)
+            .mapToObj(index -> index % 7 + "x".repeat(index % 70))
+            .collect(Collectors.joining("\n"));
+    try (var worker = new TestWorker(directory)) {
+      DefineJob job = worker.defineJob(worker.createJavaJob(1).setReducerCount(3));
+
+      AttemptEnded ended = worker.runMap(job, 0, input);
+
+      byte[] content =
+          Files.readAllBytes(worker.getPaths(job).getMapOutputFile(ended.getAttempt()));
+      assertThat(HexFormat.of().formatHex(Digests.createSha256().digest(content)))
+          .as("the map output's SHA-256; change it together with Handshake.PROTOCOL_VERSION")
+          .isEqualTo("02f38883c55e831490598ca1388f0f77ce977b6a479ef65ea6ee8afbddee10d3");
+    }
+  }
+}
