@@ -122,7 +122,7 @@ final class SimulatedAttempt {
         .build();
   }
 
-  private boolean isMap() {
+  boolean isMap() {
     return id.getKind() == TaskKind.MAP;
   }
 

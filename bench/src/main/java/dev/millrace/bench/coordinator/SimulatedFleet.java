@@ -14,6 +14,8 @@ final class SimulatedFleet implements AutoCloseable {
   final FleetRecorder recorder = new FleetRecorder();
   private final long meanTaskMillis;
   private final ExecutorService receivers = Executors.newVirtualThreadPerTaskExecutor();
+  private final ScheduledExecutorService fileTimers =
+      Executors.newScheduledThreadPool(TIMER_THREAD_COUNT);
   private final ScheduledExecutorService timers =
       Executors.newScheduledThreadPool(TIMER_THREAD_COUNT);
 
@@ -41,10 +43,16 @@ final class SimulatedFleet implements AutoCloseable {
     var _ = timers.schedule(action, delayMillis, TimeUnit.MILLISECONDS);
   }
 
+  /** Schedules an action that writes a file, and must not hold up the other workers' timers. */
+  void scheduleFileAction(long delayMillis, Runnable action) {
+    var _ = fileTimers.schedule(action, delayMillis, TimeUnit.MILLISECONDS);
+  }
+
   @Override
   public void close() {
     receivers.shutdownNow();
     receivers.close();
     timers.shutdownNow();
+    fileTimers.shutdownNow();
   }
 }

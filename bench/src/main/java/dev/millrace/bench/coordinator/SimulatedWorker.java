@@ -130,7 +130,12 @@ final class SimulatedWorker {
   private void startFirstAttempt() {
     SimulatedAttempt attempt = attempts.peek();
     if (attempt != null && attempt.startWork(getLocationCount(attempt))) {
-      fleet.scheduleAction(attempt.workMillis, () -> endAttempt(attempt, attempt.finishWork()));
+      Runnable finish = () -> endAttempt(attempt, attempt.finishWork());
+      if (attempt.isMap()) {
+        fleet.scheduleAction(attempt.workMillis, finish);
+      } else {
+        fleet.scheduleFileAction(attempt.workMillis, finish);
+      }
     }
   }
 

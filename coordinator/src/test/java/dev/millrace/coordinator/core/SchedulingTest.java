@@ -9,6 +9,8 @@ import dev.millrace.coordinator.core.model.ModelCluster;
 import dev.millrace.coordinator.core.model.ModelJob;
 import dev.millrace.coordinator.core.view.JobSummary;
 import dev.millrace.coordinator.core.view.WorkerView;
+import dev.millrace.protocol.message.AttemptFailure;
+import dev.millrace.protocol.message.FailureCause;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -166,5 +168,21 @@ class SchedulingTest {
     cluster.runJob(job);
 
     assertThat(cluster.getTimeline(job)).hasSize(17_002);
+  }
+
+  @Test
+  void aCrashLoopIsNotReportedAsALackOfSlots() {
+    ModelJob job = new ModelJob("job", 24, 1);
+    job.request.setMaxAttempts(100);
+    job.outcomeEditor =
+        (_, ended) ->
+            ended.setFailure(AttemptFailure.newBuilder().setCause(FailureCause.USER_CODE));
+    cluster.submitJob(job);
+    JobSummary summary;
+    do {
+      summary = cluster.getStatus(job).summary();
+    } while (summary.maps().running() > 0);
+
+    assertThat(summary.waitingFor()).startsWith("the retry delay after");
   }
 }

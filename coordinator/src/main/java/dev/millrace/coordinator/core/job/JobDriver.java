@@ -142,9 +142,11 @@ final class JobDriver implements JobListener {
   private void assembleOutput() {
     List<StorageOperation.WinnerFile> parts =
         ledger
-            .getWinners(ledger.getOutputKind())
-            .streamWinners()
-            .map(winner -> toWinnerFile(winner, winner.getResult().getOutput()))
+            .streamParts()
+            .map(
+                part ->
+                    new StorageOperation.WinnerFile(
+                        part.summary().getIndex(), part.summary().getOutput(), part.commitRound()))
             .toList();
     List<StorageOperation.WinnerFile> badRecordFiles =
         ledger.getBadRecordCount() == 0

@@ -100,7 +100,7 @@ public final class JobQueries {
           summarizeActiveJob(driver, activity),
           driver.buildTotals(),
           activity,
-          driver.ledger.findLargestReduce().map(JobReports::toPartition).orElse(null),
+          driver.ledger.findLargestPartition().orElse(null),
           null);
     }
     JobEnded job = getEndedJob(jobId);

@@ -6,7 +6,6 @@ import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.coordinator.core.view.PartitionView;
 import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.log.PartitionSummary;
-import dev.millrace.protocol.log.WinnerChosen;
 import dev.millrace.protocol.message.ReduceResult;
 import dev.millrace.protocol.message.StagedFile;
 import dev.millrace.storage.StagingLayout;
@@ -19,19 +18,7 @@ final class JobReports {
   private JobReports() {}
 
   static List<PartitionSummary> listPartitions(JobLedger ledger) {
-    return ledger
-        .getWinners(ledger.getOutputKind())
-        .streamWinners()
-        .map(JobReports::toPartition)
-        .toList();
-  }
-
-  static PartitionSummary toPartition(WinnerChosen winner) {
-    return PartitionSummary.newBuilder()
-        .setIndex(winner.getAttempt().getTaskIndex())
-        .setOutput(winner.getResult().getOutput())
-        .setReduce(winner.getResult().getReduce())
-        .build();
+    return ledger.streamParts().map(JobLedger.Part::summary).toList();
   }
 
   static JobReport buildReport(JobStatus status, JobEnded job) {

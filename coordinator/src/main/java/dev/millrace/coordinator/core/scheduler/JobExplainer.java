@@ -115,9 +115,7 @@ final class JobExplainer {
     }
     Stage runnable = job.findRunnableStage();
     if (runnable != null && job.countRunningAttempts() == 0) {
-      return workers.getHealthyCount() == 0
-          ? "workers: all are draining or suspect"
-          : "a free slot: " + describeBacklog(runnable, workers);
+      return explainIdleJob(runnable, workers);
     }
     if (job.maps.feedsReducers && job.maps.winners.isComplete() && !job.maps.running.isEmpty()) {
       return job.countAwaitedMaps() + " lost or slow map output(s) to be recomputed";
@@ -131,6 +129,16 @@ final class JobExplainer {
         : stage.running.size()
             + " running attempt(s); "
             + describeAttempt(stage.running.getFirst(), nowMillis);
+  }
+
+  private static String explainIdleJob(Stage runnable, WorkerPool workers) {
+    if (workers.getHealthyCount() == 0) {
+      return "workers: all are draining or suspect";
+    }
+    long failedCount = runnable.job.tally.toView().failed();
+    return failedCount > 0 && !workers.idle.getHosts().isEmpty()
+        ? "the retry delay after " + failedCount + " failed attempt(s)"
+        : "a free slot: " + describeBacklog(runnable, workers);
   }
 
   private static String describeBacklog(Stage stage, WorkerPool workers) {

@@ -24,8 +24,10 @@ import dev.millrace.protocol.message.WorkerMessage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -99,7 +101,10 @@ public final class Scheduler {
   /** Stops a job's attempts and deletes its files on all connected workers. */
   public RemovedJob removeJob(JobKey key) {
     Job job = requireNonNull(jobs.remove(key));
+    SequencedSet<Long> connectionIds =
+        new LinkedHashSet<>(); // Workers with a slot to free go first.
     for (Stage stage : List.of(job.maps, job.reduces)) {
+      stage.running.forEach(attempt -> connectionIds.add(attempt.worker.connectionId));
       List.copyOf(stage.running)
           .forEach(
               attempt -> attempts.endAttempt(attempt, AttemptState.CANCELLED, "The job ended"));
@@ -110,10 +115,11 @@ public final class Scheduler {
         // No task probes a link, so the finding would otherwise idle the worker until it expires.
         workers.clearProblem(participant.worker, Worker.Problem.SLOW_SHUFFLE);
       }
-      outbox.sendMessage(
-          participant.worker.connectionId,
-          CoordinatorMessage.newBuilder().setRemoveJob(RemoveJob.newBuilder().setJob(key)));
+      connectionIds.add(participant.worker.connectionId);
     }
+    outbox.broadcastMessage(
+        connectionIds.iterator(),
+        CoordinatorMessage.newBuilder().setRemoveJob(RemoveJob.newBuilder().setJob(key)).build());
     grace.removeJob(job);
     queue.removeJob(job);
     passDue = true;

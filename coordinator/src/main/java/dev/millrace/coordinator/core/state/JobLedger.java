@@ -7,6 +7,7 @@ import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.protocol.log.JobSubmitted;
 import dev.millrace.protocol.log.JobTotals;
 import dev.millrace.protocol.log.LogRecord;
+import dev.millrace.protocol.log.PartitionSummary;
 import dev.millrace.protocol.log.PlannedSplit;
 import dev.millrace.protocol.log.PriorityChanged;
 import dev.millrace.protocol.log.WinnerChosen;
@@ -15,21 +16,28 @@ import dev.millrace.protocol.message.InputRange;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.protocol.message.TaskKind;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The durable state of an active job: its plan, winners and commit decision. */
 public final class JobLedger {
+  /** What the commit and the report need of an output task's winner, which is slow to parse. */
+  public record Part(PartitionSummary summary, int commitRound) {}
+
   private static final int MAX_COUNTERS = 10_000;
 
   private final JobSubmitted submission;
   private final WinnerTable maps;
   private final WinnerTable reduces;
+  private final @Nullable Part[] parts;
   private final WinnerTotals totals = new WinnerTotals();
   private final NavigableSet<Integer> nondeterministicMaps = new TreeSet<>();
   private final long plannedInputBytes;
@@ -44,6 +52,7 @@ public final class JobLedger {
     this.submission = submission;
     maps = new WinnerTable(submission.getPlan().getSplitsCount());
     reduces = new WinnerTable(submission.getPlan().getReducerCount());
+    parts = new Part[getWinners(getOutputKind()).getTaskCount()];
     plannedInputBytes =
         submission.getPlan().getSplitsList().stream().mapToLong(JobLedger::sumRangeBytes).sum();
     inputFiles = listInputFiles(submission.getPlan());
@@ -124,11 +133,16 @@ public final class JobLedger {
     return null;
   }
 
-  /** Returns the reduce winner that consumed the most bytes. */
-  public Optional<WinnerChosen> findLargestReduce() {
-    return largestReduceBytes > 0 && reduces.hasWinner(largestReduceIndex)
-        ? Optional.of(reduces.getWinner(largestReduceIndex))
+  /** Returns the finished partition that consumed the most bytes. */
+  public Optional<PartitionSummary> findLargestPartition() {
+    return largestReduceBytes > 0
+        ? Optional.ofNullable(parts[largestReduceIndex]).map(Part::summary)
         : Optional.empty();
+  }
+
+  /** Returns the finished parts of the output, in task order. */
+  public Stream<Part> streamParts() {
+    return Arrays.stream(parts).filter(Objects::nonNull);
   }
 
   /** Returns the total length of the finished maps' output files. */
@@ -186,6 +200,9 @@ public final class JobLedger {
   }
 
   void putWinner(WinnerChosen winner) {
+    if (winner.getAttempt().getKind() == getOutputKind()) {
+      parts[winner.getAttempt().getTaskIndex()] = toPart(winner);
+    }
     WinnerTable table = getWinners(winner.getAttempt().getKind());
     if (table.hasWinner(winner.getAttempt().getTaskIndex())) {
       totals.subtractWinner(table.removeWinner(winner.getAttempt().getTaskIndex()));
@@ -201,6 +218,7 @@ public final class JobLedger {
 
   void revokeWinners(WinnersRevoked revoked) {
     for (int taskIndex : revoked.getTaskIndexesList()) {
+      parts[taskIndex] = null;
       totals.subtractWinner(getWinners(getOutputKind()).removeWinner(taskIndex));
     }
     commitRound = revoked.getCommitRound();
@@ -255,5 +273,15 @@ public final class JobLedger {
                     .setLength(file.getValue())
                     .build())
         .toList();
+  }
+
+  private static Part toPart(WinnerChosen winner) {
+    return new Part(
+        PartitionSummary.newBuilder()
+            .setIndex(winner.getAttempt().getTaskIndex())
+            .setOutput(winner.getResult().getOutput())
+            .setReduce(winner.getResult().getReduce())
+            .build(),
+        winner.getCommitRound());
   }
 }

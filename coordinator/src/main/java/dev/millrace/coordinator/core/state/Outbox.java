@@ -6,11 +6,14 @@ import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.message.CoordinatorMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 
 /** Collects a leader's log records and commands, and defers actions until records are durable. */
 public final class Outbox {
+  private static final int BROADCAST_MESSAGES_PER_TICK = 500;
+
   private record Deferred(long recordCount, Runnable action) {}
 
   private record Batch(long recordCount, long emitMillis) {}
@@ -75,6 +78,16 @@ public final class Outbox {
 
   public void sendMessage(long connectionId, CoordinatorMessage.Builder message) {
     emitCommand(new Command.Send(connectionId, message.build()));
+  }
+
+  /** Spreads a large broadcast over several ticks, so that assignments do not queue behind it. */
+  public void broadcastMessage(Iterator<Long> connectionIds, CoordinatorMessage message) {
+    for (int count = 0; count < BROADCAST_MESSAGES_PER_TICK && connectionIds.hasNext(); count++) {
+      emitCommand(new Command.Send(connectionIds.next(), message));
+    }
+    if (connectionIds.hasNext()) {
+      clock.scheduleTimer(1, () -> broadcastMessage(connectionIds, message));
+    }
   }
 
   public void sendReply(long requestId, Object value) {

@@ -1,0 +1,37 @@
+# The time from a free slot to its assignment
+
+**Problem.** `bench/run scheduler` gave a p99 of 49 to 77 ms at 10,000 tasks a second, against a target of 20 ms.
+The guess was G1's pauses, in the coordinator or in the process of the simulated workers.
+
+## The guess was wrong
+
+The benchmark now prints its late assignments by second; the target allows about 2,850. One run each on 32 idle
+cores, at 51a6cd7, without start-up caches:
+
+| Coordinator | Simulated workers | p99, ms | Late in second 0 | In seconds 19 to 24 | In all others |
+|---|---|---|---|---|---|
+| G1 | Parallel collector | 49 | 363 | 7,788 | 1,198 |
+| G1 | ZGC | 72 | 1,728 | 7,899 | 159 |
+| G1, 15 ms goal, early promotion | ZGC | 65 | 2,906 | 4,734 | 126 |
+| ZGC (2.3 GB resident) | ZGC | 44 | 705 | 7,393 | 84 |
+
+G1 mostly pauses for 10 to 20 ms there, so it stays, as do the two virtual threads of each connection. The simulated
+workers keep ZGC, because real workers do not pause together. Nearly all late assignments fall between the large
+job's first reducer and its end, and the rest in the JVM's first second under load.
+
+## What stalled the event loop
+
+Each step of the loop was timed, and deoptimizations recorded, on 6 cores of a shared machine.
+
+| Cause | Stall | Change | After |
+|---|---|---|---|
+| Each of the first 16 reducers had the 200,000 locations encoded again, because every finished map cleared the cache | 400 ms | Full deltas are built as the list grows | None seen |
+| A scheduling pass near the 196,608th attempt, taken to be the timeline's rehash | 56 ms | The map is sized at the start | None seen |
+| The job's end converted 205,000 attempts and listed the input | 87 ms | 2,000 attempts a tick; the list is made at submission | 50 ms |
+| The commit and the end each parsed 5,000 winners | 22 and 50 ms | The ledger keeps each part's summary | None seen, and 15 ms (with start-up caches) |
+| 10,000 `RemoveJob` messages at once | 23 ms | 500 a tick | 1 to 5 ms |
+| The first reducers took untried branches: about 100 deoptimizations in 4 s | Late assignments around them: 2,386 and 5,728 | Trap limits of 0 | 1,633 and 1,224, and a sixth less CPU time |
+
+The C1 compiler alone also avoids deoptimization, but had more late assignments in that window (5,305). The simulated
+reducers created their files on the threads that time all workers, which bunched the others' messages; they now have
+their own.
