@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
+import org.apache.commons.io.IOUtils;
 
 /**
  * Receives, verifies and keeps one segment of each map for one partition. Transfers run outside the
@@ -141,8 +142,8 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
       SegmentCodec codec, SegmentIdentity identity, int length, InputStream input)
       throws IOException {
     byte[] bytes = new byte[length + TaskMemory.PADDING_BYTES];
-    var output = new PageOutput(List.of(bytes), length);
-    SegmentSummary summary = BlockReader.copySegment(codec, identity, input, length, output);
+    IOUtils.readFully(input, bytes, 0, length);
+    SegmentSummary summary = BlockReader.rewriteSegment(codec, identity, bytes, length);
     return commitRun(identity, length, summary, MemoryRun.ofArray(identity, summary, bytes));
   }
 

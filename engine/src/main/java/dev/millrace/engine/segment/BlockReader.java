@@ -7,6 +7,7 @@ import dev.millrace.engine.memory.ByteArrays;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -101,6 +102,14 @@ public final class BlockReader {
     byte[] window =
         codec.getReceiveBuffer(Math.clamp(length, 0, RECEIVE_WINDOW_BYTES) + PADDING_BYTES);
     return new BlockReader(codec, identity, length, input, window, 0).copyBlocks(output);
+  }
+
+  /** Like {@link #copySegment}, but replaces the segment at the start of a padded array. */
+  public static SegmentSummary rewriteSegment(
+      SegmentCodec codec, SegmentIdentity identity, byte[] bytes, int length) throws IOException {
+    var reader = new BlockReader(codec, identity, bytes, 0, length);
+    return reader.copyBlocks(
+        reader.sealer instanceof CipherSealer ? ByteBuffer.wrap(bytes)::put : (_, _, _) -> {});
   }
 
   private SegmentSummary copyBlocks(ByteSink output) throws IOException {
