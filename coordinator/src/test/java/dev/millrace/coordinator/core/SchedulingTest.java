@@ -88,7 +88,7 @@ class SchedulingTest {
     ModelJob job = new ModelJob("job", 120, 0);
     job.splitHosts = _ -> List.of("host-0");
 
-    assertThat(cluster.runJob(job).summary().elapsedMillis()).isLessThan(14_000);
+    assertThat(cluster.runJob(job).summary().elapsedMillis()).isLessThan(12_500);
   }
 
   @Test

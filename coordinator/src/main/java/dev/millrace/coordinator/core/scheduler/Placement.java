@@ -143,13 +143,25 @@ final class Placement {
         Math.min(
             stage.pending.all.getFirst().inputBytes / REMOTE_READ_BYTES_PER_MILLI,
             MAX_LOCALITY_WAIT_MILLIS);
+    if (stage.remoteMillis.isFull()) {
+      penaltyMillis =
+          Math.clamp(
+              (long) stage.remoteMillis.getUpperQuantile() - (long) stage.localMillis.getMedian(),
+              0,
+              penaltyMillis);
+    }
     long localSlotCount =
         (long) stage.pending.byHost.getHosts().size()
             * workers.getSlotCount()
             / Math.max(1, workers.healthyByHost.getHosts().size());
-    long backlogMillis = typicalMillis * stage.pending.size() / Math.max(1, localSlotCount);
+
     long waitedMillis =
         stage.job.localityWaitSinceMillis < 0 ? 0 : nowMillis - stage.job.localityWaitSinceMillis;
+    // Until a duration is known, the local maps take at least as long as the job has waited.
+    long backlogMillis =
+        (typicalMillis > 0 ? typicalMillis : waitedMillis)
+            * stage.pending.size()
+            / Math.max(1, localSlotCount);
     return waitedMillis >= penaltyMillis || backlogMillis > penaltyMillis + typicalMillis;
   }
 

@@ -20,6 +20,10 @@ final class SampleWindow {
     return sampleCount == 0;
   }
 
+  boolean isFull() {
+    return sampleCount >= CAPACITY;
+  }
+
   /** Returns the lower median, or 0 without samples. */
   double getMedian() {
     sortSamples();

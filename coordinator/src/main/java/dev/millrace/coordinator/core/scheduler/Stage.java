@@ -29,6 +29,10 @@ final class Stage {
   final Set<Task> backedUpTasks = new HashSet<>();
 
   final DurationModel durations = new DurationModel();
+  // The durations of maps that ran beside their input, and of those that did not.
+  final SampleWindow localMillis = new SampleWindow();
+  final SampleWindow remoteMillis = new SampleWindow();
+
   int durableWinnerCount;
   int backupCount;
 

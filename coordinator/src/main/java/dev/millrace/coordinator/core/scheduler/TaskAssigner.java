@@ -45,6 +45,9 @@ final class TaskAssigner {
         Math.min(attempt.job.firstResultMillis, clock.getActiveMillis());
     if (attempt.task.stage.kind == TaskKind.MAP) {
       attempt.participant.finishedMapCount++;
+      Stage maps = attempt.job.maps;
+      (attempt.task.hosts.contains(attempt.worker.host) ? maps.localMillis : maps.remoteMillis)
+          .addSample((double) (clock.getActiveMillis() - attempt.startMillis));
       queueCandidates.add(attempt.worker);
     } else {
       attempt.participant.finishedReduceCount++;
