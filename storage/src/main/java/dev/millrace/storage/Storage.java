@@ -53,11 +53,8 @@ public interface Storage extends AutoCloseable {
    */
   StorageOutput createFile(StoragePath file) throws StorageException;
 
-  /** Creates {@code file}, preferably on {@code replicaHosts} if storage places replicas. */
-  default StorageOutput createFile(StoragePath file, List<String> replicaHosts)
-      throws StorageException {
-    return createFile(file);
-  }
+  /** Applies to the files that any thread opens or creates from now on. */
+  default void setHostPreferences(HostPreferences preferences) {}
 
   /**
    * Creates {@code directory} unless it exists. It is durable after {@link #syncDirectory} on its

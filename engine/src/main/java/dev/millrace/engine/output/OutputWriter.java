@@ -8,7 +8,6 @@ import dev.millrace.storage.StorageOutput;
 import dev.millrace.storage.StoragePath;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.List;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -35,17 +34,11 @@ public final class OutputWriter implements RowSink, AutoCloseable {
   private @Nullable TaskFailure failure;
 
   public OutputWriter(Storage storage, StoragePath path, OutputCompression compression) {
-    this(storage, path, compression, List.of());
-  }
-
-  /** Creates a writer whose file storage preferably puts on {@code replicaHosts}. */
-  public OutputWriter(
-      Storage storage, StoragePath path, OutputCompression compression, List<String> replicaHosts) {
     this.storage = storage;
     this.path = path;
     compressed = compression != OutputCompression.NONE;
     try {
-      file = storage.createFile(path, replicaHosts);
+      file = storage.createFile(path);
       stored = new ChecksummedStream(file);
       compressor = compression.openCompressor(stored);
     } catch (IOException e) {

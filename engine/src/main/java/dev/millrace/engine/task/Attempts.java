@@ -44,10 +44,7 @@ final class Attempts {
 
   static OutputWriter createOutput(TaskDefinition definition, Storage storage) {
     return new OutputWriter(
-        storage,
-        getRowFile(definition),
-        OutputCompression.fromSettings(definition.settings()),
-        definition.replicaHosts());
+        storage, getRowFile(definition), OutputCompression.fromSettings(definition.settings()));
   }
 
   static StagedFile describeFile(StoragePath path, OutputSummary summary) {

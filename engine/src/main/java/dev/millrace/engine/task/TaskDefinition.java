@@ -4,7 +4,6 @@ import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.segment.SegmentEncoding;
 import dev.millrace.storage.StoragePath;
-import java.util.List;
 
 /**
  * What one attempt computes.
@@ -14,7 +13,6 @@ import java.util.List;
  * @param stagedFile a path in the job's attempt directory that no other attempt uses. Suffixes are
  *     appended to it: that of the output compression for rows, and {@code .bad} for skipped
  *     records.
- * @param replicaHosts where storage should put the rows; empty for anywhere
  */
 public record TaskDefinition(
     JobProgram program,
@@ -22,5 +20,4 @@ public record TaskDefinition(
     SegmentEncoding encoding,
     int taskIndex,
     int partitionCount,
-    StoragePath stagedFile,
-    List<String> replicaHosts) {}
+    StoragePath stagedFile) {}

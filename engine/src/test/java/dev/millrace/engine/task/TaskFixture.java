@@ -109,13 +109,7 @@ final class TaskFixture {
   private TaskDefinition defineTask(JobProgram program, int taskIndex) {
     StoragePath stagedFile = StoragePath.of(directory.resolve("attempt-" + attemptCount++));
     return new TaskDefinition(
-        program,
-        new JobSettings(Map.of()),
-        encoding,
-        taskIndex,
-        partitionCount,
-        stagedFile,
-        List.of());
+        program, new JobSettings(Map.of()), encoding, taskIndex, partitionCount, stagedFile);
   }
 
   private TaskResources getResources() {

@@ -5,6 +5,7 @@ import static dev.millrace.storage.hdfs.HdfsErrors.translateException;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.storage.FileStatus;
+import dev.millrace.storage.HostPreferences;
 import dev.millrace.storage.LocatedStatus;
 import dev.millrace.storage.PathExistsException;
 import dev.millrace.storage.Storage;
@@ -19,7 +20,6 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -27,8 +27,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.apache.hadoop.conf.Configuration;
-import org.apache.hadoop.fs.CreateFlag;
-import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FsServerDefaults;
 import org.apache.hadoop.fs.LocatedFileStatus;
@@ -52,9 +50,14 @@ public final class HdfsStorage implements Storage {
 
   private final DistributedFileSystem fileSystem;
   private final Configuration site;
+  private final ReplicaOrderingClient reader;
+  private volatile HostPreferences preferences = HostPreferences.NONE;
 
-  private HdfsStorage(DistributedFileSystem fileSystem, Configuration site) {
+  private HdfsStorage(DistributedFileSystem fileSystem, Configuration site) throws IOException {
     this.fileSystem = fileSystem;
+    reader =
+        new ReplicaOrderingClient(
+            fileSystem.getUri(), fileSystem.getConf(), () -> preferences.avoidedReadHosts());
     this.site = site;
   }
 
@@ -135,24 +138,18 @@ public final class HdfsStorage implements Storage {
     return callHadoop(
         file,
         () -> {
-          FSDataInputStream stream = fileSystem.open(toHadoopPath(file));
-          stream.seek(Math.min(offset, ((HdfsDataInputStream) stream).getVisibleLength()));
+          HdfsDataInputStream stream =
+              reader.createWrappedInputStream(reader.open(validatePath(file)));
+          stream.seek(Math.min(offset, stream.getVisibleLength()));
           return new HdfsInput(file, stream);
         });
   }
 
   @Override
   public StorageOutput createFile(StoragePath file) throws StorageException {
-    return createFile(file, List.of());
-  }
-
-  /** The NameNode still applies its rack, space and staleness rules to {@code replicaHosts}. */
-  @Override
-  public StorageOutput createFile(StoragePath file, List<String> replicaHosts)
-      throws StorageException {
     // If no DataNode has this port, the NameNode matches the host alone.
     InetSocketAddress[] favoredNodes =
-        replicaHosts.stream()
+        preferences.writeHosts().stream()
             .map(host -> InetSocketAddress.createUnresolved(host, DEFAULT_DATANODE_PORT))
             .toArray(InetSocketAddress[]::new);
     return callHadoop(
@@ -160,23 +157,18 @@ public final class HdfsStorage implements Storage {
         () -> {
           FsServerDefaults defaults = fileSystem.getServerDefaults();
           short replication = (short) site.getInt("dfs.replication", defaults.getReplication());
-          // SHOULD_REPLICATE overrides erasure coding, whose streams cannot be synced.
-          EnumSet<CreateFlag> flags =
-              EnumSet.of(CreateFlag.CREATE, CreateFlag.SYNC_BLOCK, CreateFlag.SHOULD_REPLICATE);
+          // replicate() overrides erasure coding, whose streams cannot be synced.
           OutputStream stream =
               fileSystem
-                  .getClient()
-                  .create(
-                      validatePath(file),
-                      FsPermission.getFileDefault(),
-                      flags,
-                      /* createParent= */ false,
-                      replication,
-                      site.getLongBytes("dfs.blocksize", defaults.getBlockSize()),
-                      /* progress= */ null,
-                      BUFFER_BYTES,
-                      /* checksumOpt= */ null,
-                      favoredNodes);
+                  .createFile(toHadoopPath(file))
+                  .overwrite(false)
+                  .syncBlock()
+                  .replicate()
+                  .bufferSize(BUFFER_BYTES)
+                  .replication(replication)
+                  .blockSize(site.getLongBytes("dfs.blocksize", defaults.getBlockSize()))
+                  .favoredNodes(favoredNodes)
+                  .build();
           return new HdfsOutput(fileSystem.getClient(), file, stream, replication);
         });
   }
@@ -246,8 +238,13 @@ public final class HdfsStorage implements Storage {
   }
 
   @Override
+  public void setHostPreferences(HostPreferences preferences) {
+    this.preferences = preferences;
+  }
+
+  @Override
   public void close() {
-    try {
+    try (reader) {
       fileSystem.close();
     } catch (IOException _) {
       // Only abandoned files were still open.

@@ -1,6 +1,7 @@
 package dev.millrace.storage.routing;
 
 import dev.millrace.storage.FileStatus;
+import dev.millrace.storage.HostPreferences;
 import dev.millrace.storage.LocatedStatus;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
@@ -19,6 +20,7 @@ public final class RoutingStorage implements Storage {
   private final Storage local = new FileStorage();
   private final Map<String, Storage> hdfsByAuthority = new HashMap<>();
   private final Map<String, String> environment;
+  private HostPreferences preferences = HostPreferences.NONE;
 
   public RoutingStorage() {
     this(System.getenv());
@@ -60,9 +62,9 @@ public final class RoutingStorage implements Storage {
   }
 
   @Override
-  public StorageOutput createFile(StoragePath file, List<String> replicaHosts)
-      throws StorageException {
-    return selectStorage(file).createFile(file, replicaHosts);
+  public synchronized void setHostPreferences(HostPreferences preferences) {
+    this.preferences = preferences;
+    hdfsByAuthority.values().forEach(storage -> storage.setHostPreferences(preferences));
   }
 
   @Override
@@ -118,6 +120,7 @@ public final class RoutingStorage implements Storage {
     Storage storage = hdfsByAuthority.get(path.authority());
     if (storage == null) {
       storage = HdfsStorage.connect(path, environment);
+      storage.setHostPreferences(preferences);
       hdfsByAuthority.put(path.authority(), storage);
     }
     return storage;

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class WorkerDaemon implements AutoCloseable {
   private static final int DEFAULT_HEARTBEAT_INTERVAL_MILLIS = 200;
   private static final int HEARTBEATS_PER_MAINTENANCE = 5;
+  private static final int HEARTBEATS_PER_BUSY_TRIM = 50;
   private static final long HEAP_SLACK_BYTES = 16L << 20;
 
   private final Register identity;
@@ -102,8 +103,10 @@ public final class WorkerDaemon implements AutoCloseable {
       if (failure != null) {
         throw failure;
       }
-      sendHeartbeat(intervalMillis);
-      heapTrimmer.collectIfGrown();
+      // A full collection would stall every reducer that fetches from this worker.
+      if (sendHeartbeat(intervalMillis) == 0 || count % HEARTBEATS_PER_BUSY_TRIM == 0) {
+        heapTrimmer.collectIfGrown();
+      }
       if (count % HEARTBEATS_PER_MAINTENANCE == 0) {
         diskThread.execute(
             () -> {
@@ -125,7 +128,8 @@ public final class WorkerDaemon implements AutoCloseable {
     diskThread.close();
   }
 
-  private synchronized void sendHeartbeat(int elapsedMillis) {
+  /** Returns the number of running attempts. */
+  private synchronized int sendHeartbeat(int elapsedMillis) {
     Heartbeat.Builder heartbeat = Heartbeat.newBuilder().setFreeDiskBytes(freeDiskBytes);
     for (Slot slot : attempts.getSlots()) {
       slot.advanceTime(elapsedMillis);
@@ -139,6 +143,7 @@ public final class WorkerDaemon implements AutoCloseable {
     }
     link.sendHeartbeat(heartbeat.build());
     jobs.startDeferredDiskWork();
+    return heartbeat.getAttemptsCount();
   }
 
   private void startAttempt(StartAttempt start) {

@@ -71,8 +71,7 @@ final class RunningAttempt implements PartitionFetcher.Listener {
             job.keys.getEncoding(),
             taskIndex,
             definition.getReducerCount(),
-            stagedFile,
-            command.getStart().getReplicaHostsList());
+            stagedFile);
     if (getId().getKind() == TaskKind.MAP) {
       InputSplit split = TaskMessages.toSplit(command.getStart().getSplitList());
       return runCancellably(

@@ -13,6 +13,8 @@ import dev.millrace.protocol.message.AttemptResult;
 import dev.millrace.protocol.message.ExecutorReport;
 import dev.millrace.protocol.message.ExecutorSettings;
 import dev.millrace.protocol.message.RunAttempt;
+import dev.millrace.protocol.message.StartAttempt;
+import dev.millrace.storage.HostPreferences;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.routing.RoutingStorage;
 import dev.millrace.worker.disk.LocalFiles;
@@ -177,6 +179,9 @@ final class TaskThread {
     attempt.job.checkArtifactsBeforeAttempt();
     JobProgram program = programs.getProgram(attempt.job);
     long startupNanos = System.nanoTime() - startNanos;
+    StartAttempt start = attempt.command.getStart();
+    storage.setHostPreferences(
+        new HostPreferences(start.getReplicaHostsList(), start.getAvoidedHostsList()));
     TaskResources resources =
         new TaskResources(storage, memory, scratchDirectory, settings.getScratchLimitBytes());
     TaskResult result = attempt.runTask(program, resources, connections);

@@ -200,8 +200,7 @@ final class ShuffleHarness implements AutoCloseable, PartitionFetcher.Listener {
         keys.getEncoding(),
         taskIndex,
         job.getReducerCount(),
-        StoragePath.of(createPath()),
-        List.of());
+        StoragePath.of(createPath()));
   }
 
   private TaskResources createResources(TaskMemory memory) {

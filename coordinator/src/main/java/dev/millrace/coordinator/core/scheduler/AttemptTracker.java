@@ -13,7 +13,6 @@ import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.protocol.message.StartAttempt;
 import dev.millrace.protocol.message.TaskKind;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -22,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 /** Starts, adopts and ends attempts, and keeps the indexes over attempts and tasks consistent. */
 final class AttemptTracker {
   private static final int MAX_MESSAGE_LENGTH = 4_000;
-  private static final int REPLICA_HOST_COUNT = 3;
 
   final AttemptTally clusterTally = new AttemptTally();
   private final int epoch;
@@ -51,7 +49,9 @@ final class AttemptTracker {
     boolean held = stage.job.hold != Job.Hold.NONE && task.hasWinner();
     if (task.needsResult() && !held && (task.running.isEmpty() || task.backupRequested)) {
       stage.pending.addTask(
-          task, !Collections.disjoint(workers.healthyByHost.getHosts(), task.hosts));
+          task,
+          !Collections.disjoint(workers.healthyByHost.getHosts(), task.hosts),
+          clock.getActiveMillis());
     } else {
       stage.pending.removeTask(task);
     }
@@ -93,9 +93,7 @@ final class AttemptTracker {
     } else {
       attempt.cold = attempt.participant.finishedReduceCount < worker.slotCount;
     }
-    if (!task.stage.feedsReducers) {
-      start.addAllReplicaHosts(chooseReplicaHosts(job, worker));
-    }
+    ReplicaAdvisor.addHostPreferences(start, attempt, workers);
     countStart(attempt);
     task.backupRequested = false;
     addRunningAttempt(attempt);
@@ -187,29 +185,6 @@ final class AttemptTracker {
       }
       queue.markChanged(attempt.job);
     }
-  }
-
-  /**
-   * Steers an output file around unhealthy machines, which storage notices much later, if ever. It
-   * names no host unless the job's input shows that storage runs on the workers' machines.
-   */
-  private List<String> chooseReplicaHosts(Job job, Worker writer) {
-    if (!job.hasLocalInput || !workers.hasUnhealthyHosts()) {
-      return List.of();
-    }
-    List<String> chosen = new ArrayList<>(List.of(writer.host));
-    BoundedScan.findRotating(
-        workers.healthyByHost.getHosts(),
-        host -> {
-          Worker resident = workers.healthyByHost.getElements(host).getFirst();
-          if (!host.equals(writer.host)
-              && resident.coldStartMillis <= job.firstResultMillis
-              && workers.getFailureDomain(resident).stream().noneMatch(Worker::isSuspect)) {
-            chosen.add(host);
-          }
-          return chosen.size() == REPLICA_HOST_COUNT ? host : null;
-        });
-    return chosen;
   }
 
   private void countStart(Attempt attempt) {

@@ -5,6 +5,14 @@ import java.util.List;
 
 /** The workers of one machine. They share its processors, disks and link. */
 final class Host {
+  /** From best to worst as a source of data. */
+  enum Health {
+    HEALTHY,
+    SLOW,
+    SLOW_LINK,
+    DOWN
+  }
+
   final String name;
 
   /** The warmest at registration first, and otherwise in registration order. */
@@ -20,6 +28,18 @@ final class Host {
   Host(String name, int processorCount) {
     this.name = name;
     slotLimit = new SlotLimit(processorCount);
+  }
+
+  Health getHealth() {
+    if (workers.stream().allMatch(worker -> worker.silent)) {
+      return Health.DOWN;
+    }
+    if (workers.stream().anyMatch(worker -> worker.problem == Worker.Problem.SLOW_SHUFFLE)) {
+      return Health.SLOW_LINK;
+    }
+    return workers.stream().anyMatch(worker -> worker.isSuspect() && !worker.spare)
+        ? Health.SLOW
+        : Health.HEALTHY;
   }
 
   void addWorker(Worker worker) {

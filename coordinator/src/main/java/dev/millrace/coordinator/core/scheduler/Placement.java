@@ -3,6 +3,7 @@ package dev.millrace.coordinator.core.scheduler;
 import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.protocol.message.ShuffleSource;
 import dev.millrace.protocol.message.TaskKind;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -27,6 +28,7 @@ final class Placement {
   private static final long REMOTE_READ_BYTES_PER_MILLI = 30_000;
 
   private static final long MAX_LOCALITY_WAIT_MILLIS = 30_000;
+  private static final double LAST_WAVE_WAIT_DURATIONS = 1.5;
   private static final long MIN_HEALTHY_WORKER_WAIT_MILLIS = 1_000;
   private static final long MIN_PREFERRED_WORKER_WAIT_MILLIS = 5_000;
   private static final int PREFERENCE_WAIT_TASK_DURATIONS = 3;
@@ -110,7 +112,11 @@ final class Placement {
     if (!isWorkerAllowed(worker)) {
       return null;
     }
-    Task task = findAllowedTask(stage.pending.byHost.getElements(worker.host), worker);
+    Task task =
+        hasFewRemoteTasks() ? findAllowedTask(stage.pending.withoutLocalWorker, worker) : null;
+    if (task == null) {
+      task = findAllowedTask(stage.pending.byHost.getElements(worker.host), worker);
+    }
     if (task == null) {
       task = findAllowedTask(stage.pending.withoutLocalWorker, worker);
     }
@@ -136,6 +142,14 @@ final class Placement {
             == 0;
   }
 
+  /** The few maps that can only be read from unhealthy hosts are the slowest, so they go first. */
+  private boolean hasFewRemoteTasks() {
+    SequencedSet<Task> tasks = stage.pending.withoutLocalWorker;
+    return !tasks.isEmpty()
+        && tasks.size() <= workers.getSlotCount() / 4
+        && Collections.disjoint(workers.healthyByHost.getHosts(), tasks.getFirst().hosts);
+  }
+
   /** Compares the cost of a remote read with the past and the expected wait for a local slot. */
   private boolean isRemoteReadFaster() {
     long typicalMillis = stage.durations.getTypicalMillis();
@@ -155,8 +169,16 @@ final class Placement {
             * workers.getSlotCount()
             / Math.max(1, workers.healthyByHost.getHosts().size());
 
+    // In the last wave, the wait for a local slot is a whole task or more.
+    if (stage.pending.size() < workers.getSlotCount()
+        && penaltyMillis < LAST_WAVE_WAIT_DURATIONS * (double) typicalMillis) {
+      return true;
+    }
     long waitedMillis =
-        stage.job.localityWaitSinceMillis < 0 ? 0 : nowMillis - stage.job.localityWaitSinceMillis;
+        job.localityWaitSinceMillis < 0
+            ? 0
+            : nowMillis
+                - Math.max(job.localityWaitSinceMillis, stage.pending.all.getLast().queuedMillis);
     // Until a duration is known, the local maps take at least as long as the job has waited.
     long backlogMillis =
         (typicalMillis > 0 ? typicalMillis : waitedMillis)

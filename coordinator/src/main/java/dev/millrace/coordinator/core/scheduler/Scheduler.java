@@ -197,6 +197,11 @@ public final class Scheduler {
       grace.releaseJobs();
       liveness.getSilentOutliers().forEach(speculator::onSilence);
       speculator.relocateOutputsOfSlowWorkers();
+      for (String host : workers.takeDegradedHosts()) {
+        jobs.values()
+            .forEach(
+                job -> job.maps.pending.recheckLocality(host, workers.healthyByHost.getHosts()));
+      }
       for (Job job : List.copyOf(jobs.values())) {
         if (job.reducersWaitingSinceMillis >= 0) {
           queue.markChanged(job); // The rank of waiting reducers depends on the time.

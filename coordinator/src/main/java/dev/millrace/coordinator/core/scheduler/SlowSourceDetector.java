@@ -14,7 +14,11 @@ final class SlowSourceDetector {
   private static final long MIN_WAIT_MILLIS = 750;
   private static final int QUORUM = 2;
   private static final int MAX_REQUIRED_VOTES = 30;
+  private static final double HOST_VOTE_FRACTION = 0.6;
   private static final int MAX_RELOCATIONS = 2;
+
+  /** A reducer that still lacks the outputs of this many hosts blames none of their gateways. */
+  private static final int MAX_SLOW_HOSTS = 3;
 
   /** The fetches go on during a rerun, so a rerun that loses the race delays the job little. */
   private static final double RERUN_COST_FRACTION = 0.5;
@@ -65,7 +69,10 @@ final class SlowSourceDetector {
       if (holders.isEmpty()) {
         continue;
       }
-      boolean isLast = !hasBacklog || backlog < 2 * countOutputs(holders);
+      boolean isLast =
+          wait.getUsesGateway()
+              ? backlog < MAX_SLOW_HOSTS * countOutputs(holders)
+              : !hasBacklog || backlog < 2 * countOutputs(holders);
       boolean isOutlier =
           OUTLIER_RATE_FACTOR * (double) wait.getReceivedBytes() / wait.getElapsedMillis()
               < totalRate;
@@ -145,6 +152,11 @@ final class SlowSourceDetector {
             job.locations.getSubscriberCount() / 5,
             Math.min(QUORUM, job.locations.getSubscriberCount()),
             MAX_REQUIRED_VOTES);
+    if (blamed.size() > 1) {
+      // Some host is always the slowest. One whose link has failed holds up nearly every reducer.
+      requiredVotes =
+          Math.max(requiredVotes, (int) (HOST_VOTE_FRACTION * job.locations.getSubscriberCount()));
+    }
     if (estimateDelayMillis(holders, wait) > costMillis
         && domain.getFirst().rerunVoters.addReport(reducer.worker, nowMillis) >= requiredVotes) {
       for (Participant holder : blamed) {

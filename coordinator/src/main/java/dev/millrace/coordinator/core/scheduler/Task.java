@@ -30,6 +30,9 @@ final class Task {
   /** When {@link #output} was last withdrawn. */
   long outputLostMillis;
 
+  /** When it last began to wait for a slot. */
+  long queuedMillis;
+
   /** Why the next attempt will be started. */
   AttemptReason nextReason = AttemptReason.FIRST;
 

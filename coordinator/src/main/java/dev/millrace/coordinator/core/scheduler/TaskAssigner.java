@@ -127,7 +127,9 @@ final class TaskAssigner {
     if (match.task().anchored && clock.getActiveMillis() < job.anchorExpiryMillis) {
       job.anchor = match.worker();
     }
-    if (match.task().hosts.contains(match.worker().host)) {
+    // In the last wave, one map's local start says nothing about the wait of the others.
+    if (match.task().hosts.contains(match.worker().host)
+        && job.maps.pending.size() >= workers.getSlotCount()) {
       job.localityWaitSinceMillis = -1;
     }
     // A job that has to preempt for its fair share, or to use suspect or cold workers, is still

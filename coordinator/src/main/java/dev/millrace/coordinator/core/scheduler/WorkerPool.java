@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedCollection;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +56,11 @@ final class WorkerPool {
 
   private int slotCount;
   private int activeWorkerCount;
-  private long hostLostUntilMillis;
+
+  /** When each host lost its last worker, in that order. */
+  private final SequencedMap<String, Long> lostHosts = new LinkedHashMap<>();
+
+  private final SequencedSet<String> degradedHosts = new LinkedHashSet<>();
 
   WorkerPool(Outbox outbox, LogicalClock clock) {
     this.outbox = outbox;
@@ -102,8 +107,23 @@ final class WorkerPool {
 
   /** Returns whether some of several hosts are suspect, or were lost recently. */
   boolean hasUnhealthyHosts() {
-    return hosts.size() >= MIN_COMPARABLE_HOSTS
-        && (!suspects.isEmpty() || clock.getActiveMillis() < hostLostUntilMillis);
+    return hosts.size() >= MIN_COMPARABLE_HOSTS && (!suspects.isEmpty() || !lostHosts.isEmpty());
+  }
+
+  /** A host that has never had a worker counts as healthy. */
+  Host.Health getHostHealth(String name) {
+    Host host = hosts.get(name);
+    if (host != null) {
+      return host.getHealth();
+    }
+    return lostHosts.containsKey(name) ? Host.Health.DOWN : Host.Health.HEALTHY;
+  }
+
+  /** Returns the hosts that have lost their last healthy worker since the previous call. */
+  List<String> takeDegradedHosts() {
+    List<String> names = List.copyOf(degradedHosts);
+    degradedHosts.clear();
+    return names;
   }
 
   void recordCpuTimes(Worker reporter, CpuTimes times) {
@@ -120,6 +140,7 @@ final class WorkerPool {
     Host host =
         hosts.computeIfAbsent(worker.host, name -> new Host(name, worker.hostProcessorCount));
     host.addWorker(worker);
+    lostHosts.remove(host.name);
     countActive(host, worker, 1);
     reindexHealth(worker);
   }
@@ -135,7 +156,7 @@ final class WorkerPool {
     reindexHealth(worker);
     if (host.workers.isEmpty()) {
       hosts.remove(host.name);
-      hostLostUntilMillis = clock.getActiveMillis() + LOST_HOST_MILLIS;
+      lostHosts.putLast(host.name, clock.getActiveMillis());
     }
   }
 
@@ -179,6 +200,10 @@ final class WorkerPool {
   }
 
   void expireProblems() {
+    while (!lostHosts.isEmpty()
+        && lostHosts.firstEntry().getValue() + LOST_HOST_MILLIS <= clock.getActiveMillis()) {
+      lostHosts.pollFirstEntry();
+    }
     while (!withProblem.isEmpty()
         && withProblem.getFirst().problemExpiryMillis <= clock.getActiveMillis()) {
       clearProblem(withProblem.getFirst(), requireNonNull(withProblem.getFirst().problem));
@@ -192,9 +217,13 @@ final class WorkerPool {
   }
 
   private void reindexWorker(Worker worker) {
+    boolean wasHealthy = healthy.contains(worker);
     setMembership(healthy, worker, worker.isHealthy());
     setMembership(suspects, worker, worker.isSuspect());
     healthyByHost.setMembership(worker.host, worker, worker.isHealthy());
+    if (wasHealthy && !healthyByHost.getHosts().contains(worker.host)) {
+      degradedHosts.add(worker.host);
+    }
     reindexLoad(worker);
   }
 

@@ -1,0 +1,13 @@
+package dev.millrace.storage;
+
+import java.util.List;
+
+/**
+ * Which replicas storage should use. They affect speed only.
+ *
+ * @param writeHosts where new files should be stored; empty for anywhere
+ * @param avoidedReadHosts hosts to read from only if no other has the block, the worst last
+ */
+public record HostPreferences(List<String> writeHosts, List<String> avoidedReadHosts) {
+  public static final HostPreferences NONE = new HostPreferences(List.of(), List.of());
+}
