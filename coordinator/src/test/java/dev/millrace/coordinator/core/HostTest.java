@@ -151,6 +151,41 @@ class HostTest {
                     .doesNotContain("host-0"));
   }
 
+  @Test
+  void aRerunAvoidsTheReplicaOnALostHost() {
+    cluster.addWorkers(20, 1);
+    job.splitHosts = index -> List.of("host-" + index % 20, "host-" + (index + 1) % 20);
+    cluster.submitJob(job);
+    cluster.runFor(3_500);
+    cluster.workers.getFirst().killProcess();
+    cluster.runFor(20);
+    cluster.workers.forEach(worker -> worker.receivedStarts.clear());
+    cluster.awaitCommit(job);
+
+    assertThat(
+            cluster.workers.stream()
+                .flatMap(worker -> worker.receivedStarts.stream())
+                .filter(
+                    start ->
+                        start.getAttempt().getKind() == TaskKind.MAP
+                            && start.getAttempt().getTaskIndex() % 20 == 0))
+        .isNotEmpty()
+        .allMatch(start -> start.getAvoidedHostsList().contains("host-0"));
+  }
+
+  @Test
+  void aMapWhoseLastReplicaIsBehindTheSlowLinkIsNotRerun() {
+    cluster.addWorkers(21, 1);
+    cluster.workers.getLast().killProcess();
+    job.splitHosts = index -> List.of("host-" + index % 20, "host-20");
+    job.segmentBytes = 100 << 10;
+    cluster.workers.getFirst().linkSlowdown = 100;
+    cluster.runJob(job);
+
+    assertThat(cluster.getTimeline(job))
+        .noneMatch(attempt -> attempt.reason() == AttemptReason.SLOW_SOURCE);
+  }
+
   private List<ModelWorker> listUsedWorkers() {
     return cluster.workers.stream().filter(worker -> !worker.receivedStarts.isEmpty()).toList();
   }

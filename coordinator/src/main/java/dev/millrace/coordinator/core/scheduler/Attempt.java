@@ -64,6 +64,11 @@ final class Attempt {
     return progress == null || progress.getPhase() == AttemptPhase.STARTING;
   }
 
+  /** Returns whether it reads its split over the network, although other maps of the job do not. */
+  boolean isRemoteAmongLocal() {
+    return job.hasLocalInput && !task.hosts.isEmpty() && !task.hosts.contains(worker.host);
+  }
+
   boolean isSpeculative() {
     return reason == AttemptReason.BACKUP || reason == AttemptReason.SLOW_SOURCE;
   }

@@ -70,6 +70,7 @@ final class LivenessMonitor {
     responsive.addLast(worker);
     if (worker.silent) {
       worker.silent = false;
+      worker.recentlySilentUntilMillis = nowMillis + OVERLOAD_MILLIS;
       silent.remove(worker);
       workers.reindexHealth(worker);
       // A host that is known to be slow says nothing about the load of the others.

@@ -5,6 +5,7 @@ import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.protocol.message.AttemptProgress;
 import dev.millrace.protocol.message.SourceWait;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedCollection;
@@ -97,13 +98,23 @@ final class SlowSourceDetector {
       // The limit ends the search for an output that is slow to fetch wherever it is.
       if (!output.task.relocating
           && !output.task.anchored
-          && output.task.relocationCount < MAX_RELOCATIONS) {
+          && output.task.relocationCount < MAX_RELOCATIONS
+          && !holdsLastReplica(holder.worker, output.task)) {
         output.task.relocationCount++;
         output.task.avoidWorker(holder.worker);
         job.speculativeRerunCount++;
         outputs.startRelocation(output.task, AttemptReason.SLOW_SOURCE);
       }
     }
+  }
+
+  /** Returns whether a rerun would have to read the map's whole input through the slow host. */
+  private boolean holdsLastReplica(Worker holder, Task map) {
+    List<String> otherHosts = map.hosts.stream().filter(host -> !host.equals(holder.host)).toList();
+    return otherHosts.size() < map.hosts.size()
+        && workers.getHostHealth(holder.host) != Host.Health.DOWN
+        && otherHosts.stream().anyMatch(host -> workers.getHostHealth(host) == Host.Health.DOWN)
+        && Collections.disjoint(workers.healthyByHost.getHosts(), otherHosts);
   }
 
   /** Returns the holders of output that a request waits for. */
@@ -117,9 +128,20 @@ final class SlowSourceDetector {
             job, wait.getUsesGateway() ? workers.getFailureDomain(source) : List.of(source));
     // A gateway may be waiting for one other worker, which the direct requests will then identify.
     boolean isAmbiguous =
-        wait.getUsesGateway()
-            && (holders.size() == 1 || holders.stream().anyMatch(holder -> holder.worker.silent));
+        wait.getUsesGateway() && (holders.size() == 1 || hasIsolatedSilence(holders));
     return isAmbiguous ? List.of() : holders;
+  }
+
+  /** A congested link silences a host's workers in turn, and a paused process only one. */
+  private boolean hasIsolatedSilence(List<Participant> holders) {
+    return holders.stream().anyMatch(holder -> holder.worker.silent)
+        && holders.stream()
+                .filter(
+                    holder ->
+                        holder.worker.silent
+                            || holder.worker.recentlySilentUntilMillis > clock.getActiveMillis())
+                .count()
+            == 1;
   }
 
   private static List<Participant> listHolders(Job job, Collection<Worker> candidates) {
@@ -141,8 +163,8 @@ final class SlowSourceDetector {
         && !holders.getFirst().worker.isSuspect()) {
       return false;
     }
-    List<Participant> blamed =
-        holders.getFirst().worker.silent ? holders : listHolders(job, domain);
+    List<Participant> hostHolders = listHolders(job, domain);
+    List<Participant> blamed = hasIsolatedSilence(hostHolders) ? holders : hostHolders;
     // A rerun may displace reducers, which lose their fetch and then repeat it.
     double costMillis =
         RERUN_COST_FRACTION * estimateRerunMillis(blamed)

@@ -126,6 +126,7 @@ final class Speculator {
       clearSlowness(attempt, slowdown);
     } else if (durationMillis > expectedMillis + MIN_DELAY_MILLIS
         && !attempt.cold
+        && !attempt.isRemoteAmongLocal()
         && attempt.job.hasBackupsEnabled()) {
       // A slow disk lengthens only part of an attempt, so a smaller factor counts if it repeats.
       if (slowdown > SLOW_FACTOR
@@ -217,10 +218,20 @@ final class Speculator {
     if (attempt.task.stage.kind == TaskKind.REDUCE && !isFetching(attempt)) {
       backupMillis += attempt.job.fetchDurations.estimateMillis(sizeBytes, false);
     }
-    if (remainingMillis > backupMillis) {
+    if (remainingMillis > backupMillis && !isInputSlow(attempt)) {
       attempt.straggling = true;
       requestBackup(attempt.task);
     }
+  }
+
+  /** A backup of a map that reads from unhealthy hosts would only compete for their bandwidth. */
+  private boolean isInputSlow(Attempt attempt) {
+    return attempt.isRemoteAmongLocal()
+        && attempt.worker.problem == null
+        && !attempt.cold
+        && Collections.disjoint(workers.healthyByHost.getHosts(), attempt.task.hosts)
+        && attempt.task.hosts.stream()
+            .anyMatch(host -> workers.getHostHealth(host) != Host.Health.HEALTHY);
   }
 
   /** Finds a reducer that is too slow overall although none of its steps is slow enough alone. */
@@ -239,9 +250,7 @@ final class Speculator {
   }
 
   private void markSlow(Attempt attempt, double slowdown) {
-    if (!attempt.task.hosts.isEmpty()
-        && !attempt.task.hosts.contains(attempt.worker.host)
-        && !Collections.disjoint(workers.healthyByHost.getHosts(), attempt.task.hosts)) {
+    if (attempt.isRemoteAmongLocal()) {
       return; // A remote read among local ones says nothing about the worker.
     }
     attempt.worker.slowdown = slowdown;

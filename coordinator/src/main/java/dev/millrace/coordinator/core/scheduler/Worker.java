@@ -67,6 +67,9 @@ final class Worker {
   /** It has missed several heartbeats, but has not timed out yet. */
   boolean silent;
 
+  /** Until when a silence from which it has recovered counts as recent. */
+  long recentlySilentUntilMillis;
+
   @Nullable Problem problem;
   long problemExpiryMillis;
   long lastHeardMillis;
