@@ -66,8 +66,7 @@ final class Leader implements AutoCloseable {
   private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
   private final Semaphore messagePermits = new Semaphore(MAX_QUEUED_MESSAGES, /* fair= */ true);
   private final AtomicLong lastId = new AtomicLong();
-  private final Map<Long, MessageConnection<WorkerMessage, CoordinatorMessage>> connections =
-      new ConcurrentHashMap<>();
+  private final WorkerConnections connections = new WorkerConnections();
   private final Map<Long, CompletableFuture<Object>> replies = new ConcurrentHashMap<>();
   private volatile long lastStepMillis = MonotonicClock.getMillis();
   private volatile boolean ended;
@@ -150,7 +149,7 @@ final class Leader implements AutoCloseable {
 
   long addConnection(MessageConnection<WorkerMessage, CoordinatorMessage> connection) {
     long connectionId = lastId.incrementAndGet();
-    connections.put(connectionId, connection);
+    connections.addConnection(connectionId, connection);
     requireLeading();
     return connectionId;
   }
@@ -162,7 +161,7 @@ final class Leader implements AutoCloseable {
   }
 
   void removeConnection(long connectionId) {
-    connections.remove(connectionId);
+    connections.removeConnection(connectionId);
     events.add(new Event.ConnectionClosed(connectionId));
   }
 
@@ -195,7 +194,7 @@ final class Leader implements AutoCloseable {
     log.stop();
     taskLogThread.interrupt();
     storageThreads.shutdown();
-    connections.values().forEach(MessageConnection::close);
+    connections.close();
     messagePermits.release(Integer.MAX_VALUE / 2);
     replies.values().forEach(reply -> reply.completeExceptionally(new NotLeaderException(null)));
     try {
@@ -214,17 +213,14 @@ final class Leader implements AutoCloseable {
 
   private void executeEffects() {
     Effects effects = machine.takeEffects();
+    connections.dispatchCommands(effects.commands());
     effects.commands().forEach(this::executeCommand);
     log.submitRecords(effects.records(), machine::createSnapshot);
   }
 
   private void executeCommand(Command command) {
     switch (command) {
-      case Command.Send(long id, CoordinatorMessage message) ->
-          Optional.ofNullable(connections.get(id))
-              .ifPresent(connection -> connection.send(message));
-      case Command.Disconnect(long id) ->
-          Optional.ofNullable(connections.get(id)).ifPresent(MessageConnection::closeAfterSending);
+      case Command.Send _, Command.Disconnect _ -> {} // Executed by WorkerConnections.
       case Command.Reply(long id, Object value) ->
           Optional.ofNullable(replies.get(id)).ifPresent(reply -> reply.complete(value));
       case Command.Reject(long id, RejectionReason reason, String message) ->

@@ -7,7 +7,10 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.millrace.protocol.log.AttemptSpent;
 import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.log.WinnerChosen;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -72,12 +75,10 @@ public final class WinnerTable {
   }
 
   void writeSnapshot(Snapshot snapshot) {
-    for (ByteString winner : winners) {
-      if (winner != null) {
-        snapshot.addLazyRecord(
-            () -> LogRecord.newBuilder().setWinnerChosen(parseWinner(winner)).build());
-      }
-    }
+    List<ByteString> chosen = Arrays.stream(winners).filter(Objects::nonNull).toList();
+    snapshot.addLazyRecords(
+        chosen.size(),
+        index -> LogRecord.newBuilder().setWinnerChosen(parseWinner(chosen.get(index))).build());
     for (AttemptSpent spent : spentAttempts.values()) {
       snapshot.addRecord(LogRecord.newBuilder().setAttemptSpent(spent));
     }
