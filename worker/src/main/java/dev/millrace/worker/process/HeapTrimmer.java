@@ -23,6 +23,9 @@ public final class HeapTrimmer {
   /** Runs a full collection, and returns the size of the live data. */
   public long collectGarbage() {
     Runtime.getRuntime().gc();
+    // If the committed old generation was too small, objects remain in eden. JDK 25 then allocates
+    // in the old generation until it is full, unless another collection empties eden first.
+    Runtime.getRuntime().gc();
     liveBytes = getUsedBytes();
     return liveBytes;
   }
