@@ -99,7 +99,7 @@ final class LocalJob implements AutoCloseable {
           PosixFilePermissions.fromString(artifact.executable() ? "r-x------" : "r--------"));
     }
     program =
-        new ProgramLoader()
+        ProgramLoader.withoutRewriting()
             .loadProgram(settings, definition.program().parameters(), artifactDirectory);
     return program;
   }

@@ -90,6 +90,17 @@ class JarLoadingTest {
   }
 
   @Test
+  void rewrittenSplitFailsAsTheOriginalDoes() throws Exception {
+    compileJar(
+        "record Tag(String name) {}",
+        "Object tag = line.getOffset() > 0 ? line.getText() : new Tag(\"\");"
+            + "String[] fields = line.toString().split(\",\"); output.emit(fields[2] + tag, 1L);");
+    assertThatThrownBy(() -> runJob(Map.of()))
+        .hasMessageContaining("Index 2 out of bounds for length 1")
+        .hasMessageEndingWith("at WordCount.map(WordCount.java:5)");
+  }
+
+  @Test
   void failureShowsOnlyTheUsersFrames() throws Exception {
     compileJar("", "line.getField(0).parseLong();");
     assertThatThrownBy(() -> runJob(Map.of()))

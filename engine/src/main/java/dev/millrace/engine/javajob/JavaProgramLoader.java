@@ -1,6 +1,7 @@
 package dev.millrace.engine.javajob;
 
 import dev.millrace.engine.bytecode.JarClasses;
+import dev.millrace.engine.bytecode.SplitRewriter;
 import dev.millrace.engine.bytecode.StateAnalysis;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.JobSettings;
@@ -31,6 +32,15 @@ public final class JavaProgramLoader {
   /** Keyed by the job's class name and the jar's content; the most recently used entry is last. */
   private final SequencedMap<Map.Entry<String, ByteBuffer>, JobCode> cachedCode =
       new LinkedHashMap<>();
+
+  private final boolean rewritesClasses;
+
+  /**
+   * Creates a loader that applies {@link SplitRewriter} to cached jars if {@code rewritesClasses}.
+   */
+  public JavaProgramLoader(boolean rewritesClasses) {
+    this.rewritesClasses = rewritesClasses;
+  }
 
   public synchronized JobProgram loadProgram(
       String className, Map<String, String> parameters, Path artifactDirectory) {
@@ -76,7 +86,11 @@ public final class JavaProgramLoader {
       if (!analysis.isFreeOfStaticState()) {
         return new ReloadingProgram(className, mayRetainViews, parameters, artifactDirectory);
       }
-      var loader = new JobClassLoader(jar);
+      JobClassLoader loader =
+          rewritesClasses
+                  && classes.getClasses().stream().anyMatch(SplitRewriter::hasRewritableCall)
+              ? new RewritingClassLoader(jar, classes)
+              : new JobClassLoader(jar);
       code = loadCode(loader, className, mayRetainViews);
       // The jar is deleted with its job, so the cached loader must never need it again.
       try (loader) {

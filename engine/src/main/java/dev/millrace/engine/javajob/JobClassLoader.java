@@ -8,7 +8,8 @@ import java.net.URLClassLoader;
 import java.nio.file.Path;
 
 /** Gives a job its jar, the API and the JDK, but neither the engine nor the engine's libraries. */
-public sealed class JobClassLoader extends URLClassLoader permits TrackingClassLoader {
+public sealed class JobClassLoader extends URLClassLoader
+    permits RewritingClassLoader, TrackingClassLoader {
   /** Identifies the job's frames in a stack trace. */
   static final String NAME = "job";
 

@@ -13,7 +13,20 @@ import java.util.Optional;
 
 /** Loads programs. A process keeps one loader, so that a repeated job reuses JIT-compiled code. */
 public final class ProgramLoader {
-  private final JavaProgramLoader javaLoader = new JavaProgramLoader();
+  private final JavaProgramLoader javaLoader;
+
+  public ProgramLoader() {
+    this(new JavaProgramLoader(true));
+  }
+
+  private ProgramLoader(JavaProgramLoader javaLoader) {
+    this.javaLoader = javaLoader;
+  }
+
+  /** Returns a loader that runs a job's bytecode unchanged, for reference runs and debuggers. */
+  public static ProgramLoader withoutRewriting() {
+    return new ProgramLoader(new JavaProgramLoader(false));
+  }
 
   /**
    * Loads one job's program, which the caller closes when the job has ended.
