@@ -1,0 +1,58 @@
+package dev.millrace.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.storage.routing.RoutingStorage;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.crypto.key.KeyProvider;
+import org.apache.hadoop.crypto.key.KeyProviderFactory;
+import org.apache.hadoop.hdfs.DFSClient;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** In an HDFS encryption zone the client encrypts, so a stream that bypasses it corrupts data. */
+@Timeout(180)
+class EncryptionZoneTest {
+  @Test
+  void writesAndReadsWithHostPreferences(@TempDir Path directory) throws Exception {
+    Configuration configuration = new Configuration();
+    URI keyStore = URI.create("jceks://file" + directory.resolve("keys.jceks"));
+    try (KeyProvider keys = KeyProviderFactory.get(keyStore, configuration)) {
+      keys.createKey("key", KeyProvider.options(configuration));
+      keys.flush();
+    }
+    try (var hdfs =
+            new HdfsProcesses(
+                directory,
+                List.of(),
+                Map.of("hadoop.security.key.provider.path", keyStore.toString()));
+        Storage storage = new RoutingStorage(Map.of())) {
+      hdfs.startDaemons("namenode", "datanode0", "datanode1");
+      HdfsProcesses.awaitWritable(storage, hdfs.getRoot());
+      StoragePath zone = hdfs.getRoot().resolve("zone");
+      storage.createDirectory(zone);
+      try (var client = new DFSClient(URI.create(zone.toString()), configuration)) {
+        client.createEncryptionZone(zone.path(), "key");
+      }
+
+      storage.setHostPreferences(new HostPreferences(List.of("127.0.0.1"), List.of("127.0.0.1")));
+      StoragePath file = zone.resolve("file");
+      byte[] content = "campaign\t42\n".getBytes(UTF_8);
+      storage.publishFile(file, content);
+
+      try (InputStream input = storage.openFile(file, 9)) {
+        assertThat(input.readAllBytes()).asString(UTF_8).isEqualTo("42\n");
+      }
+      assertThat(storage.readFile(file.withPath("/.reserved/raw" + file.path())))
+          .hasSameSizeAs(content)
+          .isNotEqualTo(content);
+    }
+  }
+}
