@@ -46,7 +46,7 @@ tests:
     input_series:
       - {series: millrace_leader, values: 1x50}
       - {series: 'millrace_jobs_failed_total{instance="a"}', values: 0x19 stale}
-      - {series: 'millrace_jobs_at_risk{instance="a"}', values: 0x15 1x3 stale}
+      - {series: 'millrace_jobs_at_risk{instance="a"}', values: 0x15 1x2 stale}
       - {series: 'millrace_jobs_failed_total{instance="b"}', values: _x20 1x30}
       - {series: 'millrace_jobs_at_risk{instance="b"}', values: _x20 1x5 0x24}
     promql_expr_test:

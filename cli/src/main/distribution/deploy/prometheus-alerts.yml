@@ -1,4 +1,5 @@
-# max() drops the instance label, so that a change of leader does not restart a "for" period.
+# A change of leader must not restart a "for" period, so max() drops the instance label and
+# last_over_time() covers the scrapes that find no leader.
 groups:
   - name: millrace
     rules:
@@ -12,12 +13,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: The leader cannot write its log. No job can commit.}
       - alert: MillraceDeadlineAtRisk
-        expr: max(millrace_jobs_at_risk) > 0
+        expr: max(last_over_time(millrace_jobs_at_risk[2m])) > 0
         for: 5m
         labels: {severity: page}
         annotations: {summary: A job may miss its deadline. Run millrace jobs --active.}
       - alert: MillraceWorkersMissing
-        expr: max(millrace_workers_live) < 0.9 * max(max_over_time(millrace_workers_live[6h]))
+        expr: max(last_over_time(millrace_workers_live[2m])) < 0.9 * max(max_over_time(millrace_workers_live[6h]))
         for: 5m
         labels: {severity: page}
         annotations: {summary: More than a tenth of the workers are gone.}
@@ -29,7 +30,7 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: A job failed or was cancelled. Run millrace jobs.}
       - alert: MillraceWorkersSuspect
-        expr: max(millrace_workers_suspect) > 0
+        expr: max(last_over_time(millrace_workers_suspect[2m])) > 0
         for: 30m
         labels: {severity: ticket}
         annotations: {summary: A worker is slow or failing. Run millrace workers.}
