@@ -7,7 +7,12 @@ package dev.millrace.coordinator.simulation;
  * @param stepFault strikes the coordinator that performs storage step number {@code stepIndex}
  */
 record Scenario(
-    long seed, int workerCount, boolean randomFaults, StepFault stepFault, int stepIndex) {
+    long seed,
+    int workerCount,
+    int hostCount,
+    boolean randomFaults,
+    StepFault stepFault,
+    int stepIndex) {
   enum StepFault {
     NONE,
     CRASH,
@@ -21,6 +26,12 @@ record Scenario(
     if (seed % 1_000 == 0) {
       workerCount = seed % 50_000 == 0 ? 2_000 : 100;
     }
-    return new Scenario(seed, workerCount, true, StepFault.NONE, -1);
+    return new Scenario(seed, workerCount, workerCount, true, StepFault.NONE, -1);
+  }
+
+  /** Puts enough workers on each of 1 to 4 hosts that some are spare. */
+  static Scenario withSharedHosts(long seed) {
+    int hostCount = 1 + Math.floorMod(seed, 4);
+    return new Scenario(seed, 7 * hostCount, hostCount, true, StepFault.NONE, -1);
   }
 }

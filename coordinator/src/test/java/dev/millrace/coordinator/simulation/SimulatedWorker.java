@@ -4,6 +4,7 @@ import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.CoordinatorMessage;
+import dev.millrace.protocol.message.CpuTimes;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.Heartbeat;
 import dev.millrace.protocol.message.JobKey;
@@ -42,15 +43,18 @@ final class SimulatedWorker {
 
   private final Simulation simulation;
   private final EventLoop loop;
+  private final String host;
   private final Map<AttemptId, SimulatedAttempt> attempts = new LinkedHashMap<>();
   private final Map<JobKey, LocationTable> locations = new HashMap<>();
   private Connection connection;
   private long incarnation;
+  private long startedAttemptCount;
   private long lastMessageMillis;
   private int heartbeatIntervalMillis = 200;
   private int highestEpoch;
 
-  SimulatedWorker(Simulation simulation, String id) {
+  SimulatedWorker(Simulation simulation, String id, String host) {
+    this.host = host;
     this.simulation = simulation;
     this.id = id;
     loop = simulation.loop;
@@ -62,6 +66,7 @@ final class SimulatedWorker {
     process = new SimulatedProcess(loop, id);
     incarnation = loop.random.nextLong();
     highestEpoch = 0;
+    startedAttemptCount = 0;
     process.scheduleAction(loop.random.nextInt(200), this::sendHeartbeat);
   }
 
@@ -144,6 +149,7 @@ final class SimulatedWorker {
       case PING -> heartbeatIntervalMillis = message.getPing().getHeartbeatIntervalMillis();
       case DEFINE_JOB -> disk.jobs().add(message.getDefineJob().getJob());
       case START_ATTEMPT -> {
+        startedAttemptCount++;
         attempts.computeIfAbsent(
             message.getStartAttempt().getAttempt(),
             attempt -> new SimulatedAttempt(simulation, this, attempt));
@@ -198,6 +204,12 @@ final class SimulatedWorker {
       disconnect();
     } else {
       Heartbeat.Builder heartbeat = Heartbeat.newBuilder().setFreeDiskBytes(1L << 40);
+      // The host is idle for the first half of each 8 s, and saturated for the second.
+      long nowMillis = loop.getMillis();
+      heartbeat.setHostCpuTimes(
+          CpuTimes.newBuilder()
+              .setTotal(nowMillis)
+              .setIdle(nowMillis / 8_000 * 4_000 + Math.min(nowMillis % 8_000, 4_000)));
       attempts.values().forEach(attempt -> heartbeat.addAttempts(attempt.reportProgress()));
       sendMessage(WorkerMessage.newBuilder().setHeartbeat(heartbeat));
     }
@@ -214,7 +226,9 @@ final class SimulatedWorker {
                   Register.newBuilder()
                       .setWorkerId(id)
                       .setIncarnation(incarnation)
-                      .setHost("host-" + id)
+                      .setHost(host)
+                      .setHostProcessorCount(1)
+                      .setStartedAttemptCount(startedAttemptCount)
                       .setSlotCount(slotCount)
                       .addAllRunning(attempts.keySet())
                       .addAllFinished(disk.finished().values())

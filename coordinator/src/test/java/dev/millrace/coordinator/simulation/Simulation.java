@@ -42,7 +42,9 @@ final class Simulation {
       coordinators.add(new SimulatedCoordinator(this, "coordinator" + index));
     }
     for (int index = 0; index < scenario.workerCount(); index++) {
-      workers.add(new SimulatedWorker(this, "worker" + index));
+      workers.add(
+          new SimulatedWorker(
+              this, "worker" + index, "host-worker" + index % scenario.hostCount()));
       workersById.put(workers.getLast().id, workers.getLast());
     }
     int jobCount = scenario.randomFaults() ? 1 + loop.random.nextInt(4) : 1;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -44,26 +45,33 @@ class SimulationTest {
   void invariantsHoldWithAFaultAtEveryStorageStep(Scenario.StepFault fault) {
     long seed = 1;
     Simulation faultFree =
-        new Simulation(new Scenario(seed, 2, false, Scenario.StepFault.NONE, -1), null);
+        new Simulation(new Scenario(seed, 2, 2, false, Scenario.StepFault.NONE, -1), null);
     faultFree.run();
     assertThat(faultFree.eventCounts).containsKeys("jobs COMMITTED", "compactions");
     IntStream.range(0, faultFree.faults.getStorageStepCount())
         .parallel()
-        .forEach(
-            stepIndex -> {
-              Scenario scenario = new Scenario(seed, 2, false, fault, stepIndex);
-              try {
-                new Simulation(scenario, null).run();
-              } catch (RuntimeException | AssertionError e) {
-                throw new AssertionError(scenario + " failed", e);
-              }
-            });
+        .forEach(stepIndex -> runScenario(new Scenario(seed, 2, 2, false, fault, stepIndex)));
+  }
+
+  @Test
+  void invariantsHoldWhenWorkersShareHosts() {
+    LongStream.range(0, Long.getLong("simulation.seedCount", 300))
+        .parallel()
+        .forEach(seed -> runScenario(Scenario.withSharedHosts(seed)));
   }
 
   @Test
   void aSeedReplaysExactly() {
     for (long seed = 1; seed <= 12; seed++) {
       assertThat(recordTrace(seed)).isNotEmpty().isEqualTo(recordTrace(seed));
+    }
+  }
+
+  private static void runScenario(Scenario scenario) {
+    try {
+      new Simulation(scenario, null).run();
+    } catch (RuntimeException | AssertionError e) {
+      throw new AssertionError(scenario + " failed", e);
     }
   }
 

@@ -1,0 +1,73 @@
+# Scheduling by host
+
+**Problem.** With 20 one-slot workers on each of 50 four-core machines, the 200 GB rollup took 15 to 21 s against
+5.4 s with one worker a machine, and whole machines failing made it 2.2 to 3.5 times as long
+([separate-machines.md](separate-machines.md)). The scheduler knew workers, but processors, links and DataNodes
+belong to machines.
+
+Figures are single runs on virtual machines whose speed varies, in seconds. Consecutive jobs share one cluster.
+
+## Fewer busy JVMs
+
+Five machines, 20 GB, 1,002 x 100 tasks, commit b7f8803:
+
+| Workers on each machine | Job 1 | 2 | 3 | 4 | 5 |
+|---|---|---|---|---|---|
+| 5 (they had generated the input) | 13.4 | 7.8 | 6.4 | 6.2 | 5.6 |
+| 8 | 23.3 | 9.6 | 7.8 | 6.7 | 6.3 |
+| 20 | 51.5 | 14.7 | 16.0 | 10.6 | 8.6 |
+| 20, of which the scheduler uses 5 (7d49c05) | 17.3 | 8.0 | 7.0 | 6.4 | |
+
+The guess was that two slots a processor would hide HDFS round trips and win. Compilation outweighs that for at least five
+jobs, because each JVM pays for it. So the surplus workers of an oversubscribed host are now spare.
+
+| Option | Why not |
+|---|---|
+| Limit concurrent attempts, but rotate over all workers | Every JVM still compiles, and serves its own segments. Not built |
+| A fixed limit | Wrong for tasks that wait, and for workers under CPU quotas. Hence the feedback from `/proc/stat` |
+| Limit the slots of one worker | `--slots` is the operator's explicit choice, so a worker is spare as a whole or not at all |
+
+This weakens 1,000 workers as a stand-in for 1,000 machines: only 250 run tasks. `worker.host-processors=20` makes all of them
+active, and [docs/performance.md](../docs/performance.md) gives both figures.
+
+## Whole machines failing
+
+The weighted rollup beside a lower-priority job, about 31 s healthy. Five of 50 machines lose power for 10 s, and three get a
+tenth of their CPU, disk or link. The rows add up; changes within one row were not measured separately.
+
+| Step | What the timeline showed | Change | Seed 11 | Seed 12 | Seed 13 |
+|---|---|---|---|---|---|
+| 1 | 75 to 119 s on other seeds | Spare workers. Waits on a gateway blame its host. Output replicas avoid unhealthy hosts. A restarted worker gets no task near a stage's end | 45.0 | 42.8 | |
+| 2 | Reruns of 0.65 s maps took 9 to 11 s: HDFS served them from the very host whose link was slow | Reads try unhealthy hosts last. Maps without a healthy replica go first | 38.2 | 41.8 | |
+| 3 | The cluster idled for 2 s: each local start restarted the locality wait of the last few maps, and reducers wait until no map is queued | No restart of that wait in the last wave | | **50.3** | 38.1 |
+| 4 | In seed 12 a block was only behind the slow link. Its readers were marked slow, their 330 outputs were rerun, and backups competed for that link. The link also silenced its workers in turn, which the rule for one paused worker took as a reason not to blame the host | A remote read blames nobody and gets no backup if every replica is unhealthy. Silence of two workers points at their host | | | |
+
+Step 3 made its own seed worse, which is how step 4 was found. The final runs, on new seeds, are in
+[docs/performance.md](../docs/performance.md).
+
+Blaming hosts at first fired in healthy runs too, on one to five hosts a job, because some host is always the slowest. It now
+needs 60% of the fetching workers, each of which must lack little else.
+
+**What is left.** The lost machines take about 12% of the map capacity with them; a restarted one needs 8 s of all its cores to
+start 40 JVMs, so it adds little within a 30 s job. A slow link is invisible until the shuffle starts, and finding it and
+rerunning its maps costs about 3 s. Probing links during the maps would hide that unless the link fails late, so it would improve the
+median but not the worst seed. It was not built.
+
+## Two mistakes
+
+- The first version of favored nodes called `DFSClient.create` directly. That skips the stream that encrypts, so output in an
+  encryption zone would have been unreadable. It was on the main branch from 7d49c05 until step 2. `EncryptionZoneTest` covers it.
+- A spare may be the only worker that can run a job, for example when the others' disks fail. A model test found that the job
+  then never ended. Spares are now tried after three failures in a row, and the simulation has seeds with shared hosts.
+
+## The healthy job
+
+CPU seconds on one of the 50 machines for one warm job of 6.2 s, from per-thread counters and async-profiler over three jobs:
+
+| Task threads | Fetch, decrypt, pre-merge | Network tunnel | Compilers | Serving | Collectors | Other |
+|---|---|---|---|---|---|---|
+| about 8 | 2.3 | 1.9 | 1.9 | 1.3 | 0.7 | about 3 |
+
+That is 4.8 s of four cores, and no method has more than 6% of an executor. The shuffle leaves about 30% of the CPU idle.
+Raising fetch concurrency from 16 to 48 (6.4 s) and a young generation of 48 MB in the daemons (6.4 s) were tried. Neither was
+kept: they could not be told apart, and the first had more false verdicts in the early jobs.
