@@ -66,3 +66,6 @@ Jackson is the price: 2.5 times slower with 128 MB splits. `Line.getJsonField` a
 
 Still shared are the JDK's own registries (log managers, security providers, JDBC drivers) and files. A comparator that
 `Comparator.comparing` built is assumed to keep its contract, because its functions cannot be read.
+
+Not tested: a JNI library that a job loads from a fixed path. The JVM binds it to one loader, so such a job may fail
+when its classes are loaded again.
