@@ -23,24 +23,52 @@ touches records at random first loads a batch of them with independent loads ([m
 
 ## The rollup (T1): 36.5 million events, 10.1 million shuffled records
 
-CPU seconds for the whole job, quiet, at commit 7d70ff1. Limits are estimates from the table above and from the
-hard-wired prototype.
+Seconds for the whole job. Limits are estimates from the table above and from the hard-wired prototype. The column for
+7d70ff1 is CPU time. That for a08f235 is slot time on another quiet VM (the job report's phases, median of five jobs),
+with the map phase divided by a profile from a loaded machine. The columns are therefore not comparable row by row.
 
-| Stage | Limit | Basis | Measured |
+| Stage | Limit | Basis | 7d70ff1 | a08f235 |
+|---|---|---|---|---|
+| Read | 1.3 | One kernel copy at 6 GB/s | 1.2 | 1.9 |
+| Delimiter scan | 1.5 | The prototype | 3.1 | 2.2 |
+| User map and encode | 0.9 | 25 ns an event | 2.2 | 1.7 |
+| Aggregate | 1.2 | 10 ns of hashing and adding, two overlapped misses | 2.3 | 3.2 |
+| Sort | 0.2 | Two reads of each key and five radix passes | 0.46 | 0.56 |
+| Gather, checksum and write | 0.5 | Two overlapped misses and 25 ns a record | 1.2 | 1.6 |
+| Transfer, and waiting for the last maps | 0.1 | 230 MB, two copies | 0.2 (1.5 of slot time) | 1.3 |
+| Merge, add and format | 0.6 | 6 tree levels a record, 2.6 million rows | 1.7 | 2.1 |
+| Sync | 0 | Output on tmpfs | 0.004 | 0.004 |
+| All CPU, with JIT and daemons | 6.3, or 0.39 s | | 13.6, or 1.0 s | 14 to 15, or 1.05 s |
+
+On that VM the rollup took 1.14, 1.04 and 1.01 s against DuckDB's 2.49, 2.34 and 2.36: 2.26x, where 8963bd0 had 2.2x.
+On a third VM, b7f8803 took 1.05 to 1.17 s. **The gains below have thus not been shown end to end.** The two commits
+were not alternated on one quiet VM.
+
+### Attempts to close the gap
+
+**Paired** figures come from a loaded machine. Variants take turns, one task each, on the same core, in one JVM with a
+class loader each or, for JVM options, in separate JVMs. Six cores do that at once, and their ratios mostly agree within
+3%, while the absolute speed drifts by a factor of two. The percentages are of map, sort, write and reduce together.
+
+| Change, paired | Rollup | Decision | Details |
 |---|---|---|---|
-| Read | 1.3 | One kernel copy at 6 GB/s | 1.2 |
-| Delimiter scan | 1.5 | The prototype | 3.1 |
-| User map and encode | 0.9 | 25 ns an event | 2.2 |
-| Aggregate | 1.2 | 10 ns of hashing and adding, two overlapped misses | 2.3 |
-| Sort | 0.2 | Two reads of each key and five radix passes | 0.46 |
-| Gather, checksum and write | 0.5 | Two overlapped misses and 25 ns a record | 1.2 |
-| Transfer | 0.1 | 230 MB, two copies | 0.2 (1.5 of slot time) |
-| Merge, add and format | 0.6 | 6 tree levels a record, 2.6 million rows | 1.7 |
-| Sync | 0 | Output on tmpfs | 0.004 |
-| All, with JIT and daemons | 6.3, or 0.39 s | | 13.6, or 1.0 s |
+| A key table that stays in the cache, probed in separate loops | -6% | Kept | [map-side-sort.md](map-side-sort.md) |
+| Inlining the job's `map`, so that no `Line` is allocated | -8% | Kept | [job-code-generation.md](job-code-generation.md) |
+| Checking for non-ASCII bytes while matching line feeds | -1% | Kept | |
+| Selecting fields from masks with `Long.expand` | -6% | Dropped | [line-scanning.md](line-scanning.md) |
+| Indexing only each line's leading fields | 0 to -1% | Dropped | The same |
+| `Unsafe` instead of `VarHandle` | -4 to -6% | Dropped: a wrong offset would corrupt totals instead of throwing | |
+| Blocks of 8 KB, reads of 32 or 256 KB, batches of 4,096 records | +1 to +3% | Dropped | |
+| Splits of 32 MB (quiet, whole job) | 1.07 s against 1.07 | Dropped: the shorter last wave is lost in a deeper merge | |
 
-Every stage is within a factor of three of its limit and none dominates. What remains in aggregation, writing and
-merging is spread over many methods; the VM exposes no hardware counters, so mispredicted branches are a guess.
+What remains:
+
+- With 16 tasks at once on the quiet VM, the map phase takes 245 ns an event, against 120 to 150 in paired runs. The other
+  phases differ by only 1.4x. Shared cores or memory bandwidth would explain that; it was not profiled there.
+- A slot loses about 12 ms for each task (loaded): 8 ms from one result to the next assignment, and 3.5 ms in the
+  executor outside any phase. That is 5% of the rollup. `SCHED_IDLE` for task threads did not help. Assigning a
+  slot's next task in advance would hide the first part, and was not built.
+- Together with the two dropped gains that is about 15%, and 3x DuckDB needs 25%.
 
 ## The full shuffle (T4): 8.5 GB through map output, socket and reducer
 

@@ -29,7 +29,9 @@ Times and their conditions are as in `line-scanning.md`.
 | Reading the last word of an unpadded array by a shift, `GroupByUser` reduce (loaded) | 78, 80 ms | 77, 81 ms |
 | `JitOptions`, rollup map | 109, 79, 109 ms | 114, 96, 116 ms |
 
-The 19 MB that remain are the `Line` objects, 32 bytes each, because C2 does not inline a large `map` into the loop.
+The 19 MB that remained were the `Line` objects, 32 bytes each, because C2 does not inline a large `map` into the loop.
+A directive that matches `map` by its signature now forces that: the map phase went from 151 to 133 ns an event (paired;
+see [data-path-roofline.md](data-path-roofline.md)). That run included the two x86 options below, which alone gained nothing here.
 
 Without `JitOptions`, allocation was 18 MB in some JVMs and 61 MB in others. The compilation log showed why: when C2
 compiled `emit` first, it refused to inline it as "already compiled into a big method". That happened in most JVMs with
@@ -74,4 +76,20 @@ copies that it makes. Sixteen JVMs on 16 cores, mean of their median map times, 
 | No allocation prefetch | 409, 324, 352 |
 
 My guess was that a young generation that fits in the cache would remove the memory traffic. It was slower, and no
-other option left the noise, so none is set.
+other option left the noise. Paired runs later resolved smaller differences, in ns an event for map, sort, write and reduce:
+
+| Change | Before, after | Decision |
+|---|---|---|
+| `ArrayOperationPartialInlineSize=32` | 685, 660 | Kept |
+| `AllocatePrefetchInstr=3`, distance 512 | 626, 606 | Kept |
+| Compact object headers | 626, 620 | Dropped |
+| A young generation of 16 MB instead of 64 | 638, 682 | Dropped |
+| Creating only the fields of `String.split` that are read | 755, 603 | Kept |
+
+The options showed no clear gain on a quiet VM (3.19 to 3.34 s, against 3.33 to 3.45 for b7f8803 on another), so the
+job's own cost had to fall: `split` was 248 of the map's 483 ns, and two thirds of its substrings are never read.
+
+`SplitRewriter` replaces a call whose delimiter is one constant character and whose result is a local variable that is
+read only at constant indexes or for its length. Anything else keeps the JDK's method. It applies to jars that are cached,
+which use no reflection and so cannot observe it. The sequential run loads the original bytecode, so it stays an
+independent check, and a debugger there shows every field.

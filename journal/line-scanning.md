@@ -73,8 +73,19 @@ a time gave 344 ms (loaded) on a file with such a line in every block.
 - Turning masks into positions is furthest from its limit. It writes 8 positions for every 64 bytes, where 3.5 exist,
   to avoid mispredicted branches. Unrolling by hand gave 9.8 ms against 9.5, a population count instead of a
   trailing-zero count 11.5, and the eight writes with no overflow loop or line boundaries still 6.9.
-- Selecting a field straight from the masks would skip that step. By instruction count it gains about 4 ms for a job
-  that reads four fields and loses for one that reads ten, so it was not built.
+
+These are paired figures ([data-path-roofline.md](data-path-roofline.md)), where the rollup's map phase takes 120 ns a line
+and the scan 30 of them:
+
+- **Selecting a field straight from the masks** of a line's first 128 bytes, with `Long.expand`, gained 10 ns in a
+  prototype. It needs the position index as well, for later fields and JSON, and `Long.expand` is one fast instruction
+  only on recent x86 processors. It was dropped.
+- **Indexing only the leading fields** that the job has asked for, line by line, gained 0 to 2 ns. C2's code for the nested
+  loops spends on spills and checks what the skipped positions save.
+- **Separate loops for positions and line boundaries** lost 3 ns.
+- **The Vector API, loaded late.** The internal `Modules.loadModule` adds the incubator module to a running JVM, which keeps
+  AOT class linking. Matching and `compress` then scanned a line in 12 to 22 ns (standalone, loaded), but loading and
+  compiling them took 0.7 to 1.3 CPU s. Each executor would need at least 6 GB of input to earn that back.
 
 ## Correctness decisions
 

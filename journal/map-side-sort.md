@@ -7,12 +7,14 @@ Figures are JMH milliseconds for 570,000 records (`bench/micro/run MapSide`) on 
 
 A hash table groups equal keys, and only the distinct keys are sorted. A sum job adds into the key's entry. Any other job
 appends the value and later places it with one counting sort. The sort is stable and merges equal neighbors, so the
-table is only a cache. That one property gives three things: a 64-bit overflow just starts another entry (entries are
-added in 128 bits afterwards), probing can stop after 32 slots, and the table can be bypassed.
+table is only a cache. That one property gives two things: a 64-bit overflow just starts another entry (entries are
+added in 128 bits afterwards), and the table can evict keys instead of probing.
 
 Spills put the partition in front of the key, so maps and reducers share one spill format and one merge.
 
 ## Each change alone
+
+The rows for collecting describe the first table, which used linear probing and was bypassed when few keys repeated.
 
 | Change | Rollup | Regroup | Words | Distinct | Long keys |
 |---|---|---|---|---|---|
@@ -34,6 +36,32 @@ Spills put the partition in front of the key, so maps and reducers share one spi
 - **Values of up to 7 bytes live in their handle.** With the ends of lists stored in sorted order too, writing the plain
   rollup went from 107 to 44.
 
+## A table that stays in the cache
+
+Aggregation took 92 of the rollup's 390 ns an event. A third of that was cache misses in a 4 MB table, although a log is
+ordered by time and only about 7,000 keys are live at once.
+
+The table now has buckets of four slots, starts at 128 KB and evicts its oldest keys. It remembers a sample of evicted
+hashes and doubles when they make up more than 1 look-up in 64. Hashing, probing, comparing, inserting and adding are
+separate loops over 256 records, so that whether a key is new is no branch.
+
+Paired ([data-path-roofline.md](data-path-roofline.md)), ns an event:
+
+| Job and input | Map phase, before and after | With sort, write and reduce |
+|---|---|---|
+| Rollup | 136, 120 | 208, 194 |
+| Plain rollup | 193, 169 | 355, 331 |
+| `WordCount` | 789, 700 | 1,689, 1,644 |
+| Rollup, 60,000 uniform keys | 218, 199 | 255, 238 |
+| Rollup, keys of 170 bytes | 380, 366 | 625, 614 |
+| Rollup, lines in random order | 183, 182 | 268, 272 |
+| Rollup, every key distinct | 157, 183 | 484, 504 |
+
+The first three rows include 2 ns from the line scanner. The last is the price of removing the bypass, which had caused
+the wrong order described below. Of the rollup's gain, prefetching entries is 4 ns: I had expected a small table to make
+that unnecessary, but the input probably displaces them from L2. Half or twice the initial size, and hashing and probing
+in one loop, gained nothing. I had estimated a gain of 50 ns.
+
 ## What did not help
 
 - **`Arrays.sort` on the packed longs** equals the radix sort with AVX-512 (9.7, 53, 2.6, 34), which made the radix sort
@@ -54,6 +82,6 @@ The model test never reached the bypass, because its sample was a fixed 32,768 r
 bypass used a key count for which the two samples happened to share no key. Looking for the same kind of fault found a
 second: rehashing could put a key beyond the probe limit, where it was missed, added again, and later found twice.
 
-Now the table is cleared when a bypass starts, and rehashing respects the limit. The sample size follows the memory
-budget, so small random tests reach the bypass. `ShuffleModelTest`, `TaskLimitsTest` and `KeyTableTest` each fail
-without the fixes. The lesson: a threshold that does not scale with memory hides its code from the model test.
+The fix cleared the table when a bypass started, and made rehashing respect the limit. Today's table has neither a bypass
+nor probing, and its initial size follows the memory budget, so that small random tests make it evict and grow.
+The lesson: a threshold that does not scale with memory hides its code from the model test.

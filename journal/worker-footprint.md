@@ -23,8 +23,7 @@ machine. On separate machines with HDFS and 1,000 peers, resident sizes were abo
 Transparent huge pages left warm jobs unchanged, and on an idle machine shortened the first rollup from 6.6 s to 4.5 s and the first
 full shuffle from 16 s to 9 s. They are used from 512 MB of task memory, where their granularity does not matter.
 
-Hadoop's classes are not in the executor's cache, because training has no HDFS. The first HDFS call of an executor costs about
-1 s of CPU.
+[data-path-warm-up.md](data-path-warm-up.md) covers the cost of an executor's first HDFS call.
 
 ## A wrong assumption about the serial collector
 

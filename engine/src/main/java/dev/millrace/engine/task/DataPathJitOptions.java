@@ -33,7 +33,7 @@ public final class DataPathJitOptions {
           "dev.millrace.engine.input.RangeReader::*",
           "dev.millrace.engine.input.SplitReader::*",
           "dev.millrace.engine.javajob.MapLoop*::mapBlock",
-          "dev.millrace.engine.javajob.MapLoop*::run",
+          "dev.millrace.engine.javajob.*::run",
           "dev.millrace.engine.scratch.*::*");
 
   /**
@@ -84,7 +84,7 @@ public final class DataPathJitOptions {
 
   /** A method that loops over a batch is compiled once, not first for on-stack replacement. */
   private static final List<String> THRESHOLD_OPTIONS =
-      List.of("-XX:Tier4MinInvocationThreshold=150", "-XX:Tier4BackEdgeThreshold=400000");
+      List.of("-XX:Tier4MinInvocationThreshold=150", "-XX:Tier4BackEdgeThreshold=150000");
 
   private DataPathJitOptions() {}
 

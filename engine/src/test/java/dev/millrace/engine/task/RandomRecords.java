@@ -21,7 +21,7 @@ final class RandomRecords {
   private final int maxValueLength;
   private final int sumWidth;
 
-  /** Whether keys repeat as late as possible, so that the key table is bypassed at times. */
+  /** Whether keys repeat as late as possible, so that the key table has evicted them. */
   private final boolean isCyclic;
 
   private int createdCount;
