@@ -71,6 +71,35 @@ in one loop, gained nothing. I had estimated a gain of 50 ns.
   to 15.3. Reading input probably evicts L2 every few thousand records anyway.
 - **`Unsafe` instead of `VarHandle`**, without bounds checks: 13.3 to 14.7 CPU s against the same 11.7 to 15.3.
 
+## Buckets for long values
+
+In the full shuffle, sorting and gathering cost 12 of 66 CPU s (loaded), and the misses that prefetching left showed up
+in the hash and the copy. Each record touched six random cache lines in two arenas, and three index arrays.
+
+A job whose first batch has mostly value bytes now uses a sample sort. The first 8,192 records define 512 key ranges,
+later records are appended to their range's chunks, and each bucket is loaded sequentially, sorted and written while it is
+in the L2 cache. A poor sample only makes buckets large, and those are prefetched record by record as before.
+
+Median milliseconds of one whole 125 MB map task. Variants ran side by side on a loaded machine and changed cores every
+50 ms; equal variants differ by up to 4%. Without that rotation they differed by more than the effects.
+
+| Variant | Collect | Sort and write | All |
+|---|---|---|---|
+| Key table and gather | 96 | 285 | 381 |
+| **512 buckets** | 129 | 156 | 286 |
+| 1,024 buckets | 137 | 149 | 290 |
+| 512 buckets, loading each record's target lines first | 147 | 164 | 314 |
+
+The estimate was a saving of 160 ms. Scattered stores cost 80 ns a record, and no prefetching hid that: loading 1 or
+2 KiB ahead in each bucket also lost 18 ms. These did not help either:
+
+- **64 buckets of 2 MB**: 541 ms against 316, without rotation. Pages for each partition would be larger still.
+- **A write buffer of 128 to 512 KiB, prefixes of 40 bits, a shortcut for pairs of equal keys**: within the noise.
+- **Chunks for each partition in the rollup's key entries**: writing fell from 22 to 18 ms, but the sort rose from 7 to 11
+  and collecting from 96 to 102.
+- **Sums as varints without branches** (`Long.expand` and `Long.compress`): nothing in the map and about 3% of a reducer.
+  Neither is an intrinsic before C2, so a cold reducer would pay for it.
+
 ## A wrong order, and why the tests missed it
 
 The claim "the table may forget any key" is true, but incomplete: it must also never return a key's *older* entry. After

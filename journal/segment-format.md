@@ -26,8 +26,18 @@ a segment needed six: two to write, two to verify and two to merge. Moving the s
 | 20 MB splits, trailer | 3.3, 3.8 | 2.4, 2.6 | 16.7, 19.0 | 208 |
 | 20 MB splits, last block | 2.6, 2.8 | 1.6, 2.3 | 15.5, 17.2 | 200 |
 
-Still open: a reducer decrypts each block twice, on arrival and in the merge. Keeping stored bytes unchanged lets memory
-and files share one reader.
+A reducer used to decrypt each block twice, on arrival and in the merge. It now stores the verified block in clear text
+with a CRC, so memory and files still share one reader. That is about 5% of a warm reducer with 10,000 small segments.
+
+## The record hash
+
+Reconciliation hashes each record in the map and again after the reducer's last merge. Hashing only a value's ends, and
+leaving the rest to the blocks' CRCs, was rejected: it would miss a fault in copying across blocks or in rewriting a spill.
+The three CRC passes cost 0.7 CPU s together and were left alone.
+
+With the real distribution of lengths, rapidhash and CRC-32C take 30 to 45 ns a value on a loaded core, because their
+branches for the last bytes are unpredictable. `ContentHash` overlaps its last stripe instead and takes 22 to 34. That
+saves about 6 ms of a 125 MB map and 20 ms of a 200 MB reducer, or 1.2 CPU s of the full shuffle.
 
 ## Compression
 
@@ -49,8 +59,14 @@ limited to 150 MB/s, with encryption. Seconds, all six runs of two series:
 | Rollup | 0.87 to 1.01 | 0.75 to 0.86 | 0.88 to 1.03 |
 | Regroup | 9.4 to 10.4 | 4.9 to 5.4 | 4.6 to 6.1 |
 
-Compression halves a full shuffle, and at four cores a link the two codecs are close: LZ4 was 15% ahead on the rollup,
-and they tied on the regroup. **Off loopback the default is Zstandard for blocks of 8 KiB or more, and LZ4 below.**
-That is a judgement beyond this measurement: Zstandard sends and stores a third less, which should decide when more
-cores share a link, when the link or the disk is slow, or when a reducer has to fetch again. A large rollup has small
-segments and so gets LZ4, where Zstandard's 10 microseconds a block cost more than the bytes that it saves.
+The regroup again at 6c9c977, on a quiet machine with all six clusters running at once, each on four cores of its own and
+with encryption. Seconds of three runs / CPU seconds:
+
+| | None | LZ4 | Zstandard 1 |
+|---|---|---|---|
+| Loopback | 2.14 2.19 2.18 / 8.0 | 2.55 2.79 2.27 / 9.6 | 3.13 2.88 2.88 / 10.9 |
+| 150 MB/s | 9.79 9.79 10.2 / 11.2 | 5.37 5.42 5.15 / 10.3 | 5.00 4.52 4.17 / 11.2 |
+
+**Off loopback the default is Zstandard for blocks of 8 KiB or more, and LZ4 below.** Zstandard is 16% ahead on the full
+shuffle, and stores a third less. LZ4 was 15% ahead on the small rollup. A large rollup has small segments and so gets LZ4,
+where Zstandard's 10 microseconds a block cost more than the bytes that it saves.

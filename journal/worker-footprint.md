@@ -32,6 +32,11 @@ runs a full collection: a daemon reached 335 MB locally, and 566 MB on separate 
 cache. `HeapTrimmer` now collects when the heap has doubled since the last collection: at a heartbeat in the daemon, and at the end
 of a job in an executor.
 
+It collects twice. After a single collection, two of six executors of the full shuffle allocated their next 210 MB of small
+objects in the old generation without a young collection, and the following young collections took 50 ms instead of 1.
+The likely cause is that the live objects did not fit in the committed old generation and stayed in eden, which the
+collector takes for a full heap. With the second collection, 20 to 40 ms, none of the six did.
+
 ## Growth
 
 One worker with two slots ran small rollups, eight at a time, each with a different jar, so that no class was reused.
