@@ -16,6 +16,7 @@ The test machine's kernel has no NFS client, so the NFS rows rest on the documen
 | A failed `link` had no effect | Not on NFS. | The log reads the index back and compares bytes; the commit looks at the source and the tombstone. |
 | `stat` is current | **Wrong** on NFS: attributes and absent names are cached for up to 60 s, so a changed input could pass its check. `open` always consults the server. | `findStatus` opens the path, or the parent of an absent path, before it trusts `stat`. |
 | Renaming a directory away fences its writers | Not on NFS, where the old name stays cached. | Batch 0 is deleted first, and a writer opens it after each append. |
+| HDFS daemons survive a power loss by default | **Wrong**, as a power cut on separate machines showed: the formatted image had 0 bytes, and so had 37 of 88 input blocks that another client wrote. | The local HDFS syncs its image and sets `dfs.datanode.synconclose`. |
 | A failed `rename` had no effect | Not on NFS (rename(2), BUGS). On HDFS `rename2` is `@AtMostOnce`, which holds only while the retry cache has the call. | The commit judges by the source and the tombstone, and assembly by a listing. |
 | `fsync` of a directory reaches the disk | On NFS it does nothing (`nfs_fsync_dir`), because directory operations are synchronous there. | That is true only of a `sync` export, which the docs require. |
 | The Hadoop client works on any thread | **Wrong.** `SecurityUtil` loads its `SecurityInfo` providers through the context class loader of its first caller. | Under a job's loader, Kerberos failed for the life of the executor ([deployment.md](deployment.md)). Calls now set Hadoop's own loader. |

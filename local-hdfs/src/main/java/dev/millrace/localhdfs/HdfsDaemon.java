@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.HdfsConfiguration;
 import org.apache.hadoop.hdfs.qjournal.server.JournalNode;
@@ -50,6 +51,7 @@ public final class HdfsDaemon implements Callable<Integer> {
           entry("dfs.journalnode.http-address", "127.0.0.1:0"),
           entry("dfs.client.socket-timeout", "6000"),
           entry("dfs.datanode.socket.write.timeout", "60000"),
+          entry("dfs.datanode.synconclose", "true"),
           entry("dfs.datanode.scan.period.hours", "-1"),
           entry("hadoop.security.group.mapping", "org.apache.hadoop.security.NullGroupsMapping"),
           entry("ipc.server.listen.queue.size", "4096"),
@@ -121,14 +123,31 @@ public final class HdfsDaemon implements Callable<Integer> {
     if (!Files.exists(marker)) {
       DefaultMetricsSystem.setMiniClusterMode(true); // The format registers the same metrics.
       NameNode.format(new Configuration(configuration));
+      syncNameNodeFiles();
       Files.createFile(marker);
-      try (FileChannel channel = FileChannel.open(directory)) {
-        channel.force(true);
-      }
+      syncPath(directory);
     }
     NameNode nameNode = NameNode.createNameNode(new String[0], configuration);
+    syncNameNodeFiles(); // A start may save a new image.
     markReady();
     nameNode.join();
+  }
+
+  /** The NameNode does not sync the image that it saves, and cannot start with an empty one. */
+  private void syncNameNodeFiles() throws IOException {
+    try (Stream<Path> paths = Files.walk(directory.resolve("name"))) {
+      // Closing any descriptor of the lock file would release the NameNode's lock.
+      for (Path path : paths.filter(entry -> !entry.endsWith("in_use.lock")).toList()) {
+        syncPath(path);
+      }
+    }
+    syncPath(directory);
+  }
+
+  private static void syncPath(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
   }
 
   private void runDataNode(Configuration configuration) throws IOException, InterruptedException {
