@@ -2,6 +2,7 @@ package dev.millrace.coordinator.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.coordinator.core.event.Request;
 import dev.millrace.coordinator.core.model.ModelCluster;
 import dev.millrace.coordinator.core.model.ModelJob;
 import dev.millrace.coordinator.core.model.ModelWorker;
@@ -9,6 +10,7 @@ import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.coordinator.core.view.AttemptState;
 import dev.millrace.coordinator.core.view.AttemptView;
+import dev.millrace.coordinator.core.view.WorkerView;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.StartAttempt;
@@ -79,6 +81,24 @@ class HostTest {
         .filteredOn(attempt -> attempt.state() == AttemptState.SUCCEEDED)
         .extracting(AttemptView::workerId)
         .containsOnly(lastId);
+  }
+
+  @Test
+  void aWorkerThatAloneCannotReachStorageIsSuspect() {
+    cluster.addWorkers(10, 1);
+    job.outcomeEditor =
+        (workerId, ended) -> {
+          if (workerId.equals("worker-0")) {
+            ended.setFailure(
+                AttemptFailure.newBuilder().setCause(FailureCause.STORAGE_UNAVAILABLE));
+          }
+        };
+    cluster.runJob(job);
+
+    assertThat(cluster.sendRequest(new Request.ListWorkers()))
+        .filteredOn(worker -> worker.state() == WorkerView.State.SUSPECT)
+        .extracting(WorkerView::id)
+        .containsExactly("worker-0");
   }
 
   @Test

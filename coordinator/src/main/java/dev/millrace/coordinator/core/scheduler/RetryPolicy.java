@@ -13,6 +13,7 @@ final class RetryPolicy {
   private static final long MIN_BACKOFF_MILLIS = 50;
   private static final long MAX_BACKOFF_MILLIS = 3_000;
   private static final int MAX_BACKOFF_DOUBLINGS = 10;
+  private static final int SUSPECT_STORAGE_FAILURES = 3;
 
   /** A signal from outside is not the task's fault, unless it follows the task around. */
   private static final int FREE_EXECUTOR_KILLS = 8;
@@ -69,6 +70,12 @@ final class RetryPolicy {
         job.listener.onStagingUnreachable();
       }
       case STORAGE_UNAVAILABLE -> {
+        // The field is null if an attempt has succeeded elsewhere since the previous failure.
+        if (job.infrastructureFailure == null
+            && attempt.participant.consecutiveFailureCount >= SUSPECT_STORAGE_FAILURES) {
+          workers.reportProblem(attempt.worker, Worker.Problem.FAULTY);
+        }
+
         job.infrastructureFailure = failure;
         job.listener.onStagingUnreachable();
       }

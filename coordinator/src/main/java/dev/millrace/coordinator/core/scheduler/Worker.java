@@ -17,7 +17,7 @@ final class Worker {
     SLOW_SHUFFLE("it serves or fetches map output slowly"),
     UNREACHABLE("reducers cannot fetch from it"),
     CANNOT_FETCH("its reducers cannot fetch map output"),
-    FAULTY("its disk or executor failed");
+    FAULTY("its disk, executor or access to storage failed");
 
     final String description;
 
