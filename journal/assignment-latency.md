@@ -35,3 +35,18 @@ Each step of the loop was timed, and deoptimizations recorded, on 6 cores of a s
 The C1 compiler alone also avoids deoptimization, but had more late assignments in that window (5,305). The simulated
 reducers created their files on the threads that time all workers, which bunched the others' messages; they now have
 their own.
+
+Spreading a location broadcast over several ticks was tried and dropped. The job ended 5 s later, with 390 extra
+attempts. The likely reason is that the relay tree changes between ticks, so that a worker can be visited before its parent.
+
+## Result
+
+32 idle cores, with start-up caches. The commits did not alternate, and no change was timed alone there.
+
+| Commit | p99 at 10,000 a second, ms | Tasks a second at saturation, one run |
+|---|---|---|
+| a08f235: the changes above | 18.2, 27.3, 20.1 | 23,499 |
+| 87f0787: another thread wakes the senders, and a snapshot allocates nothing for each winner | 22.1, 20.9, 15.9 | 27,234 |
+
+Two of the last three runs still miss 20 ms. Their order follows the time for which the virtual CPUs waited for the
+host: 111, 28 and 11 s. What remains is the first second, the first reducers and the longest G1 pauses.

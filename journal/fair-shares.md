@@ -36,3 +36,9 @@ On real processes (`bench/run night --seconds 60`, seeds 1 to 3, 24 slots on 32 
 1.5x and 1.9x. The model had lacked the night's 40 MB jobs, which are express too and, being older, kept the quota. The
 smallest input now goes first. Letting it also preempt a larger express job (73ea557) was removed: the victim took the
 slot back as its fair share, and simulation seed 877 found a scheduling pass that never ended.
+
+| The same command at 87f0787 | Seed 1 | Seed 2 | Seed 3 |
+|---|---|---|---|
+| Slots busy under backlog | 99.8% | 99.8% | 99.8% |
+| Billing, worst of three | 1.04x | 0.99x | 1.05x |
+| Small jobs: p99, and worst | 2.18x, 2.50x | 1.52x, 1.61x | 1.98x, 2.66x |
