@@ -16,3 +16,6 @@ that timed out takes effect after the clean-up; power loss undoes an unsynced de
 
 Deletions now sync the parent, and a failed one joins the sweep. The cost is one more log write for each submission:
 2.5 ms on ext4 and 30 to 60 ms on HDFS, as measured for the state machine.
+
+With the strict checks, 40,000 simulation seeds pass. So does `check-promises local` with only coordinator kills and
+pauses: 150 jobs and 85 faults on `file:` (seed 11), and 30 jobs and 35 faults on HDFS (seed 12). No coordinator exited.
