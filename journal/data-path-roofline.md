@@ -72,18 +72,40 @@ What remains:
 
 ## The full shuffle (T4): 8.5 GB through map output, socket and reducer
 
-| Stage | Limit | Measured |
-|---|---|---|
-| Read, scan, encode and copy into pages | 4 | 9.0 |
-| Sort | 0.8 | 2.6 |
-| Gather (6 random lines a record) | 2.4 | 4.2 |
-| Record hashes, on both sides | 1.9 | 4.3 |
-| CRC-32C, three times | 0.8 | 1.4 |
-| Kernel: write map output, receive, write output | 10.7 (as measured) | 10.7 |
-| Other copies, encoding, merge, decode, format, waiting for the source | 5 | 21 |
-| All | 26, or 1.6 s | 54, or 3.6 to 3.8 s |
+CPU seconds. The last column is a profile of 3 GB on six loaded cores, scaled to 8 GB. It omits 6 s of kernel copies that
+came and went between runs, probably page faults in the VM's host.
 
-Not tried: collecting values into separate pages for each partition, which would shorten the gather's TLB misses.
+| Stage | Limit | 7d70ff1, quiet | 5b4a40f, loaded |
+|---|---|---|---|
+| Read, scan, encode and copy into pages | 4 | 9.0 | 8.5 |
+| Sort | 0.8 | 2.6 | 2.2 |
+| Gather | 2.4 at random, 0.6 from buckets | 4.2 | 2.4 |
+| Record hashes, on both sides | 1.9 | 4.3 | 2.7 |
+| CRC-32C, three times | 0.8 | 1.4 | 0.7 |
+| Kernel: map output, socket, received files, output | 10.7 (as measured) | 10.7 | 13 |
+| Other copies, encoding, merge, decode, format, JIT, daemons | 5 | 21 | 14 |
+| All | 24 to 26, or 1.6 s | 54 | 44 |
+
+The same kind of profile totalled 66 before. [Buckets](map-side-sort.md#buckets-for-long-values) saved about 6,
+[the hash](segment-format.md#the-record-hash) 1.2, and [shorter blocks and the search for line feeds](reduce-side-merge.md)
+about 1.5; holding less in memory cost 1.6. The rest of the difference was not attributed, and may be load. No part of
+"other" exceeds the loser tree's 1.9.
+
+`MILLRACE_AOT=off bench/run compare regroup --runs 2`, in two series on otherwise idle VMs. Clusters ran alternately, in the
+order of the rows. The VMs' hosts were busy: the unchanged commit took 3.2 to 4.8 s.
+
+| b7f8803: seconds | CPU s | Peak GB | New commit | Seconds | CPU s | Peak GB |
+|---|---|---|---|---|---|---|
+| 4.37 4.26 | 63 | 11.8 | 69a6c80 | 3.56 3.49 | 52 | 6.9 |
+| 3.51 3.19 | 51 | 11.8 | 69a6c80 | 3.92 3.78 | 56 | 6.9 |
+| 3.97 3.78 | 57 | 12.2 | 69a6c80 | 3.46 3.61 | 53 | 6.8 |
+| 4.05 4.14 | 59 | 12.1 | 2595786, alternating with Spark | 4.23 4.72 | 70 | 8.1 |
+| 4.47 4.83 | 71 | 11.3 | 2595786 | 3.16 3.16 | 45 | 8.0 |
+| 3.73 4.26 | 63 | 13.0 | Not run | | | |
+
+Spark took 12.8 and 11.5 s in 19.8 GB. **The memory target is met, at 41%. The only ratio taken in one run is 2.7x, a
+miss**; the VM waited 14 s for processors during it. The gain in time is clear task by task, but these runs are too few and
+too noisy to establish it end to end.
 
 ## Order of work
 
@@ -122,6 +144,18 @@ more CPU, but one reducer has to write half of the output.
 With 128 MB of task memory, two splits and all values under one key (loaded, 4 cores, one run each), 1, 2 and 4 GB
 took 7.1, 12.3 and 28.5 s; with ordinary keys, 1 and 4 GB took 7.1 and 21.4 s.
 
+The regroup again, b7f8803 and then 6c9c977, one cluster each. `one_key` is one cold run with 128 MB a task.
+
+| Shape | Before | After |
+|---|---|---|
+| `hot_key` | 4.25 4.01 4.23 | 3.92 3.40 2.77 |
+| `long_keys` | 3.63 1.36 1.34 | 1.69 1.41 1.38 |
+| `large_values` | 1.07 0.94 1.25 | 0.99 0.94 0.91 |
+| `distinct_keys` | 1.31 1.17 1.21 | 0.95 0.96 0.94 |
+| `one_key`: 1, 2 and 4 GB | 7.6, 15.8, 25.3 | 7.3, 12.9, 21.0 |
+
+`long_keys` peaked at 9.0 GB against 7.4, and `large_values` at 10.1 GB in both. Neither was investigated.
+
 ## Where it ended
 
 Quiet, commit 8963bd0 against the baseline: the rollup went from 2.07 to 0.99 s, the plain rollup from 2.49 to 1.28 s
@@ -129,5 +163,5 @@ and the full shuffle from 7.6 to 4.1 s. After twenty different jobs the rollup t
 
 Nearly all of that came with commit 7d70ff1. The later changes (rapidhash, prefetching in cursors, inlining directives)
 looked better on the loaded machine and show no gain end to end. The full shuffle even measured 3.6 to 3.8 s at 7d70ff1
-and 3.9 to 4.7 s now. Those were different VMs and the commits were not alternated, so a regression is neither shown nor
-ruled out. Both jobs are still about 2.5 times their estimated limit.
+and 3.9 to 4.7 s now. Those were different VMs and the commits were not alternated, and one commit alone varies by more than
+that. Side by side, a map took 430 ms at 7d70ff1 and 450 ms at b7f8803; reducers were not compared. Both jobs are still about 2.5 times their estimated limit.
