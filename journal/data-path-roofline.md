@@ -156,12 +156,13 @@ The regroup again, b7f8803 and then 6c9c977, one cluster each. `one_key` is one 
 
 `long_keys` peaked at 9.0 GB against 7.4, and `large_values` at 10.1 GB in both. Neither was investigated.
 
-## Where it ended
+## Where the first round ended
 
 Quiet, commit 8963bd0 against the baseline: the rollup went from 2.07 to 0.99 s, the plain rollup from 2.49 to 1.28 s
 and the full shuffle from 7.6 to 4.1 s. After twenty different jobs the rollup takes 1.12 s.
 
 Nearly all of that came with commit 7d70ff1. The later changes (rapidhash, prefetching in cursors, inlining directives)
 looked better on the loaded machine and show no gain end to end. The full shuffle even measured 3.6 to 3.8 s at 7d70ff1
-and 3.9 to 4.7 s now. Those were different VMs and the commits were not alternated, and one commit alone varies by more than
-that. Side by side, a map took 430 ms at 7d70ff1 and 450 ms at b7f8803; reducers were not compared. Both jobs are still about 2.5 times their estimated limit.
+and 3.9 to 4.7 s at 8963bd0. Those were different VMs and the commits were not alternated, and one commit alone varies by more than
+that. Side by side, a map took 430 ms at 7d70ff1 and 450 ms at b7f8803; reducers were not compared.
+Both jobs were then about 2.5 times their estimated limit.
