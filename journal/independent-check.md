@@ -4,9 +4,10 @@
 
 The project's own tests share their authors' assumptions. This check was written by a model that wrote none of the
 engine and did not read its source. It used the manual, `bin/millrace` and the HTTP API, with new jobs and new fault
-schedules, on one machine.
+schedules. The first two passes ran on one machine. The third was written anew, after the map-side table, the sort and the
+segment code had been rewritten, and also ran on six separate machines.
 
-## Method
+## Method of the first two passes
 
 Expected output came from separate Python code that implements the documented order, key encoding, partition hash and
 row format. For the key distribution jobs it came from a plain Java `TreeMap` program. Counters were compared too.
@@ -28,7 +29,39 @@ three priorities and cancellations. Two independent schedules overlapped:
 The partition runs used `millrace coordinator` and `millrace worker` with TLS and the encrypted shuffle, in a network
 namespace, and removed one node's address at a time for 3 to 12 s.
 
+## Method of the third pass
+
+A new Python oracle computes each output file's SHA-256 and the counters from the manual. For streaming and Python jobs,
+whose partition hash is not documented, it compares the set of rows and each file's key order. A seed gives 58 cases:
+
+| Subject | Cases |
+|---|---|
+| `SumJob` | Text and record keys, partial sums beyond `long`, totals at both limits, an overflow, records that emit and then throw |
+| Sort and merge | Order-sensitive reducers, `@GroupBy`, `combine`; up to 1.4 million records; skewed keys with long common prefixes and the bytes 00, 01 and ff |
+| Sizes | Keys to 300 KB, values to 2.4 MB, and 3,000 records in splits of 1 or 2 KiB with 60 or more reducers |
+| `Line` and `Text` | Up to 315 fields in varying access order, absent fields, valid and invalid numbers, `substring`, nested JSON, quoted CSV |
+| `String.split` | 26 uses, with constant indexes, limits, regular expressions, and arrays that are stored to, merged or passed on. Run without faults, from d288506 on |
+| Static state | An array, a nested array, a set, a lazy holder class, a closure, an enum's field, a system property |
+| Input | CRLF, byte order marks, blank lines, multi-member gzip, Zstandard and bzip2, truncated gzip, a CSV field of 902 lines that spans splits |
+| Other | Streaming, Python, map-only, compressed output, maps that emit a random stamp, reducers that report each execution |
+
+Under faults, 4 or 7 clients used three priorities and cancellations. Deterministic Java jobs ran with `--max-attempts 1`,
+except those of the P4 check, so a fault or a preemption that spent an attempt would have failed them. The history holds each
+command, exit code, status change, and change in or beside an output directory, polled with 20 ms between rounds.
+
+On one machine, two seeded schedules overlapped, with the process and disk faults of the earlier passes. The separate
+machines ran HDFS, two coordinators and 16 workers with tasks of 48 MiB to 1 GiB, with TLS and the encrypted shuffle. Ten of
+the workers shared four cores.
+
+| Schedule | Faults |
+|---|---|
+| A, 235 s | Power loss on one machine; the leader isolated, paused and killed; 15% packet loss with reordering; a paused machine; a disk at 30 operations a second; two one-way partitions; a partition between workers; power loss on all five servers; a destroyed machine |
+| B, 140 s | A one-way partition; power loss on all five servers; all workers' machines isolated from each other; power loss on the leader |
+| C, 95 s | After A: one machine's disk nearly full, the leader killed, then that disk kept full |
+
 ## Promises
+
+The first two passes:
 
 | Promise | Check | Result |
 |---|---|---|
@@ -52,8 +85,26 @@ namespace, and removed one node's address at a time for 3 to 12 s.
 | An ended job leaves no files | Staging and worker directories | Held, except finding 5 |
 | The manual's commands work | The tutorial, the streaming and Hadoop examples, `demo`, 16 other commands | Held |
 
-Not covered: separate machines, one-way partitions, slow or full disks, power
-loss, Kerberos, NFS, the installation steps, and S1 to S3 at full scale.
+The third pass, on one machine and on separate ones:
+
+| Promise | Check | Result |
+|---|---|---|
+| P1, key order, value order, the partition, exact sums, `combine`, messy and compressed files | Every committed output against the oracle | Held |
+| P2; only staging and bad-record directories appear beside the output | Each listing is absent or final; a failed job has none | Held |
+| P3 | All outputs read again after the loss of all workers' disks, or power loss and a destroyed machine | Held after the fix of finding 8 |
+| P4 | 17 jobs held across a change of leader with 11 of 12 reducers finished | Held |
+| P5; faults, full disks and preemption spend no attempt | Each job ends within 300 s, and fails only if it must | Held after the fix of finding 8, except finding 9 |
+| S1 | Every key has the same stamps; in 9 jobs a rerun had changed them | Held |
+| S2, S3; one attempt counts in the counters | A blocked reducer; two attempts released together; every committed job's counters | Held |
+| Exit codes 0 to 3; a job ID reattaches only to the same job; an existing output is refused | Exit code against state; repeated and changed commands | Held |
+| A higher priority preempts, and an express job takes a slot from a higher priority | The small job commits while the large one still has queued maps | Held |
+| Each task starts with fresh static state | Seven kinds of state, in maps and reducers | Held |
+| Multi-line CSV and damaged files are refused | Also with the exception caught and `--max-bad-records` | Held |
+| Skipped records are discarded and saved; one too many fails | Output, counters and the saved records | Held |
+| An ended job leaves no files | Staging directories; on one machine also map output | Held |
+
+Not repeated in the third pass: `--sequential`, changes to pinned input, lost staged files, side files and tokens. Not covered by any pass:
+Kerberos, NFS, clock skew, the installation steps, and S1 to S3 at full scale.
 
 ## First pass: commit f9721cc
 
@@ -85,9 +136,32 @@ A second HDFS run, with those delays, had 46 jobs and 49 faults: 40 were correct
 All 50 checks of the scenarios passed, and the manual's commands worked. The fault runs had new seeds and were shorter
 than in the first pass. The 138 largest cases were not repeated with 48 MiB tasks.
 
+## Third pass: commits fdc65f9 to 99d3936
+
+| Machines | Commit | Run | Jobs | Faults | Correct output | Failed as expected | Cancelled | No outcome | Wrong |
+|---|---|---|---|---|---|---|---|---|---|
+| 6 | fdc65f9 | Cases and scenarios | 63 | | 57 | 6 | | | 0 |
+| 6 | fdc65f9 | A | 66 | 12 | 49 | 5 | 5 | 7 (finding 8) | 0 |
+| 6 | ad2deb9 | B, with the NameNode's image and the input synced by the check | 61 | 4 | 53 | 5 | 3 | | 0 |
+| 6 | d288506 | `String.split`, then A with the same seed | 94 | 12 | 79 | 11 | 4 | | 0 |
+| 6 | d288506 | C | 71 | 3 | 66 | 4 | 1 | | 0 |
+| 1 | fdc65f9 | `file:`, 48 MiB: cases, scenarios, faults | 89 | 15 | 80 | 9 | | | 0 |
+| 1 | 9e2ef48 | The same | 102 | 19 | 89 | 10 | 3 | | 0 |
+| 1 | 9e2ef48 | `hdfs:`, 256 MiB: faults | 16 | 9 | 14 | 2 | | | 0 |
+| 1 | 99d3936 | `file:`, a new seed | 110 | 20 | 99 | 11 | | | 0 |
+| 1 | 99d3936 | `hdfs:`, a new seed | 16 | 14 | 15 | 1 | | | 0 |
+
+A first run of B ended at its power loss with finding 9, and is not counted. The check had three errors of its own:
+
+- It expected an express job to preempt in a cluster of 8 slots, where the documented quota rounds down to 0. The job waited
+  19 s. The check now starts 10 slots and asserts the same.
+- It killed both coordinators while its own `cluster start` was waiting for a leader, which delayed their restart by three
+  minutes. Four clients exited with 3 and reattached.
+- Its HDFS client had a wrong class path in the first `hdfs:` run on one machine, which is not counted.
+
 ## Findings
 
-All but 5 and 6 came from the scenarios. Each fix was checked again at c8b926b.
+Of 1 to 7, all but 5 and 6 came from the scenarios, and each fix was checked again at c8b926b. 8 and 9 needed a real power loss.
 
 | | Finding | State |
 |---|---|---|
@@ -98,5 +172,7 @@ All but 5 and 6 came from the scenarios. Each fix was checked again at c8b926b.
 | 5 | One empty staging directory remained after coordinator faults during submissions | Documented, not fixed |
 | 6 | A job's attempt statistics restart at zero after a failover; its counters do not | Documented |
 | 7 | After the first fix of 1, a seeded `static final Random` still committed a total that depends on scheduling | Fixed: the job is refused |
+| 8 | `local-hdfs` did not sync the NameNode's first image. After a power loss six minutes later it had 0 bytes, the NameNode could not start, and all committed output and the log were unreachable | Fixed in d288506; the same schedule and seed then passed |
+| 9 | `local-hdfs` did not sync blocks on close. After a power loss, 37 of 88 blocks of input, uploaded without `hsync`, had no intact replica, and the NameNode stayed in safe mode. All 170 blocks of job output were intact | Fixed in d288506 with `dfs.datanode.synconclose`. Not checked again: the later runs synced their input |
 
 The fixes of 1 and 7 covered only some types. [Fresh static state for each task](state-between-tasks.md) later replaced both.
