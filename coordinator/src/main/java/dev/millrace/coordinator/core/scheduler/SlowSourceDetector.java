@@ -24,6 +24,9 @@ final class SlowSourceDetector {
   /** The fetches go on during a rerun, so a rerun that loses the race delays the job little. */
   private static final double RERUN_COST_FRACTION = 0.5;
 
+  /** Replacing a source's outputs during the shuffle takes this long even if its maps are short. */
+  private static final double MIN_RERUN_COST_MILLIS = 1_500;
+
   /** A reducer that lacks more than this part of the available outputs has work of its own. */
   private static final double BACKLOG_FRACTION = 0.2;
 
@@ -77,7 +80,7 @@ final class SlowSourceDetector {
       boolean isOutlier =
           OUTLIER_RATE_FACTOR * (double) wait.getReceivedBytes() / wait.getElapsedMillis()
               < totalRate;
-      if ((isLast || isOutlier) && blameSource(reducer, holders, wait)) {
+      if ((isLast || isOutlier) && blameSource(reducer, holders, wait, backlog)) {
         blocked |= isLast;
       }
     }
@@ -153,7 +156,8 @@ final class SlowSourceDetector {
   }
 
   /** Counts a complaint, and returns whether other evidence supports it. */
-  private boolean blameSource(Attempt reducer, List<Participant> holders, SourceWait wait) {
+  private boolean blameSource(
+      Attempt reducer, List<Participant> holders, SourceWait wait, int backlog) {
     Job job = reducer.job;
     long nowMillis = clock.getActiveMillis();
     // The workers of a host share its link and disks, so the first collects complaints for all.
@@ -166,9 +170,19 @@ final class SlowSourceDetector {
     List<Participant> hostHolders = listHolders(job, domain);
     List<Participant> blamed = hasIsolatedSilence(hostHolders) ? holders : hostHolders;
     // A rerun may displace reducers, which lose their fetch and then repeat it.
+    long ownFetchMillis = reducer.projectFetchMillis(nowMillis);
     double costMillis =
-        RERUN_COST_FRACTION * estimateRerunMillis(blamed)
-            + 2.0 * (double) reducer.projectFetchMillis(nowMillis);
+        Math.max(
+            MIN_RERUN_COST_MILLIS,
+            RERUN_COST_FRACTION * estimateRerunMillis(blamed) + 2.0 * (double) ownFetchMillis);
+    double delayMillis = estimateRemainingMillis(holders, wait, backlog);
+    if (wait.getElapsedMillis() > ownFetchMillis) {
+      // The source sets the pace, so each queued wave of reducers would wait as long.
+      delayMillis +=
+          (wait.getElapsedMillis() + delayMillis)
+              * job.reduces.pending.size()
+              / job.reduces.running.size();
+    }
     int requiredVotes =
         Math.clamp(
             job.locations.getSubscriberCount() / 5,
@@ -179,7 +193,7 @@ final class SlowSourceDetector {
       requiredVotes =
           Math.max(requiredVotes, (int) (HOST_VOTE_FRACTION * job.locations.getSubscriberCount()));
     }
-    if (estimateDelayMillis(holders, wait) > costMillis
+    if (delayMillis > costMillis
         && domain.getFirst().rerunVoters.addReport(reducer.worker, nowMillis) >= requiredVotes) {
       for (Participant holder : blamed) {
         if (workers.reportSlowness(holder, Worker.Problem.SLOW_SHUFFLE)) {
@@ -190,19 +204,20 @@ final class SlowSourceDetector {
     return true;
   }
 
-  /** Returns the rest of this request's time, plus the whole of it for each queued wave. */
-  private static double estimateDelayMillis(List<Participant> holders, SourceWait wait) {
-    Stage reduces = holders.getFirst().job.reduces;
-    double expectedBytes =
+  /** Returns the rest of a request's time. It lacks at most {@code backlog} segments. */
+  private static double estimateRemainingMillis(
+      List<Participant> holders, SourceWait wait, int backlog) {
+    if (wait.getReceivedBytes() == 0) {
+      return wait.getElapsedMillis();
+    }
+    double totalBytes =
         (double) holders.stream().mapToLong(holder -> holder.storedBytes).sum()
-            / reduces.tasks.size();
-    double remainingMillis =
-        wait.getReceivedBytes() == 0
-            ? wait.getElapsedMillis()
-            : wait.getElapsedMillis()
-                * Math.max(0, expectedBytes / (double) wait.getReceivedBytes() - 1);
-    double queuedWaves = (double) reduces.pending.size() / reduces.running.size();
-    return remainingMillis + queuedWaves * (wait.getElapsedMillis() + remainingMillis);
+            / holders.getFirst().job.reduces.tasks.size();
+    double remainingBytes =
+        Math.min(
+            totalBytes - (double) wait.getReceivedBytes(),
+            totalBytes * backlog / countOutputs(holders));
+    return wait.getElapsedMillis() * Math.max(0, remainingBytes) / (double) wait.getReceivedBytes();
   }
 
   private double estimateRerunMillis(List<Participant> holders) {
