@@ -16,6 +16,7 @@ final class SlowSourceDetector {
   private static final int QUORUM = 2;
   private static final int MAX_REQUIRED_VOTES = 30;
   private static final double HOST_VOTE_FRACTION = 0.6;
+  private static final double DOMINANT_WAIT_FRACTION = 0.8;
   private static final int MAX_RELOCATIONS = 2;
 
   /** A reducer that still lacks the outputs of this many hosts blames none of their gateways. */
@@ -160,6 +161,16 @@ final class SlowSourceDetector {
       Attempt reducer, List<Participant> holders, SourceWait wait, int backlog) {
     Job job = reducer.job;
     long nowMillis = clock.getActiveMillis();
+    long ownFetchMillis = reducer.projectFetchMillis(nowMillis);
+    // Under overload some host is always last, but it takes only a part of the whole fetch.
+    boolean dominatesFetch =
+        wait.getElapsedMillis()
+            > Math.max(
+                (double) job.fetchDurations.getTypicalMillis(),
+                DOMINANT_WAIT_FRACTION * (double) ownFetchMillis);
+    if (wait.getUsesGateway() && !dominatesFetch) {
+      return false;
+    }
     // The workers of a host share its link and disks, so the first collects complaints for all.
     SequencedCollection<Worker> domain = workers.getFailureDomain(holders.getFirst().worker);
     int reporterCount = domain.getFirst().slowFetchReporters.addReport(reducer.worker, nowMillis);
@@ -168,15 +179,16 @@ final class SlowSourceDetector {
       return false;
     }
     List<Participant> hostHolders = listHolders(job, domain);
-    List<Participant> blamed = hasIsolatedSilence(hostHolders) ? holders : hostHolders;
+    List<Participant> blamed =
+        dominatesFetch && !hasIsolatedSilence(hostHolders) ? hostHolders : holders;
     // A rerun may displace reducers, which lose their fetch and then repeat it.
-    long ownFetchMillis = reducer.projectFetchMillis(nowMillis);
+
     double costMillis =
         Math.max(
             MIN_RERUN_COST_MILLIS,
             RERUN_COST_FRACTION * estimateRerunMillis(blamed) + 2.0 * (double) ownFetchMillis);
     double delayMillis = estimateRemainingMillis(holders, wait, backlog);
-    if (wait.getElapsedMillis() > ownFetchMillis) {
+    if (dominatesFetch) {
       // The source sets the pace, so each queued wave of reducers would wait as long.
       delayMillis +=
           (wait.getElapsedMillis() + delayMillis)

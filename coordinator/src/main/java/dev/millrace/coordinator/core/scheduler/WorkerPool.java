@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** The connected workers, indexed by connection, host, health and free slots. */
 final class WorkerPool {
   private static final long PROBLEM_DURATION_MILLIS = 60_000;
-  private static final double MAX_AVOIDED_FRACTION = 0.2;
+  private static final double MAX_AVOIDED_FRACTION = 0.15;
   private static final double BUSY_SLOT_FRACTION = 0.85;
 
   /**
