@@ -25,8 +25,10 @@ final class FetchPlan {
   private final List<SourceState> sourcesById = new ArrayList<>();
   private final List<SourceState> readySources = new ArrayList<>();
   private final boolean[] isFetched;
+  private final boolean[] wasLocated;
   private final @Nullable SourceState[] requestedSources;
   private int appliedChangeCount;
+  private long batchEndTick;
   private int fetchedCount;
   private long fetchedBytes;
 
@@ -36,6 +38,7 @@ final class FetchPlan {
     this.locations = locations;
     this.requestTemplate = requestTemplate;
     isFetched = new boolean[locations.getMapCount()];
+    wasLocated = new boolean[locations.getMapCount()];
     requestedSources = new SourceState[locations.getMapCount()];
   }
 
@@ -48,15 +51,21 @@ final class FetchPlan {
   }
 
   /** Queues newly located maps, and aborts each request that names a map which has moved. */
-  void applyLocationChanges() {
+  void applyLocationChanges(long tick, int batchingTicks) {
+    if (batchEndTick <= tick) {
+      batchEndTick = tick + batchingTicks;
+    }
     IntList changedMaps = locations.getChangedMaps();
     for (; appliedChangeCount < changedMaps.size(); appliedChangeCount++) {
       int mapIndex = changedMaps.get(appliedChangeCount);
+      boolean hasMoved = wasLocated[mapIndex];
+      wasLocated[mapIndex] = true;
       SourceState requested = requestedSources[mapIndex];
       if (requested == null) {
         SourceState source = queueMap(mapIndex);
         if (source != null) {
-          source.retryTick = 0; // It has just finished a map, so it is worth another try.
+          // It has just finished a map, so it is worth another try.
+          source.retryTick = hasMoved ? batchEndTick : 0;
         }
       } else if (requested.fetch != null && requested.id != locations.getSourceId(mapIndex)) {
         requested.fetch.abort();

@@ -122,7 +122,7 @@ public final class PartitionFetcher implements AutoCloseable {
   }
 
   private void applyLocationChanges() {
-    plan.applyLocationChanges();
+    plan.applyLocationChanges(tick, silencePolicy.getBatchingTicks());
     plan.findReadySources(tick);
     startFetches();
   }

@@ -13,6 +13,8 @@ final class SilencePolicy {
   /** When more requests than this are stalled, the cause is unlikely to be their connections. */
   private static final int MAX_ISOLATED_STALLS = 3;
 
+  private static final double OVERLOAD_LATENCY_TICKS = 1.5;
+
   private double meanLatencyTicks;
 
   void recordLatency(long latencyMillis) {
@@ -22,6 +24,16 @@ final class SilencePolicy {
   /** Returns the silence after which a request no longer counts toward the concurrency limit. */
   int getStallTicks() {
     return Math.clamp((long) (6 * meanLatencyTicks), 2, 10 * TICKS_PER_SECOND);
+  }
+
+  /**
+   * Returns how long to collect moved maps before requesting them. It is 0 unless the cluster is
+   * overloaded, where one request for each rerun map would add to the load that caused the reruns.
+   */
+  int getBatchingTicks() {
+    return meanLatencyTicks < OVERLOAD_LATENCY_TICKS
+        ? 0
+        : Math.min(getStallTicks(), 3 * TICKS_PER_SECOND);
   }
 
   /** Returns the silence after which a gateway is bypassed. */
