@@ -9,6 +9,7 @@ final class Host {
   enum Health {
     HEALTHY,
     SLOW,
+    RESTARTING,
     SLOW_LINK,
     DOWN
   }
@@ -24,6 +25,7 @@ final class Host {
   int slotCount;
 
   int activeSlotCount;
+  long restartingUntilMillis;
 
   Host(String name, int processorCount) {
     this.name = name;

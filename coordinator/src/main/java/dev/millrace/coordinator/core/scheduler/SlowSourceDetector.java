@@ -5,7 +5,6 @@ import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.protocol.message.AttemptProgress;
 import dev.millrace.protocol.message.SourceWait;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedCollection;
@@ -13,6 +12,7 @@ import java.util.SequencedCollection;
 /** Finds workers that hold up reducers by serving slowly, and reruns their maps elsewhere. */
 final class SlowSourceDetector {
   private static final long MIN_WAIT_MILLIS = 750;
+  private static final long MIN_HOST_WAIT_MILLIS = 1_000;
   private static final int QUORUM = 2;
   private static final int MAX_REQUIRED_VOTES = 30;
   private static final double HOST_VOTE_FRACTION = 0.6;
@@ -117,8 +117,8 @@ final class SlowSourceDetector {
     List<String> otherHosts = map.hosts.stream().filter(host -> !host.equals(holder.host)).toList();
     return otherHosts.size() < map.hosts.size()
         && workers.getHostHealth(holder.host) != Host.Health.DOWN
-        && otherHosts.stream().anyMatch(host -> workers.getHostHealth(host) == Host.Health.DOWN)
-        && Collections.disjoint(workers.healthyByHost.getHosts(), otherHosts);
+        && otherHosts.stream().anyMatch(host -> workers.getHostHealth(host) != Host.Health.HEALTHY)
+        && !workers.hasReadableReplica(otherHosts);
   }
 
   /** Returns the holders of output that a request waits for. */
@@ -166,7 +166,7 @@ final class SlowSourceDetector {
     boolean dominatesFetch =
         wait.getElapsedMillis()
             > Math.max(
-                (double) job.fetchDurations.getTypicalMillis(),
+                (double) Math.max(MIN_HOST_WAIT_MILLIS, job.fetchDurations.getTypicalMillis()),
                 DOMINANT_WAIT_FRACTION * (double) ownFetchMillis);
     if (wait.getUsesGateway() && !dominatesFetch) {
       return false;

@@ -7,7 +7,6 @@ import dev.millrace.protocol.message.AttemptPhase;
 import dev.millrace.protocol.message.AttemptProgress;
 import dev.millrace.protocol.message.AttemptResult;
 import dev.millrace.protocol.message.TaskKind;
-import java.util.Collections;
 import java.util.Set;
 
 /**
@@ -229,7 +228,7 @@ final class Speculator {
     return attempt.isRemoteAmongLocal()
         && attempt.worker.problem == null
         && !attempt.cold
-        && Collections.disjoint(workers.healthyByHost.getHosts(), attempt.task.hosts)
+        && !workers.hasReadableReplica(attempt.task.hosts)
         && attempt.task.hosts.stream()
             .anyMatch(host -> workers.getHostHealth(host) != Host.Health.HEALTHY);
   }

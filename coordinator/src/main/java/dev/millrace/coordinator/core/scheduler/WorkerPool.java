@@ -32,6 +32,9 @@ final class WorkerPool {
   /** HDFS gives up on a silent DataNode after 10.5 minutes by default. */
   private static final long LOST_HOST_MILLIS = 660_000;
 
+  /** After a machine's restart, its DataNode may need this much longer than its workers. */
+  private static final long RESTART_MILLIS = 20_000;
+
   /** Healthy workers with a free slot. */
   final HostIndex<Worker> idle = new HostIndex<>();
 
@@ -114,9 +117,20 @@ final class WorkerPool {
   Host.Health getHostHealth(String name) {
     Host host = hosts.get(name);
     if (host != null) {
-      return host.getHealth();
+      return clock.getActiveMillis() < host.restartingUntilMillis
+          ? Host.Health.RESTARTING
+          : host.getHealth();
     }
     return lostHosts.containsKey(name) ? Host.Health.DOWN : Host.Health.HEALTHY;
+  }
+
+  /** Returns whether one of {@code names} has a healthy worker, and has not just restarted. */
+  boolean hasReadableReplica(List<String> names) {
+    return names.stream()
+        .anyMatch(
+            name ->
+                healthyByHost.getHosts().contains(name)
+                    && getHostHealth(name) != Host.Health.RESTARTING);
   }
 
   /** Returns the hosts that have lost their last healthy worker since the previous call. */
@@ -139,8 +153,12 @@ final class WorkerPool {
     byId.put(worker.id, worker);
     Host host =
         hosts.computeIfAbsent(worker.host, name -> new Host(name, worker.hostProcessorCount));
+    boolean wasSilent = !host.workers.isEmpty() && host.getHealth() == Host.Health.DOWN;
     host.addWorker(worker);
-    lostHosts.remove(host.name);
+    // A machine that returns within the timeout replaces silent workers, and was never lost.
+    if ((lostHosts.remove(host.name) != null || wasSilent) && worker.coldStartMillis >= 0) {
+      host.restartingUntilMillis = clock.getActiveMillis() + RESTART_MILLIS;
+    }
     countActive(host, worker, 1);
     reindexHealth(worker);
   }
