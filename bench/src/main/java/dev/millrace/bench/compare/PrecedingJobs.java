@@ -70,7 +70,8 @@ final class PrecedingJobs {
                 Math.ceilDiv(file.length(), slotCount),
                 true)
             .runJob(StoragePath.of(jobDirectory.resolve("output")));
-        storage.deleteRecursively(StoragePath.of(jobDirectory));
+        // The coordinator may still be removing the staging directory beside the output.
+ storage.deleteRecursively(StoragePath.of(jobDirectory.resolve("output")));
       }
     }
   }
