@@ -71,7 +71,7 @@ final class PrecedingJobs {
                 true)
             .runJob(StoragePath.of(jobDirectory.resolve("output")));
         // The coordinator may still be removing the staging directory beside the output.
- storage.deleteRecursively(StoragePath.of(jobDirectory.resolve("output")));
+        storage.deleteRecursively(StoragePath.of(jobDirectory.resolve("output")));
       }
     }
   }
