@@ -42,8 +42,11 @@ tenth of their CPU, disk or link. The rows add up; changes within one row were n
 | 3 | The cluster idled for 2 s: each local start restarted the locality wait of the last few maps, and reducers wait until no map is queued | No restart of that wait in the last wave | | **50.3** | 38.1 |
 | 4 | In seed 12 a block was only behind the slow link. Its readers were marked slow, their 330 outputs were rerun, and backups competed for that link. The link also silenced its workers in turn, which the rule for one paused worker took as a reason not to blame the host | A remote read blames nobody and gets no backup if every replica is unhealthy. Silence of two workers points at their host | | | |
 
-Step 3 made its own seed worse, which is how step 4 was found. The final runs, on new seeds, are in
-[docs/performance.md](../docs/performance.md).
+Step 3 made its own seed worse, which is how step 4 was found. Five new seeds then took 39 to 54 s. In two of them, reruns again
+read through the slow link for up to 10 s, apparently because a restarted host's workers register before its DataNode serves.
+Its replicas now count as unreadable for 20 s (bbee9cb). Those two seeds gained 3.6 and 5.6 s and the other three lost 1.7 to
+6.1 s, on a cluster that had lost a machine in between, so **no gain is shown**. [docs/performance.md](../docs/performance.md)
+has both series.
 
 Blaming hosts at first fired in healthy runs too, on one to five hosts a job, because some host is always the slowest. It now
 needs 60% of the fetching workers, each of which must lack little else.
@@ -51,7 +54,31 @@ needs 60% of the fetching workers, each of which must lack little else.
 **What is left.** The lost machines take about 12% of the map capacity with them; a restarted one needs 8 s of all its cores to
 start 40 JVMs, so it adds little within a 30 s job. A slow link is invisible until the shuffle starts, and finding it and
 rerunning its maps costs about 3 s. Probing links during the maps would hide that unless the link fails late, so it would improve the
-median but not the worst seed. It was not built.
+median but not the worst seed. It was not built. The final timelines show two more causes. A host's maps are
+often rerun one or two workers at a time, over 3 to 5 s, because its workers fall silent in turn before the host's vote is
+reached. And a few reducers then stay on the lossy link for seconds, waiting for the maps that were not rerun.
+
+## Still open: reruns in an overloaded cluster
+
+With all 1,000 workers active, a healthy 20,000 x 2,000 job reruns a fifth of its maps or more. It took 25.3 s at f95be98.
+
+| Coordinator | Change | Seconds | Attempts, of 22,004 tasks |
+|---|---|---|---|
+| 2686406 | | 31.5 | 28,011 |
+| eef7730 | A request lacks at most the reducer's backlog; a rerun costs at least 1.5 s | 50.8 | 32,397 |
+| eef7730 | `--backups off`; only 824 workers ran tasks | 15.9 | 22,004 |
+| 2d216a0 | A host is blamed only if its wait is most of the fetch | 38.3, 30.4 | 30,859, 25,067 |
+| bbee9cb | Reducers fetch rerun maps in batches; first two jobs of new workers | 65.4, 40.5 | 23,756, 25,526 |
+
+None of the three changes ended it, and their own gains are not established. Each rerun map costs every waiting reducer one
+more request, and aborting a gateway request can turn it into 20 direct ones, so the reaction adds to its cause. What starts it
+was not isolated; late heartbeats and the gateway's 4 s timeout are the suspects. The first change was also meant for 50 four-slot
+workers, where a healthy job reran 165 of 1,667 maps and took 5.9 s instead of 4.9. That layout was not run again.
+
+The default settings reached the same state once. After a failover, maps took 250 ms instead of 50 in the job's first
+second, for an unknown reason. The idle CPU activated 500 spares within the next second, and the job took 44 s instead of 12.
+The slot limit cannot tell tasks that wait from a bottleneck that all of them share. Raising it in small steps, and only
+while throughput rises, is the next thing to try.
 
 ## Two mistakes
 

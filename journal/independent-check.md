@@ -159,6 +159,16 @@ A first run of B ended at its power loss with finding 9, and is not counted. The
   minutes. Four clients exited with 3 and reattached.
 - Its HDFS client had a wrong class path in the first `hdfs:` run on one machine, which is not counted.
 
+## Fourth pass: commit 6a74b33
+
+The third pass's scripts, unchanged, after the last change to the product. No promise was violated.
+
+| Machines | Run | Jobs | Faults | Correct output | Failed as expected | Cancelled | Wrong |
+|---|---|---|---|---|---|---|---|
+| 6 | `String.split`, then A, with input uploaded without `hsync` | 102 | 12 | 83 | 9 | 10 | 0 |
+| 1 | `file:`, a new seed | 125 | 22 | 113 | 12 | | 0 |
+| 1 | `hdfs:`, a new seed | 31 | 19 | 29 | 1 | 1 | 0 |
+
 ## Findings
 
 Of 1 to 7, all but 5 and 6 came from the scenarios, and each fix was checked again at c8b926b. 8 and 9 needed a real power loss.
@@ -169,10 +179,10 @@ Of 1 to 7, all but 5 and 6 came from the scenarios, and each fix was checked aga
 | 2 | If the staging directory is deleted, the job waits indefinitely for "unavailable" storage | Fixed: the job fails |
 | 3 | A system property that one job sets is visible to later jobs | Fixed |
 | 4 | On a worker that runs as root, a task's write to a shipped file is visible to the job's later tasks | Fixed: the job fails |
-| 5 | One empty staging directory remained after coordinator faults during submissions | Documented, not fixed |
+| 5 | One empty staging directory remained after coordinator faults during submissions | Fixed in 563d467 |
 | 6 | A job's attempt statistics restart at zero after a failover; its counters do not | Documented |
 | 7 | After the first fix of 1, a seeded `static final Random` still committed a total that depends on scheduling | Fixed: the job is refused |
 | 8 | `local-hdfs` did not sync the NameNode's first image. After a power loss six minutes later it had 0 bytes, the NameNode could not start, and all committed output and the log were unreachable | Fixed in d288506; the same schedule and seed then passed |
-| 9 | `local-hdfs` did not sync blocks on close. After a power loss, 37 of 88 blocks of input, uploaded without `hsync`, had no intact replica, and the NameNode stayed in safe mode. All 170 blocks of job output were intact | Fixed in d288506 with `dfs.datanode.synconclose`. Not checked again: the later runs synced their input |
+| 9 | `local-hdfs` did not sync blocks on close. After a power loss, 37 of 88 blocks of input, uploaded without `hsync`, had no intact replica, and the NameNode stayed in safe mode. All 170 blocks of job output were intact | Fixed in d288506 with `dfs.datanode.synconclose`. Schedule B, whose early power loss tests it directly, was not repeated |
 
 The fixes of 1 and 7 covered only some types. [Fresh static state for each task](state-between-tasks.md) later replaced both.

@@ -39,7 +39,7 @@ being rerun for slow or silent sources 30 to 40 s into it.
 
 The likely causes, none of them isolated: a restarted machine starts 40 cold JVMs on four cores, so it returns as a
 straggler; five of those and three slowed machines are 16% of the workers, above the 12% that may be avoided; and a slow
-gateway makes its reducers fall back to direct fetches. The next design to try judges slowness by machine, not by worker.
+gateway makes its reducers fall back to direct fetches. [hosts.md](hosts.md) continues with a design that judges machines.
 
 ## Promises under real faults
 
