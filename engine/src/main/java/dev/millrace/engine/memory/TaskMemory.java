@@ -22,7 +22,7 @@ public final class TaskMemory {
    */
   public static final int PADDING_BYTES = 64;
 
-  private static final long MIN_BUDGET_BYTES = 4 << 10;
+  public static final long MIN_BUDGET_BYTES = 4 << 10;
 
   /** More would overflow the 32-bit record addresses of the sort. */
   private static final long MAX_BUDGET_BYTES = 8L << 30;

@@ -10,13 +10,15 @@ import dev.millrace.engine.segment.SegmentSummary;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reducer's verified segments: in memory while they fit, and merged into a spill when it is full.
  * Not thread-safe; {@link SegmentStore} serializes access.
  *
- * <p>A merge of thousands of cursors misses the cache at every step. So tiny segments are merged in
- * groups as they arrive, and memory also counts as full when it holds too many runs.
+ * <p>A merge of thousands of cursors misses the cache at every step. So tiny segments are combined
+ * or merged in groups as they arrive, and memory also counts as full when it holds too many runs.
  */
 final class RunStore implements AutoCloseable {
   private static final int MAX_TINY_RUN_BYTES = 4 << 10;
@@ -25,6 +27,7 @@ final class RunStore implements AutoCloseable {
 
   private final TaskMemory memory;
   private final SpillSet spills;
+  private final @Nullable SegmentCombiner combiner;
   private final List<MemoryRun> tinyRuns = new ArrayList<>();
   private final List<MemoryRun> memoryRuns = new ArrayList<>();
   private final ByteArrayOutputStream groupOutput = new ByteArrayOutputStream();
@@ -35,8 +38,13 @@ final class RunStore implements AutoCloseable {
   /** The heap memory of {@link #memoryRuns} and their cursors, which is reserved. */
   private long heapBytes;
 
-  RunStore(TaskMemory memory, ScratchSpace scratch, SegmentEncoding encoding) {
+  RunStore(
+      TaskMemory memory,
+      ScratchSpace scratch,
+      SegmentEncoding encoding,
+      @Nullable SegmentCombiner combiner) {
     this.memory = memory;
+    this.combiner = combiner;
     this.spills = new SpillSet(memory, scratch, encoding);
   }
 
@@ -54,6 +62,9 @@ final class RunStore implements AutoCloseable {
   void addRun(SortedRun run) {
     switch (run) {
       case FileRun fileRun -> spills.addRun(fileRun);
+      case MemoryRun smallRun
+          when !smallRun.isPooled() && combiner != null && combiner.isAccepting() ->
+          combiner.addSegment(spills.openCursor(smallRun), this::writeRun);
       case MemoryRun tinyRun
           when !tinyRun.isPooled() && tinyRun.getHeapBytes() <= MAX_TINY_RUN_BYTES ->
           addTinyRun(tinyRun);
@@ -62,6 +73,9 @@ final class RunStore implements AutoCloseable {
   }
 
   MergedRecords mergeAll() {
+    if (combiner != null) {
+      combiner.finish(this::writeRun);
+    }
     List<MemoryRun> runs = new ArrayList<>(memoryRuns);
     runs.addAll(tinyRuns);
     return spills.mergeAllWith(runs);
@@ -80,21 +94,20 @@ final class RunStore implements AutoCloseable {
     tinyRuns.add(run);
     tinyBytes += run.getHeapBytes();
     if (tinyRuns.size() == TINY_GROUP_RUN_COUNT || tinyBytes > memory.getMergeBudgetBytes() / 4) {
-      MemoryRun merged = mergeTinyRuns();
+      writeRun(spills.openMerge(tinyRuns)::copyRecords);
       tinyRuns.clear();
       tinyBytes = 0;
-      addMemoryRun(merged);
     }
   }
 
-  private MemoryRun mergeTinyRuns() {
+  private void writeRun(Consumer<RecordWriter> producer) {
     groupOutput.reset();
     try (var codec = new SegmentCodec(SegmentEncoding.LOOPBACK)) {
       var writer = new RecordWriter(codec, groupOutput::write, SegmentIdentity.SPILL);
-      spills.openMerge(tinyRuns).copyRecords(writer);
+      producer.accept(writer);
       SegmentSummary summary = writer.finishSpill(groupOutput::size);
       groupOutput.writeBytes(new byte[TaskMemory.PADDING_BYTES]);
-      return MemoryRun.ofArray(SegmentIdentity.SPILL, summary, groupOutput.toByteArray());
+      addMemoryRun(MemoryRun.ofArray(SegmentIdentity.SPILL, summary, groupOutput.toByteArray()));
     }
   }
 

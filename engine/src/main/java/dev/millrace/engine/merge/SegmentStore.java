@@ -23,6 +23,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Supplier;
 import org.apache.commons.io.IOUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Receives, verifies and keeps one segment of each map for one partition. Transfers run outside the
@@ -61,7 +62,8 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
       ScratchSpace scratch,
       SegmentEncoding encoding,
       int partition,
-      int mapCount) {
+      int mapCount,
+      @Nullable SegmentCombiner combiner) {
     this.memory = memory;
     this.scratch = scratch;
     this.encoding = encoding;
@@ -70,7 +72,7 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
     isSinglePass =
         mapCount
             <= Math.min(SpillSet.MAX_OPEN_FILES, memory.getMergeBudgetBytes() / FILE_CURSOR_BYTES);
-    runs = new RunStore(memory, scratch, encoding);
+    runs = new RunStore(memory, scratch, encoding, combiner);
     acceptedMaps = new BitSet(mapCount);
     digests = new long[mapCount];
     if (mapCount == 0) {

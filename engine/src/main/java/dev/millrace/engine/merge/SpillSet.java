@@ -41,17 +41,7 @@ public final class SpillSet implements AutoCloseable {
 
   /** Writes a spill whose values precede, key by key, those of any greater {@code sourceIndex}. */
   public void spillRecords(SortedRecords records, int sourceIndex) {
-    writeSpill(
-        writer -> {
-          while (records.nextKey()) {
-            writer.writeKey(
-                records.getKeyBytes(), records.getKeyOffset(), records.getKeyLength(), sourceIndex);
-            while (records.nextValue()) {
-              writer.writeValue(
-                  records.getValueBytes(), records.getValueOffset(), records.getValueLength());
-            }
-          }
-        });
+    writeSpill(writer -> writer.writeRecords(records, sourceIndex));
   }
 
   /** Returns the merge of all spills, which is valid until {@link #close}. */
@@ -106,14 +96,18 @@ public final class SpillSet implements AutoCloseable {
 
   MergedRecords openMerge(List<? extends SortedRun> sources) {
     List<RecordCursor> cursors = new ArrayList<>(sources.size());
+    for (SortedRun source : sources) {
+      cursors.add(openCursor(source));
+    }
+    return new MergedRecords(cursors);
+  }
+
+  RecordCursor openCursor(SortedRun run) {
     try {
-      for (SortedRun source : sources) {
-        cursors.add(new RecordCursor(source.openReader(codec)));
-      }
+      return new RecordCursor(run.openReader(codec));
     } catch (IOException e) {
       throw ScratchSpace.createDiskFailure(e);
     }
-    return new MergedRecords(cursors);
   }
 
   private void writeSpill(Consumer<RecordWriter> producer) {

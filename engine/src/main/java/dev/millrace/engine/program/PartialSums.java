@@ -1,5 +1,7 @@
 package dev.millrace.engine.program;
 
+import dev.millrace.engine.memory.ByteArrays;
+
 /**
  * The encoding of a sum job's value between map and reduce: for each component, a 128-bit
  * two's-complement integer as a zigzag LEB128 varint. Adding 2^64 longs cannot overflow it.
@@ -7,7 +9,28 @@ package dev.millrace.engine.program;
 public final class PartialSums {
   public static final int MAX_COMPONENT_BYTES = 19;
 
+  private static final long CONTINUATION_BITS = 0x8080808080808080L;
+
   private PartialSums() {}
+
+  /**
+   * Decodes {@code count} components from a padded array into {@code target}, from {@code start}
+   * on. Returns false if one needs more than 56 bits.
+   */
+  public static boolean tryReadLongs(
+      byte[] padded, int offset, long[] target, int start, int count) {
+    for (int index = start; index < start + count; index++) {
+      long word = ByteArrays.getLong(padded, offset);
+      long lastBytes = ~word & CONTINUATION_BITS;
+      if (lastBytes == 0) {
+        return false;
+      }
+      long zigzag = Long.compress(word & (lastBytes ^ (lastBytes - 1)), ~CONTINUATION_BITS);
+      target[index] = (zigzag >>> 1) ^ -(zigzag & 1);
+      offset += (Long.numberOfTrailingZeros(lastBytes) + 1) >>> 3;
+    }
+    return true;
+  }
 
   /** Writes the component {@code high * 2^64 + unsigned(low)}; returns the offset after it. */
   public static int writeComponent(byte[] target, int offset, long low, long high) {

@@ -32,6 +32,24 @@ public final class RecordHasher {
     digest = Long.rotateLeft(digest, 29) * MULTIPLIER + recordHash;
   }
 
+  /**
+   * Adds a value that replaces several of a sum job: the low halves of its sums, and then the
+   * number of records that it replaces.
+   */
+  public void addCombinedValue(long[] components) {
+    recordCount += components[components.length - 1];
+    checksum += hashLinearly(components, 0, components.length);
+  }
+
+  /** Hashes the key with a vector, so that the hash of a sum is the sum of its addends' hashes. */
+  public long hashLinearly(long[] components, int start, int count) {
+    long sum = 0;
+    for (int index = start; index < start + count; index++) {
+      sum = sum * MULTIPLIER + components[index];
+    }
+    return sum * (keyHash | 1);
+  }
+
   public long getRecordCount() {
     return recordCount;
   }

@@ -3,6 +3,7 @@ package dev.millrace.engine.segment;
 import static dev.millrace.engine.memory.TaskMemory.PADDING_BYTES;
 
 import dev.millrace.engine.memory.ByteArrays;
+import dev.millrace.engine.program.SortedRecords;
 import java.util.Arrays;
 import java.util.function.LongSupplier;
 
@@ -76,6 +77,21 @@ public final class RecordWriter {
     position = ByteArrays.writeVarint(block, position, (long) length << 1);
     writeBytes(value, offset, length);
     recordCount++;
+  }
+
+  /** Writes the remaining keys of {@code records} with their values. */
+  public void writeRecords(SortedRecords records, int sourceIndex) {
+    while (records.nextKey()) {
+      writeKey(records.getKeyBytes(), records.getKeyOffset(), records.getKeyLength(), sourceIndex);
+      writeValues(records);
+    }
+  }
+
+  /** Writes the remaining values of the current key of {@code records}. */
+  public void writeValues(SortedRecords records) {
+    while (records.nextValue()) {
+      writeValue(records.getValueBytes(), records.getValueOffset(), records.getValueLength());
+    }
   }
 
   /** Ends the only segment of a spill. {@code finishOutput} then returns its length. */

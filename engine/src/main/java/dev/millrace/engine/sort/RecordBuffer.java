@@ -57,6 +57,10 @@ final class RecordBuffer implements SortBuffer {
     accumulator = sumWidth == 0 ? lists : new SumAccumulator(sumWidth);
   }
 
+  int getEntryCount() {
+    return entries.getCount();
+  }
+
   @Override
   public int addRecords(RecordBatch batch, int startIndex) {
     int index = startIndex;

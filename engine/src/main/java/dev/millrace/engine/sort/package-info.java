@@ -1,6 +1,6 @@
 /**
- * The map side of the data path: collects emitted records, groups and sorts them by partition and
- * key, and spills them. One thread at a time uses it.
+ * Groups and sorts records in memory: those that a map emits, which it also spills, and the partial
+ * sums that a reducer receives. One thread at a time uses it.
  */
 @NullMarked
 package dev.millrace.engine.sort;

@@ -5,9 +5,12 @@ import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.segment.RecordHasher;
+import dev.millrace.engine.segment.ShuffleTotals;
+import dev.millrace.engine.sort.SumCombiner;
 import dev.millrace.engine.task.TaskResult.ReduceSummary;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The records that a reducer is fed. The totals are computed here, after the last merge and from
@@ -19,6 +22,7 @@ final class ReduceInput extends SortedRecords {
   private static final int MAX_RETAINED_KEY_BYTES = 64 << 10;
 
   private final MergedRecords source;
+  private final @Nullable SumCombiner combiner;
   private final TaskContext context;
   private final AtomicLong publishedRecordCount;
   private final RecordHasher hasher = new RecordHasher();
@@ -30,8 +34,13 @@ final class ReduceInput extends SortedRecords {
   private int heaviestKeyLength;
   private byte[] heaviestKey = new byte[0];
 
-  ReduceInput(MergedRecords source, TaskContext context, AtomicLong publishedRecordCount) {
+  ReduceInput(
+      MergedRecords source,
+      @Nullable SumCombiner combiner,
+      TaskContext context,
+      AtomicLong publishedRecordCount) {
     this.source = source;
+    this.combiner = combiner;
     this.context = context;
     this.publishedRecordCount = publishedRecordCount;
     partition = context.getTaskIndex();
@@ -65,8 +74,14 @@ final class ReduceInput extends SortedRecords {
     valueBytes = source.getValueBytes();
     valueOffset = source.getValueOffset();
     valueLength = source.getValueLength();
-    hasher.addValue(valueBytes, valueOffset, valueLength);
-    if (++keyRecordCount > heaviestKeyRecordCount) {
+    long previousCount = hasher.getRecordCount();
+    if (combiner != null && combiner.isCombined(source.getSourceIndex())) {
+      valueLength = combiner.hashCombinedValue(valueBytes, valueOffset, hasher);
+    } else {
+      hasher.addValue(valueBytes, valueOffset, valueLength);
+    }
+    keyRecordCount += hasher.getRecordCount() - previousCount;
+    if (keyRecordCount > heaviestKeyRecordCount) {
       updateHeaviestKey();
     }
     publishedRecordCount.setOpaque(hasher.getRecordCount());
@@ -77,7 +92,9 @@ final class ReduceInput extends SortedRecords {
   ReduceSummary createSummary(long mapFingerprint, JobProgram program) {
     return new ReduceSummary(
         mapFingerprint,
-        hasher.getTotals(),
+        hasher
+            .getTotals()
+            .add(combiner == null ? ShuffleTotals.ZERO : combiner.getTotalsCorrection()),
         keyCount,
         keyCount == 0 ? "" : describeHeaviestKey(program),
         heaviestKeyRecordCount);

@@ -6,12 +6,14 @@ import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.scratch.ScratchSpace;
 import dev.millrace.engine.segment.SegmentSink;
+import dev.millrace.engine.sort.SumCombiner;
 import dev.millrace.engine.task.TaskResult.ReduceSummary;
 import dev.millrace.engine.task.TaskResult.StagedFile;
 import dev.millrace.storage.Storage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** Reduces one partition. {@link #run} waits until every map's segment has been accepted. */
 public final class ReduceTask implements Task, SegmentSink {
@@ -25,6 +27,7 @@ public final class ReduceTask implements Task, SegmentSink {
   private final int mapCount;
   private final FingerprintFunction fingerprint;
   private final TaskContext context;
+  private final @Nullable SumCombiner combiner;
   private final SegmentStore segments;
   private final AtomicLong consumedRecordCount = new AtomicLong();
 
@@ -41,8 +44,12 @@ public final class ReduceTask implements Task, SegmentSink {
     int partition = definition.taskIndex();
     context = new TaskContext(partition, definition.partitionCount(), resources.scratchDirectory());
     var scratch = new ScratchSpace(context, resources.scratchLimitBytes());
+    int sumWidth = definition.program().getSumWidth();
+    combiner =
+        sumWidth == 0 ? null : new SumCombiner(context, resources.memory(), sumWidth, mapCount);
     segments =
-        new SegmentStore(resources.memory(), scratch, definition.encoding(), partition, mapCount);
+        new SegmentStore(
+            resources.memory(), scratch, definition.encoding(), partition, mapCount, combiner);
   }
 
   @Override
@@ -81,7 +88,7 @@ public final class ReduceTask implements Task, SegmentSink {
     var timer = new PhaseTimer();
     segments.awaitSegments();
     timer.endPhase("fetch");
-    var input = new ReduceInput(segments.mergeSegments(), context, consumedRecordCount);
+    var input = new ReduceInput(segments.mergeSegments(), combiner, context, consumedRecordCount);
     timer.endPhase("merge");
     try (OutputWriter output = Attempts.createOutput(definition, storage)) {
       definition.program().reduce(context, input, output);

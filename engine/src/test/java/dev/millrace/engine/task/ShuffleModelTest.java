@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.engine.program.PartialSums;
 import dev.millrace.engine.program.PartitionHash;
+import dev.millrace.engine.segment.SegmentEncoding;
 import dev.millrace.engine.segment.ShuffleTotals;
 import dev.millrace.engine.task.ScriptedProgram.Emitted;
 import dev.millrace.engine.task.ScriptedProgram.Group;
@@ -14,15 +15,18 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -54,6 +58,56 @@ class ShuffleModelTest {
     worker.encoding = records.pickElement(TaskFixture.listEncodings());
     worker.partitionCount = records.pickElement(List.of(1, 2, 5));
 
+    checkShuffle(worker, program, random);
+  }
+
+  /** Reducers add these on arrival, until keys stop repeating or a value is too large. */
+  @ParameterizedTest
+  @CsvSource({
+    // memoryKibibytes, keyCount, addendBits, recordsPerLargeAddend
+    "8192, 300, 20, 1000000000", // The buffer holds all keys.
+    "8192, 3, 51, 1000000000", // Totals exceed 64 bits.
+    "64, 25, 20, 1000000000", // The buffer fills repeatedly.
+    "8, 3, 51, 1000000000",
+    "600, 3000, 20, 1000000000", // Keys seldom repeat.
+    "8192, 300, 20, 3000",
+    "64, 25, 51, 3000"
+  })
+  void reducersAddManySmallSegments(
+      int memoryKibibytes, int keyCount, int addendBits, int recordsPerLargeAddend)
+      throws IOException {
+    var random = new Random(keyCount);
+    Supplier<Emitted> createRecord =
+        () -> {
+          long addend =
+              random.nextInt(recordsPerLargeAddend) == 0
+                  ? Long.MAX_VALUE
+                  : random.nextLong(1L << addendBits);
+          int keyIndex = random.nextInt(random.nextInt(50) == 0 ? 100_000 : keyCount);
+          return new Emitted("key" + keyIndex, "", List.of(addend, -addend, 1L));
+        };
+    var program =
+        new ScriptedProgram(
+            Stream.generate(() -> Stream.generate(createRecord).limit(random.nextInt(40)).toList())
+                .limit(1_500)
+                .toList(),
+            3,
+            false);
+    var worker = new TaskFixture(directory, (long) memoryKibibytes << 10);
+    worker.encoding = SegmentEncoding.forNetwork(new byte[32]);
+    worker.partitionCount = 2;
+
+    checkShuffle(worker, program, random);
+
+    long valueCount = program.reducedGroups.stream().mapToInt(group -> group.values().size()).sum();
+    assertThat(valueCount)
+        .isLessThan(
+            computeGroups(program, 1, 2).stream().mapToInt(group -> group.values().size()).sum());
+  }
+
+  private void checkShuffle(TaskFixture worker, ScriptedProgram program, Random random)
+      throws IOException {
+    int mapCount = program.splits.size();
     List<MapOutput> outputs = worker.runMaps(program);
 
     var reference = new TaskFixture(directory, 64 << 20);
@@ -96,12 +150,30 @@ class ShuffleModelTest {
     var summary = (ReduceSummary) task.run().summary();
 
     List<Group> expected = computeGroups(program, partition, worker.partitionCount);
-    assertThat(program.reducedGroups).isEqualTo(expected);
+    assertThat(addPartialSums(program, program.reducedGroups))
+        .isEqualTo(addPartialSums(program, expected));
     assertThat(summary.mapFingerprint()).isEqualTo(digestSum);
     assertThat(summary.keyCount()).isEqualTo(expected.size());
     assertThat(summary.heaviestKeyRecords())
         .isEqualTo(expected.stream().mapToInt(group -> group.values().size()).max().orElse(0));
     return summary;
+  }
+
+  /** The engine may add a sum job's values anywhere, so only each key's total is defined. */
+  private static List<Group> addPartialSums(ScriptedProgram program, List<Group> groups) {
+    if (program.getSumWidth() == 0) {
+      return groups;
+    }
+    List<Group> added = new ArrayList<>();
+    for (Group group : groups) {
+      long[] totals = new long[2 * program.getSumWidth()];
+      for (String value : group.values()) {
+        assertThat(PartialSums.addValue(ScriptedProgram.toBytes(value), 0, totals))
+            .isEqualTo(value.length());
+      }
+      added.add(new Group(group.key(), List.of(Arrays.toString(totals))));
+    }
+    return added;
   }
 
   private static List<Group> computeGroups(

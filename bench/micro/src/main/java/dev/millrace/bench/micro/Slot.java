@@ -66,7 +66,7 @@ final class Slot implements AutoCloseable {
   }
 
   SegmentStore createStore(int mapCount) {
-    return new SegmentStore(memory, scratch, encoding, 0, mapCount);
+    return new SegmentStore(memory, scratch, encoding, 0, mapCount, null);
   }
 
   SegmentCodec createCodec() {
