@@ -3,6 +3,7 @@ package dev.millrace.api;
 import dev.millrace.api.internal.ByteRange;
 import dev.millrace.api.internal.Bytes;
 import dev.millrace.api.internal.CsvFields;
+import dev.millrace.api.internal.CsvUsage;
 import dev.millrace.api.internal.DelimitedFields;
 import dev.millrace.api.internal.JsonObject;
 import dev.millrace.api.internal.JsonStrings;
@@ -126,14 +127,14 @@ public final class Text implements Comparable<Text> {
   }
 
   public Text getCsvField(char delimiter, int index) {
-    long[] ranges = CsvFields.findFields(bytes, start, end, delimiter);
+    long[] ranges = findCsvFields(bytes, start, end, delimiter);
     return wrapCsvField(bytes, CsvFields.selectField(ranges, delimiter, index));
   }
 
   /** Returns all CSV fields, unquoted. */
   public List<Text> splitCsv(char delimiter) {
     List<Text> fields = new ArrayList<>();
-    for (long range : CsvFields.findFields(bytes, start, end, delimiter)) {
+    for (long range : findCsvFields(bytes, start, end, delimiter)) {
       fields.add(wrapCsvField(bytes, range));
     }
     return fields;
@@ -209,6 +210,11 @@ public final class Text implements Comparable<Text> {
   @Override
   public int hashCode() {
     return Bytes.computeHash(bytes, start, end);
+  }
+
+  private static long[] findCsvFields(byte[] bytes, int start, int end, char delimiter) {
+    CsvUsage.forCurrentThread().recordParsedBytes(end - start);
+    return CsvFields.findFields(bytes, start, end, delimiter);
   }
 
   static Text wrapCsvField(byte[] bytes, long range) {

@@ -82,32 +82,8 @@ public final class CsvFields {
     return ByteRange.of(start, quoteIndex, isEscaped);
   }
 
-  /**
-   * Returns whether a line is well-formed fields, of which the last is quoted and not closed. As in
-   * RFC 4180, an unquoted field holds no quote and no tab.
-   */
-  public static boolean endsInQuotedField(byte[] bytes, int start, int end, char delimiter) {
-    boolean isQuoted = false;
-    int previous = delimiter;
-    for (int index = start; index < end; index++) {
-      byte current = bytes[index];
-      if (!isQuoted && current != delimiter) {
-        boolean isMalformed =
-            current == QUOTE
-                ? previous != delimiter && previous != QUOTE
-                : previous == QUOTE || current == '\t';
-        if (isMalformed) {
-          return false;
-        }
-      }
-      isQuoted ^= current == QUOTE;
-      previous = current;
-    }
-    return isQuoted;
-  }
-
   /** Returns true for the first and for the last line of a record that spans several lines. */
-  public static boolean hasOddQuoteCount(byte[] bytes, int start, int end) {
+  private static boolean hasOddQuoteCount(byte[] bytes, int start, int end) {
     return Bytes.countByte(bytes, start, end, QUOTE) % 2 != 0;
   }
 }

@@ -10,11 +10,7 @@ public final class UnbalancedQuoteException extends IllegalArgumentException {
     this("a CSV line");
   }
 
-  public UnbalancedQuoteException(long lineOffset) {
-    this("the CSV line at offset " + lineOffset);
-  }
-
-  private UnbalancedQuoteException(String lineDescription) {
+  public UnbalancedQuoteException(String lineDescription) {
     super(
         lineDescription
             + " has an unbalanced quote; line breaks inside quoted fields are not supported,"

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PythonJobTest extends LocalRunFixture {
   @Test
@@ -110,6 +111,45 @@ class PythonJobTest extends LocalRunFixture {
             """);
     assertThat(captureError(1, job, "--reducers", 0, "--split-size", splitBytes))
         .contains("the line at offset 0 has an unbalanced quote");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "kind,\"first\nlast\"\n",
+        "kind,n\nview\t,\"first\nclick,5\nlast\"\n",
+        "kind,n\nview 5\",\"first\nclick,5\nlast\",7\"\n"
+      })
+  void lineBreakInTheHeaderOrInAMalformedRecordFails(String content) throws IOException {
+    writeInput("a.txt", content);
+    Path job =
+        writeFile(
+            "job.py",
+            """
+            from csv import reader
+
+            def map(line):
+                if line.startswith("click"):
+                    yield tuple(next(reader([line])))
+            """);
+    assertThat(captureError(1, job, "--reducers", 0, "--header"))
+        .contains("has an unbalanced quote");
+  }
+
+  @Test
+  void csvModuleReadsCompleteRecordsAndColumnsOfALog() throws IOException {
+    writeInput("a.csv", "a,\"b,\"\n\"c\"\",\"\"\",\"\"\n");
+    writeInput("b.log", "d,e\t5\"\nf,g\t5\",\"truncated\n");
+    Path job =
+        writeFile(
+            "job.py",
+            """
+            import csv
+
+            def map(line):
+                yield tuple(next(csv.DictReader(line.split(chr(9)), ["key", "value"])).values())
+            """);
+    assertThat(computeParts(job, "--reducers", 0)).containsExactly("a\tb,\nc\",\"\t\nd\te\nf\tg\n");
   }
 
   @Test

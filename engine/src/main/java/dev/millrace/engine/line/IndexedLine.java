@@ -89,13 +89,13 @@ final class IndexedLine implements Line {
 
   @Override
   public Text getCsvField(char delimiter, String name) {
-    block.file.isCsv = true;
+    block.csvCheck.isCsv = true;
     return getCsvField(delimiter, getColumnIndex(Dialect.ofCsv(delimiter), name));
   }
 
   @Override
   public Text getCsvField(char delimiter, int index) {
-    block.file.isCsv = true;
+    block.csvCheck.isCsv = true;
     block.file.requestedDialect = Dialect.ofCsv(delimiter);
     long range =
         isIndexed(Dialect.ofCsv(delimiter), index)

@@ -16,6 +16,7 @@ public final class LineBlock {
   final long baseOffset;
 
   final FileState file;
+  final CsvRecordCheck csvCheck;
   final int[] positions;
 
   /**
@@ -39,6 +40,7 @@ public final class LineBlock {
     this.bytes = bytes;
     this.baseOffset = baseOffset;
     this.file = file;
+    this.csvCheck = file.csvCheck;
     this.positions = index.positions;
     this.lineBoundaries = index.lineBoundaries;
     this.lineCount = index.lineCount;
@@ -69,36 +71,13 @@ public final class LineBlock {
   /**
    * Checks a line after the job has seen it, even if the job ignored it or caught an exception.
    *
-   * @throws UnbalancedQuoteException if the line starts a CSV record of several lines, or if the
-   *     file is read as CSV and this line or an earlier one of the split has an unbalanced quote
+   * @throws UnbalancedQuoteException if the split has reached a CSV record of several lines
    */
   public void checkRecordComplete(int lineIndex) {
-    if (file.mayBeCsv || file.isCsv) {
-      checkQuotesBalanced(lineIndex);
-    }
-  }
-
-  private void checkQuotesBalanced(int lineIndex) {
-    if (!Dialect.isCsv(dialect)
-        && CsvFields.hasOddQuoteCount(bytes, getLineStart(lineIndex), getLineEnd(lineIndex))) {
-      recordUnbalancedLine(getLineStart(lineIndex), getLineEnd(lineIndex));
-    }
-    if (file.isCsv && file.unbalancedLineOffset >= 0) {
-      throw new UnbalancedQuoteException(file.unbalancedLineOffset);
-    }
-  }
-
-  /**
-   * A stray quote in a log is harmless. The rest of a CSV record may be parsed in another split.
-   */
-  private void recordUnbalancedLine(int start, int end) {
-    if (file.unbalancedLineOffset < 0) {
-      file.unbalancedLineOffset = baseOffset + start;
-    }
-    for (int index = 0; index < file.csvDelimiters.length(); index++) {
-      if (CsvFields.endsInQuotedField(bytes, start, end, file.csvDelimiters.charAt(index))) {
-        throw new UnbalancedQuoteException(baseOffset + start);
-      }
+    if (Dialect.isCsv(dialect)) {
+      csvCheck.checkEarlierLines();
+    } else if (csvCheck.isEnabled()) {
+      csvCheck.checkLine(this, getLineStart(lineIndex), getLineEnd(lineIndex));
     }
   }
 

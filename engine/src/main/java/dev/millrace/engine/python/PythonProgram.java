@@ -28,7 +28,7 @@ public final class PythonProgram implements JobProgram {
   private static final String HAS_COMBINE = "python.combine";
   private static final String RUNNER_SCRIPT = "millrace_runner.py";
   private static final List<String> RUNTIME_SCRIPTS =
-      List.of(RUNNER_SCRIPT, "millrace_codec.py", "millrace_context.py");
+      List.of(RUNNER_SCRIPT, "millrace_codec.py", "millrace_context.py", "millrace_csv.py");
 
   private final JobSettings settings;
   private final Map<String, String> parameters;

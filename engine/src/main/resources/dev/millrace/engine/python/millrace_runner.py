@@ -18,7 +18,8 @@ import sys
 import types
 
 from millrace_codec import decode_key, encode_key, format_row
-from millrace_context import Context, QuoteCheck, Values
+from millrace_context import Context, Values
+from millrace_csv import QuoteCheck
 
 FRAME_HEADER = struct.Struct("<cI")
 PARTS_PER_FRAME = 512
@@ -61,6 +62,8 @@ class Task:
 
     def run_phase(self, job_file, phase):
         function_name = "map" if phase == "map-only" else phase
+        if function_name == "map":
+            self.quote_check = QuoteCheck.install_if_needed(self.context, job_file)
         try:
             module = load_module(job_file)
             function = self.bind_context(getattr(module, function_name))
@@ -69,7 +72,6 @@ class Task:
         self.commit_counts()
         self.output_type = b"R" if phase in ("map", "combine") else b"W"
         if function_name == "map":
-            self.quote_check = QuoteCheck.create_if_needed(self.context, job_file)
             for frame in self.frames:
                 self.map_chunk(function, *frame)
         else:
@@ -101,6 +103,8 @@ class Task:
             context.header = header.decode() or None
         except UnicodeDecodeError as error:
             raise TaskFailure(f"Cannot read the header of {uri.decode()}") from error
+        if quote_check:
+            quote_check.start_chunk(header)
         next_offset = int(chunk_offset)
         for line in chunk.split(b"\n"):
             offset = next_offset

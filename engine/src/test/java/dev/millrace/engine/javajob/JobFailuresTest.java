@@ -161,6 +161,64 @@ class JobFailuresTest {
     assertThat(tester.runJob().getRows()).containsExactly("a");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ignored\ttab,\"first\nmiddle,1\nignored\"",
+        "ignored, \"first\nmiddle,1",
+        "ignored,\"a \\\"b\\\"\",\"first\nmiddle,1",
+        "ignored 5\" disk,\"first\nmiddle,1\nignored\",7\" disk",
+        "the opening quote is in the previous split,1\nignored\""
+      })
+  void recordThatBreaksRfc4180IsNeverMisread(String content) {
+    for (JobTester tester :
+        List.of(new JobTester(TolerantCsv.class), new JobTester(IndirectCsv.class))) {
+      assertThatThrownBy(tester.addLines(content)::runJob)
+          .hasMessageContaining("line breaks inside quoted fields");
+    }
+  }
+
+  @Test
+  void headerMayHaveAStrayQuoteButNoLineBreak() {
+    assertThat(
+            new JobTester(IndirectCsv.class)
+                .enableHeader()
+                .addLines("id,5\"", "a,1")
+                .runJob()
+                .getRows())
+        .containsExactly("a");
+    String content = "id,\"first\nignored\"";
+    assertThatThrownBy(new JobTester(IndirectCsv.class).enableHeader().addLines(content)::runJob)
+        .hasMessageContaining("the CSV header has an unbalanced quote");
+  }
+
+  static class CsvColumn implements MapOnlyJob<Text, Void> {
+    @Override
+    public void setUp(JobContext context) {
+      context
+          .getCounter("columns")
+          .add(Text.of("a text that is longer,than any line").splitCsv(',').size());
+    }
+
+    @Override
+    public void map(Line line, Emitter<Text, Void> output) {
+      output.emit(line.getField(0).getCsvField(1), null);
+    }
+  }
+
+  @Test
+  void logWithACsvColumnMayHaveUnbalancedQuotesElsewhere() {
+    var tester = new JobTester(CsvColumn.class).addLines("a,b\t5\"", "c,d\t5\",\"truncated");
+    assertThat(tester.runJob().getRows()).containsExactly("b", "d");
+  }
+
+  @Test
+  void completeRecordsWithQuotesAreAccepted() {
+    var tester =
+        new JobTester(IndirectCsv.class).addLines("a,\"b,\"", "\"c\"\",\"\"\",\"\"", "d \"e\",f");
+    assertThat(tester.runJob().getRows()).containsExactly("a", "c\",\"", "d \"e\"");
+  }
+
   static class MisusesApi extends Concatenation {
     private record Row(String name, long count) {}
 
