@@ -130,6 +130,14 @@ final class ExecutorIsolationTest {
   }
 
   @Test
+  void jdkRegistriesDoNotReachTheNextAttempt() throws Exception {
+    assertFailure(
+        worker.runMap(job, 0, "change registry\nfail"), FailureCause.USER_CODE, "scripted");
+    long pid = getExecutorPid(worker.runMap(job, 1, "change registry"));
+    assertThat(getExecutorPid(worker.runMap(job, 2, "change registry"))).isNotEqualTo(pid);
+  }
+
+  @Test
   void failsAJobThatWritesToAShippedFile() throws Exception {
     DefineJob.Builder writer = worker.createStreamingJob("cat; chmod u+w side; echo b > side");
     worker.addArtifact(writer, "side", new byte[] {'a', '\n'});

@@ -46,6 +46,12 @@ final class TestWorker implements AutoCloseable {
       public class ScriptedJob implements Job<String, Long> {
         static class Table { static final byte[][] ROWS = new byte[360][100_000]; }
         static class SecondTable { static final byte[][] ROWS = new byte[360][100_000]; }
+        static class Registries {
+          static void setOnce() {
+            java.net.URL.setURLStreamHandlerFactory(protocol -> null);
+          }
+        }
+
         record Buffer(byte[][] rows) {
           static final ThreadLocal<Buffer> CURRENT = ThreadLocal.withInitial(() -> new Buffer(new byte[120][100_000]));
         }
@@ -62,6 +68,8 @@ final class TestWorker implements AutoCloseable {
             case "leak thread" -> new Thread(() -> new java.util.concurrent.Semaphore(0).acquireUninterruptibly()).start();
             case "set property" -> { if (System.setProperty("job", "set") != null) throw new Exception("already set"); }
             case "create temporary file" -> java.io.File.createTempFile("leaked", "").deleteOnExit();
+            case "change registry" -> Registries.setOnce();
+            case "fail" -> throw new Exception("scripted");
             case "pause" -> Thread.sleep(200);
             case "retain" -> Objects.requireNonNull(Table.ROWS);
             case "retain more" -> Objects.requireNonNull(SecondTable.ROWS);

@@ -7,16 +7,11 @@ import dev.millrace.engine.program.RecordSink;
 import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.program.TaskContext;
-import java.nio.file.Path;
-import java.time.ZoneOffset;
-import java.util.Locale;
 import java.util.Map;
-import java.util.TimeZone;
 import java.util.function.Function;
 
 /** A Java job with its parameters and side files. */
-public final class JavaProgram implements JobProgram {
-  private static final TimeZone UTC = TimeZone.getTimeZone(ZoneOffset.UTC);
+final class JavaProgram implements JobProgram {
 
   private final JobCode code;
   private final Map<String, String> parameters;
@@ -26,19 +21,6 @@ public final class JavaProgram implements JobProgram {
     this.code = code;
     this.parameters = Map.copyOf(parameters);
     this.sideFiles = sideFiles;
-  }
-
-  /**
-   * Returns the program of a job class that is already loaded.
-   *
-   * @throws IllegalArgumentException if the class is not a valid job
-   */
-  public static JavaProgram forClass(
-      Class<?> jobClass, Map<String, String> parameters, Path artifactDirectory) {
-    return new JavaProgram(
-        new JobCode(JobClass.inspect(jobClass), true),
-        parameters,
-        new SideFiles(artifactDirectory, jobClass.getName()));
   }
 
   @Override
@@ -91,22 +73,9 @@ public final class JavaProgram implements JobProgram {
   @Override
   public void close() {}
 
-  /** Restores the defaults that user code is promised, which an earlier task may have changed. */
-  static void resetProcessDefaults() {
-    Locale.setDefault(Locale.ROOT);
-    TimeZone.setDefault(UTC);
-  }
-
-  static boolean hasProcessDefaults() {
-    return Locale.getDefault().equals(Locale.ROOT)
-        && Locale.getDefault(Locale.Category.FORMAT).equals(Locale.ROOT)
-        && Locale.getDefault(Locale.Category.DISPLAY).equals(Locale.ROOT)
-        && TimeZone.getDefault().equals(UTC);
-  }
-
   private void runInstance(
       TaskContext context, Phase phase, Function<JobInstance, Runnable> loopFactory) {
-    resetProcessDefaults();
+    RegionalDefaults.FOR_JOBS.applyToJvm();
     Thread thread = Thread.currentThread();
     ClassLoader engineLoader = thread.getContextClassLoader();
     thread.setContextClassLoader(code.jobClass.getJavaClass().getClassLoader());

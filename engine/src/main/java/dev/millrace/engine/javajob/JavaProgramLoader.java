@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.zip.ZipException;
 
@@ -47,6 +48,26 @@ public final class JavaProgramLoader {
     return translateFailures(className, () -> loadJar(className, parameters, artifactDirectory));
   }
 
+  /**
+   * Returns the program of private copies of {@code jobClass} and of the classes that it uses.
+   *
+   * @throws IllegalArgumentException if the class is not a valid job
+   */
+  public static JobProgram copyProgram(
+      Class<?> jobClass, Map<String, String> parameters, Path artifactDirectory) {
+    try {
+      return new ReloadingProgram(
+          () -> new ClassPathTrackingLoader(Objects.requireNonNull(jobClass.getClassLoader())),
+          jobClass.getName(),
+          true,
+          parameters,
+          artifactDirectory);
+    } catch (IOException | ClassNotFoundException exception) {
+      throw new IllegalArgumentException(
+          "cannot read the class file of " + jobClass.getName(), exception);
+    }
+  }
+
   /** Runs {@code step}, and throws its failure as a {@link TaskFailure}. */
   static <T> T translateFailures(String className, LoadStep<T> step) {
     try {
@@ -75,7 +96,8 @@ public final class JavaProgramLoader {
       throws IOException, ClassNotFoundException {
     Path jar = artifactDirectory.resolve(JobSettings.JAR_ARTIFACT_NAME);
     if (Files.size(jar) > MAX_ANALYZED_JAR_BYTES) {
-      return new ReloadingProgram(className, true, parameters, artifactDirectory);
+      return new ReloadingProgram(
+          () -> new JarTrackingLoader(jar), className, true, parameters, artifactDirectory);
     }
     var key = Map.entry(className, ByteBuffer.wrap(Files.readAllBytes(jar)));
     JobCode code = cachedCode.get(key);
@@ -84,7 +106,12 @@ public final class JavaProgramLoader {
       var analysis = new StateAnalysis(classes);
       boolean mayRetainViews = analysis.mayRetainViews(className);
       if (!analysis.isFreeOfStaticState()) {
-        return new ReloadingProgram(className, mayRetainViews, parameters, artifactDirectory);
+        return new ReloadingProgram(
+            () -> new JarTrackingLoader(jar),
+            className,
+            mayRetainViews,
+            parameters,
+            artifactDirectory);
       }
       JobClassLoader loader =
           rewritesClasses
@@ -110,7 +137,7 @@ public final class JavaProgramLoader {
   static JobCode loadCode(JobClassLoader loader, String className, boolean mayRetainViews)
       throws IOException, ClassNotFoundException {
     try {
-      JavaProgram.resetProcessDefaults(); // Generating a codec initializes the job's enums.
+      RegionalDefaults.FOR_JOBS.applyToJvm(); // Generating a codec initializes the job's enums.
       return new JobCode(JobClass.inspect(loader.loadClass(className)), mayRetainViews);
     } catch (ClassNotFoundException | RuntimeException | Error thrown) {
       loader.close();

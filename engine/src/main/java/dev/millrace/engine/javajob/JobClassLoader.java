@@ -14,7 +14,11 @@ public sealed class JobClassLoader extends URLClassLoader
   static final String NAME = "job";
 
   public JobClassLoader(Path jar) throws MalformedURLException {
-    super(NAME, new URL[] {jar.toUri().toURL()}, ClassLoader.getPlatformClassLoader());
+    this(jar.toUri().toURL());
+  }
+
+  JobClassLoader(URL... jars) {
+    super(NAME, jars, ClassLoader.getPlatformClassLoader());
   }
 
   @Override
@@ -24,10 +28,10 @@ public sealed class JobClassLoader extends URLClassLoader
         && !name.equals(TextAccess.class.getName())) {
       return Job.class.getClassLoader().loadClass(name);
     }
-    return findJarClass(name, packageName);
+    return findJobClass(name, packageName);
   }
 
-  Class<?> findJarClass(String name, String packageName) throws ClassNotFoundException {
+  Class<?> findJobClass(String name, String packageName) throws ClassNotFoundException {
     return super.findClass(name);
   }
 }

@@ -2,7 +2,6 @@ package dev.millrace.engine.javajob;
 
 import dev.millrace.engine.program.InputSource;
 import dev.millrace.engine.program.JobProgram;
-import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.RecordSink;
 import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.program.SortedRecords;
@@ -22,13 +21,17 @@ import org.jspecify.annotations.Nullable;
  * provably unchanged. One thread at a time may use it.
  */
 final class ReloadingProgram implements JobProgram {
+  interface LoaderFactory {
+    TrackingClassLoader createLoader() throws IOException;
+  }
+
   private record LoadedClasses(
       TrackingClassLoader loader, JavaProgram program, Properties systemProperties) {}
 
   private final String className;
   private final boolean mayRetainViews;
   private final Map<String, String> parameters;
-  private final Path jar;
+  private final LoaderFactory loaderFactory;
   private final SideFiles sideFiles;
   private final Properties initialProperties = (Properties) System.getProperties().clone();
   private final boolean hasCombiner;
@@ -37,6 +40,7 @@ final class ReloadingProgram implements JobProgram {
   private boolean hasReloaded;
 
   ReloadingProgram(
+      LoaderFactory loaderFactory,
       String className,
       boolean mayRetainViews,
       Map<String, String> parameters,
@@ -45,7 +49,7 @@ final class ReloadingProgram implements JobProgram {
     this.className = className;
     this.mayRetainViews = mayRetainViews;
     this.parameters = parameters;
-    jar = artifactDirectory.resolve(JobSettings.JAR_ARTIFACT_NAME);
+    this.loaderFactory = loaderFactory;
     sideFiles = new SideFiles(artifactDirectory, className);
     loaded = loadClasses();
     hasCombiner = loaded.program().hasCombiner();
@@ -118,7 +122,8 @@ final class ReloadingProgram implements JobProgram {
 
   private Optional<String> findPossibleChange(LoadedClasses classes) {
     // Resetting these is not enough: an initializer that set them has to run for each task.
-    return JavaProgram.hasProcessDefaults() && System.getProperties().equals(initialProperties)
+    return RegionalDefaults.readFromJvm().equals(RegionalDefaults.FOR_JOBS)
+            && System.getProperties().equals(initialProperties)
         ? classes.loader().staticState.findPossibleChange()
         : Optional.of("a system property, the default locale or the default time zone");
   }
@@ -141,7 +146,7 @@ final class ReloadingProgram implements JobProgram {
   }
 
   private LoadedClasses loadClasses() throws IOException, ClassNotFoundException {
-    var loader = new TrackingClassLoader(jar);
+    TrackingClassLoader loader = loaderFactory.createLoader();
     var jobProperties = (Properties) initialProperties.clone();
     Properties engineProperties = System.getProperties();
     System.setProperties(jobProperties); // Loading runs the initializers of the job's enums.

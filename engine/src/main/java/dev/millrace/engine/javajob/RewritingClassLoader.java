@@ -22,7 +22,7 @@ final class RewritingClassLoader extends JobClassLoader {
   }
 
   @Override
-  Class<?> findJarClass(String name, String packageName) throws ClassNotFoundException {
+  Class<?> findJobClass(String name, String packageName) throws ClassNotFoundException {
     if (name.equals(PartialSplit.class.getName())) {
       return PartialSplit.class;
     }

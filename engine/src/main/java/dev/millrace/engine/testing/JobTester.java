@@ -5,13 +5,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.millrace.api.Job;
 import dev.millrace.api.MapOnlyJob;
 import dev.millrace.engine.input.SplitReader;
-import dev.millrace.engine.javajob.JavaProgram;
+import dev.millrace.engine.javajob.JavaProgramLoader;
+import dev.millrace.engine.javajob.RegionalDefaults;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputManifest;
 import dev.millrace.storage.InputSplit;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.file.LocalTrees;
 import dev.millrace.storage.routing.RoutingStorage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,8 +27,8 @@ import org.apache.commons.io.file.PathUtils;
 
 /**
  * Runs a job on small inputs inside a unit test, with the engine's own parsing, key order and
- * formatting. Each input file is one split. Like a worker, it sets the JVM's default locale to
- * {@code Locale.ROOT} and its time zone to UTC.
+ * formatting. Each input file is one split. As on a worker, each task has UTC, {@code Locale.ROOT}
+ * and the initial static state of private copies of the job's classes.
  *
  * {@snippet :
  * JobResult result = new JobTester(WordCount.class).addLines("b a", "a").runJob();
@@ -96,12 +98,14 @@ public final class JobTester {
    * @throws TaskFailure if the job fails
    */
   public JobResult runJob() {
+    RegionalDefaults testDefaults = RegionalDefaults.readFromJvm();
     try {
       Path directory = Files.createTempDirectory("millrace-test");
       try {
         return runInDirectory(directory);
       } finally {
-        PathUtils.deleteDirectory(directory);
+        testDefaults.applyToJvm();
+        LocalTrees.deleteTree(directory);
       }
     } catch (IOException exception) {
       throw new UncheckedIOException(exception);
@@ -113,7 +117,8 @@ public final class JobTester {
     writeFiles(sideFiles, artifactDirectory);
     List<StoragePath> inputPaths = writeFiles(inputFiles, directory.resolve("input"));
     var storage = new RoutingStorage();
-    try (JobProgram program = JavaProgram.forClass(jobClass, parameters, artifactDirectory)) {
+    try (JobProgram program =
+        JavaProgramLoader.copyProgram(jobClass, parameters, artifactDirectory)) {
       var run = new InMemoryRun(program, reducerCount, maxBadRecords, directory);
       for (InputFile file : InputManifest.pinInputs(storage, inputPaths).files()) {
         var split = new InputSplit(List.of(new InputSplit.Range(file, 0, file.length())));

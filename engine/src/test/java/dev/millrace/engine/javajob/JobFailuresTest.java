@@ -413,7 +413,8 @@ class JobFailuresTest {
     var context = new TaskContext(0, 1, directory);
     var chunks =
         new ArrayDeque<>(List.of(new InputChunk("a\n".getBytes(UTF_8), 0, 2, "file:/a", 0, null)));
-    try (var program = JavaProgram.forClass(CatchesEverything.class, Map.of(), directory)) {
+    try (var program =
+        JavaProgramLoader.copyProgram(CatchesEverything.class, Map.of(), directory)) {
       List<Consumer<TransientFault>> tasks =
           List.of(
               fault -> program.map(context, chunks::poll, _ -> fault.failOnce()),

@@ -2,6 +2,7 @@ package dev.millrace.worker.executor;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.millrace.engine.javajob.JdkRegistries;
 import dev.millrace.engine.memory.TaskMemory;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.TaskFailure;
@@ -165,6 +166,7 @@ final class TaskThread {
     if (outcome.hasFailure()) {
       children.killAll();
     }
+    JdkRegistries.findPossibleChange().ifPresent(outcome::setReplacementReason);
     leakDetector.findExcessThreads().ifPresent(outcome::setReplacementReason);
     attempt.reportOutcome(outcome);
   }

@@ -6,7 +6,7 @@ import dev.millrace.api.Emitter;
 import dev.millrace.api.Job;
 import dev.millrace.api.Line;
 import dev.millrace.api.Output;
-import dev.millrace.engine.javajob.JavaProgram;
+import dev.millrace.engine.javajob.JavaProgramLoader;
 import dev.millrace.engine.memory.TaskMemory;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.JobSettings;
@@ -93,7 +93,7 @@ final class ShuffleHarness implements AutoCloseable, PartitionFetcher.Listener {
     job = Fixtures.createJob(mapCount, reducerCount).build();
     keys = new ShuffleKeys(job, isEncrypted);
     locations = new LocationTable(mapCount);
-    program = JavaProgram.forClass(IdentityJob.class, Map.of(), directory);
+    program = JavaProgramLoader.copyProgram(IdentityJob.class, Map.of(), directory);
   }
 
   Server startServer(String workerId) throws IOException {

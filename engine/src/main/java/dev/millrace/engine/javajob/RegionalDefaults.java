@@ -1,0 +1,29 @@
+package dev.millrace.engine.javajob;
+
+import java.time.ZoneOffset;
+import java.util.Locale;
+import java.util.TimeZone;
+
+/** A JVM's default locales and time zone. */
+public record RegionalDefaults(
+    Locale locale, Locale formatLocale, Locale displayLocale, TimeZone timeZone) {
+  /** What each job instance starts with, whatever an earlier one has set. */
+  static final RegionalDefaults FOR_JOBS =
+      new RegionalDefaults(
+          Locale.ROOT, Locale.ROOT, Locale.ROOT, TimeZone.getTimeZone(ZoneOffset.UTC));
+
+  public static RegionalDefaults readFromJvm() {
+    return new RegionalDefaults(
+        Locale.getDefault(),
+        Locale.getDefault(Locale.Category.FORMAT),
+        Locale.getDefault(Locale.Category.DISPLAY),
+        TimeZone.getDefault());
+  }
+
+  public void applyToJvm() {
+    Locale.setDefault(locale);
+    Locale.setDefault(Locale.Category.FORMAT, formatLocale);
+    Locale.setDefault(Locale.Category.DISPLAY, displayLocale);
+    TimeZone.setDefault(timeZone);
+  }
+}
