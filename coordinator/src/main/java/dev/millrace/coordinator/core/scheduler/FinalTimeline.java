@@ -13,7 +13,7 @@ import java.util.List;
  * not stall the event loop; its scheduling state is then released.
  */
 public final class FinalTimeline {
-  private static final int ATTEMPTS_PER_TICK = 2_000;
+  private static final int ATTEMPTS_PER_TICK = 500;
 
   private final List<AttemptView> views;
   private final int attemptCount;

@@ -7,13 +7,23 @@ final class SampleWindow {
   private static final int CAPACITY = 31;
 
   private final double[] samples = new double[CAPACITY];
+  private final double[] sortedSamples = new double[CAPACITY];
   private long sampleCount;
-  private long sortedSampleCount;
-  private double median;
-  private double upperQuantile;
 
   void addSample(double value) {
-    samples[(int) (sampleCount++ % CAPACITY)] = value;
+    int ringIndex = (int) (sampleCount % CAPACITY);
+    int keptCount = (int) Math.min(sampleCount, CAPACITY - 1);
+    if (isFull()) {
+      int oldestIndex = Arrays.binarySearch(sortedSamples, samples[ringIndex]);
+      System.arraycopy(
+          sortedSamples, oldestIndex + 1, sortedSamples, oldestIndex, keptCount - oldestIndex);
+    }
+    int searchResult = Arrays.binarySearch(sortedSamples, 0, keptCount, value);
+    int index = searchResult < 0 ? -searchResult - 1 : searchResult;
+    System.arraycopy(sortedSamples, index, sortedSamples, index + 1, keptCount - index);
+    sortedSamples[index] = value;
+    samples[ringIndex] = value;
+    sampleCount++;
   }
 
   boolean isEmpty() {
@@ -26,23 +36,17 @@ final class SampleWindow {
 
   /** Returns the lower median, or 0 without samples. */
   double getMedian() {
-    sortSamples();
-    return median;
+    return getPercentile(50);
   }
 
   /** Returns the 85th percentile, or 0 without samples. */
   double getUpperQuantile() {
-    sortSamples();
-    return upperQuantile;
+    return getPercentile(85);
   }
 
-  private void sortSamples() {
-    if (sortedSampleCount != sampleCount) {
-      sortedSampleCount = sampleCount;
-      double[] sorted = Arrays.copyOf(samples, (int) Math.min(sampleCount, CAPACITY));
-      Arrays.sort(sorted);
-      median = sorted[(sorted.length - 1) / 2];
-      upperQuantile = sorted[(sorted.length - 1) * 85 / 100];
-    }
+  private double getPercentile(int percent) {
+    return isEmpty()
+        ? 0
+        : sortedSamples[((int) Math.min(sampleCount, CAPACITY) - 1) * percent / 100];
   }
 }
