@@ -4,23 +4,35 @@ import dev.millrace.coordinator.core.event.Command;
 import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.WorkerMessage;
 import dev.millrace.protocol.transport.MessageConnection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 
 /**
- * A leader's control connections. Its own thread wakes their senders, in command order, so that the
- * event loop makes no system call for each message. Thread-safe.
+ * A leader's control connections. Its own thread wakes their senders, so that the event loop makes
+ * no system call for each message. Thread-safe.
+ *
+ * <p>Each connection sends in command order. The senders of a location broadcast are woken at a
+ * bounded rate, so that assignments on other connections do not wait behind thousands of them.
  */
 final class WorkerConnections implements AutoCloseable {
+  private static final int DEFERRED_FLUSHES_PER_MILLI = 32;
+
   private final Map<Long, MessageConnection<WorkerMessage, CoordinatorMessage>> connections =
       new ConcurrentHashMap<>();
-  private final ExecutorService dispatcher =
-      Executors.newSingleThreadExecutor(
+  private final ScheduledExecutorService dispatcher =
+      Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("message-dispatcher").factory());
+
+  /** Used by the dispatcher's thread. While it is not empty, a flush is scheduled. */
+  private final SequencedSet<MessageConnection<WorkerMessage, CoordinatorMessage>> deferredFlushes =
+      new LinkedHashSet<>();
 
   void addConnection(
       long connectionId, MessageConnection<WorkerMessage, CoordinatorMessage> connection) {
@@ -46,9 +58,32 @@ final class WorkerConnections implements AutoCloseable {
 
   private void executeCommand(Command command) {
     if (command instanceof Command.Send(long id, CoordinatorMessage message)) {
-      Optional.ofNullable(connections.get(id)).ifPresent(connection -> connection.send(message));
+      Optional.ofNullable(connections.get(id))
+          .ifPresent(connection -> sendMessage(connection, message));
     } else if (command instanceof Command.Disconnect(long id)) {
       Optional.ofNullable(connections.get(id)).ifPresent(MessageConnection::closeAfterSending);
+    }
+  }
+
+  private void sendMessage(
+      MessageConnection<WorkerMessage, CoordinatorMessage> connection, CoordinatorMessage message) {
+    if (!message.hasLocationDelta() && !message.hasLocationHint()) {
+      connection.send(message);
+      return;
+    }
+    connection.queueMessage(message);
+    if (deferredFlushes.isEmpty()) {
+      dispatcher.execute(this::flushDeferredConnections);
+    }
+    deferredFlushes.add(connection);
+  }
+
+  private void flushDeferredConnections() {
+    for (int count = 0; count < DEFERRED_FLUSHES_PER_MILLI && !deferredFlushes.isEmpty(); count++) {
+      deferredFlushes.removeFirst().flush();
+    }
+    if (!deferredFlushes.isEmpty()) {
+      var _ = dispatcher.schedule(this::flushDeferredConnections, 1, TimeUnit.MILLISECONDS);
     }
   }
 }

@@ -71,6 +71,19 @@ public final class MessageConnection<I, O extends MessageLite> implements AutoCl
     sender.send(message);
   }
 
+  /**
+   * Queues {@code message} in order, but may hold it until the next {@link #send} or {@link
+   * #flush}.
+   */
+  public void queueMessage(O message) {
+    sender.queueMessage(message);
+  }
+
+  /** Starts sending the queued messages, and does not wait for them. */
+  public void flush() {
+    sender.flush();
+  }
+
   /** Closes the connection once the queued messages have been sent. */
   public void closeAfterSending() {
     sender.closeAfterSending();

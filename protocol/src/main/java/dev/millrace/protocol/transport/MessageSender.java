@@ -45,8 +45,14 @@ public final class MessageSender<O extends MessageLite> implements AutoCloseable
     return sender;
   }
 
-  /** Queues {@code message}. A closed sender discards it. */
+  /** Queues {@code message} and wakes the sending thread. A closed sender discards it. */
   public void send(O message) {
+    queueMessage(message);
+    flush();
+  }
+
+  /** Queues {@code message} without waking the sending thread. */
+  void queueMessage(O message) {
     if (closing) {
       return;
     }
@@ -56,7 +62,13 @@ public final class MessageSender<O extends MessageLite> implements AutoCloseable
       return;
     }
     queue.add(message);
-    LockSupport.unpark(thread);
+  }
+
+  /** Wakes the sending thread if messages are queued. */
+  void flush() {
+    if (!queue.isEmpty()) {
+      LockSupport.unpark(thread);
+    }
   }
 
   /** Closes the socket once the queued messages have been sent. */

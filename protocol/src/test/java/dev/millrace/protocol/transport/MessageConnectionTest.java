@@ -75,6 +75,20 @@ final class MessageConnectionTest {
   }
 
   @Test
+  void sendAndFlushDeliverTheQueuedMessagesInOrder() throws IOException {
+    try (MessageServer server = startEchoServer();
+        var connection = connectTo(server)) {
+      connection.queueMessage(createMessage(1));
+      connection.send(createMessage(2));
+      assertThat(connection.receive()).isEqualTo(createMessage(1));
+      assertThat(connection.receive()).isEqualTo(createMessage(2));
+      connection.queueMessage(createMessage(3));
+      connection.flush();
+      assertThat(connection.receive()).isEqualTo(createMessage(3));
+    }
+  }
+
+  @Test
   void closesInsteadOfQueueingWithoutLimit() throws IOException {
     CompletableFuture<Void> finished = new CompletableFuture<>();
     try (MessageServer server =
