@@ -2,12 +2,12 @@ package dev.millrace.coordinator.core;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import dev.millrace.coordinator.core.event.Effects;
 import dev.millrace.coordinator.core.event.Event;
 import dev.millrace.coordinator.core.state.ClusterState;
 import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.protocol.log.LogRecord;
-import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -50,10 +50,10 @@ public final class StateMachine {
   }
 
   /**
-   * Returns records that replace all that were replayed or returned by {@link #takeEffects}. The
-   * list is immutable and builds each record when it is read, which any thread may do.
+   * Returns serialized records that replace all that were replayed or returned by {@link
+   * #takeEffects}. They are immutable, and any thread may read them.
    */
-  public List<LogRecord> createSnapshot() {
+  public Iterable<ByteString> createSnapshot() {
     return state.createSnapshot();
   }
 

@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.log;
 
+import com.google.protobuf.ByteString;
 import dev.millrace.protocol.log.LogPosition;
 import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.storage.StorageException;
@@ -38,7 +39,7 @@ public final class GroupCommitLog {
   // Written by the writer thread.
   private long durableCount;
   private long generationCostBytes;
-  private final List<LogRecord> tail = new ArrayList<>();
+  private final List<ByteString> tail = new ArrayList<>();
   private volatile boolean generationFull;
 
   /** The number of records that the snapshot in progress covers, or -1 if there is none. */
@@ -69,7 +70,8 @@ public final class GroupCommitLog {
    *
    * @param snapshotSource called at once if compaction is due; it covers all submitted records
    */
-  public void submitRecords(List<LogRecord> records, Supplier<List<LogRecord>> snapshotSource) {
+  public void submitRecords(
+      List<LogRecord> records, Supplier<Iterable<ByteString>> snapshotSource) {
     long recordCount;
     synchronized (this) {
       queuedRecords.addAll(records);
@@ -77,7 +79,7 @@ public final class GroupCommitLog {
       recordCount = submittedCount;
     }
     if (snapshotRecordCount < 0 && generationFull) {
-      List<LogRecord> snapshot = snapshotSource.get();
+      Iterable<ByteString> snapshot = snapshotSource.get();
       snapshotRecordCount = recordCount;
       background.execute(() -> prepareGeneration(snapshot));
     }
@@ -90,11 +92,7 @@ public final class GroupCommitLog {
     }
     // Read first, so that this batch completes the records that the snapshot covers.
     LogPosition prepared = preparedGeneration;
-    List<LogRecord> records;
-    synchronized (this) {
-      records = queuedRecords;
-      queuedRecords = new ArrayList<>();
-    }
+    List<ByteString> records = takeQueuedRecords().stream().map(LogRecord::toByteString).toList();
     generationCostBytes += writer.appendBatch(records) + BATCH_COST_BYTES;
     long coveredCount = snapshotRecordCount;
     if (coveredCount >= 0) {
@@ -120,10 +118,18 @@ public final class GroupCommitLog {
     background.execute(this::deleteObsoleteGenerations);
   }
 
-  private void prepareGeneration(List<LogRecord> snapshot) {
+  private synchronized List<LogRecord> takeQueuedRecords() {
+    List<LogRecord> records = queuedRecords;
+    queuedRecords = new ArrayList<>();
+    return records;
+  }
+
+  private void prepareGeneration(Iterable<ByteString> snapshot) {
     try {
-      snapshotBytes = snapshot.stream().mapToLong(LogRecord::getSerializedSize).sum();
-      preparedGeneration = writer.prepareGeneration(snapshot);
+      List<ByteString> records = new ArrayList<>();
+      snapshot.forEach(records::add);
+      snapshotBytes = records.stream().mapToLong(ByteString::size).sum();
+      preparedGeneration = writer.prepareGeneration(records);
     } catch (LeadershipLostException | RuntimeException e) {
       snapshotFailure = e.toString();
     }

@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.log;
 
+import dev.millrace.protocol.LogRecords;
 import dev.millrace.protocol.log.LeaderInfo;
 import dev.millrace.protocol.log.LogBatch;
 import dev.millrace.protocol.log.LogPosition;
@@ -135,7 +136,7 @@ public final class LogReader {
       position = batch.getContinuation();
       lastListedIndex = -1;
     } else {
-      batch.getRecordsList().forEach(consumer);
+      batch.getRecordsList().stream().map(LogRecords::parseRecord).forEachOrdered(consumer);
       position = LogDirectory.advancePosition(position, 1);
     }
     if (batch.hasLeader()) {

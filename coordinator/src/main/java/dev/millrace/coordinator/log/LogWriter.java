@@ -1,9 +1,9 @@
 package dev.millrace.coordinator.log;
 
+import com.google.protobuf.ByteString;
 import dev.millrace.protocol.log.LeaderInfo;
 import dev.millrace.protocol.log.LogBatch;
 import dev.millrace.protocol.log.LogPosition;
-import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.storage.PathExistsException;
 import dev.millrace.storage.PathNotFoundException;
 import dev.millrace.storage.Storage;
@@ -59,7 +59,7 @@ public final class LogWriter {
   }
 
   /** Durably appends {@code records}, all or none, and returns the length of the batch file. */
-  int appendBatch(List<LogRecord> records) throws LeadershipLostException {
+  int appendBatch(List<ByteString> records) throws LeadershipLostException {
     LogPosition current = position;
     int length =
         publishBatch(
@@ -69,7 +69,7 @@ public final class LogWriter {
   }
 
   /** Writes {@code snapshot} into a pending generation, and returns the position after it. */
-  LogPosition prepareGeneration(List<LogRecord> snapshot) throws LeadershipLostException {
+  LogPosition prepareGeneration(List<ByteString> snapshot) throws LeadershipLostException {
     LogPosition start =
         LogPosition.newBuilder()
             .setGeneration(position.getGeneration() + 1)
@@ -84,7 +84,8 @@ public final class LogWriter {
    *
    * @param tail the records that were appended after the snapshot of {@code prepared} was taken
    */
-  void switchGeneration(LogPosition prepared, List<LogRecord> tail) throws LeadershipLostException {
+  void switchGeneration(LogPosition prepared, List<ByteString> tail)
+      throws LeadershipLostException {
     LogPosition continuation = tail.isEmpty() ? prepared : writePendingBatches(prepared, tail);
     StoragePath sealFile = directory.getBatchFile(position);
     publishBatch(sealFile, createBatch(position).setContinuation(continuation).build());
@@ -96,16 +97,16 @@ public final class LogWriter {
     directory.deleteObsoleteGenerations(position);
   }
 
-  private LogPosition writePendingBatches(LogPosition start, List<LogRecord> records)
+  private LogPosition writePendingBatches(LogPosition start, List<ByteString> records)
       throws LeadershipLostException {
     LogPosition next = start;
-    Iterator<LogRecord> remaining = records.iterator();
+    Iterator<ByteString> remaining = records.iterator();
     do {
       LogBatch.Builder batch = createBatch(next);
       for (long length = 0; remaining.hasNext() && length < SNAPSHOT_BATCH_BYTES; ) {
-        LogRecord record = remaining.next();
+        ByteString record = remaining.next();
         batch.addRecords(record);
-        length += record.getSerializedSize();
+        length += record.size();
       }
       publishBatch(directory.getPendingBatchFile(next), batch.build());
       next = LogDirectory.advancePosition(next, 1);

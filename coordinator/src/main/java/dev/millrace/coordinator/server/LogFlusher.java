@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.server;
 
+import com.google.protobuf.ByteString;
 import dev.millrace.coordinator.log.GroupCommitLog;
 import dev.millrace.coordinator.log.LeadershipLostException;
 import dev.millrace.coordinator.log.LogWriter;
@@ -39,7 +40,7 @@ final class LogFlusher {
   }
 
   /** See {@link GroupCommitLog#submitRecords}. */
-  void submitRecords(List<LogRecord> records, Supplier<List<LogRecord>> snapshotSource) {
+  void submitRecords(List<LogRecord> records, Supplier<Iterable<ByteString>> snapshotSource) {
     log.submitRecords(records, snapshotSource);
     if (!records.isEmpty()) {
       boolean deferrable =

@@ -3,6 +3,7 @@ package dev.millrace.coordinator.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import dev.millrace.protocol.log.DrainChanged;
 import dev.millrace.protocol.log.LeaderInfo;
 import dev.millrace.protocol.log.LogPosition;
@@ -73,7 +74,7 @@ class LogTest {
 
   @Test
   void largeSnapshotSpansBatches() throws Exception {
-    List<LogRecord> snapshot = createRecords("a".repeat(5 << 20), "b".repeat(5 << 20), "c");
+    List<ByteString> snapshot = createRecords("a".repeat(5 << 20), "b".repeat(5 << 20), "c");
     LogWriter writer = takeOver();
     writer.switchGeneration(writer.prepareGeneration(snapshot), List.of());
     assertThat(writer.getBatchCount()).isEqualTo(3);
@@ -126,19 +127,20 @@ class LogTest {
         .orElseThrow();
   }
 
-  private List<LogRecord> replayLog() throws IOException {
-    List<LogRecord> records = new ArrayList<>();
-    new LogReader(directory, records::add).readAvailable();
+  private List<ByteString> replayLog() throws IOException {
+    List<ByteString> records = new ArrayList<>();
+    new LogReader(directory, record -> records.add(record.toByteString())).readAvailable();
     return records;
   }
 
-  private static List<LogRecord> createRecords(String... names) {
+  private static List<ByteString> createRecords(String... names) {
     return Arrays.stream(names)
         .map(
             name ->
                 LogRecord.newBuilder()
                     .setDrainChanged(DrainChanged.newBuilder().setWorkerId(name))
-                    .build())
+                    .build()
+                    .toByteString())
         .toList();
   }
 }

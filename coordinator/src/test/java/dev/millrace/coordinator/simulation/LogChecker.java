@@ -1,16 +1,20 @@
 package dev.millrace.coordinator.simulation;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.millrace.coordinator.core.StateMachine;
 import dev.millrace.coordinator.core.state.CoreConfig;
+import dev.millrace.protocol.LogRecords;
 import dev.millrace.protocol.log.LogBatch;
 import dev.millrace.protocol.log.LogPosition;
+import dev.millrace.protocol.log.LogRecord;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.StreamSupport;
 
 /** Keeps every batch that ever entered an active generation, and checks leaders against them. */
 final class LogChecker {
@@ -62,9 +66,13 @@ final class LogChecker {
     StateMachine expected = new StateMachine(CoreConfig.DEFAULT, new SplittableRandom(0));
     batches.stream()
         .takeWhile(batch -> !batch.getPosition().equals(fence))
-        .forEach(batch -> batch.getRecordsList().forEach(expected::replay));
+        .forEach(batch -> parseRecords(batch.getRecordsList()).forEach(expected::replay));
     Invariant.RECOVERY_IS_EXACT.check(
-        List.copyOf(recovered.createSnapshot()).equals(List.copyOf(expected.createSnapshot())),
+        parseRecords(recovered.createSnapshot()).equals(parseRecords(expected.createSnapshot())),
         () -> "the recovered state differs from a full replay");
+  }
+
+  private static List<LogRecord> parseRecords(Iterable<ByteString> records) {
+    return StreamSupport.stream(records.spliterator(), false).map(LogRecords::parseRecord).toList();
   }
 }

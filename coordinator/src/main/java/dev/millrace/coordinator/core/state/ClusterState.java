@@ -2,6 +2,7 @@ package dev.millrace.coordinator.core.state;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import dev.millrace.protocol.log.DrainChanged;
 import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.log.LeaderElected;
@@ -14,7 +15,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -96,8 +96,8 @@ public final class ClusterState {
     return requireNonNull(jobsByKey.get(key), "A log record names a job that is not active");
   }
 
-  /** Returns an immutable list of records that rebuild this state. Any thread may read it. */
-  public List<LogRecord> createSnapshot() {
+  /** Returns serialized records that rebuild this state. Any thread may read them. */
+  public Iterable<ByteString> createSnapshot() {
     Snapshot snapshot = new Snapshot();
     snapshot.addRecord(LogRecord.newBuilder().setLeaderElected(leader));
     for (TokenIssued token : tokensById.values()) {

@@ -1,40 +1,32 @@
 package dev.millrace.coordinator.core.state;
 
-import static java.util.Objects.requireNonNull;
-
+import com.google.protobuf.ByteString;
 import dev.millrace.protocol.log.LogRecord;
-import java.util.AbstractList;
-import java.util.NavigableMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Objects;
-import java.util.TreeMap;
-import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** A list of records that are built when read, so that the reader's thread pays for them. */
-final class Snapshot extends AbstractList<LogRecord> {
-  /** Each builds the records from its key on, by their index within it. */
-  private final NavigableMap<Integer, IntFunction<LogRecord>> sections = new TreeMap<>();
-
-  private int recordCount;
+/** Log records that are serialized and collected when read, on the reader's thread. */
+final class Snapshot implements Iterable<ByteString> {
+  private final List<Supplier<Stream<ByteString>>> sections = new ArrayList<>();
 
   void addRecord(LogRecord.Builder builder) {
     LogRecord record = builder.build();
-    addLazyRecords(1, _ -> record);
+    sections.add(() -> Stream.of(record.toByteString()));
   }
 
-  /** Adds {@code count} records, whose {@code builder} reads only immutable data. */
-  void addLazyRecords(int count, IntFunction<LogRecord> builder) {
-    sections.put(recordCount, builder);
-    recordCount += count;
-  }
-
-  @Override
-  public LogRecord get(int index) {
-    var section = requireNonNull(sections.floorEntry(Objects.checkIndex(index, recordCount)));
-    return section.getValue().apply(index - section.getKey());
+  /** Adds the non-null elements of {@code records}, which must not change afterwards. */
+  void addSerializedRecords(@Nullable ByteString[] records) {
+    sections.add(() -> Arrays.stream(records).filter(Objects::nonNull));
   }
 
   @Override
-  public int size() {
-    return recordCount;
+  public Iterator<ByteString> iterator() {
+    return sections.stream().flatMap(Supplier::get).iterator();
   }
 }

@@ -3,14 +3,11 @@ package dev.millrace.coordinator.core.state;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
+import dev.millrace.protocol.LogRecords;
 import dev.millrace.protocol.log.AttemptSpent;
 import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.log.WinnerChosen;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -18,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The winners and spent attempts of a job's maps, or of its reduces. */
 public final class WinnerTable {
-  /** Serialized, because a parsed result with its counter maps is several times larger. */
+  /** Serialized log records, which a snapshot copies. A parsed result is several times larger. */
   private final @Nullable ByteString[] winners;
 
   private final Map<Integer, AttemptSpent> spentAttempts = new TreeMap<>();
@@ -45,7 +42,7 @@ public final class WinnerTable {
   }
 
   public WinnerChosen getWinner(int taskIndex) {
-    return parseWinner(requireNonNull(winners[taskIndex]));
+    return LogRecords.parseRecord(requireNonNull(winners[taskIndex])).getWinnerChosen();
   }
 
   /** Returns the winners in task order. */
@@ -63,7 +60,8 @@ public final class WinnerTable {
   }
 
   void addWinner(WinnerChosen winner) {
-    winners[winner.getAttempt().getTaskIndex()] = winner.toByteString();
+    winners[winner.getAttempt().getTaskIndex()] =
+        LogRecord.newBuilder().setWinnerChosen(winner).build().toByteString();
     winnerCount++;
   }
 
@@ -75,20 +73,9 @@ public final class WinnerTable {
   }
 
   void writeSnapshot(Snapshot snapshot) {
-    List<ByteString> chosen = Arrays.stream(winners).filter(Objects::nonNull).toList();
-    snapshot.addLazyRecords(
-        chosen.size(),
-        index -> LogRecord.newBuilder().setWinnerChosen(parseWinner(chosen.get(index))).build());
+    snapshot.addSerializedRecords(winners.clone());
     for (AttemptSpent spent : spentAttempts.values()) {
       snapshot.addRecord(LogRecord.newBuilder().setAttemptSpent(spent));
-    }
-  }
-
-  private static WinnerChosen parseWinner(ByteString bytes) {
-    try {
-      return WinnerChosen.parseFrom(bytes);
-    } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("Cannot parse a winner that this process serialized", e);
     }
   }
 }

@@ -15,6 +15,7 @@ import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.coordinator.core.view.JobState;
 import dev.millrace.coordinator.core.view.JobStatus;
+import dev.millrace.protocol.LogRecords;
 import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.CoordinatorMessage;
@@ -136,7 +137,7 @@ public final class ModelCluster {
   public int compactLog() {
     confirmRecords();
     durableRecords.clear();
-    durableRecords.addAll(machine.createSnapshot());
+    machine.createSnapshot().forEach(bytes -> durableRecords.add(LogRecords.parseRecord(bytes)));
     return durableRecords.size();
   }
 

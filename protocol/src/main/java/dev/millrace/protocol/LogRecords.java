@@ -1,0 +1,19 @@
+package dev.millrace.protocol;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.millrace.protocol.log.LogRecord;
+
+/** Parses the serialized records of batches and snapshots. */
+public final class LogRecords {
+  private LogRecords() {}
+
+  /** Parses {@code bytes}, which this process serialized or a checksum has verified. */
+  public static LogRecord parseRecord(ByteString bytes) {
+    try {
+      return LogRecord.parseFrom(bytes);
+    } catch (InvalidProtocolBufferException e) {
+      throw new IllegalStateException("Cannot parse a log record of " + bytes.size() + " bytes", e);
+    }
+  }
+}
