@@ -1,14 +1,18 @@
 package dev.millrace.engine.output;
 
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
+import com.jcraft.jzlib.GZIPOutputStream;
 import dev.millrace.engine.program.JobSettings;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.zip.GZIPOutputStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream;
 
-/** The compression of part files. No format stores a timestamp or a file name. */
+/**
+ * The compression of part files. The bytes are the same on every machine: no format stores a
+ * timestamp or a file name, and gzip avoids the JDK's encoder, which may be the system's zlib or
+ * zlib-ng.
+ */
 public enum OutputCompression {
   NONE(""),
   GZIP(".gz"),

@@ -8,11 +8,13 @@ import dev.millrace.storage.routing.RoutingStorage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class OutputWriterTest {
@@ -31,6 +33,14 @@ class OutputWriterTest {
     assertThat(writeInBlocks(compression, 7))
         .isEqualTo(writeInBlocks(compression, 40_000))
         .isEqualTo(writeInBlocks(compression, ROWS.length));
+  }
+
+  /** Also fails if an upgrade of an encoder changes the output of existing jobs. */
+  @ParameterizedTest
+  @CsvSource({"GZIP, 1442260846", "ZSTD, 1805778207", "BZIP2, -278073940"})
+  void storedBytesDoNotDependOnTheMachine(OutputCompression compression, int expectedHash)
+      throws IOException {
+    assertThat(Arrays.hashCode(writeInBlocks(compression, ROWS.length))).isEqualTo(expectedHash);
   }
 
   @ParameterizedTest
