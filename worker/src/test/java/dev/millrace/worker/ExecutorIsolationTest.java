@@ -29,6 +29,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 final class ExecutorIsolationTest {
@@ -235,6 +237,34 @@ final class ExecutorIsolationTest {
             worker.createStreamingJob(
                 "( (head -c 100000000 /dev/zero; sleep 100) | tail & ); sleep 100"));
     assertFailure(worker.runMap(memoryJob, 0, "a"), FailureCause.MEMORY_LIMIT, "child processes");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void daemonEndsWithItsJobOrItsExecutor(boolean killsExecutor) throws Exception {
+    long executorPid = getExecutorPid(worker.runMap(job, 0, "a"));
+    DefineJob daemonJob =
+        worker.defineJob(
+            worker.createStreamingJob(
+                "echo $(setsid -f sh -c 'echo $$; exec sleep 150 <&- >&- 2>&-') >&2"));
+    worker.startMap(daemonJob, 0, "a");
+    long daemonPid =
+        Long.parseLong(
+            coordinator
+                .takeMessage(WorkerMessage::hasTaskLog)
+                .getTaskLog()
+                .getText()
+                .toStringUtf8()
+                .strip());
+    assertThat(ProcFiles.listSession(daemonPid)).containsExactly(daemonPid);
+
+    if (killsExecutor) {
+      ProcessHandle.of(executorPid).orElseThrow().destroyForcibly();
+    } else {
+      worker.removeJob(daemonJob);
+    }
+
+    await().forever().until(() -> ProcFiles.listSession(daemonPid).isEmpty());
   }
 
   @Test

@@ -3,12 +3,21 @@ package dev.millrace.worker.executor;
 import dev.millrace.worker.process.ExecutorLauncher;
 import dev.millrace.worker.process.ProcFiles;
 import java.util.List;
+import java.util.function.Supplier;
 
-/** The processes that tasks have started, orphans included: the rest of this executor's session. */
+/**
+ * The processes that tasks have started, orphans included: the rest of this executor's session.
+ * Daemons, which have left it, are found by the executor's ID when they are to be killed.
+ */
 final class ChildProcesses {
   private final long executorPid = ProcessHandle.current().pid();
   private final long watchdogPid =
       Long.parseLong(System.getenv().getOrDefault(ExecutorLauncher.WATCHDOG_PID_VARIABLE, "0"));
+
+  private final String environmentEntry =
+      ExecutorLauncher.EXECUTOR_ID_VARIABLE
+          + "="
+          + System.getenv(ExecutorLauncher.EXECUTOR_ID_VARIABLE);
 
   // Listing a session reads all of /proc, which executors that start no process never pay for.
   private volatile boolean isUsed;
@@ -28,21 +37,21 @@ final class ChildProcesses {
 
   long measureMemoryBytes() {
     detectUse();
-    return listPids().stream().mapToLong(ProcFiles::readAnonymousBytes).sum();
+    return listPids(() -> ProcFiles.listSession(executorPid)).stream()
+        .mapToLong(ProcFiles::readAnonymousBytes)
+        .sum();
   }
 
   void killAll() {
-    List<Long> pids = listPids();
+    List<Long> pids = listPids(() -> ProcFiles.listSessionOrMarked(executorPid, environmentEntry));
     pids.forEach(pid -> ProcessHandle.of(pid).ifPresent(ProcessHandle::destroyForcibly));
     isUsed = !pids.isEmpty();
   }
 
-  private List<Long> listPids() {
+  private List<Long> listPids(Supplier<List<Long>> lister) {
     if (!isUsed) {
       return List.of();
     }
-    return ProcFiles.listSession(executorPid).stream()
-        .filter(pid -> pid != executorPid && pid != watchdogPid)
-        .toList();
+    return lister.get().stream().filter(pid -> pid != executorPid && pid != watchdogPid).toList();
   }
 }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,9 @@ public final class ExecutorLauncher {
   /** Names the watchdog, which is in the executor's process group but belongs to no task. */
   public static final String WATCHDOG_PID_VARIABLE = "MILLRACE_WATCHDOG_PID";
 
+  /** Has a unique value for each executor, which its descendants inherit even across setsid(2). */
+  public static final String EXECUTOR_ID_VARIABLE = "MILLRACE_EXECUTOR_ID";
+
   private static final int SIGKILL_EXIT_CODE = 137;
 
   // Named as text, so that the daemon loads none of the executor's classes.
@@ -27,13 +31,23 @@ public final class ExecutorLauncher {
   /**
    * Leaves a watchdog that blocks on the pipe from the worker, and then replaces the shell with the
    * JVM. The pipe closes when the worker or the JVM ends in any way. The watchdog then kills the
-   * process group, which works even if the JVM is suspended or its children are orphaned.
+   * JVM, the processes that inherited its ID and its process group, which works even if the JVM is
+   * suspended or its children are orphaned.
    */
   private static final String WATCHDOG_SCRIPT =
-      "exec 3<&0 </dev/null; (read -r line <&3; kill -s KILL -- $$ -$$) >/dev/null 2>&1 & "
-          + "export "
-          + WATCHDOG_PID_VARIABLE
-          + "=$!; exec \"$@\" 3<&-";
+      """
+      exec 3<&0 </dev/null
+      marker=%s=$1
+      shift
+      (
+        read -r line <&3
+        kill -s KILL $$
+        kill -s KILL -- $(timeout 5 grep -lxzF "$marker" /proc/[0-9]*/environ | cut -d/ -f3) -$$
+      ) >/dev/null 2>&1 &
+      export "$marker" %s=$!
+      exec "$@" 3<&-
+      """
+          .formatted(EXECUTOR_ID_VARIABLE, WATCHDOG_PID_VARIABLE);
 
   private final ExecutorSettings settings;
   private final Path temporaryRoot;
@@ -48,10 +62,7 @@ public final class ExecutorLauncher {
       ExecutorSettings settings, Path temporaryRoot, List<String> extraOptions) {
     this.temporaryRoot = temporaryRoot;
     this.settings = settings;
-    if (Files.isExecutable(Path.of("/usr/bin/setsid"))) {
-      command.add("/usr/bin/setsid");
-    }
-    command.addAll(List.of("/bin/sh", "-c", WATCHDOG_SCRIPT, "millrace-watchdog"));
+
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(ExecutorJvmOptions.createOptions(settings.getTaskMemoryBytes()));
     command.addAll(extraOptions);
@@ -76,7 +87,14 @@ public final class ExecutorLauncher {
 
   Process startProcess(Path socketFile, Path temporaryDirectory) throws IOException {
     PrivateFiles.createDirectories(temporaryDirectory);
-    List<String> arguments = new ArrayList<>(command);
+    List<String> arguments = new ArrayList<>();
+    if (Files.isExecutable(Path.of("/usr/bin/setsid"))) {
+      arguments.add("/usr/bin/setsid");
+    }
+    arguments.addAll(
+        List.of(
+            "/bin/sh", "-c", WATCHDOG_SCRIPT, "millrace-watchdog", UUID.randomUUID().toString()));
+    arguments.addAll(command);
     arguments.add("-Djava.io.tmpdir=" + temporaryDirectory);
     Path cache = cacheFile;
     if (cache != null && Files.exists(cache)) {

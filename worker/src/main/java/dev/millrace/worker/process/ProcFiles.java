@@ -7,10 +7,10 @@ import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /** Reads Linux's {@code /proc}. Where it is absent, or a process has ended, results are empty. */
@@ -40,19 +40,16 @@ public final class ProcFiles {
 
   /** Returns the live processes of a session. The cost grows with the machine's process count. */
   public static List<Long> listSession(long sessionId) {
-    List<Long> pids = new ArrayList<>();
-    String session = Long.toString(sessionId);
-    String[] names = new File("/proc").list();
-    for (String name : names == null ? new String[0] : names) {
-      if (Character.isDigit(name.charAt(0))) {
-        long pid = Long.parseLong(name);
-        readStatFields(pid)
-            .filter(
-                fields -> fields[SESSION_INDEX].equals(session) && !fields[STATE_INDEX].equals("Z"))
-            .ifPresent(_ -> pids.add(pid));
-      }
-    }
-    return pids;
+    return listProcesses(pid -> isInSession(pid, sessionId));
+  }
+
+  /** Like {@link #listSession}, and adds the processes that started with {@code NAME=VALUE}. */
+  public static List<Long> listSessionOrMarked(long sessionId, String environmentEntry) {
+    String entry = "\0" + environmentEntry + "\0";
+    return listProcesses(
+        pid ->
+            isInSession(pid, sessionId)
+                || ("\0" + readFile(pid + "/environ", Integer.MAX_VALUE)).contains(entry));
   }
 
   /** Returns the memory that no file backs. Pages that forked processes share count once in all. */
@@ -84,6 +81,24 @@ public final class ProcFiles {
             .setTotal(Arrays.stream(times).sum())
             .setIdle(times[IDLE_INDEX] + times[IO_WAIT_INDEX])
             .build();
+  }
+
+  private static List<Long> listProcesses(Predicate<Long> filter) {
+    String[] names = new File("/proc").list();
+    return Arrays.stream(names == null ? new String[0] : names)
+        .filter(name -> Character.isDigit(name.charAt(0)))
+        .map(Long::valueOf)
+        .filter(filter)
+        .toList();
+  }
+
+  private static boolean isInSession(long pid, long sessionId) {
+    return readStatFields(pid)
+        .filter(
+            fields ->
+                fields[SESSION_INDEX].equals(Long.toString(sessionId))
+                    && !fields[STATE_INDEX].equals("Z"))
+        .isPresent();
   }
 
   private static Optional<String[]> readStatFields(long pid) {
