@@ -57,6 +57,20 @@ class LocalClusterIT {
   }
 
   @Test
+  void refusesAnInvalidOutputPathWhateverTheUsersLanguage() throws Exception {
+    Path file = Files.writeString(directory.resolve("file"), "a\n");
+    ProcessBuilder builder =
+        Cli.buildProcess(
+            "run", "--mapper", "cat", "--input", file, "--output", file.resolve("a/b"));
+    builder.environment().put("LANGUAGE", "de");
+
+    CommandResult result = Cli.runProcess(builder);
+
+    assertThat(result.stderr()).contains("Not a directory");
+    assertThat(result.exitCode()).isEqualTo(2);
+  }
+
+  @Test
   void reportsUnknownOutcomeWhileCoordinatorIsDownAndThenResumes() throws Exception {
     try (var cluster = new StartedCluster(directory.resolve("cluster"))) {
       JsonNode status = cluster.startNodes("--workers", 1);
