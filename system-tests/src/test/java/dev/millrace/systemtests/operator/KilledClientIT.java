@@ -43,6 +43,19 @@ class KilledClientIT {
   }
 
   @Test
+  void generateLeavesNoStagingDirectory() throws IOException {
+    Path parent = Files.createDirectory(directory.resolve("data"));
+    Process client = startClient("generate", "--size", "8g", "--output", parent.resolve("logs"));
+    try {
+      Polling.waitUntil("a file is being written", () -> !FileTrees.listFiles(parent).isEmpty());
+    } finally {
+      client.destroyForcibly();
+    }
+
+    Polling.waitUntil("the staging directory is deleted", () -> parent.toFile().list().length == 0);
+  }
+
+  @Test
   void prepareEndsItsTrainingRun() throws IOException {
     Process client = startClient("prepare");
     Polling.waitUntil(
