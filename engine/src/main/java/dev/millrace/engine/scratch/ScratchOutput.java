@@ -55,8 +55,7 @@ public final class ScratchOutput implements AutoCloseable {
   }
 
   /** Replaces bytes that were written at {@code position} earlier. */
-  public void overwriteBytes(long position, byte[] bytes) {
-    int length = bytes.length;
+  public void overwriteBytes(long position, byte[] bytes, int length) {
     int flushedCount = Math.clamp(flushedBytes - position, 0, length);
     if (flushedCount > 0) {
       writeFully(ByteBuffer.wrap(bytes, 0, flushedCount), position);

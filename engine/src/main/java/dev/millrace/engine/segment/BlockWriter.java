@@ -1,7 +1,6 @@
 package dev.millrace.engine.segment;
 
 import dev.millrace.engine.memory.ByteArrays;
-import java.util.Arrays;
 
 /** Compresses, seals and appends the blocks of consecutive segments. */
 final class BlockWriter {
@@ -21,8 +20,15 @@ final class BlockWriter {
   /** A segment's last block, which cannot be sealed until the map's digest is known. */
   final class LastBlock {
     private final TagChain segmentChain = chain;
-    private final byte[] bytes = Arrays.copyOfRange(encoded, start, end + sealer.getTagBytes());
-    private final int headerLength = HEADER_BYTES - start;
+    private final int headerStart = unwrittenPreambleBytes;
+    private final int payloadStart = headerStart + HEADER_BYTES - start;
+    private final byte[] bytes = new byte[headerStart + end - start + sealer.getTagBytes()];
+
+    /** A segment's only block includes the preamble. */
+    private LastBlock() {
+      System.arraycopy(preamble, 0, bytes, 0, headerStart);
+      System.arraycopy(encoded, start, bytes, headerStart, end - start);
+    }
 
     int getLength() {
       return bytes.length;
@@ -30,8 +36,9 @@ final class BlockWriter {
 
     /** Returns the stored form. Call it once only, because it uses up a nonce. */
     byte[] sealBlock(long digest) {
-      ByteArrays.setLong(bytes, headerLength - Long.BYTES, digest);
-      sealer.sealBlock(segmentChain, bytes, 0, headerLength, bytes.length - sealer.getTagBytes());
+      ByteArrays.setLong(bytes, payloadStart - Long.BYTES, digest);
+      sealer.sealBlock(
+          segmentChain, bytes, headerStart, payloadStart, bytes.length - sealer.getTagBytes());
       return bytes;
     }
   }
@@ -40,6 +47,8 @@ final class BlockWriter {
   private final ByteSink output;
   private final BlockSealer sealer;
   private final byte[] header = new byte[HEADER_BYTES];
+  private final byte[] preamble;
+  private int unwrittenPreambleBytes;
   private TagChain chain;
 
   // The header and payload of the block that is being written.
@@ -52,6 +61,7 @@ final class BlockWriter {
     this.codec = codec;
     this.output = output;
     sealer = codec.getSealer(identity);
+    preamble = new byte[sealer.getPreambleBytes()];
     chain = createChain(identity);
   }
 
@@ -60,15 +70,14 @@ final class BlockWriter {
   }
 
   private TagChain createChain(SegmentIdentity identity) {
-    TagChain created = sealer.createChain(identity, header);
-    if (sealer.getPreambleBytes() > 0) {
-      output.writeBytes(header, 0, sealer.getPreambleBytes());
-    }
-    return created;
+    unwrittenPreambleBytes = preamble.length;
+    return sealer.createChain(identity, preamble);
   }
 
   /** Writes the {@code length} bytes at {@link #HEADER_BYTES}, and overwrites {@code block}. */
   void writeBlock(byte[] block, int length) {
+    output.writeBytes(preamble, 0, unwrittenPreambleBytes);
+    unwrittenPreambleBytes = 0;
     prependHeader(encodePayload(block, length, 0));
     sealer.sealBlock(chain, encoded, start, HEADER_BYTES, end);
     output.writeBytes(encoded, start, end + sealer.getTagBytes() - start);

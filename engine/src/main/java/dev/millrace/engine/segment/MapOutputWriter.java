@@ -17,6 +17,7 @@ public final class MapOutputWriter implements RecordSink {
   private static final int MAX_LAST_BLOCK_BYTES = 4 << 10;
   private static final int MAX_RETAINED_BYTES = 4 << 20;
 
+  private static final int MAX_OVERWRITE_BYTES = 32 << 10;
   private static final byte[] PLACEHOLDER =
       new byte[BlockWriter.HEADER_BYTES + MAX_LAST_BLOCK_BYTES + BlockSealer.MAX_TAG_BYTES];
 
@@ -84,15 +85,30 @@ public final class MapOutputWriter implements RecordSink {
     advanceToPartition(partitionCount - 1);
     endSegment();
     recordSegmentOffset(partitionCount);
+    writeLastBlocks();
+    ByteArrays.setInt(headerAndIndex, 0, MapOutputFile.MAGIC);
+    ByteArrays.setInt(headerAndIndex, Integer.BYTES, partitionCount);
+    output.overwriteBytes(0, headerAndIndex, headerAndIndex.length);
+    return new Summary(hasher.getDigest(), hasher.getTotals(), output.finish());
+  }
+
+  /** Seals the last blocks and replaces their placeholders, adjacent ones with one write. */
+  private void writeLastBlocks() {
+    byte[] pending = new byte[MAX_OVERWRITE_BYTES];
+    int pendingLength = 0;
+    long pendingEnd = 0;
     for (int partition = 0; partition < partitionCount; partition++) {
       long end = ByteArrays.getLong(headerAndIndex, getIndexOffset(partition + 1));
       byte[] sealed = lastBlocks[partition].sealBlock(hasher.getDigest());
-      output.overwriteBytes(end - sealed.length, sealed);
+      if (end - sealed.length != pendingEnd || pendingLength + sealed.length > pending.length) {
+        output.overwriteBytes(pendingEnd - pendingLength, pending, pendingLength);
+        pendingLength = 0;
+      }
+      System.arraycopy(sealed, 0, pending, pendingLength, sealed.length);
+      pendingLength += sealed.length;
+      pendingEnd = end;
     }
-    ByteArrays.setInt(headerAndIndex, 0, MapOutputFile.MAGIC);
-    ByteArrays.setInt(headerAndIndex, Integer.BYTES, partitionCount);
-    output.overwriteBytes(0, headerAndIndex);
-    return new Summary(hasher.getDigest(), hasher.getTotals(), output.finish());
+    output.overwriteBytes(pendingEnd - pendingLength, pending, pendingLength);
   }
 
   private void writeKey(int partition, byte[] key, int offset, int length) {
