@@ -86,11 +86,12 @@ public final class ReduceTask implements Task, SegmentSink {
 
   private TaskResult reducePartition() {
     var timer = new PhaseTimer();
-    segments.awaitSegments();
-    timer.endPhase("fetch");
-    var input = new ReduceInput(segments.mergeSegments(), combiner, context, consumedRecordCount);
-    timer.endPhase("merge");
+    // Other threads are fetching while storage creates the file.
     try (OutputWriter output = Attempts.createOutput(definition, storage)) {
+      segments.awaitSegments();
+      timer.endPhase("fetch");
+      var input = new ReduceInput(segments.mergeSegments(), combiner, context, consumedRecordCount);
+      timer.endPhase("merge");
       definition.program().reduce(context, input, output);
       ReduceSummary summary = input.createSummary(computeFingerprint(), definition.program());
       checkAllConsumed(summary.consumed().recordCount());
