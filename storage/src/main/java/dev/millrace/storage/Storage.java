@@ -36,6 +36,12 @@ public interface Storage extends AutoCloseable {
   /** Opens an unbuffered stream from byte {@code offset} to the end of {@code file}. */
   InputStream openFile(StoragePath file, long offset) throws StorageException;
 
+  /** Like {@link #openFile}, after the check of {@link InputFile#verifyUnchanged}. */
+  default InputStream openUnchangedFile(InputFile file, long offset) throws StorageException {
+    file.verifyUnchanged(this);
+    return openFile(file.path(), offset);
+  }
+
   /** Returns the content of a small file. */
   default byte[] readFile(StoragePath file) throws StorageException {
     try (InputStream input = openFile(file, 0)) {

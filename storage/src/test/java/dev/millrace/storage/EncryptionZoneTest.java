@@ -50,6 +50,10 @@ class EncryptionZoneTest {
       try (InputStream input = storage.openFile(file, 9)) {
         assertThat(input.readAllBytes()).asString(UTF_8).isEqualTo("42\n");
       }
+      InputFile pinned = InputManifest.pinInputs(storage, List.of(file)).files().getFirst();
+      try (InputStream input = storage.openUnchangedFile(pinned, 9)) {
+        assertThat(input.readAllBytes()).asString(UTF_8).isEqualTo("42\n");
+      }
       assertThat(storage.readFile(file.withPath("/.reserved/raw" + file.path())))
           .hasSameSizeAs(content)
           .isNotEqualTo(content);

@@ -27,14 +27,35 @@ abstract class StorageContract {
     new Random(1).nextBytes(content);
     StoragePath file = root.resolve("data");
     storage.publishFile(file, content);
+    InputFile pinned = InputManifest.pinInputs(storage, List.of(file)).files().getFirst();
     for (int offset : new int[] {0, 1, 511, 513, 1 << 20, content.length - 1, content.length}) {
-      try (InputStream input = storage.openFile(file, offset)) {
+      try (InputStream input = storage.openFile(file, offset);
+          InputStream checked = storage.openUnchangedFile(pinned, offset)) {
         assertThat(input.readAllBytes())
+            .isEqualTo(checked.readAllBytes())
             .isEqualTo(Arrays.copyOfRange(content, offset, content.length));
       }
     }
     try (InputStream input = storage.openFile(file, content.length + 1L)) {
       assertThat(input.read()).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void opensNoFileThatDiffersFromItsManifest() throws IOException {
+    StoragePath file = writeFile("file", "a");
+    FileStatus status = storage.findStatus(file).orElseThrow();
+    String otherId = storage.findStatus(writeFile("other", "a")).orElseThrow().fileId();
+    long timeNanos = status.modificationTimeNanos();
+    for (InputFile pinned :
+        List.of(
+            new InputFile(file, otherId, 1, timeNanos),
+            new InputFile(file, status.fileId(), 2, timeNanos),
+            new InputFile(file, status.fileId(), 1, timeNanos - 1_000_000),
+            new InputFile(root, status.fileId(), 1, timeNanos),
+            new InputFile(root.resolve("missing"), status.fileId(), 1, timeNanos))) {
+      assertThatThrownBy(() -> storage.openUnchangedFile(pinned, 0))
+          .isInstanceOf(InputChangedException.class);
     }
   }
 

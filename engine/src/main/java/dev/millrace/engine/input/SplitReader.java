@@ -10,6 +10,7 @@ import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,7 @@ public final class SplitReader implements InputSource, AutoCloseable {
   private final Storage storage;
   private final List<InputSplit.Range> ranges;
   private final boolean hasHeader;
+  private final Executor lastCheckExecutor;
   private final LineChunker.Limits limits;
   private int rangeIndex;
   private @Nullable RangeReader rangeReader;
@@ -33,13 +35,33 @@ public final class SplitReader implements InputSource, AutoCloseable {
   private volatile long processedBytes;
 
   public SplitReader(Storage storage, InputSplit split, boolean hasHeader) {
-    this(storage, split, hasHeader, new LineChunker.Limits(CHUNK_BYTES, MAX_LINE_BYTES));
+    this(storage, split, hasHeader, Runnable::run);
   }
 
-  SplitReader(Storage storage, InputSplit split, boolean hasHeader, LineChunker.Limits limits) {
+  /**
+   * Creates a reader that passes the last check of a remote file to {@code lastCheckExecutor}. The
+   * caller must see that check succeed before it reports a result.
+   */
+  public SplitReader(
+      Storage storage, InputSplit split, boolean hasHeader, Executor lastCheckExecutor) {
+    this(
+        storage,
+        split,
+        hasHeader,
+        lastCheckExecutor,
+        new LineChunker.Limits(CHUNK_BYTES, MAX_LINE_BYTES));
+  }
+
+  SplitReader(
+      Storage storage,
+      InputSplit split,
+      boolean hasHeader,
+      Executor lastCheckExecutor,
+      LineChunker.Limits limits) {
     this.storage = storage;
     this.ranges = split.ranges();
     this.hasHeader = hasHeader;
+    this.lastCheckExecutor = lastCheckExecutor;
     this.limits = limits;
   }
 
@@ -86,11 +108,10 @@ public final class SplitReader implements InputSource, AutoCloseable {
   private @Nullable InputChunk readRange(InputSplit.Range range) throws IOException {
     RangeReader reader = rangeReader;
     if (reader == null) {
-      verifyBeforeReading(range.file());
-      if (range.length() == 0) {
+      reader = openRange(range);
+      if (reader == null) {
         return null;
       }
-      reader = RangeReader.open(storage, range, hasHeader, limits);
       rangeReader = reader;
     }
     InputChunk chunk = reader.readChunk();
@@ -98,16 +119,34 @@ public final class SplitReader implements InputSource, AutoCloseable {
     if (chunk == null) {
       finishedRangeBytes = processedBytes;
       close();
-      range.file().verifyUnchanged(storage);
+      if (rangeIndex == ranges.size() - 1 && !range.file().path().isLocal()) {
+        lastCheckExecutor.execute(() -> verifyAfterReading(range.file()));
+      } else {
+        verifyAfterReading(range.file());
+      }
     }
     return chunk;
   }
 
-  /** A local file that is missing here may exist on the machines that mount its file system. */
-  private void verifyBeforeReading(InputFile file) throws StorageException {
+  private void verifyAfterReading(InputFile file) {
     try {
       file.verifyUnchanged(storage);
+    } catch (StorageException e) {
+      throw StorageFailures.toTaskFailure(e);
+    }
+  }
+
+  /** Compares the file with the manifest. Returns null if the range is empty. */
+  private @Nullable RangeReader openRange(InputSplit.Range range) throws IOException {
+    InputFile file = range.file();
+    try {
+      if (range.length() > 0) {
+        return RangeReader.open(storage, range, hasHeader, limits);
+      }
+      file.verifyUnchanged(storage);
+      return null;
     } catch (InputChangedException e) {
+      // A local file that is missing here may exist on the machines that mount its file system.
       if (file.path().isLocal() && !storage.exists(file.path().getParent())) {
         throw new TaskFailure(
             TaskFailure.Kind.PATH_NOT_SHARED,

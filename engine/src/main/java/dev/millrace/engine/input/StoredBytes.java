@@ -15,7 +15,7 @@ final class StoredBytes extends InputStream {
   StoredBytes(Storage storage, InputFile file, long offset) throws IOException {
     this.file = file;
     this.offset = offset;
-    stream = storage.openFile(file.path(), offset);
+    stream = storage.openUnchangedFile(file, offset);
   }
 
   /** Returns the file offset of the next byte. */

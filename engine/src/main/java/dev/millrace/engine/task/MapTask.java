@@ -28,6 +28,7 @@ public final class MapTask implements Task {
   private final Path outputFile;
   private final StoragePath badRecordFile;
   private final BadRecordWriter badRecords;
+  private final BackgroundCheck inputCheck = new BackgroundCheck();
   private final SplitReader input;
   private final TaskContext context;
 
@@ -44,7 +45,9 @@ public final class MapTask implements Task {
     this.outputFile = outputFile;
     badRecordFile = Attempts.appendSuffix(definition.stagedFile(), ".bad");
     badRecords = new BadRecordWriter(resources.storage(), badRecordFile);
-    input = new SplitReader(resources.storage(), split, definition.settings().hasHeader());
+    input =
+        new SplitReader(
+            resources.storage(), split, definition.settings().hasHeader(), inputCheck::start);
     context =
         new TaskContext(
             definition.taskIndex(),
@@ -86,6 +89,7 @@ public final class MapTask implements Task {
     try (OutputWriter output = Attempts.createOutput(definition, resources.storage())) {
       definition.program().mapToRows(context, input, output);
       StagedFile skipped = finishBadRecords();
+      inputCheck.awaitSuccess();
       timer.endPhase("map");
       StagedFile rows = Attempts.describeFile(Attempts.getRowFile(definition), output.finish());
       timer.endPhase("sync");
@@ -123,6 +127,7 @@ public final class MapTask implements Task {
       } else {
         writer.writeRecords(records);
       }
+      inputCheck.awaitSuccess();
       return writer.finish();
     }
   }

@@ -168,7 +168,12 @@ class SplitReaderTest {
     for (long start = 0; start < file.length(); start += splitBytes) {
       InputSplit split = createSplit(file, start, Math.min(start + splitBytes, file.length()));
       try (var reader =
-          new SplitReader(STORAGE, split, hasHeader, new LineChunker.Limits(chunkBytes, 100_000))) {
+          new SplitReader(
+              STORAGE,
+              split,
+              hasHeader,
+              Runnable::run,
+              new LineChunker.Limits(chunkBytes, 100_000))) {
         records.addAll(readRecords(reader, chunkBytes % 2 == 0));
         assertThat(reader.getProcessedBytes()).isEqualTo(split.getLength());
       }

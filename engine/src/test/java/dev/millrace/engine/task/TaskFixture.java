@@ -36,11 +36,13 @@ final class TaskFixture {
     }
   }
 
-  private static final Storage STORAGE = new RoutingStorage();
+  static final Storage LOCAL_STORAGE = new RoutingStorage();
 
   final Path directory;
   final TaskMemory memory;
   SegmentEncoding encoding = SegmentEncoding.LOOPBACK;
+  Storage storage = LOCAL_STORAGE;
+  InputSplit split = new InputSplit(List.of());
   int partitionCount = 1;
   long scratchLimitBytes = Long.MAX_VALUE;
   private int attemptCount;
@@ -65,8 +67,7 @@ final class TaskFixture {
   }
 
   MapTask createMap(JobProgram program, int mapIndex, Path outputFile) {
-    return new MapTask(
-        defineTask(program, mapIndex), getResources(), new InputSplit(List.of()), 0, outputFile);
+    return new MapTask(defineTask(program, mapIndex), getResources(), split, 0, outputFile);
   }
 
   MapOutput runMap(JobProgram program, int mapIndex) {
@@ -113,6 +114,6 @@ final class TaskFixture {
   }
 
   private TaskResources getResources() {
-    return new TaskResources(STORAGE, memory, directory.resolve("scratch"), scratchLimitBytes);
+    return new TaskResources(storage, memory, directory.resolve("scratch"), scratchLimitBytes);
   }
 }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.millrace.storage.FileStatus;
 import dev.millrace.storage.HostPreferences;
+import dev.millrace.storage.InputFile;
 import dev.millrace.storage.LocatedStatus;
 import dev.millrace.storage.PathExistsException;
 import dev.millrace.storage.Storage;
@@ -34,12 +35,14 @@ import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.RemoteIterator;
 import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.hdfs.DFSInputStream;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.HdfsConstants;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
+import org.apache.hadoop.hdfs.protocol.HdfsPathHandle;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
 
@@ -47,6 +50,9 @@ import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
 public final class HdfsStorage implements Storage {
   private static final int BUFFER_BYTES = 64 << 10;
   private static final int DEFAULT_DATANODE_PORT = 9866;
+
+  /** A located status lists all blocks, which for a longer file costs more than a second call. */
+  private static final long MAX_LOCATED_FILE_BYTES = 2L << 30;
 
   private final DistributedFileSystem fileSystem;
   private final Configuration site;
@@ -135,14 +141,30 @@ public final class HdfsStorage implements Storage {
 
   @Override
   public InputStream openFile(StoragePath file, long offset) throws StorageException {
-    return callHadoop(
-        file,
-        () -> {
-          HdfsDataInputStream stream =
-              reader.createWrappedInputStream(reader.open(validatePath(file)));
-          stream.seek(Math.min(offset, stream.getVisibleLength()));
-          return new HdfsInput(file, stream);
-        });
+    return callHadoop(file, () -> createInput(file, reader.open(validatePath(file)), offset));
+  }
+
+  /** Needs only one NameNode call if this host has the block. */
+  @Override
+  public InputStream openUnchangedFile(InputFile file, long offset) throws StorageException {
+    if (file.length() > MAX_LOCATED_FILE_BYTES) {
+      return Storage.super.openUnchangedFile(file, offset);
+    }
+    var handle =
+        new HdfsPathHandle(
+            validatePath(file.path()),
+            Optional.of(Long.valueOf(file.fileId())),
+            Optional.of(TimeUnit.NANOSECONDS.toMillis(file.modificationTimeNanos())));
+    Optional<InputStream> input =
+        callHadoop(
+            file.path(),
+            () -> {
+              DFSInputStream stream = reader.openIfUnchanged(handle, file.length());
+              return Optional.ofNullable(
+                  stream == null ? null : createInput(file.path(), stream, offset));
+            });
+    // The separate check names the change.
+    return input.isPresent() ? input.get() : Storage.super.openUnchangedFile(file, offset);
   }
 
   @Override
@@ -249,6 +271,13 @@ public final class HdfsStorage implements Storage {
     } catch (IOException _) {
       // Only abandoned files were still open.
     }
+  }
+
+  private InputStream createInput(StoragePath file, DFSInputStream stored, long offset)
+      throws IOException {
+    HdfsDataInputStream stream = reader.createWrappedInputStream(stored);
+    stream.seek(Math.min(offset, stream.getVisibleLength()));
+    return new HdfsInput(file, stream);
   }
 
   private List<LocatedStatus> readLocatedListing(StoragePath path) throws IOException {

@@ -2,6 +2,7 @@ package dev.millrace.storage.routing;
 
 import dev.millrace.storage.FileStatus;
 import dev.millrace.storage.HostPreferences;
+import dev.millrace.storage.InputFile;
 import dev.millrace.storage.LocatedStatus;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
@@ -54,6 +55,11 @@ public final class RoutingStorage implements Storage {
   @Override
   public InputStream openFile(StoragePath file, long offset) throws StorageException {
     return selectStorage(file).openFile(file, offset);
+  }
+
+  @Override
+  public InputStream openUnchangedFile(InputFile file, long offset) throws StorageException {
+    return selectStorage(file.path()).openUnchangedFile(file, offset);
   }
 
   @Override

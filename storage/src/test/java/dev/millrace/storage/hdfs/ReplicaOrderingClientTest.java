@@ -2,6 +2,7 @@ package dev.millrace.storage.hdfs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.apache.hadoop.fs.StorageType;
@@ -34,6 +35,25 @@ class ReplicaOrderingClientTest {
         .extracting(DatanodeInfo::getHostName)
         .containsExactly("host-1", "host-3", "host-2", "host-0");
     assertThat(block.getStorageIDs()).containsExactly("disk-1", "disk-3", "disk-2", "disk-0");
+  }
+
+  @Test
+  void prefersALocalReplicaOnlyWhileItsDataNodeIsLive() throws IOException {
+    var block = new LocatedBlock(id, nodes, storageIds, storageTypes);
+    for (DatanodeInfo node : block.getLocations()) {
+      node.setIpAddr("192.0.2.1"); // Only compared with this host's addresses.
+      node.setLastUpdateMonotonic(10_000);
+    }
+    assertThat(ReplicaOrderingClient.tryMoveLocalReplicaFirst(block)).isFalse();
+
+    DatanodeInfo local = block.getLocations()[2];
+    local.setIpAddr("127.0.0.1");
+    local.setLastUpdateMonotonic(5_000);
+    assertThat(ReplicaOrderingClient.tryMoveLocalReplicaFirst(block)).isFalse();
+
+    local.setLastUpdateMonotonic(9_000);
+    assertThat(ReplicaOrderingClient.tryMoveLocalReplicaFirst(block)).isTrue();
+    assertThat(block.getLocations()[0]).isSameAs(local);
   }
 
   @Test

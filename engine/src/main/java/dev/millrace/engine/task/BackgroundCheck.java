@@ -1,0 +1,32 @@
+package dev.millrace.engine.task;
+
+import dev.millrace.engine.program.TaskFailure;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import org.jspecify.annotations.Nullable;
+
+/** Runs at most one check on another thread, so that a task can work during its remote call. */
+final class BackgroundCheck {
+  private volatile @Nullable FutureTask<?> started;
+
+  void start(Runnable check) {
+    var future = new FutureTask<>(check, true);
+    started = future;
+    Thread.startVirtualThread(future);
+  }
+
+  /** Throws the check's failure, if it was started and has one. */
+  void awaitSuccess() {
+    FutureTask<?> future = started;
+    try {
+      if (future != null) {
+        future.get();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new TaskFailure(TaskFailure.Kind.USER_CODE, "The task's thread was interrupted", e);
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof TaskFailure failure ? failure : new IllegalStateException(e);
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package dev.millrace.engine.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.engine.program.InputSource;
+import dev.millrace.engine.program.RecordSink;
+import dev.millrace.engine.program.RowSink;
+import dev.millrace.engine.program.TaskContext;
+import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.storage.InputFile;
+import dev.millrace.storage.InputSplit;
+import dev.millrace.storage.Storage;
+import dev.millrace.storage.StoragePath;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RemoteInputTest {
+  private static final InputFile INPUT =
+      new InputFile(StoragePath.parse("hdfs://localhost/input"), "1", 2, 0);
+
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void mapWaitsForTheCheckAfterReading(int partitionCount) throws IOException {
+    var worker = new TaskFixture(directory, 1 << 20);
+    worker.partitionCount = partitionCount;
+    worker.split = new InputSplit(List.of(new InputSplit.Range(INPUT, 0, INPUT.length())));
+    worker.storage = createStorageThatLosesInput();
+    var program =
+        new ScriptedProgram(List.of()) {
+          @Override
+          public void map(TaskContext context, InputSource input, RecordSink output) {
+            readInput(input);
+          }
+
+          @Override
+          public void mapToRows(TaskContext context, InputSource input, RowSink output) {
+            readInput(input);
+          }
+        };
+
+    assertThatThrownBy(() -> worker.runMap(program, 0))
+        .hasFieldOrPropertyWithValue("kind", TaskFailure.Kind.INPUT_CHANGED);
+    assertThat(worker.directory).isEmptyDirectory();
+  }
+
+  private static void readInput(InputSource input) {
+    assertThat(input.readChunk()).isNotNull();
+    assertThat(input.readChunk()).isNull();
+  }
+
+  /** Serves {@link #INPUT}, and then reports after a delay that it does not exist. */
+  private static Storage createStorageThatLosesInput() {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (arguments[0].equals(INPUT)) {
+            return new ByteArrayInputStream(new byte[] {'a', '\n'});
+          }
+          if (arguments[0].equals(INPUT.path())) {
+            Thread.sleep(300);
+            return Optional.empty();
+          }
+          return method.invoke(TaskFixture.LOCAL_STORAGE, arguments);
+        };
+    return (Storage)
+        Proxy.newProxyInstance(
+            Storage.class.getClassLoader(), new Class<?>[] {Storage.class}, handler);
+  }
+}
