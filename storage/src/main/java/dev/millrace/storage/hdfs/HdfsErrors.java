@@ -22,6 +22,12 @@ final class HdfsErrors {
     T call() throws IOException;
   }
 
+  /** A call without a result. */
+  @FunctionalInterface
+  interface HadoopAction {
+    void run() throws IOException;
+  }
+
   private HdfsErrors() {}
 
   /**
@@ -39,6 +45,15 @@ final class HdfsErrors {
     } finally {
       thread.setContextClassLoader(callerLoader);
     }
+  }
+
+  static void runHadoop(StoragePath path, HadoopAction action) throws StorageException {
+    callHadoop(
+        path,
+        () -> {
+          action.run();
+          return true;
+        });
   }
 
   static StorageException translateException(StoragePath path, Exception thrown) {

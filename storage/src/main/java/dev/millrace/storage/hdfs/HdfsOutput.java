@@ -1,12 +1,12 @@
 package dev.millrace.storage.hdfs;
 
+import static dev.millrace.storage.hdfs.HdfsErrors.runHadoop;
+
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StorageOutput;
 import dev.millrace.storage.StoragePath;
 import java.io.IOException;
-import java.io.OutputStream;
-import org.apache.hadoop.hdfs.DFSClient;
-import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.fs.FSDataOutputStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,49 +15,38 @@ import org.slf4j.LoggerFactory;
  */
 final class HdfsOutput extends StorageOutput {
   private static final Logger LOG = LoggerFactory.getLogger(HdfsOutput.class);
-  private static final int MAX_REPLICA_POLL_MILLIS = 4_096;
 
-  private final DFSClient client;
   private final StoragePath path;
-  private final OutputStream stream;
-  private final int minReplicaCount;
+  private final FSDataOutputStream stream;
+  private final long blockBytes;
+  private final DurabilityCheck durability;
   private boolean closed;
 
-  HdfsOutput(DFSClient client, StoragePath path, OutputStream stream, int replication) {
-    this.client = client;
+  HdfsOutput(
+      StoragePath path, FSDataOutputStream stream, long blockBytes, DurabilityCheck durability) {
     this.path = path;
     this.stream = stream;
-    minReplicaCount = Math.min(2, replication);
+    this.blockBytes = blockBytes;
+    this.durability = durability;
   }
 
   @Override
   public void write(byte[] bytes, int offset, int length) throws StorageException {
-    try {
-      stream.write(bytes, offset, length);
-    } catch (IOException e) {
-      throw HdfsErrors.translateException(path, e);
-    }
+    runHadoop(path, () -> writeRange(bytes, offset, offset + length));
   }
 
   @Override
   public void finish() throws StorageException {
-    closed = true;
-    try {
-      stream.close();
-      // DataNodes report replicas asynchronously, and close() waits for only one.
-      for (int delayMillis = 1; !isReplicated(); delayMillis *= 2) {
-        if (delayMillis > MAX_REPLICA_POLL_MILLIS) {
-          throw new IOException(
-              "fewer than " + minReplicaCount + " DataNodes have stored the file");
-        }
-        Thread.sleep(delayMillis);
-      }
-    } catch (IOException e) {
-      throw HdfsErrors.translateException(path, e);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw HdfsErrors.translateException(path, e);
-    }
+    runHadoop(
+        path,
+        () -> {
+          if (stream.getPos() > 0) {
+            prepareBlockEnd();
+          }
+          closed = true;
+          stream.close();
+          durability.waitUntilDurable();
+        });
   }
 
   /**
@@ -70,21 +59,32 @@ final class HdfsOutput extends StorageOutput {
       Thread.startVirtualThread(
           () -> {
             try {
-              stream.close();
-            } catch (IOException e) {
+              runHadoop(path, stream::close);
+            } catch (StorageException e) {
               LOG.debug("Cannot close the abandoned file {}", path, e);
             }
           });
     }
   }
 
-  private boolean isReplicated() throws IOException {
-    var blocks = client.getLocatedBlocks(path.path(), 0, Long.MAX_VALUE);
-    for (LocatedBlock block : blocks.getLocatedBlocks()) {
-      if (block.isCorrupt() || block.getLocations().length < minReplicaCount) {
-        return false;
+  /** Pauses before the last byte of each block, because writing that byte ends the block. */
+  private void writeRange(byte[] bytes, int start, int end) throws IOException {
+    while (start < end) {
+      long bytesUntilPause = blockBytes - (stream.getPos() + 1) % blockBytes;
+      int count = (int) Math.min((long) end - start, bytesUntilPause);
+      stream.write(bytes, start, count);
+      start += count;
+      if (count == bytesUntilPause) {
+        prepareBlockEnd();
       }
     }
-    return !blocks.isUnderConstruction();
+  }
+
+  private void prepareBlockEnd() throws IOException {
+    long blockOffset = (stream.getPos() - 1) / blockBytes * blockBytes;
+    if (!durability.hasGenerationStamp(blockOffset)) {
+      stream.hflush();
+      durability.recordGenerationStamp(blockOffset);
+    }
   }
 }

@@ -1,7 +1,7 @@
 package dev.millrace.storage.hdfs;
 
 import static dev.millrace.storage.hdfs.HdfsErrors.callHadoop;
-import static dev.millrace.storage.hdfs.HdfsErrors.translateException;
+import static dev.millrace.storage.hdfs.HdfsErrors.runHadoop;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.storage.FileStatus;
@@ -9,14 +9,13 @@ import dev.millrace.storage.HostPreferences;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.LocatedStatus;
 import dev.millrace.storage.PathExistsException;
+import dev.millrace.storage.PathNotFoundException;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StorageOutput;
 import dev.millrace.storage.StoragePath;
-import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.ArrayList;
@@ -28,6 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FsServerDefaults;
 import org.apache.hadoop.fs.LocatedFileStatus;
@@ -179,8 +179,9 @@ public final class HdfsStorage implements Storage {
         () -> {
           FsServerDefaults defaults = fileSystem.getServerDefaults();
           short replication = (short) site.getInt("dfs.replication", defaults.getReplication());
+          long blockBytes = site.getLongBytes("dfs.blocksize", defaults.getBlockSize());
           // replicate() overrides erasure coding, whose streams cannot be synced.
-          OutputStream stream =
+          FSDataOutputStream stream =
               fileSystem
                   .createFile(toHadoopPath(file))
                   .overwrite(false)
@@ -188,10 +189,14 @@ public final class HdfsStorage implements Storage {
                   .replicate()
                   .bufferSize(BUFFER_BYTES)
                   .replication(replication)
-                  .blockSize(site.getLongBytes("dfs.blocksize", defaults.getBlockSize()))
+                  .blockSize(blockBytes)
                   .favoredNodes(favoredNodes)
                   .build();
-          return new HdfsOutput(fileSystem.getClient(), file, stream, replication);
+          return new HdfsOutput(
+              file,
+              stream,
+              blockBytes,
+              new DurabilityCheck(fileSystem.getClient(), file.path(), replication));
         });
   }
 
@@ -208,11 +213,9 @@ public final class HdfsStorage implements Storage {
 
   @Override
   public void restrictToOwner(StoragePath directory) throws StorageException {
-    try {
-      fileSystem.setPermission(toHadoopPath(directory), new FsPermission("700"));
-    } catch (IOException e) {
-      throw translateException(directory, e);
-    }
+    runHadoop(
+        directory,
+        () -> fileSystem.setPermission(toHadoopPath(directory), new FsPermission("700")));
   }
 
   @Override
@@ -230,9 +233,11 @@ public final class HdfsStorage implements Storage {
   public void publishIfAbsent(StoragePath source, StoragePath target) throws StorageException {
     try {
       // The two-argument rename would move the source into an existing directory.
-      fileSystem.rename(toHadoopPath(source), toHadoopPath(target), Options.Rename.NONE);
-    } catch (IOException e) {
-      throw translateException(e instanceof FileNotFoundException ? source : target, e);
+      runHadoop(
+          target,
+          () -> fileSystem.rename(toHadoopPath(source), toHadoopPath(target), Options.Rename.NONE));
+    } catch (PathNotFoundException _) {
+      throw new PathNotFoundException(source);
     }
   }
 
@@ -247,11 +252,9 @@ public final class HdfsStorage implements Storage {
    */
   @Override
   public void syncDirectory(StoragePath directory) throws StorageException {
-    try {
-      fileSystem.setTimes(toHadoopPath(directory), System.currentTimeMillis(), -1);
-    } catch (IOException e) {
-      throw translateException(directory, e);
-    }
+    runHadoop(
+        directory,
+        () -> fileSystem.setTimes(toHadoopPath(directory), System.currentTimeMillis(), -1));
   }
 
   @Override

@@ -12,10 +12,6 @@ import java.util.Map;
 public final class HdfsTraining {
   private static final String HOST = "127.0.0.1";
 
-  private interface StorageCall {
-    void run() throws IOException;
-  }
-
   private HdfsTraining() {}
 
   /** Makes a task's calls to a private server that closes each connection. */
@@ -31,7 +27,7 @@ public final class HdfsTraining {
     }
   }
 
-  private static void expectFailure(StorageCall call) throws IOException {
+  private static void expectFailure(HdfsErrors.HadoopAction call) throws IOException {
     try {
       call.run();
     } catch (StorageException _) {
