@@ -17,7 +17,10 @@ import dev.millrace.coordinator.core.view.JobState;
 import dev.millrace.coordinator.core.view.JobSummary;
 import dev.millrace.protocol.message.TaskKind;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CommitTest {
   private final ModelCluster cluster = ModelCluster.withWorkers(3);
@@ -33,6 +36,32 @@ class CommitTest {
         .containsExactly(
             "PlanJob", "CreateStaging", "AssembleOutput", "PublishOutput", "DeleteStaging");
     assertThat(cluster.workers).noneMatch(ModelWorker::hasJobState);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsTheOutcomeAfterDeletingTheStagingDirectory(boolean failsOver) {
+    cluster.storageOverride = CommitTest::refuseStagingDeletion;
+    cluster.submitJob(job);
+    resumeLogUntil(StorageOperation.DeleteStaging.class);
+    if (failsOver) {
+      cluster.restartCoordinator();
+    }
+    long recoveryMillis = cluster.getNowMillis() + 500;
+    cluster.scheduleAction(500, () -> cluster.storageOverride = _ -> null);
+
+    cluster.awaitCommit(job);
+
+    assertThat(cluster.getNowMillis()).isBetween(recoveryMillis, recoveryMillis + 1_000);
+  }
+
+  @Test
+  void reportsTheOutcomeAfterATimeoutIfTheDeletionIsUnavailable() {
+    cluster.storageOverride = CommitTest::refuseStagingDeletion;
+
+    long endMillis = cluster.runJob(job).summary().endEpochMillis();
+
+    assertThat(cluster.getNowMillis() - endMillis).isBetween(3_000L, 3_100L);
   }
 
   @Test
@@ -157,6 +186,12 @@ class CommitTest {
     assertThat(cluster.awaitEnd(job).summary().failure()).contains("6 bad records");
     assertThat(cluster.runJob(within).totals().badRecords()).isEqualTo(6);
     assertThat(listOperations(AssembleOutput.class).getLast().badRecordFiles()).hasSize(6);
+  }
+
+  private static @Nullable StorageResult refuseStagingDeletion(StorageOperation operation) {
+    return operation instanceof StorageOperation.DeleteStaging
+        ? new StorageResult.Unavailable("safe mode")
+        : null;
   }
 
   private void stallLogFor(long durationMillis) {

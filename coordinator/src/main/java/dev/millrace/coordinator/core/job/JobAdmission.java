@@ -137,7 +137,7 @@ public final class JobAdmission {
             removeCandidate(candidate);
             candidate.requestIds().forEach(id -> queries.sendRejection(e.toCommand(id)));
             if (operation instanceof StorageOperation.CreateStaging(JobKey key, JobPlan plan)) {
-              registry.sweeper.sweepStaging(key, plan);
+              registry.staging.sweepStaging(key, plan);
             }
           }
         });
@@ -182,7 +182,7 @@ public final class JobAdmission {
               + ownerId);
     }
     candidateOutputUris.put(candidate.request().getJobId(), plan.getOutputUri());
-    registry.sweeper.trackStaging(
+    registry.staging.trackStaging(
         candidate.key(),
         plan,
         () ->

@@ -46,11 +46,25 @@ public final class JobQueries {
     this.registry = registry;
   }
 
+  /**
+   * Sends a job's status. An outcome waits for the deletion of the staging directory, so that the
+   * client can delete, move or copy the output's parent directory at once.
+   */
+  void sendStatus(long requestId, String jobId) {
+    JobStatus status = getStatus(jobId);
+    Runnable reply = () -> outbox.sendReply(requestId, status);
+    if (status.summary().state().isTerminal()) {
+      registry.staging.runAfterDeletion(getSubmission(jobId).getJob(), reply);
+    } else {
+      reply.run();
+    }
+  }
+
   void sendStatusWhenDurable(long requestId, String jobId) {
     outbox.runWhenDurable(
         () -> {
           try {
-            outbox.sendReply(requestId, getStatus(jobId));
+            sendStatus(requestId, jobId);
           } catch (RequestRejectedException e) { // The job has left the history meanwhile.
             outbox.emitCommand(e.toCommand(requestId));
           }
@@ -92,7 +106,7 @@ public final class JobQueries {
         .reversed();
   }
 
-  JobStatus getStatus(String jobId) {
+  private JobStatus getStatus(String jobId) {
     JobDriver driver = registry.findDriver(jobId);
     if (driver != null) {
       JobActivity activity = registry.getActivity(jobId);

@@ -77,9 +77,9 @@ public final class RequestHandler {
           registry.awaitEnd(
               jobId,
               Math.min(timeoutMillis, MAX_AWAIT_MILLIS),
-              () -> outbox.sendReply(id, queries.getStatus(jobId)));
+              () -> queries.sendStatus(id, jobId));
       case Request.ListJobs() -> outbox.sendReply(id, queries.listJobs());
-      case Request.GetJob(String jobId) -> outbox.sendReply(id, queries.getStatus(jobId));
+      case Request.GetJob(String jobId) -> queries.sendStatus(id, jobId);
       case Request.GetReport(String jobId) -> outbox.sendReply(id, queries.getReport(jobId));
       case Request.GetTimeline(String jobId) ->
           outbox.sendReply(

@@ -1,0 +1,96 @@
+package dev.millrace.coordinator.core.job;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.millrace.coordinator.core.event.Command;
+import dev.millrace.coordinator.core.scheduler.FinalTimeline;
+import dev.millrace.coordinator.core.scheduler.JobActivity;
+import dev.millrace.coordinator.core.scheduler.Scheduler;
+import dev.millrace.coordinator.core.state.CoreConfig;
+import dev.millrace.coordinator.core.state.JobHistory;
+import dev.millrace.coordinator.core.state.Outbox;
+import dev.millrace.coordinator.core.view.AttemptView;
+import dev.millrace.protocol.log.JobEnded;
+import dev.millrace.protocol.log.JobEvicted;
+import dev.millrace.protocol.log.LogRecord;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+
+/** Keeps what only this leader knows of ended jobs, and bounds the history. */
+final class HistoryKeeper {
+  private static final int MAX_HISTORY_REPORT_ROWS = 500_000;
+  private static final int MAX_HISTORY_ATTEMPTS = 300_000;
+
+  /** Large reports never evict the latest jobs, whose clients may still ask for the outcome. */
+  private static final int MIN_HISTORY_JOBS = 20;
+
+  private final CoreConfig config;
+  private final JobHistory history;
+  private final Outbox outbox;
+  private final Map<String, JobActivity> finalActivities = new HashMap<>();
+  private final SequencedMap<String, FinalTimeline> finalTimelines = new LinkedHashMap<>();
+  private long retainedAttemptCount;
+
+  HistoryKeeper(CoreConfig config, JobHistory history, Outbox outbox) {
+    this.config = config;
+    this.history = history;
+    this.outbox = outbox;
+  }
+
+  void addJob(String jobId, Scheduler.RemovedJob job) {
+    finalActivities.put(jobId, job.activity());
+    retainTimeline(jobId, job.timeline());
+  }
+
+  JobActivity getActivity(String jobId) {
+    return finalActivities.getOrDefault(jobId, JobActivity.NONE);
+  }
+
+  List<AttemptView> getTimeline(String jobId) {
+    FinalTimeline timeline = finalTimelines.get(jobId);
+    return timeline == null ? List.of() : timeline.listAttempts();
+  }
+
+  /** Evicts the oldest jobs above the limits, except those whose staging directory remains. */
+  void evictJobs() {
+    Map<String, JobEnded> jobs = history.getJobsById();
+    while (true) {
+      int limit =
+          history.getReportRowCount() > MAX_HISTORY_REPORT_ROWS
+              ? Math.min(MIN_HISTORY_JOBS, config.maxHistoryJobs())
+              : config.maxHistoryJobs();
+      String jobId =
+          jobs.keySet().stream()
+              .limit(Math.max(0, jobs.size() - limit))
+              .filter(id -> !history.hasStaging(id))
+              .findFirst()
+              .orElse(null);
+      if (jobId == null) {
+        return;
+      }
+      outbox.emitCommand(
+          new Command.DeleteTaskLogs(requireNonNull(jobs.get(jobId)).getSubmission().getJob()));
+      outbox.appendRecord(
+          LogRecord.newBuilder().setJobEvicted(JobEvicted.newBuilder().setJobId(jobId)));
+      finalActivities.remove(jobId);
+      removeTimeline(jobId);
+    }
+  }
+
+  private void retainTimeline(String jobId, FinalTimeline timeline) {
+    while (!finalTimelines.isEmpty()
+        && retainedAttemptCount + timeline.getAttemptCount() > MAX_HISTORY_ATTEMPTS) {
+      removeTimeline(finalTimelines.firstEntry().getKey());
+    }
+    finalTimelines.put(jobId, timeline);
+    retainedAttemptCount += timeline.getAttemptCount();
+  }
+
+  private void removeTimeline(String jobId) {
+    FinalTimeline timeline = finalTimelines.remove(jobId);
+    retainedAttemptCount -= timeline == null ? 0 : timeline.getAttemptCount();
+  }
+}

@@ -1,0 +1,148 @@
+package dev.millrace.coordinator.core.job;
+
+import dev.millrace.coordinator.core.event.StorageOperation;
+import dev.millrace.coordinator.core.event.StorageResult;
+import dev.millrace.coordinator.core.state.ClusterState;
+import dev.millrace.coordinator.core.state.JobHistory;
+import dev.millrace.coordinator.core.state.LogicalClock;
+import dev.millrace.coordinator.core.state.Outbox;
+import dev.millrace.protocol.log.JobEnded;
+import dev.millrace.protocol.log.JobPlan;
+import dev.millrace.protocol.log.JobSubmitted;
+import dev.millrace.protocol.log.LogRecord;
+import dev.millrace.protocol.log.StagingDeleted;
+import dev.millrace.protocol.log.UnownedStaging;
+import dev.millrace.protocol.message.JobKey;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Deletes the staging directories of ended jobs, and sweeps those that no job owns.
+ *
+ * <p>Each path is logged before it is created, so a successor knows it. A paused predecessor or a
+ * timed-out request can create it after a deletion, so a sweep repeats the deletion at doubling
+ * intervals.
+ */
+final class StagingCleaner {
+  /** Below the time for which clients wait for a response. */
+  private static final long DELETION_WAIT_MILLIS = 3_000;
+
+  private static final long MIN_INTERVAL_MILLIS = 1_000;
+  private static final long MAX_INTERVAL_MILLIS = Duration.ofDays(7).toMillis();
+
+  /** Above this count, which only a flood of refused submissions reaches, a path is swept once. */
+  private static final int MAX_TRACKED_PATHS = 10_000;
+
+  private final ClusterState state;
+  private final Outbox outbox;
+  private final LogicalClock clock;
+  private final StorageDispatcher dispatcher;
+  private final Runnable deletionListener;
+  private final Map<JobKey, List<Runnable>> waitersByJob = new HashMap<>();
+
+  StagingCleaner(
+      ClusterState state,
+      Outbox outbox,
+      LogicalClock clock,
+      StorageDispatcher dispatcher,
+      Runnable deletionListener) {
+    this.state = state;
+    this.outbox = outbox;
+    this.clock = clock;
+    this.dispatcher = dispatcher;
+    this.deletionListener = deletionListener;
+  }
+
+  /**
+   * Deletes an ended job's staging directory, which supersedes the operation of {@code storage}.
+   */
+  void deleteStaging(JobSubmitted submission, StorageSequence storage) {
+    JobKey job = submission.getJob();
+    JobPlan plan = submission.getPlan();
+    waitersByJob.put(job, new ArrayList<>());
+    outbox.runWhenDurable(
+        () -> clock.scheduleTimer(DELETION_WAIT_MILLIS, () -> releaseWaiters(job)));
+    storage.runOperation(
+        new StorageOperation.DeleteStaging(job, plan.getStagingUri()),
+        result -> {
+          if (result instanceof StorageResult.Failed(String message)) {
+            outbox.logWarning("Cannot delete " + plan.getStagingUri() + " yet: " + message);
+            trackStaging(job, plan, () -> sweepStaging(job, plan));
+          }
+          outbox.appendRecord(
+              LogRecord.newBuilder()
+                  .setStagingDeleted(
+                      StagingDeleted.newBuilder().setJobId(submission.getRequest().getJobId())));
+          releaseWaiters(job);
+          deletionListener.run();
+        });
+  }
+
+  /**
+   * Runs {@code action} once a {@link #deleteStaging} in progress has ended or timed out, or else
+   * now.
+   */
+  void runAfterDeletion(JobKey job, Runnable action) {
+    List<Runnable> waiters = waitersByJob.get(job);
+    if (waiters == null) {
+      action.run();
+    } else {
+      waiters.add(action);
+    }
+  }
+
+  /**
+   * Logs the staging path of {@code plan}, and runs {@code onDurable} once a successor would know
+   * it.
+   */
+  void trackStaging(JobKey job, JobPlan plan, Runnable onDurable) {
+    outbox.appendRecord(LogRecord.newBuilder().setStagingTracked(describeStaging(job, plan)));
+    outbox.runWhenDurable(onDurable);
+  }
+
+  /** Starts sweeping a tracked path. */
+  void sweepStaging(JobKey job, JobPlan plan) {
+    deleteRepeatedly(describeStaging(job, plan), MIN_INTERVAL_MILLIS);
+  }
+
+  /** Resumes the sweeps and deletions that predecessors left unfinished. */
+  void resumeDeletions() {
+    List.copyOf(state.getUnownedStaging())
+        .forEach(staging -> deleteRepeatedly(staging, MIN_INTERVAL_MILLIS));
+    JobHistory history = state.getHistory();
+    for (JobEnded ended : history.getJobsById().values()) {
+      if (history.hasStaging(ended.getSubmission().getRequest().getJobId())) {
+        deleteStaging(ended.getSubmission(), new StorageSequence(dispatcher, outbox, clock));
+      }
+    }
+  }
+
+  private void releaseWaiters(JobKey job) {
+    List<Runnable> waiters = waitersByJob.remove(job);
+    if (waiters != null) {
+      waiters.forEach(Runnable::run);
+    }
+  }
+
+  private void deleteRepeatedly(UnownedStaging staging, long intervalMillis) {
+    new StorageSequence(dispatcher, outbox, clock)
+        .runOperation(
+            new StorageOperation.DeleteStaging(staging.getJob(), staging.getUri()),
+            _ -> {
+              if (intervalMillis > MAX_INTERVAL_MILLIS
+                  || state.getUnownedStaging().size() > MAX_TRACKED_PATHS) {
+                outbox.appendRecord(LogRecord.newBuilder().setStagingUntracked(staging));
+              } else {
+                clock.scheduleTimer(
+                    intervalMillis, () -> deleteRepeatedly(staging, 2 * intervalMillis));
+              }
+            });
+  }
+
+  private static UnownedStaging describeStaging(JobKey job, JobPlan plan) {
+    return UnownedStaging.newBuilder().setJob(job).setUri(plan.getStagingUri()).build();
+  }
+}
