@@ -64,8 +64,25 @@ machine. Both versions wrote the same output.
 
 Jackson is the price: 2.5 times slower with 128 MB splits. `Line.getJsonField` avoids it.
 
-Still shared are the JDK's own registries (log managers, security providers, JDBC drivers) and files. A comparator that
+Files are still shared. A comparator that
 `Comparator.comparing` built is assumed to keep its contract, because its functions cannot be read.
 
 Not tested: a JNI library that a job loads from a fixed path. The JVM binds it to one loader, so such a job may fail
 when its classes are loaded again.
+
+## The JDK's registries
+
+Security providers, JDBC drivers, log handlers and network defaults outlived the job that set them. The list of their
+setters came from a scan of the public static methods of the `java.*` modules, without `java.desktop`.
+
+| Option | Verdict |
+|---|---|
+| Save and restore each registry | Not possible for all: `URL.setURLStreamHandlerFactory` works once, and `Security.setProperty` has no inverse |
+| Refuse such jobs | Would refuse JDBC and every security provider |
+| Chosen: replace the executor after an attempt that loaded a class with such a call | Exact on a cluster, except for calls by reflection or through a subclass. Such a job pays a JVM start for each task, even if the call never runs; that was not measured |
+
+The sequential runner and `JobTester` have one JVM, so they only remove a discarded loader's security providers. A function
+whose result depends on another registration by an earlier task differs there from the cluster.
+
+`JobTester` now uses the same reloading, with copies of the test's classes. A test can therefore no longer pass data to a
+job, or read it back, through a static field, which a cluster never allowed.
