@@ -1,22 +1,36 @@
 package dev.millrace.storage;
 
+import java.util.List;
 import java.util.Locale;
 
-/** The compression of an input file. Only its name decides, so splits never depend on content. */
+/** The compression of a file. Only its name decides, so splits never depend on content. */
 public enum Compression {
-  NONE,
-  GZIP,
-  ZSTANDARD,
-  BZIP2;
+  NONE(""),
+  GZIP(".gz", ".gzip"),
+  ZSTANDARD(".zst", ".zstd"),
+  BZIP2(".bz2", ".bzip2");
+
+  @SuppressWarnings("ImmutableEnumChecker") // The result of List.of.
+  private final List<String> suffixes;
+
+  Compression(String... suffixes) {
+    this.suffixes = List.of(suffixes);
+  }
 
   /** Returns the compression that the extension of {@code fileName} denotes, in either case. */
   public static Compression fromFileName(String fileName) {
     int dotIndex = fileName.lastIndexOf('.');
-    return switch (dotIndex < 0 ? "" : fileName.substring(dotIndex).toLowerCase(Locale.ROOT)) {
-      case ".gz", ".gzip" -> GZIP;
-      case ".zst", ".zstd" -> ZSTANDARD;
-      case ".bz2", ".bzip2" -> BZIP2;
-      default -> NONE;
-    };
+    String suffix = dotIndex < 0 ? "" : fileName.substring(dotIndex).toLowerCase(Locale.ROOT);
+    for (Compression compression : values()) {
+      if (compression.suffixes.contains(suffix)) {
+        return compression;
+      }
+    }
+    return NONE;
+  }
+
+  /** Returns the suffix of an output file's name. */
+  public String getFileSuffix() {
+    return suffixes.getFirst();
   }
 }

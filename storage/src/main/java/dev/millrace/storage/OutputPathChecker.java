@@ -1,6 +1,5 @@
 package dev.millrace.storage;
 
-import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
@@ -9,7 +8,7 @@ import java.util.regex.Pattern;
  * output outlives every record of its job.
  */
 public final class OutputPathChecker {
-  private static final List<String> PART_SUFFIXES = List.of("", ".gz", ".zst", ".bz2");
+
   private static final Pattern PART_OR_HIDDEN_NAME =
       Pattern.compile("part-[0-9]{5,}(\\.\\w+)?|[_.].*");
 
@@ -43,8 +42,9 @@ public final class OutputPathChecker {
   private static boolean isCommittedOutput(Storage storage, StoragePath directory)
       throws StorageException {
     // The look-ups spare the listing of an ordinary directory, which may be very large.
-    for (String suffix : PART_SUFFIXES) {
-      if (storage.exists(directory.resolve(StagingLayout.formatPartName(0) + suffix))) {
+    for (Compression compression : Compression.values()) {
+      if (storage.exists(
+          directory.resolve(StagingLayout.formatPartName(0) + compression.getFileSuffix()))) {
         return storage.listDirectory(directory).stream()
             .allMatch(entry -> PART_OR_HIDDEN_NAME.matcher(entry.path().getName()).matches());
       }

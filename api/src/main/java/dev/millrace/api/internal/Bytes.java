@@ -69,6 +69,15 @@ public final class Bytes {
     return end;
   }
 
+  /** Returns the index after the last {@code target} in the range, or {@code start}. */
+  public static int findAfterLastByte(byte[] bytes, int start, int end, byte target) {
+    int index = end;
+    while (index > start && bytes[index - 1] != target) {
+      index--;
+    }
+    return index;
+  }
+
   /**
    * Like {@link #findByte}, but faster if {@code target} is absent: no branch depends on the data.
    */

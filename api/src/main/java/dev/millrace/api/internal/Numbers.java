@@ -129,7 +129,7 @@ public final class Numbers {
     return index < end && (bytes[index] == '-' || bytes[index] == '+') ? index + 1 : index;
   }
 
-  static int skipDigits(byte[] bytes, int index, int end) {
+  public static int skipDigits(byte[] bytes, int index, int end) {
     while (index < end && isDigit(bytes[index])) {
       index++;
     }

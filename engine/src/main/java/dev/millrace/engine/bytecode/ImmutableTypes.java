@@ -1,7 +1,5 @@
 package dev.millrace.engine.bytecode;
 
-import dev.millrace.api.Text;
-import java.lang.annotation.Annotation;
 import java.lang.classfile.Attributes;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.CodeElement;
@@ -13,22 +11,9 @@ import java.lang.classfile.Signature;
 import java.lang.classfile.instruction.FieldInstruction;
 import java.lang.classfile.instruction.InvokeInstruction;
 import java.lang.classfile.instruction.LabelTarget;
-import java.lang.invoke.VarHandle;
 import java.lang.reflect.AccessFlag;
-import java.lang.reflect.Member;
-import java.net.InetAddress;
-import java.net.URI;
-import java.nio.charset.Charset;
-import java.nio.file.Path;
-import java.util.Base64;
-import java.util.Comparator;
-import java.util.Currency;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
-import java.util.UUID;
-import java.util.logging.Level;
-import java.util.logging.Logger;
 
 /** Decides, conservatively, whether a field can only refer to deeply immutable objects. */
 public final class ImmutableTypes {
@@ -66,34 +51,6 @@ public final class ImmutableTypes {
           "java/util/Locale",
           "java/util/regex/Pattern");
 
-  /** JDK types whose instances are immutable or, like a logger, belong to the whole JVM. */
-  private static final List<Class<?>> SHAREABLE_TYPES =
-      List.of(
-          Annotation.class,
-          Base64.Decoder.class,
-          Base64.Encoder.class,
-          Charset.class,
-          Class.class,
-          Currency.class,
-          Enum.class,
-          InetAddress.class,
-          Level.class,
-          Logger.class,
-          Member.class,
-          Path.class,
-          System.Logger.class,
-          URI.class,
-          UUID.class,
-          VarHandle.class);
-
-  private static final ClassValue<Boolean> HAS_NO_TASK_STATE =
-      new ClassValue<>() {
-        @Override
-        protected Boolean computeValue(Class<?> type) {
-          return type == Text.class || (type.getModule().isNamed() && isShareableJdkClass(type));
-        }
-      };
-
   private final JarClasses classes;
 
   public ImmutableTypes(JarClasses classes) {
@@ -109,17 +66,8 @@ public final class ImmutableTypes {
             || (hasImmutableElements(field) && isAssignedByFactory(owner, field)));
   }
 
-  /** Returns whether nothing in an instance of the loaded class {@code type} can record a task. */
-  public static boolean hasNoTaskState(Class<?> type) {
-    return HAS_NO_TASK_STATE.get(type);
-  }
-
-  private static boolean isShareableJdkClass(Class<?> type) {
-    // Comparator.comparing hides its functions, but a comparator's contract fixes their results.
-    return JDK_CLASSES.contains(type.getName().replace('.', '/'))
-        || type.getPackageName().startsWith("java.time")
-        || (type.getPackageName().equals("java.util") && Comparator.class.isAssignableFrom(type))
-        || SHAREABLE_TYPES.stream().anyMatch(shareable -> shareable.isAssignableFrom(type));
+  public static boolean isImmutableJdkClass(String name) {
+    return JDK_CLASSES.contains(name);
   }
 
   boolean isImmutable(String descriptor) {

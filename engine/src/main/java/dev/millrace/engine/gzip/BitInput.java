@@ -1,16 +1,12 @@
 package dev.millrace.engine.gzip;
 
+import dev.millrace.api.internal.Bytes;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 
 /** Buffered input, read least significant bit first. */
 final class BitInput {
-  static final VarHandle LONGS =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private static final int BUFFER_BYTES = 64 << 10;
 
@@ -30,7 +26,7 @@ final class BitInput {
 
   /** Returns at least 57 bits, starting at {@code bitPosition}. */
   static long peekBits(byte[] bytes, int bitPosition) {
-    return (long) LONGS.get(bytes, bitPosition >>> 3) >>> (bitPosition & 7);
+    return Bytes.readWord(bytes, bitPosition >>> 3) >>> (bitPosition & 7);
   }
 
   /**

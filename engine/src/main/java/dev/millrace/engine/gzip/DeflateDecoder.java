@@ -1,11 +1,11 @@
 package dev.millrace.engine.gzip;
 
-import static dev.millrace.engine.gzip.BitInput.LONGS;
 import static dev.millrace.engine.gzip.BitInput.peekBits;
 import static dev.millrace.engine.gzip.HuffmanCode.END_OF_BLOCK;
 import static dev.millrace.engine.gzip.HuffmanCode.MIN_NUMBER_ENTRY;
 import static dev.millrace.engine.gzip.HuffmanCode.decodeNumber;
 
+import dev.millrace.api.internal.Bytes;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.zip.ZipException;
@@ -220,9 +220,9 @@ final class DeflateDecoder {
       return;
     }
     // Three words cover most matches, with no branch on the length to mispredict.
-    LONGS.set(output, position, (long) LONGS.get(output, start));
-    LONGS.set(output, position + 8, (long) LONGS.get(output, start + 8));
-    LONGS.set(output, position + 16, (long) LONGS.get(output, start + 16));
+    Bytes.writeWord(output, position, Bytes.readWord(output, start));
+    Bytes.writeWord(output, position + 8, Bytes.readWord(output, start + 8));
+    Bytes.writeWord(output, position + 16, Bytes.readWord(output, start + 16));
     if (length > 24) {
       repeatBytes(output, start + 24, position + 24, position + length);
     }

@@ -1,5 +1,6 @@
 package dev.millrace.engine.gzip;
 
+import dev.millrace.storage.BulkInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.zip.CRC32;
@@ -9,7 +10,7 @@ import java.util.zip.ZipException;
  * The content of a gzip file (RFC 1952). Every byte of the source must belong to a complete member
  * with a matching checksum and length. The JDK's stream instead ends silently at a damaged header.
  */
-public final class GzipStream extends InputStream {
+public final class GzipStream extends BulkInputStream {
   private static final int MAGIC_AND_METHOD = 0x088b1f;
   private static final int HAS_HEADER_CHECKSUM = 0x02;
   private static final int HAS_EXTRA_FIELD = 0x04;
@@ -28,12 +29,6 @@ public final class GzipStream extends InputStream {
     this.source = source;
     input = new BitInput(source);
     decoder = new DeflateDecoder(input);
-  }
-
-  @Override
-  public int read() throws IOException {
-    byte[] value = readNBytes(1);
-    return value.length == 0 ? -1 : Byte.toUnsignedInt(value[0]);
   }
 
   @Override

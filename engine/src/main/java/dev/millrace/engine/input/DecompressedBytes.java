@@ -2,6 +2,7 @@ package dev.millrace.engine.input;
 
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import dev.millrace.engine.gzip.GzipStream;
+import dev.millrace.storage.BulkInputStream;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.StorageException;
 import java.io.BufferedInputStream;
@@ -15,7 +16,7 @@ import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
  * The content of all members or frames of a compressed file. Truncation, a wrong checksum and
  * trailing bytes are errors.
  */
-final class DecompressedBytes extends InputStream {
+final class DecompressedBytes extends BulkInputStream {
   private final InputFile file;
   private final InputStream decoder;
 
@@ -32,12 +33,6 @@ final class DecompressedBytes extends InputStream {
     } catch (IOException | RuntimeException e) {
       throw translateException(file, e);
     }
-  }
-
-  @Override
-  public int read() throws IOException {
-    byte[] value = readNBytes(1);
-    return value.length == 0 ? -1 : Byte.toUnsignedInt(value[0]);
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.millrace.engine.input;
 
 import static dev.millrace.engine.program.InputChunk.PADDING_BYTES;
 
+import dev.millrace.api.internal.Bytes;
 import dev.millrace.engine.program.InputChunk;
 import java.io.IOException;
 import java.io.InputStream;
@@ -91,8 +92,8 @@ final class LineChunker {
   private void skipPrecedingLine() throws IOException {
     while (getOffset(position) < rangeEnd && !endOfStream) {
       refillBuffer(1);
-      int lineFeed = ByteSearch.findFirst(buffer, position, limit, LINE_FEED);
-      if (lineFeed >= 0) {
+      int lineFeed = Bytes.findByte(buffer, position, limit, LINE_FEED);
+      if (lineFeed < limit) {
         position = lineFeed + 1;
         return;
       }
@@ -102,18 +103,17 @@ final class LineChunker {
 
   /** Reads until the line at {@code position} is complete. Returns false when no line is left. */
   private boolean bufferWholeLine() throws IOException {
-    int lineFeed = ByteSearch.findFirst(buffer, position, limit, LINE_FEED);
-    while (lineFeed < 0 && !endOfStream && limit - position <= limits.maxLineBytes()) {
+    int lineFeed = Bytes.findByte(buffer, position, limit, LINE_FEED);
+    while (lineFeed == limit && !endOfStream && limit - position <= limits.maxLineBytes()) {
       int searchedBytes = limit - position;
       // Geometric growth keeps the copying of a long line linear in its length.
       refillBuffer(Math.min(searchedBytes / 2, limits.maxLineBytes() - searchedBytes) + 1);
-      lineFeed = ByteSearch.findFirst(buffer, searchedBytes, limit, LINE_FEED);
+      lineFeed = Bytes.findByte(buffer, searchedBytes, limit, LINE_FEED);
     }
     if (position == limit) {
       return false;
     }
-    if (lineFeed < 0) {
-      lineFeed = limit;
+    if (lineFeed == limit) {
       buffer[limit++] = LINE_FEED;
     }
     if (getOffset(position) == 0) {
@@ -137,12 +137,12 @@ final class LineChunker {
   private int findChunkEnd() {
     if (getOffset(limit) > rangeEnd) {
       int lastOwnedIndex = (int) (rangeEnd - 1 - bufferOffset);
-      int lineFeed = ByteSearch.findFirst(buffer, lastOwnedIndex, limit, LINE_FEED);
-      if (lineFeed >= 0) {
+      int lineFeed = Bytes.findByte(buffer, lastOwnedIndex, limit, LINE_FEED);
+      if (lineFeed < limit) {
         return lineFeed + 1;
       }
     }
-    return ByteSearch.findLast(buffer, position, limit, LINE_FEED) + 1;
+    return Bytes.findAfterLastByte(buffer, position, limit, LINE_FEED);
   }
 
   /** Uses a new buffer unless the old one was recycled, because user code may hold views of it. */

@@ -1,5 +1,6 @@
 package dev.millrace.engine.input;
 
+import dev.millrace.api.internal.Bytes;
 import dev.millrace.engine.program.InputChunk;
 
 /** Iterates over the records of a chunk: its non-blank lines, without their LF or CRLF. */
@@ -20,7 +21,7 @@ public final class LineCursor {
   public boolean advance() {
     while (nextStart < chunkEnd) {
       start = nextStart;
-      int lineFeed = ByteSearch.findFirst(bytes, start, chunkEnd, (byte) '\n');
+      int lineFeed = Bytes.findByte(bytes, start, chunkEnd, (byte) '\n');
       nextStart = lineFeed + 1;
       end = lineFeed > start && bytes[lineFeed - 1] == '\r' ? lineFeed - 1 : lineFeed;
       if (end > start) {

@@ -1,5 +1,6 @@
 package dev.millrace.engine.input;
 
+import dev.millrace.storage.BulkInputStream;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageUnavailableException;
@@ -7,7 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 
 /** The stored bytes of an input file. The stream ends at the pinned length and never earlier. */
-final class StoredBytes extends InputStream {
+final class StoredBytes extends BulkInputStream {
   private final InputFile file;
   private final InputStream stream;
   private long offset;
@@ -21,12 +22,6 @@ final class StoredBytes extends InputStream {
   /** Returns the file offset of the next byte. */
   long getOffset() {
     return offset;
-  }
-
-  @Override
-  public int read() throws IOException {
-    byte[] value = readNBytes(1);
-    return value.length == 0 ? -1 : Byte.toUnsignedInt(value[0]);
   }
 
   @Override

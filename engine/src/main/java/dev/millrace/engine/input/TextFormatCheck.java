@@ -3,6 +3,7 @@ package dev.millrace.engine.input;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.millrace.api.internal.Bytes;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.util.List;
@@ -69,7 +70,7 @@ final class TextFormatCheck {
       throw new InvalidInputException(
           path, "its lines end with more than one CR; remove them, for example with tr -d '\\r'");
     }
-    if (onlyLine && ByteSearch.findFirst(bytes, 0, end - 1, (byte) '\r') >= 0) {
+    if (onlyLine && Bytes.containsByte(bytes, 0, end - 1, (byte) '\r')) {
       throw new InvalidInputException(
           path, "its lines end with CR alone; convert them to LF, for example with tr '\\r' '\\n'");
     }

@@ -2,7 +2,6 @@ package dev.millrace.engine.javajob;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import dev.millrace.engine.bytecode.ImmutableTypes;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
@@ -127,7 +126,7 @@ final class ObjectSnapshot {
             stream.putInt(value.hashCode());
         default -> {
           stream.putInt(System.identityHashCode(value));
-          if (!ImmutableTypes.hasNoTaskState(value.getClass()) && visited.add(value)) {
+          if (!ShareableClasses.hasNoTaskState(value.getClass()) && visited.add(value)) {
             pending.add(value);
           }
         }

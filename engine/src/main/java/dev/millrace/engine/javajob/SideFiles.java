@@ -2,18 +2,11 @@ package dev.millrace.engine.javajob;
 
 import dev.millrace.api.SideFile;
 import dev.millrace.api.Text;
-import dev.millrace.api.TextAccess;
-import dev.millrace.api.internal.Bytes;
-import dev.millrace.api.internal.Utf8;
 import dev.millrace.engine.bytecode.StaticFieldAnalysis;
 import dev.millrace.engine.program.TaskFailure;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,38 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One job's side files, and their parsed forms that its tasks in this process share. */
 final class SideFiles {
-  static final SideFile.Parser<Map<Text, Text>> LOOKUP_TABLE_PARSER = SideFiles::parseLookupTable;
+  static final SideFile.Parser<Map<Text, Text>> LOOKUP_TABLE_PARSER =
+      LocalSideFile::parseLookupTable;
 
   /** {@code snapshot} is null for a lookup table, which is immutable. */
   private record ParsedFile(Object value, @Nullable ObjectSnapshot snapshot) {}
-
-  private record LocalFile(Path path) implements SideFile {
-    @Override
-    public Path getPath() {
-      return path;
-    }
-
-    @Override
-    public List<Text> readLines() throws IOException {
-      byte[] bytes = Files.readAllBytes(path);
-      List<Text> lines = new ArrayList<>();
-      int start = Math.max(0, Utf8.matchPrefix(bytes, 0, bytes.length, "\uFEFF"));
-      while (start < bytes.length) {
-        int lineFeed = Bytes.findByte(bytes, start, bytes.length, (byte) '\n');
-        int end = Bytes.findByte(bytes, start, lineFeed, (byte) '\r');
-        if (end < lineFeed - 1) {
-          throw new IOException(
-              "byte " + end + " is a CR without an LF; lines must end with LF or CRLF");
-        }
-        if (end > start) {
-          Utf8.checkValid(bytes, start, end);
-          lines.add(TextAccess.wrapBytes(bytes, start, end));
-        }
-        start = lineFeed + 1;
-      }
-      return Collections.unmodifiableList(lines);
-    }
-  }
 
   private final Path directory;
   private final String jobClassName;
@@ -76,7 +42,7 @@ final class SideFiles {
     if (parsed != null) {
       return (T) parsed.value();
     }
-    T value = parser.parse(new LocalFile(directory.resolve(name)));
+    T value = parser.parse(new LocalSideFile(directory.resolve(name)));
     if (isStateless(parser.getClass())) {
       parsedFiles.put(
           key,
@@ -115,25 +81,6 @@ final class SideFiles {
   /** Discards the results of the job's own parsers. */
   synchronized void retainLookupTables() {
     parsedFiles.values().removeIf(parsed -> parsed.snapshot() != null);
-  }
-
-  private static Map<Text, Text> parseLookupTable(SideFile file) throws IOException {
-    Map<Text, Text> table = new LinkedHashMap<>();
-    for (Text line : file.readLines()) {
-      Text key = line.getField(0);
-      if (key.getByteCount() == line.getByteCount()) {
-        throw new IOException("line " + UserErrors.quoteText(line.toString()) + " has no tab");
-      }
-      Text value =
-          TextAccess.wrapBytes(
-              TextAccess.getBytes(line), TextAccess.getEnd(key) + 1, TextAccess.getEnd(line));
-      Text previous = table.put(key, value);
-      if (previous != null && !previous.equals(value)) {
-        throw new IOException(
-            "key " + UserErrors.quoteText(key.toString()) + " has two different values");
-      }
-    }
-    return Collections.unmodifiableMap(table);
   }
 
   private static boolean isStateless(Class<?> parserClass) {

@@ -3,6 +3,7 @@ package dev.millrace.engine.output;
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import com.jcraft.jzlib.GZIPOutputStream;
 import dev.millrace.engine.program.JobSettings;
+import dev.millrace.storage.Compression;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -14,19 +15,19 @@ import org.apache.commons.compress.compressors.bzip2.BZip2CompressorOutputStream
  * zlib-ng.
  */
 public enum OutputCompression {
-  NONE(""),
-  GZIP(".gz"),
-  ZSTD(".zst"),
-  BZIP2(".bz2");
+  NONE(Compression.NONE),
+  GZIP(Compression.GZIP),
+  ZSTD(Compression.ZSTANDARD),
+  BZIP2(Compression.BZIP2);
 
   private static final String SETTING = "output.compression";
   private static final int ZSTD_LEVEL = 3;
   private static final int GZIP_BUFFER_BYTES = 64 * 1024;
 
-  private final String fileSuffix;
+  private final Compression format;
 
-  OutputCompression(String fileSuffix) {
-    this.fileSuffix = fileSuffix;
+  OutputCompression(Compression format) {
+    this.format = format;
   }
 
   public static OutputCompression fromSettings(JobSettings settings) {
@@ -39,7 +40,7 @@ public enum OutputCompression {
 
   /** Returns the suffix of part file names, such as ".gz". */
   public String getFileSuffix() {
-    return fileSuffix;
+    return format.getFileSuffix();
   }
 
   OutputStream openCompressor(OutputStream destination) throws IOException {

@@ -1,4 +1,7 @@
-/** Writes a task's part file: buffering, compression and checksum. Runs on the task's thread. */
+/**
+ * Writes a task's part file and skipped records: buffering, compression and checksum. Runs on the
+ * task's thread.
+ */
 @NullMarked
 package dev.millrace.engine.output;
 

@@ -5,6 +5,7 @@ import dev.millrace.engine.program.RecordSink;
 import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.engine.scratch.ScratchSpace;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -39,7 +40,7 @@ public final class CombinerOutput implements RecordSink, AutoCloseable {
       keyWriter = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file)));
       keyReader = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)));
     } catch (IOException e) {
-      throw createScratchFailure(e);
+      throw ScratchSpace.createDiskFailure(e);
     }
   }
 
@@ -51,7 +52,7 @@ public final class CombinerOutput implements RecordSink, AutoCloseable {
       keyWriter.write(input.getKeyBytes(), input.getKeyOffset(), input.getKeyLength());
       pendingKeyCount++;
     } catch (IOException e) {
-      throw createScratchFailure(e);
+      throw ScratchSpace.createDiskFailure(e);
     }
   }
 
@@ -72,7 +73,7 @@ public final class CombinerOutput implements RecordSink, AutoCloseable {
         accepted.setLastPartition(currentPartition);
       }
     } catch (IOException e) {
-      throw createScratchFailure(e);
+      throw ScratchSpace.createDiskFailure(e);
     }
     accepted.flushTo(sink);
   }
@@ -82,7 +83,7 @@ public final class CombinerOutput implements RecordSink, AutoCloseable {
     try (keyReader) {
       keyWriter.close();
     } catch (IOException e) {
-      throw createScratchFailure(e);
+      throw ScratchSpace.createDiskFailure(e);
     }
   }
 
@@ -101,10 +102,5 @@ public final class CombinerOutput implements RecordSink, AutoCloseable {
       currentKey = new byte[keyReader.readInt()];
       keyReader.readFully(currentKey);
     }
-  }
-
-  private static TaskFailure createScratchFailure(IOException cause) {
-    return new TaskFailure(
-        TaskFailure.Kind.WORKER_FAULT, "Cannot store the combiner's keys: " + cause, cause);
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.engine.scratch.ScratchSpace;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -44,8 +45,7 @@ public final class CommandRunner {
       workingDirectory = Files.createTempDirectory(scratchDirectory, "work-").toAbsolutePath();
       linkArtifacts(artifactDirectory);
     } catch (IOException e) {
-      throw new TaskFailure(
-          TaskFailure.Kind.WORKER_FAULT, "Cannot create a working directory: " + e, e);
+      throw ScratchSpace.createDiskFailure(e);
     }
   }
 

@@ -2,7 +2,7 @@ package dev.millrace.engine.pipe;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.millrace.engine.input.ByteSearch;
+import dev.millrace.api.internal.Bytes;
 import dev.millrace.engine.program.TaskContext;
 import java.io.IOException;
 import java.io.InputStream;
@@ -41,7 +41,7 @@ final class ErrorStreamReader {
     for (int count; (count = stream.read(buffer, limit, buffer.length - limit)) >= 0; ) {
       limit += count;
       int start = 0;
-      for (int end; (end = ByteSearch.findFirst(buffer, start, limit, (byte) '\n')) >= 0; ) {
+      for (int end; (end = Bytes.findByte(buffer, start, limit, (byte) '\n')) < limit; ) {
         handleLine(new String(buffer, start, end - start, UTF_8));
         start = end + 1;
       }

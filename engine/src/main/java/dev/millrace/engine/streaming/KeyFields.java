@@ -1,6 +1,6 @@
 package dev.millrace.engine.streaming;
 
-import dev.millrace.engine.input.ByteSearch;
+import dev.millrace.api.internal.Bytes;
 
 /**
  * Defines a line's key as its first {@code count} fields. A line with no more fields is all key.
@@ -14,8 +14,8 @@ public record KeyFields(char separator, int count) {
   int findKeyEnd(byte[] bytes, int start, int end) {
     int keyEnd = start - 1;
     for (int field = 0; field < count; field++) {
-      keyEnd = ByteSearch.findFirst(bytes, keyEnd + 1, end, (byte) separator);
-      if (keyEnd < 0) {
+      keyEnd = Bytes.findByte(bytes, keyEnd + 1, end, (byte) separator);
+      if (keyEnd == end) {
         return end;
       }
     }

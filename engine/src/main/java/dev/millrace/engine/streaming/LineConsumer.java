@@ -1,6 +1,6 @@
 package dev.millrace.engine.streaming;
 
-import dev.millrace.engine.input.ByteSearch;
+import dev.millrace.api.internal.Bytes;
 import dev.millrace.engine.pipe.ByteBlock;
 import dev.millrace.engine.pipe.PipeProtocol;
 
@@ -17,7 +17,7 @@ abstract class LineConsumer implements PipeProtocol.Consumer {
   @Override
   public final void consumeBytes(byte[] bytes, int length) {
     int start = 0;
-    for (int end; (end = ByteSearch.findFirst(bytes, start, length, (byte) '\n')) >= 0; ) {
+    for (int end; (end = Bytes.findByte(bytes, start, length, (byte) '\n')) < length; ) {
       if (partialLine.getLength() == 0) {
         trimLine(bytes, start, end);
       } else {

@@ -1,6 +1,7 @@
 package dev.millrace.engine.streaming;
 
-import dev.millrace.engine.input.ByteSearch;
+import dev.millrace.api.internal.Bytes;
+import dev.millrace.api.internal.Numbers;
 import dev.millrace.engine.pipe.ByteBlock;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,7 +76,7 @@ public final class SortOrder {
 
   /** Returns where the text starts in the shuffled key {@code bytes[start, end)}, of any order. */
   static int findTextStart(byte[] bytes, int start, int end) {
-    return Math.max(start, ByteSearch.findLast(bytes, start, end, (byte) '\n') + 1);
+    return Bytes.findAfterLastByte(bytes, start, end, (byte) '\n');
   }
 
   /** Replaces the content of {@code sortKey} with bytes that order the key {@code [start, end)}. */
@@ -121,9 +122,9 @@ public final class SortOrder {
     while (integerStart < end && bytes[integerStart] == '0') {
       integerStart++;
     }
-    int integerEnd = skipDigits(bytes, integerStart, end);
+    int integerEnd = Numbers.skipDigits(bytes, integerStart, end);
     int fractionStart = integerEnd < end && bytes[integerEnd] == '.' ? integerEnd + 1 : integerEnd;
-    int fractionEnd = skipDigits(bytes, fractionStart, end);
+    int fractionEnd = Numbers.skipDigits(bytes, fractionStart, end);
     while (fractionEnd > fractionStart && bytes[fractionEnd - 1] == '0') {
       fractionEnd--;
     }
@@ -135,13 +136,6 @@ public final class SortOrder {
     if (negative && (integerEnd > integerStart || fractionEnd > fractionStart)) {
       invertBytes(sortKey, encodedStart);
     }
-  }
-
-  private static int skipDigits(byte[] bytes, int index, int end) {
-    while (index < end && bytes[index] >= '0' && bytes[index] <= '9') {
-      index++;
-    }
-    return index;
   }
 
   private static void invertBytes(ByteBlock block, int start) {

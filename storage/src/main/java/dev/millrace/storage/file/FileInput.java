@@ -1,14 +1,14 @@
 package dev.millrace.storage.file;
 
+import dev.millrace.storage.BulkInputStream;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 
 /** Reads a local file from an offset. */
-final class FileInput extends InputStream {
+final class FileInput extends BulkInputStream {
   private final StoragePath path;
   private final FileChannel channel;
   private long position;
@@ -17,12 +17,6 @@ final class FileInput extends InputStream {
     this.path = path;
     this.channel = channel;
     this.position = position;
-  }
-
-  @Override
-  public int read() throws StorageException {
-    byte[] value = new byte[1];
-    return read(value, 0, 1) < 0 ? -1 : Byte.toUnsignedInt(value[0]);
   }
 
   @Override

@@ -1,0 +1,63 @@
+package dev.millrace.engine.javajob;
+
+import dev.millrace.api.SideFile;
+import dev.millrace.api.Text;
+import dev.millrace.api.TextAccess;
+import dev.millrace.api.internal.Bytes;
+import dev.millrace.api.internal.Utf8;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The worker's copy of a side file, and the text formats that the API reads from it. */
+record LocalSideFile(Path path) implements SideFile {
+  @Override
+  public Path getPath() {
+    return path;
+  }
+
+  @Override
+  public List<Text> readLines() throws IOException {
+    byte[] bytes = Files.readAllBytes(path);
+    List<Text> lines = new ArrayList<>();
+    int start = Math.max(0, Utf8.matchPrefix(bytes, 0, bytes.length, "\uFEFF"));
+    while (start < bytes.length) {
+      int lineFeed = Bytes.findByte(bytes, start, bytes.length, (byte) '\n');
+      int end = Bytes.findByte(bytes, start, lineFeed, (byte) '\r');
+      if (end < lineFeed - 1) {
+        throw new IOException(
+            "byte " + end + " is a CR without an LF; lines must end with LF or CRLF");
+      }
+      if (end > start) {
+        Utf8.checkValid(bytes, start, end);
+        lines.add(TextAccess.wrapBytes(bytes, start, end));
+      }
+      start = lineFeed + 1;
+    }
+    return Collections.unmodifiableList(lines);
+  }
+
+  static Map<Text, Text> parseLookupTable(SideFile file) throws IOException {
+    Map<Text, Text> table = new LinkedHashMap<>();
+    for (Text line : file.readLines()) {
+      Text key = line.getField(0);
+      if (key.getByteCount() == line.getByteCount()) {
+        throw new IOException("line " + UserErrors.quoteText(line.toString()) + " has no tab");
+      }
+      Text value =
+          TextAccess.wrapBytes(
+              TextAccess.getBytes(line), TextAccess.getEnd(key) + 1, TextAccess.getEnd(line));
+      Text previous = table.put(key, value);
+      if (previous != null && !previous.equals(value)) {
+        throw new IOException(
+            "key " + UserErrors.quoteText(key.toString()) + " has two different values");
+      }
+    }
+    return Collections.unmodifiableMap(table);
+  }
+}
