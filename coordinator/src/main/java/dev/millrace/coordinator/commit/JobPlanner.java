@@ -66,7 +66,10 @@ final class JobPlanner {
                   + " has not been uploaded");
         }
       }
-      return planInput(operation, output);
+      InputManifest manifest =
+          InputManifest.pinInputs(
+              storage, request.getInputUrisList().stream().map(StoragePath::parse).toList());
+      return new StorageResult.Planned(buildPlan(operation, manifest, output));
     } catch (IllegalArgumentException e) {
       return new StorageResult.Failed(String.valueOf(e.getMessage()));
     }
@@ -85,25 +88,15 @@ final class JobPlanner {
     return new StorageResult.Done();
   }
 
-  private StorageResult planInput(StorageOperation.PlanJob operation, StoragePath output)
-      throws StorageException {
+  /** Does no I/O, and is synchronized so that concurrent large plans cannot exhaust the heap. */
+  private synchronized JobPlan buildPlan(
+      StorageOperation.PlanJob operation, InputManifest manifest, StoragePath output) {
     JobRequest request = operation.request();
-    InputManifest manifest =
-        InputManifest.pinInputs(
-            storage, request.getInputUrisList().stream().map(StoragePath::parse).toList());
     long splitBytes =
         request.hasSplitBytes()
             ? request.getSplitBytes()
             : SplitPlanner.computeDefaultSplitBytes(manifest.files());
     List<InputSplit> splits = SplitPlanner.planSplits(manifest.files(), splitBytes);
-    if (splits.size() > operation.maxMapCount()) {
-      return new StorageResult.Failed(
-          "The job has "
-              + splits.size()
-              + " map tasks, but the limit is "
-              + operation.maxMapCount()
-              + "; use a larger split size");
-    }
     StagingLayout layout =
         new StagingLayout(output, new UUID(operation.job().getHigh(), operation.job().getLow()));
     JobPlan.Builder plan =
@@ -135,6 +128,6 @@ final class JobPlanner {
       }
       plan.addSplits(planned);
     }
-    return new StorageResult.Planned(plan.build());
+    return plan.build();
   }
 }

@@ -8,6 +8,9 @@ import dev.millrace.storage.StoragePath;
 
 /** The settings of one coordinator process. */
 record ServerConfig(StoragePath stateDirectory, int takeoverTimeoutMillis, CoreConfig core) {
+  /** A finished task takes about half of this; the rest is for connections and the collector. */
+  private static final long HEAP_BYTES_PER_TASK = 2_048;
+
   static ServerConfig from(NodeConfig config) {
     StoragePath stateDirectory;
     try {
@@ -24,7 +27,8 @@ record ServerConfig(StoragePath stateDirectory, int takeoverTimeoutMillis, CoreC
             defaults.heartbeatIntervalMillis(),
             config.find(ConfigKeys.WORKER_TIMEOUT_MILLIS).orElse(defaults.workerTimeoutMillis()),
             config.find(ConfigKeys.MAX_ACTIVE_JOBS).orElse(defaults.maxActiveJobs()),
-            defaults.maxMapCount(),
+            Math.clamp(
+                Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_TASK, 1, Integer.MAX_VALUE),
             defaults.maxReducerCount(),
             config.find(ConfigKeys.MAX_HISTORY_JOBS).orElse(defaults.maxHistoryJobs())));
   }

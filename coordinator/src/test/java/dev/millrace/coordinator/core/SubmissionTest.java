@@ -76,6 +76,33 @@ class SubmissionTest {
   }
 
   @Test
+  void limitsTheTasksOfAllActiveJobs() {
+    ModelCluster limited = new ModelCluster(new CoreConfig(200, 10_000, 10, 10, 10, 10), 1);
+    ModelJob second = new ModelJob("second", 4, 1);
+    limited.postRequest(limited.buildSubmission(job));
+
+    assertThat(limited.expectRejection(limited.buildSubmission(second)))
+        .isEqualTo(RejectionReason.QUEUE_FULL);
+    limited.submitJob(new ModelJob("within", 3, 1));
+    limited.restartCoordinator();
+    assertThat(limited.expectRejection(limited.buildSubmission(second)))
+        .isEqualTo(RejectionReason.QUEUE_FULL);
+
+    limited.sendRequest(new Request.CancelJob(ADMINISTRATOR, "job"));
+    assertThat(limited.submitJob(second).summary().state()).isEqualTo(JobState.QUEUED);
+  }
+
+  @Test
+  void aSuccessorWithAnEarlierClockAcceptsTheOutputPathOfACommittedJob() {
+    cluster.runJob(job);
+    cluster.restartCoordinatorWithClockLag(60_000);
+    ModelJob other = new ModelJob("other", 1, 1);
+    other.request.setOutputUri("file:/output/job");
+
+    assertThat(cluster.submitJob(other).summary().outputUri()).isEqualTo("file:/output/job");
+  }
+
+  @Test
   void enforcesOwnershipAndThePriorityRight() {
     cluster.submitJob(job);
     Caller bob = new Caller("bob", false, 9);

@@ -16,7 +16,7 @@ public sealed interface StorageOperation {
   JobKey job();
 
   /** Pins and splits the input, and writes nothing. Ends as Planned or OutputExists. */
-  record PlanJob(JobKey job, JobRequest request, int maxMapCount) implements StorageOperation {}
+  record PlanJob(JobKey job, JobRequest request) implements StorageOperation {}
 
   /**
    * Checks input files against the manifest, and writes nothing. Ends as Done if they are

@@ -8,6 +8,7 @@ import dev.millrace.coordinator.core.event.StorageOperation;
 import dev.millrace.coordinator.core.event.StorageResult;
 import dev.millrace.coordinator.core.state.ClusterState;
 import dev.millrace.coordinator.core.state.CoreConfig;
+import dev.millrace.coordinator.core.state.JobHistory;
 import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.OutputReservations;
@@ -37,9 +38,17 @@ import org.jspecify.annotations.Nullable;
 public final class JobAdmission {
   private static final int SHUFFLE_SECRET_BYTES = 32;
 
-  /** A submission that is being planned, and the requests that wait for it. */
+  /**
+   * A submission that is being planned, and the requests that wait for it.
+   *
+   * @param endedJobCount {@link JobHistory#getAddedCount} when it arrived
+   */
   private record Candidate(
-      JobKey key, JobRequest request, long submitEpochMillis, List<Long> requestIds) {}
+      JobKey key,
+      JobRequest request,
+      long submitEpochMillis,
+      long endedJobCount,
+      List<Long> requestIds) {}
 
   private final CoreConfig config;
   private final ClusterState state;
@@ -50,8 +59,8 @@ public final class JobAdmission {
   private final JobQueries queries;
   private final Map<String, Candidate> candidates = new HashMap<>();
 
-  /** The output paths of candidates whose staging directory is being created, by job ID. */
-  private final Map<String, String> candidateOutputUris = new LinkedHashMap<>();
+  /** The plans of candidates whose staging directory is being created, by job ID. */
+  private final Map<String, JobPlan> candidatePlans = new LinkedHashMap<>();
 
   public JobAdmission(
       CoreConfig config,
@@ -116,11 +125,16 @@ public final class JobAdmission {
     }
     JobKey key = JobKey.newBuilder().setHigh(random.nextLong()).setLow(random.nextLong()).build();
     Candidate candidate =
-        new Candidate(key, request, clock.getEpochMillis(), new ArrayList<>(List.of(requestId)));
+        new Candidate(
+            key,
+            request,
+            clock.getEpochMillis(),
+            state.getHistory().getAddedCount(),
+            new ArrayList<>(List.of(requestId)));
     candidates.put(request.getJobId(), candidate);
     runStep(
         candidate,
-        new StorageOperation.PlanJob(key, request, config.maxMapCount()),
+        new StorageOperation.PlanJob(key, request),
         result -> createStaging(candidate, ((StorageResult.Planned) result).plan()));
   }
 
@@ -159,20 +173,12 @@ public final class JobAdmission {
 
   private void removeCandidate(Candidate candidate) {
     candidates.remove(candidate.request().getJobId());
-    candidateOutputUris.remove(candidate.request().getJobId());
+    candidatePlans.remove(candidate.request().getJobId());
   }
 
   private void createStaging(Candidate candidate, JobPlan plan) {
-    if (plan.getSplitsCount() > config.maxMapCount()) {
-      throw new RequestRejectedException(
-          RejectionReason.INVALID,
-          "The job has "
-              + plan.getSplitsCount()
-              + " map tasks, above the limit of "
-              + config.maxMapCount()
-              + "; raise the split size");
-    }
-    String ownerId = findOutputOwner(plan.getOutputUri(), candidate.submitEpochMillis());
+    checkTaskLimit(plan);
+    String ownerId = findOutputOwner(plan.getOutputUri(), candidate.endedJobCount());
     if (ownerId != null) {
       throw new RequestRejectedException(
           RejectionReason.CONFLICT,
@@ -181,7 +187,7 @@ public final class JobAdmission {
               + " is reserved: it equals, contains or is inside the output of job "
               + ownerId);
     }
-    candidateOutputUris.put(candidate.request().getJobId(), plan.getOutputUri());
+    candidatePlans.put(candidate.request().getJobId(), plan);
     registry.staging.trackStaging(
         candidate.key(),
         plan,
@@ -190,6 +196,34 @@ public final class JobAdmission {
                 candidate,
                 new StorageOperation.CreateStaging(candidate.key(), plan),
                 _ -> admitJob(candidate, plan)));
+  }
+
+  /** A logged job that exhausted the heap would also stop every successor. */
+  private void checkTaskLimit(JobPlan plan) {
+    long taskCount = countTasks(plan);
+    long activeCount =
+        Stream.concat(
+                candidatePlans.values().stream(),
+                state.getActiveJobs().stream().map(JobLedger::getPlan))
+            .mapToLong(JobAdmission::countTasks)
+            .sum();
+    if (activeCount + taskCount > config.maxActiveTasks()) {
+      throw new RequestRejectedException(
+          taskCount > config.maxActiveTasks()
+              ? RejectionReason.INVALID
+              : RejectionReason.QUEUE_FULL,
+          "The job has "
+              + taskCount
+              + " tasks and the active jobs have "
+              + activeCount
+              + ", but the coordinator's heap allows "
+              + config.maxActiveTasks()
+              + " in total; use a larger split size or a larger heap");
+    }
+  }
+
+  private static long countTasks(JobPlan plan) {
+    return (long) plan.getSplitsCount() + plan.getReducerCount();
   }
 
   private void admitJob(Candidate candidate, JobPlan plan) {
@@ -210,9 +244,10 @@ public final class JobAdmission {
   }
 
   /** Also finds a job that committed, and so released its path, while this one was planned. */
-  private @Nullable String findOutputOwner(String outputUri, long planStartEpochMillis) {
+  private @Nullable String findOutputOwner(String outputUri, long endedJobCount) {
+    long remainingCount = state.getHistory().getAddedCount() - endedJobCount;
     for (JobEnded ended : state.getHistory().getJobsById().sequencedValues().reversed()) {
-      if (ended.getEndEpochMillis() < planStartEpochMillis) {
+      if (remainingCount-- == 0) {
         break;
       }
       if (ended.getCommitted()
@@ -221,8 +256,8 @@ public final class JobAdmission {
         return ended.getSubmission().getRequest().getJobId();
       }
     }
-    for (Map.Entry<String, String> candidate : candidateOutputUris.entrySet()) {
-      if (OutputReservations.isOverlapping(outputUri, candidate.getValue())) {
+    for (Map.Entry<String, JobPlan> candidate : candidatePlans.entrySet()) {
+      if (OutputReservations.isOverlapping(outputUri, candidate.getValue().getOutputUri())) {
         return candidate.getKey();
       }
     }

@@ -6,7 +6,7 @@ package dev.millrace.coordinator.core.state;
  * @param heartbeatIntervalMillis the interval in a small cluster; it grows with the worker count
  * @param workerTimeoutMillis the silence after which a connected worker counts as lost
  * @param maxActiveJobs the limit on jobs that are queued or running
- * @param maxMapCount the limit on one job's map tasks
+ * @param maxActiveTasks the limit on the tasks of those jobs together
  * @param maxReducerCount the limit on one job's reduce tasks
  * @param maxHistoryJobs the number of ended jobs that status queries can still find
  */
@@ -14,9 +14,9 @@ public record CoreConfig(
     int heartbeatIntervalMillis,
     int workerTimeoutMillis,
     int maxActiveJobs,
-    int maxMapCount,
+    int maxActiveTasks,
     int maxReducerCount,
     int maxHistoryJobs) {
   public static final CoreConfig DEFAULT =
-      new CoreConfig(200, 10_000, 1_000, 1_000_000, 100_000, 1_000);
+      new CoreConfig(200, 10_000, 1_000, 2_000_000, 100_000, 1_000);
 }

@@ -17,6 +17,7 @@ public final class JobHistory {
   private final SequencedMap<String, JobEnded> jobsById = new LinkedHashMap<>();
   private final Set<String> jobIdsWithStaging = new HashSet<>();
   private long reportRowCount;
+  private long addedCount;
 
   public SequencedMap<String, JobEnded> getJobsById() {
     return Collections.unmodifiableSequencedMap(jobsById);
@@ -36,7 +37,13 @@ public final class JobHistory {
     return reportRowCount;
   }
 
+  /** Returns the number of jobs that this process has added, evicted ones included. */
+  public long getAddedCount() {
+    return addedCount;
+  }
+
   void addJob(JobEnded job) {
+    addedCount++;
     String jobId = job.getSubmission().getRequest().getJobId();
     jobsById.put(jobId, job);
     jobIdsWithStaging.add(jobId);

@@ -133,6 +133,12 @@ public final class ModelCluster {
     machine.becomeLeader(nowMillis);
   }
 
+  /** Replaces the leader by one whose clock is {@code lagMillis} behind. */
+  public void restartCoordinatorWithClockLag(long lagMillis) {
+    nowMillis -= lagMillis;
+    restartCoordinator();
+  }
+
   /** Replaces the log by a snapshot, and returns its record count. */
   public int compactLog() {
     confirmRecords();
