@@ -4,6 +4,7 @@ import dev.millrace.bench.compare.ClusterCommand;
 import dev.millrace.bench.compare.CompareCommand;
 import dev.millrace.bench.coordinator.FailoverCommand;
 import dev.millrace.bench.coordinator.SchedulerCommand;
+import dev.millrace.bench.faults.FaultScheduleCommand;
 import dev.millrace.bench.faults.FaultsCommand;
 import dev.millrace.bench.faults.NightCommand;
 import dev.millrace.bench.program.ProgramCommand;
@@ -26,6 +27,7 @@ import picocli.CommandLine.ScopeType;
       ClusterCommand.class,
       PlotCommand.class,
       FaultsCommand.class,
+      FaultScheduleCommand.class,
       NightCommand.class,
       SchedulerCommand.class,
       FailoverCommand.class,

@@ -4,6 +4,8 @@ import dev.millrace.cli.generate.RowSummary;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StoragePath;
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -27,6 +29,12 @@ final class Comparison {
   @Option(names = "--runs", description = "Timed jobs of each engine.")
   int runCount = 3;
 
+  @Option(
+      names = "--start-at",
+      description =
+          "When to submit the first job, such as 2030-01-01T12:00:00Z, to align it with faults.")
+  Instant startTime = Instant.EPOCH;
+
   private record Run(double seconds, ResourceMeter.Usage usage) {}
 
   /** Returns one row for each engine. A ratio is an engine's median over the first engine's. */
@@ -41,6 +49,7 @@ final class Comparison {
     for (Engine engine : engines) {
       engine.waitUntilReady();
     }
+    Thread.sleep(Duration.between(Instant.now(), startTime));
     for (int round = 0; round < warmupCount + runCount; round++) {
       for (Engine engine : engines) {
         StoragePath output = outputParent.resolve("output-" + UUID.randomUUID());

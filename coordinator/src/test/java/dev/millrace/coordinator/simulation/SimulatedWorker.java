@@ -3,7 +3,10 @@ package dev.millrace.coordinator.simulation;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.AttemptResult;
 import dev.millrace.protocol.message.CoordinatorMessage;
+import dev.millrace.protocol.message.CopyEnded;
+import dev.millrace.protocol.message.CopyOutput;
 import dev.millrace.protocol.message.CpuTimes;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.Heartbeat;
@@ -46,6 +49,7 @@ final class SimulatedWorker {
   private final String host;
   private final Map<AttemptId, SimulatedAttempt> attempts = new LinkedHashMap<>();
   private final Map<JobKey, LocationTable> locations = new HashMap<>();
+  private final Map<AttemptId, CopyOutput> copies = new HashMap<>();
   private Connection connection;
   private long incarnation;
   private long startedAttemptCount;
@@ -73,6 +77,7 @@ final class SimulatedWorker {
   void killProcess() {
     process.kill();
     attempts.clear();
+    copies.clear();
     if (loop.drawBoolean(0.3)) {
       connection = null; // The machine is gone, and nothing closes its socket.
     }
@@ -102,6 +107,9 @@ final class SimulatedWorker {
       sendMessage(
           WorkerMessage.newBuilder().setOutputLost(OutputLost.newBuilder().setAttempt(attempt)));
       return null;
+    }
+    if (ended.getIsCopy()) {
+      simulation.countEvent("reads of copied map outputs");
     }
     return ended.getResult().getMap();
   }
@@ -156,6 +164,7 @@ final class SimulatedWorker {
         startQueuedAttempts();
       }
       case CANCEL_ATTEMPT -> cancelAttempt(message.getCancelAttempt().getAttempt());
+      case COPY_OUTPUT -> startCopy(message.getCopyOutput());
       case LOCATION_HINT -> requestLocations(message.getLocationHint().getJob());
       case LOCATION_DELTA -> {
         JobKey job = message.getLocationDelta().getJob();
@@ -166,6 +175,7 @@ final class SimulatedWorker {
       case REMOVE_JOB -> {
         JobKey job = message.getRemoveJob().getJob();
         disk.jobs().remove(job);
+        copies.keySet().removeIf(attempt -> attempt.getJob().equals(job));
         disk.finished().keySet().removeIf(attempt -> attempt.getJob().equals(job));
         attempts.keySet().stream()
             .filter(attempt -> attempt.getJob().equals(job))
@@ -176,6 +186,33 @@ final class SimulatedWorker {
     }
   }
 
+  private void startCopy(CopyOutput copy) {
+    copies.put(copy.getInventoryEntry().getAttempt(), copy);
+    process.scheduleAction(loop.random.nextInt(300) * (long) slowdown, () -> finishCopy(copy));
+  }
+
+  private void finishCopy(CopyOutput copy) {
+    AttemptId attempt = copy.getInventoryEntry().getAttempt();
+    if (!copies.remove(attempt, copy)) {
+      return;
+    }
+    SimulatedWorker source = simulation.getWorker(copy.getSource().getWorkerId());
+    MapResult content = canReach(source) ? source.serveOutput(attempt) : null;
+    if (content != null) {
+      // Here the result also stands for the file's content.
+      disk.finished()
+          .putIfAbsent(
+              attempt,
+              copy.getInventoryEntry().toBuilder()
+                  .setResult(AttemptResult.newBuilder().setMap(content))
+                  .build());
+    }
+    sendMessage(
+        WorkerMessage.newBuilder()
+            .setCopyEnded(
+                CopyEnded.newBuilder().setAttempt(attempt).setSucceeded(content != null)));
+  }
+
   private void requestLocations(JobKey job) {
     sendMessage(
         WorkerMessage.newBuilder().setLocationRequest(getLocations(job).requestRemainder(job)));
@@ -183,6 +220,7 @@ final class SimulatedWorker {
 
   private void cancelAttempt(AttemptId attempt) {
     disk.finished().remove(attempt);
+    copies.remove(attempt);
     if (attempts.containsKey(attempt)) {
       endAttempt(
           AttemptEnded.newBuilder()

@@ -35,6 +35,7 @@ class SimulationTest {
               "compactions",
               "tombstones",
               "revocations",
+              "reads of copied map outputs",
               "power losses",
               "worker crashes");
     }

@@ -18,6 +18,7 @@ import dev.millrace.worker.disk.DataDirectory;
 import dev.millrace.worker.disk.InventoryFile;
 import dev.millrace.worker.disk.LocalFiles;
 import dev.millrace.worker.shuffle.ShuffleKeys;
+import dev.millrace.worker.shuffle.client.OutputDownload;
 import dev.millrace.worker.shuffle.server.ShuffleServer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -174,6 +175,12 @@ final class JobTable {
     deleteIfUnused(job);
   }
 
+  /** Starts serving another worker's output, whose file is in place. */
+  void addCopy(LocalJob job, AttemptEnded inventoryEntry) {
+    ByteString record = addFinishedAttempt(job, inventoryEntry);
+    diskThread.execute(() -> appendToInventory(job, record));
+  }
+
   void startDeferredDiskWork() {
     if (!deferredDiskWork.isEmpty()) {
       List<Runnable> batch = List.copyOf(deferredDiskWork);
@@ -197,6 +204,8 @@ final class JobTable {
   void removeJob(LocalJob job) {
     jobs.remove(job.getKey());
     job.isRemoved = true;
+    job.downloads.values().forEach(OutputDownload::close);
+    job.downloads.clear();
     if (job.preparation != null) {
       job.preparation.interrupt();
     }
@@ -241,8 +250,11 @@ final class JobTable {
     }
   }
 
-  private void deleteIfUnused(LocalJob job) {
-    if (job.isRemoved && job.activeAttemptCount == 0 && job.preparation == null) {
+  void deleteIfUnused(LocalJob job) {
+    if (job.isRemoved
+        && job.activeAttemptCount == 0
+        && job.downloadThreadCount == 0
+        && job.preparation == null) {
       startDeferredDiskWork();
       diskThread.execute(
           () -> {

@@ -7,7 +7,9 @@ import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.worker.disk.JobPaths;
 import dev.millrace.worker.shuffle.ShuffleKeys;
+import dev.millrace.worker.shuffle.client.OutputDownload;
 import dev.millrace.worker.shuffle.server.JobOutputs;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +38,12 @@ final class LocalJob {
 
   /** The number of attempts that are queued or in a slot. */
   int activeAttemptCount;
+
+  /** The copies of map outputs that are being downloaded. */
+  final Map<AttemptId, OutputDownload> downloads = new HashMap<>();
+
+  /** Includes cancelled downloads that may still write to the job's directory. */
+  int downloadThreadCount;
 
   LocalJob(DefineJob definition, JobPaths paths, ShuffleKeys keys, JobOutputs outputs, int epoch) {
     this.keys = keys;

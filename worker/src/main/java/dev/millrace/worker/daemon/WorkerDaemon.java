@@ -3,7 +3,9 @@ package dev.millrace.worker.daemon;
 import dev.millrace.protocol.config.HostPort;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptFailure;
+import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.CoordinatorMessage;
+import dev.millrace.protocol.message.CopyOutput;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.Heartbeat;
 import dev.millrace.protocol.message.JobKey;
@@ -54,6 +56,7 @@ public final class WorkerDaemon implements AutoCloseable {
   private final HeapTrimmer heapTrimmer = new HeapTrimmer(HEAP_SLACK_BYTES);
   private final JobTable jobs;
   private final AttemptQueue attempts;
+  private final CopyDownloader copies;
   private final LocationRelay locationRelay;
   private volatile int heartbeatIntervalMillis = DEFAULT_HEARTBEAT_INTERVAL_MILLIS;
   private volatile long freeDiskBytes;
@@ -82,6 +85,7 @@ public final class WorkerDaemon implements AutoCloseable {
     attempts =
         new AttemptQueue(
             jobs, identity.getSlotCount(), listener -> new Slot(this, launcher, link, listener));
+    copies = new CopyDownloader(this, jobs, diskThread, link);
     locationRelay =
         new LocationRelay(this, link, () -> attempts.getSlots().forEach(Slot::forwardLocations));
   }
@@ -227,8 +231,17 @@ public final class WorkerDaemon implements AutoCloseable {
         case REGISTERED -> startSession(message.getRegistered());
         case DEFINE_JOB -> jobs.defineJob(message.getDefineJob());
         case START_ATTEMPT -> startAttempt(message.getStartAttempt());
-        case CANCEL_ATTEMPT -> attempts.cancelAttempt(message.getCancelAttempt().getAttempt());
-
+        case CANCEL_ATTEMPT -> {
+          AttemptId attempt = message.getCancelAttempt().getAttempt();
+          ifJobIsDefined(attempt.getJob(), job -> copies.cancelDownload(job, attempt));
+          attempts.cancelAttempt(attempt);
+        }
+        case COPY_OUTPUT -> {
+          CopyOutput command = message.getCopyOutput();
+          ifJobIsDefined(
+              command.getInventoryEntry().getAttempt().getJob(),
+              job -> copies.startDownload(job, command));
+        }
         case LOCATION_DELTA -> {
           LocationDelta delta = message.getLocationDelta();
           ifJobIsDefined(delta.getJob(), job -> locationRelay.applyDelta(job, delta));

@@ -30,6 +30,10 @@ public record JobPaths(Path directory) {
     return directory.resolve(AttemptNames.formatName(attempt) + ".scratch");
   }
 
+  public Path getPartialCopyFile(long downloadIndex) {
+    return directory.resolve("copy-" + downloadIndex + ".partial");
+  }
+
   Path getPartialArtifactFile(Artifact artifact) {
     return directory.resolve(artifact.getSha256() + ".partial");
   }

@@ -8,7 +8,7 @@ import dev.millrace.protocol.message.AttemptPhase;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** One execution of a task on a worker. */
+/** One execution of a task on a worker, or a copy of a finished map's output on another worker. */
 final class Attempt {
   final AttemptId id;
   final Task task;
@@ -43,8 +43,9 @@ final class Attempt {
   /** The sources that a reduce attempt currently fails to fetch from, by worker ID. */
   @Nullable Map<String, ReportWindow> failingSources;
 
-  /** The length of a finished map's output file. */
+  // The length of a finished map's output file, and the digest of its content.
   long storedBytes;
+  long digest;
 
   Attempt(AttemptId id, Task task, Participant participant, AttemptReason reason) {
     this.id = id;
@@ -53,6 +54,10 @@ final class Attempt {
     this.participant = participant;
     this.worker = participant.worker;
     this.reason = reason;
+  }
+
+  boolean matches(AttemptId otherId, Worker otherWorker) {
+    return worker.equals(otherWorker) && id.equals(otherId);
   }
 
   boolean isRunning() {

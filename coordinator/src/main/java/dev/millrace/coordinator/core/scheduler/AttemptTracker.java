@@ -64,6 +64,7 @@ final class AttemptTracker {
     if (participant == null) {
       participant = new Participant(job, worker);
       job.participants.put(worker, participant);
+      job.mirrorCandidates.add(participant);
       worker.participants.add(participant);
       DefineJob.Builder definition = buildDefinition(job.ledger);
       job.artifactTree.addWorker(worker).ifPresent(definition::setArtifactPeer);

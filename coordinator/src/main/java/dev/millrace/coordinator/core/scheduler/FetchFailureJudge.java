@@ -149,7 +149,7 @@ final class FetchFailureJudge {
       map.avoidWorker(holder.worker);
       if (holder.job.ledger.hasNondeterministicMaps()) {
         outputs.loseOutput(output, message); // A different version is accepted only for a lost one.
-      } else if (!map.relocating) {
+      } else if (!outputs.trySwitchToCopy(map) && !map.relocating) {
         output.message = message;
         outputs.startRelocation(map, AttemptReason.RERUN);
       }

@@ -25,7 +25,6 @@ final class Host {
   int slotCount;
 
   int activeSlotCount;
-  long restartingUntilMillis;
 
   Host(String name, int processorCount) {
     this.name = name;

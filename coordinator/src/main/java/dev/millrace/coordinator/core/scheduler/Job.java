@@ -4,6 +4,7 @@ import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.TaskKind;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -33,6 +34,11 @@ final class Job {
   final Stage maps;
   final Stage reduces;
   final Map<Worker, Participant> participants = new LinkedHashMap<>();
+
+  /** The participants, in the order in which they become mirrors. */
+  final SequencedSet<Participant> mirrorCandidates = new LinkedHashSet<>();
+
+  final Map<String, SourceDelay> delaysByHost = new HashMap<>();
 
   /** Running reduce attempts that are not known to have fetched all of their input. */
   final SequencedSet<Attempt> fetchingReducers = new LinkedHashSet<>();
@@ -126,15 +132,17 @@ final class Job {
     return maps.tasks.size() - availableOutputCount + relocatingCount;
   }
 
+  /** Returns false while every unfinished reduce has already fetched all of its input. */
+  boolean needsMapOutput() {
+    return !maps.winners.isComplete() || !reduces.pending.isEmpty() || !fetchingReducers.isEmpty();
+  }
+
   /** Returns the stage from which the job's next attempt comes, or null if it needs no slot. */
   @Nullable Stage findRunnableStage() {
     if (hold == Hold.ALL_TASKS) {
       return null;
     }
-    // A lost output is not recomputed while every unfinished reduce has already fetched it.
-    boolean mapsNeeded =
-        !maps.winners.isComplete() || !reduces.pending.isEmpty() || !fetchingReducers.isEmpty();
-    if (mapsNeeded && !maps.pending.isEmpty()) {
+    if (needsMapOutput() && !maps.pending.isEmpty()) {
       return maps;
     }
     return reduces.pending.isEmpty() ? null : reduces;
@@ -146,6 +154,11 @@ final class Job {
         << Math.min(
             replacedSourceCount / Math.max(MIN_SOURCES_PER_DOUBLING, participants.size() / 5),
             MAX_TIMEOUT_DOUBLINGS);
+  }
+
+  /** Returns whether {@code worker} started during this job, and so has compiled none of it. */
+  boolean isLateStarter(Worker worker) {
+    return worker.coldStartMillis > firstResultMillis;
   }
 
   boolean isSmall() {

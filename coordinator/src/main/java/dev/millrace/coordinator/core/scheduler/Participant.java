@@ -1,7 +1,9 @@
 package dev.millrace.coordinator.core.scheduler;
 
 import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The state of one job on one worker. It exists once the worker has been sent DefineJob. */
 final class Participant {
@@ -13,6 +15,17 @@ final class Participant {
 
   /** The total length of {@link #outputs}. */
   long storedBytes;
+
+  /** The worker that receives the next copies of {@link #outputs}; see {@link OutputCopier}. */
+  @Nullable Participant mirror;
+
+  final SequencedSet<Attempt> outputsToCopy = new LinkedHashSet<>();
+  int outgoingCopyCount;
+
+  /** The copies of other workers' outputs that this worker holds or is downloading. */
+  final Set<Attempt> copies = new LinkedHashSet<>();
+
+  final SourceDelay delay = new SourceDelay();
 
   /** This worker's index in the job's source list, or -1. */
   int sourceIndex = -1;

@@ -131,7 +131,7 @@ final class Placement {
    * stage.
    */
   boolean isColdStart(Worker worker) {
-    if (worker.coldStartMillis <= job.firstResultMillis) {
+    if (!job.isLateStarter(worker)) {
       return false;
     }
     Participant participant = job.participants.get(worker);

@@ -112,20 +112,6 @@ final class Preemptor {
         job.fetchingReducers, victim -> matchVictim(victim, placement, false));
   }
 
-  /**
-   * A displaced reducer repeats its fetch. So reruns of outputs that still exist take only the
-   * slots that they need to finish in half the time of a fetch.
-   */
-  private static boolean hasEnoughRerunSlots(Job job) {
-    long slotCount = job.maps.running.size();
-    long workMillis =
-        (slotCount + job.maps.pending.size()) * Math.max(1, job.maps.durations.getTypicalMillis());
-    return !job.isOutputMissing()
-        && !job.maps.pending.isEmpty()
-        && !job.maps.pending.all.getFirst().backupRequested
-        && slotCount * job.fetchDurations.getTypicalMillis() / 2 >= workMillis;
-  }
-
   private boolean isStarved(Job job) {
     boolean small = job.isSmall();
     return clock.getActiveMillis() - job.blockedSinceMillis
@@ -148,9 +134,6 @@ final class Preemptor {
 
   private static @Nullable Preemption matchVictim(
       Attempt victim, Placement placement, boolean forFairShare) {
-    if (victim.job.equals(placement.stage.job) && hasEnoughRerunSlots(victim.job)) {
-      return null;
-    }
     Placement.Match match = placement.matchWorker(victim.worker);
     return match == null ? null : new Preemption(victim, match, forFairShare);
   }

@@ -31,8 +31,7 @@ final class ReplicaAdvisor {
         host -> {
           // A machine that has just restarted is still busy with its own start.
           if (!host.equals(ownHost)
-              && workers.healthyByHost.getElements(host).getFirst().coldStartMillis
-                  <= attempt.job.firstResultMillis
+              && !attempt.job.isLateStarter(workers.healthyByHost.getElements(host).getFirst())
               && workers.getHostHealth(host) == Host.Health.HEALTHY) {
             start.addReplicaHosts(host);
           }

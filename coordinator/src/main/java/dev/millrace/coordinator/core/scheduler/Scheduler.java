@@ -14,6 +14,7 @@ import dev.millrace.coordinator.core.view.WorkerView;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptProgress;
 import dev.millrace.protocol.message.CoordinatorMessage;
+import dev.millrace.protocol.message.CopyEnded;
 import dev.millrace.protocol.message.Heartbeat;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.LocationRequest;
@@ -68,7 +69,7 @@ public final class Scheduler {
     liveness = new LivenessMonitor(config, clock, workers);
     queue = new JobQueue(clock, workers);
     attempts = new AttemptTracker(state.getLeader().getEpoch(), outbox, clock, workers, queue);
-    outputs = new OutputTracker(outbox, clock, attempts);
+    outputs = new OutputTracker(outbox, clock, workers, attempts);
     retries = new RetryPolicy(outbox, clock, workers, attempts);
     winners = new WinnerSelector(outbox, attempts, outputs, retries);
     membership =
@@ -169,6 +170,7 @@ public final class Scheduler {
       case ATTEMPT_ENDED -> onAttemptEnded(worker, message.getAttemptEnded());
       case FETCH_FAILED -> fetchFailures.onFetchFailed(worker, message.getFetchFailed());
       case OUTPUT_LOST -> onOutputLost(worker, message.getOutputLost());
+      case COPY_ENDED -> onCopyEnded(worker, message.getCopyEnded());
       case LOCATION_REQUEST -> onLocationRequest(worker, message.getLocationRequest());
       // A repeated registration is stale, and the server handles artifacts and task logs.
       case REGISTER, ARTIFACT_REQUEST, TASK_LOG, BODY_NOT_SET -> {}
@@ -314,13 +316,15 @@ public final class Scheduler {
 
   private void onOutputLost(Worker worker, OutputLost lost) {
     Task task = membership.findTask(lost.getAttempt());
-    if (task != null
-        && task.output != null
-        && task.output.id.equals(lost.getAttempt())
-        && task.output.worker.equals(worker)) {
+    if (task != null && outputs.onOutputLost(task, worker, lost)) {
       workers.reportProblem(worker, Worker.Problem.FAULTY);
-      outputs.loseOutput(
-          task.output, "Worker " + worker.id + " lost the output: " + lost.getMessage());
+    }
+  }
+
+  private void onCopyEnded(Worker worker, CopyEnded ended) {
+    Task task = membership.findTask(ended.getAttempt());
+    if (task != null) {
+      outputs.onCopyEnded(task, worker, ended);
     }
   }
 

@@ -19,7 +19,10 @@ final class SlotLimit {
   private static final long MAX_SAMPLE_MILLIS = 2_000;
   private static final int SAMPLES_PER_DECISION = 3;
 
-  private static final double MIN_UTILIZATION = 0.1;
+  // A stall that all tasks share idles the processors too, so the limit grows in steps.
+  private static final double MAX_FIRST_GROWTH_FACTOR = 1.5;
+  private static final double MAX_GROWTH_FACTOR = 2.5;
+
   private static final double LOW_UTILIZATION = 0.7;
   private static final double TARGET_UTILIZATION = 0.95;
   private static final double SATURATED_UTILIZATION = 0.98;
@@ -70,13 +73,16 @@ final class SlotLimit {
         isValid && utilization > SATURATED_UTILIZATION ? saturatedSampleCount + 1 : 0;
     double factor;
     if (lowSampleCount == SAMPLES_PER_DECISION) {
-      factor = TARGET_UTILIZATION / Math.max(MIN_UTILIZATION, utilization);
+      factor =
+          Math.min(
+              TARGET_UTILIZATION / Math.max(0, utilization),
+              limit == minLimit ? MAX_FIRST_GROWTH_FACTOR : MAX_GROWTH_FACTOR);
     } else if (saturatedSampleCount == SAMPLES_PER_DECISION) {
       factor = LOW_UTILIZATION;
     } else {
       return false;
     }
-    lowSampleCount = 0;
+    lowSampleCount = Math.min(lowSampleCount, 1); // The next step needs one sample fewer.
     saturatedSampleCount = 0;
     int previous = limit;
     limit = Math.clamp((long) Math.ceil(limit * factor), minLimit, slotCount);

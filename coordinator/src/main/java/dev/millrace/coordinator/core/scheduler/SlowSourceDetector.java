@@ -5,18 +5,23 @@ import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.protocol.message.AttemptProgress;
 import dev.millrace.protocol.message.SourceWait;
 import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedCollection;
+import java.util.Set;
 
-/** Finds workers that hold up reducers by serving slowly, and reruns their maps elsewhere. */
+/**
+ * Finds workers and hosts that hold up reducers by serving slowly, and replaces their outputs.
+ *
+ * <p>Under overload some source is always last, and replacing it adds load. So a source is replaced
+ * only when it has delayed the average reducer by more than the replacement would. The reactions
+ * then cost no more than the delays that caused them. See {@code journal/hosts.md}.
+ */
 final class SlowSourceDetector {
   private static final long MIN_WAIT_MILLIS = 750;
-  private static final long MIN_HOST_WAIT_MILLIS = 1_000;
   private static final int QUORUM = 2;
-  private static final int MAX_REQUIRED_VOTES = 30;
-  private static final double HOST_VOTE_FRACTION = 0.6;
-  private static final double DOMINANT_WAIT_FRACTION = 0.8;
   private static final int MAX_RELOCATIONS = 2;
 
   /** A reducer that still lacks the outputs of this many hosts blames none of their gateways. */
@@ -25,8 +30,11 @@ final class SlowSourceDetector {
   /** The fetches go on during a rerun, so a rerun that loses the race delays the job little. */
   private static final double RERUN_COST_FRACTION = 0.5;
 
-  /** Replacing a source's outputs during the shuffle takes this long even if its maps are short. */
-  private static final double MIN_RERUN_COST_MILLIS = 1_500;
+  private static final double MIN_RERUN_COST_MILLIS = 1_000;
+  private static final double MIN_SWITCH_COST_MILLIS = 100;
+
+  /** Limits how much of a request's remaining time, relative to its past, counts in advance. */
+  private static final double MAX_EXTRAPOLATION_FACTOR = 10;
 
   /** A reducer that lacks more than this part of the available outputs has work of its own. */
   private static final double BACKLOG_FRACTION = 0.2;
@@ -56,7 +64,7 @@ final class SlowSourceDetector {
    * Judges the sources in a heartbeat of a fetching reducer. Returns whether it waits only for
    * unfinished maps, or for sources that others also find slow.
    */
-  boolean judgeFetch(Attempt reducer, AttemptProgress report) {
+  boolean judgeFetch(Attempt reducer, AttemptProgress report, long intervalMillis) {
     Job job = reducer.job;
     long fetchMillis = reducer.computeStepMillis(clock.getActiveMillis());
     long minWaitMillis =
@@ -68,6 +76,7 @@ final class SlowSourceDetector {
       return blocked;
     }
     double totalRate = (double) report.getProcessedBytes() / (double) Math.max(1, fetchMillis);
+    Set<SourceDelay> charged = new HashSet<>();
     for (SourceWait wait : report.getSourceWaitsList()) {
       List<Participant> holders =
           wait.getElapsedMillis() < minWaitMillis ? List.of() : findHolders(job, wait);
@@ -81,16 +90,21 @@ final class SlowSourceDetector {
       boolean isOutlier =
           OUTLIER_RATE_FACTOR * (double) wait.getReceivedBytes() / wait.getElapsedMillis()
               < totalRate;
-      if ((isLast || isOutlier) && blameSource(reducer, holders, wait, backlog)) {
-        blocked |= isLast;
+      if (isLast || isOutlier) {
+        double delayMillis =
+            ((isLast ? 1 : 0) + computeRemainingFactor(holders, wait, backlog))
+                * (double) Math.min(intervalMillis, MIN_WAIT_MILLIS)
+                / job.fetchingReducers.size();
+        blocked |= blameSource(reducer, holders, delayMillis, charged) && isLast;
       }
     }
     return blocked;
   }
 
-  /** Starts to recompute a worker's outputs elsewhere. */
+  /** Replaces a suspect worker's outputs: by their copies, or else by reruns. */
   void relocateOutputs(Participant holder) {
     Job job = holder.job;
+    outputs.switchToCopies(holder);
     if (workers.getHealthyCount() == 0
         || (liveness.isMassSilence() && !liveness.isSilentOutlier(holder.worker))
         || job.ledger.hasNondeterministicMaps()
@@ -156,87 +170,95 @@ final class SlowSourceDetector {
         .toList();
   }
 
-  /** Counts a complaint, and returns whether other evidence supports it. */
+  /**
+   * Charges a delay to a source and its host, unless they are in {@code charged}. Returns whether
+   * other evidence supports the complaint.
+   */
   private boolean blameSource(
-      Attempt reducer, List<Participant> holders, SourceWait wait, int backlog) {
+      Attempt reducer, List<Participant> holders, double delayMillis, Set<SourceDelay> charged) {
     Job job = reducer.job;
-    long nowMillis = clock.getActiveMillis();
-    long ownFetchMillis = reducer.projectFetchMillis(nowMillis);
-    // Under overload some host is always last, but it takes only a part of the whole fetch.
-    boolean dominatesFetch =
-        wait.getElapsedMillis()
-            > Math.max(
-                (double) Math.max(MIN_HOST_WAIT_MILLIS, job.fetchDurations.getTypicalMillis()),
-                DOMINANT_WAIT_FRACTION * (double) ownFetchMillis);
-    if (wait.getUsesGateway() && !dominatesFetch) {
-      return false;
+    Worker source = holders.getFirst().worker;
+    Map<SourceDelay, List<Participant>> suspects = new LinkedHashMap<>();
+    List<Participant> hostHolders = listHolders(job, workers.getFailureDomain(source));
+    if (hostHolders.size() > 1 && !hasIsolatedSilence(hostHolders)) {
+      suspects.put(
+          job.delaysByHost.computeIfAbsent(source.host, _ -> new SourceDelay()), hostHolders);
     }
-    // The workers of a host share its link and disks, so the first collects complaints for all.
-    SequencedCollection<Worker> domain = workers.getFailureDomain(holders.getFirst().worker);
-    int reporterCount = domain.getFirst().slowFetchReporters.addReport(reducer.worker, nowMillis);
-    if (reporterCount < Math.min(QUORUM, job.reduces.tasks.size())
-        && !holders.getFirst().worker.isSuspect()) {
-      return false;
+    if (holders.size() == 1) {
+      suspects.put(holders.getFirst().delay, holders);
     }
-    List<Participant> hostHolders = listHolders(job, domain);
-    List<Participant> blamed =
-        dominatesFetch && !hasIsolatedSilence(hostHolders) ? hostHolders : holders;
-    // A rerun may displace reducers, which lose their fetch and then repeat it.
+    boolean isSupported = source.isSuspect();
+    for (SourceDelay delay : suspects.keySet()) {
+      isSupported |=
+          delay.reporters.addReport(reducer.worker, clock.getActiveMillis())
+              >= Math.min(QUORUM, job.reduces.tasks.size());
+    }
+    if (isSupported) {
+      suspects.forEach(
+          (delay, members) -> {
+            if (charged.add(delay)) {
+              delay.delayMillis += delayMillis;
+              replaceIfCheaper(reducer, members, delay.delayMillis);
+            }
+          });
+    }
+    return isSupported;
+  }
 
-    double costMillis =
-        Math.max(
-            MIN_RERUN_COST_MILLIS,
-            RERUN_COST_FRACTION * estimateRerunMillis(blamed) + 2.0 * (double) ownFetchMillis);
-    double delayMillis = estimateRemainingMillis(holders, wait, backlog);
-    if (dominatesFetch) {
-      // The source sets the pace, so each queued wave of reducers would wait as long.
-      delayMillis +=
-          (wait.getElapsedMillis() + delayMillis)
-              * job.reduces.pending.size()
-              / job.reduces.running.size();
+  private void replaceIfCheaper(Attempt reducer, List<Participant> holders, double delayMillis) {
+    double fetchMillis = (double) reducer.projectFetchMillis(clock.getActiveMillis());
+    if (delayMillis
+        <= Math.max(MIN_SWITCH_COST_MILLIS, estimateRequestMillis(holders.size(), fetchMillis))) {
+      return;
     }
-    int requiredVotes =
-        Math.clamp(
-            job.locations.getSubscriberCount() / 5,
-            Math.min(QUORUM, job.locations.getSubscriberCount()),
-            MAX_REQUIRED_VOTES);
-    if (blamed.size() > 1) {
-      // Some host is always the slowest. One whose link has failed holds up nearly every reducer.
-      requiredVotes =
-          Math.max(requiredVotes, (int) (HOST_VOTE_FRACTION * job.locations.getSubscriberCount()));
-    }
-    if (delayMillis > costMillis
-        && domain.getFirst().rerunVoters.addReport(reducer.worker, nowMillis) >= requiredVotes) {
-      for (Participant holder : blamed) {
+    boolean isRerunCheaper = delayMillis > estimateRerunCostMillis(holders, fetchMillis);
+    for (Participant holder : holders) {
+      if (isRerunCheaper) {
         if (workers.reportSlowness(holder, Worker.Problem.SLOW_SHUFFLE)) {
           relocateOutputs(holder);
         }
+      } else if (holder.outputs.stream().anyMatch(output -> output.task.hasUsableCopy())
+          && workers.reportSlowness(holder, Worker.Problem.SLOW_SHUFFLE)) {
+        outputs.switchToCopies(holder);
       }
     }
-    return true;
   }
 
-  /** Returns the rest of a request's time. It lacks at most {@code backlog} segments. */
-  private static double estimateRemainingMillis(
+  /** Each rerun costs every reducer a request, and may displace one, which repeats its fetch. */
+  private double estimateRerunCostMillis(List<Participant> holders, double fetchMillis) {
+    int mapCount = countOutputs(holders);
+    int otherSlotCount =
+        workers.getSlotCount() - holders.stream().mapToInt(holder -> holder.worker.slotCount).sum();
+    double rerunMillis =
+        (double) holders.getFirst().job.maps.durations.getTypicalMillis()
+            * Math.ceilDiv(mapCount, Math.max(1, otherSlotCount));
+    return Math.max(
+        MIN_RERUN_COST_MILLIS,
+        RERUN_COST_FRACTION * rerunMillis
+            + estimateRequestMillis(mapCount, fetchMillis)
+            + fetchMillis);
+  }
+
+  /** A whole fetch has at least one request for each failure domain. */
+  private double estimateRequestMillis(int requestCount, double fetchMillis) {
+    return fetchMillis * Math.min(1, (double) requestCount / workers.getFailureDomainCount());
+  }
+
+  /** Returns a request's remaining time, relative to its elapsed time, if its rate is known. */
+  private static double computeRemainingFactor(
       List<Participant> holders, SourceWait wait, int backlog) {
-    if (wait.getReceivedBytes() == 0) {
-      return wait.getElapsedMillis();
+    if (wait.getUsesGateway() || wait.getReceivedBytes() == 0) {
+      return 0;
     }
-    double totalBytes =
-        (double) holders.stream().mapToLong(holder -> holder.storedBytes).sum()
-            / holders.getFirst().job.reduces.tasks.size();
+    Participant holder = holders.getFirst();
+    double totalBytes = (double) holder.storedBytes / holder.job.reduces.tasks.size();
+    // The request lacks at most backlog segments.
     double remainingBytes =
         Math.min(
             totalBytes - (double) wait.getReceivedBytes(),
-            totalBytes * backlog / countOutputs(holders));
-    return wait.getElapsedMillis() * Math.max(0, remainingBytes) / (double) wait.getReceivedBytes();
-  }
-
-  private double estimateRerunMillis(List<Participant> holders) {
-    int otherSlotCount =
-        workers.getSlotCount() - holders.stream().mapToInt(holder -> holder.worker.slotCount).sum();
-    return (double) holders.getFirst().job.maps.durations.getTypicalMillis()
-        * Math.ceilDiv(countOutputs(holders), Math.max(1, otherSlotCount));
+            totalBytes * backlog / holder.outputs.size());
+    return Math.clamp(
+        remainingBytes / (double) wait.getReceivedBytes(), 0, MAX_EXTRAPOLATION_FACTOR);
   }
 
   private static int countOutputs(List<Participant> holders) {

@@ -28,6 +28,7 @@ final class Speculator {
   /** A delay below this is scheduling noise, however short the tasks are. */
   private static final long MIN_DELAY_MILLIS = 750;
 
+  private static final long MIN_PROCESS_SILENCE_MILLIS = 2_500;
   private static final double LAST_REDUCERS_FINISHED_FRACTION = 0.9;
   private static final int MIN_BACKUP_BUDGET = 2;
   private static final double BACKUP_SLOT_FRACTION = 0.15;
@@ -40,6 +41,7 @@ final class Speculator {
   private final LogicalClock clock;
   private final WorkerPool workers;
   private final AttemptTracker attempts;
+  private final OutputTracker outputs;
   private final SlowSourceDetector slowSources;
 
   Speculator(
@@ -51,6 +53,7 @@ final class Speculator {
     this.clock = clock;
     this.workers = workers;
     this.attempts = attempts;
+    this.outputs = outputs;
     slowSources = new SlowSourceDetector(clock, workers, liveness, outputs);
   }
 
@@ -74,7 +77,7 @@ final class Speculator {
             || report.getPhase() == AttemptPhase.FINISHING)) {
       finishFetchStep(attempt, meter.getSizeBytes(), nowMillis);
     }
-    if (isFetching(attempt) && slowSources.judgeFetch(attempt, report)) {
+    if (isFetching(attempt) && slowSources.judgeFetch(attempt, report, intervalMillis)) {
       attempt.excludedMillis += intervalMillis;
       meter.restartMeasurement(nowMillis);
       return;
@@ -139,7 +142,7 @@ final class Speculator {
     }
   }
 
-  /** Races the attempts of a worker that has stopped answering, and recomputes its outputs. */
+  /** Races the attempts of a worker that has stopped answering, and replaces its outputs. */
   void onSilence(Worker worker) {
     for (Attempt attempt : worker.attempts) {
       if (attempt.isRunning()
@@ -148,33 +151,41 @@ final class Speculator {
         requestBackup(attempt.task);
       }
     }
-    relocateOutputsInLastWave(worker);
+    replaceOutputs(worker);
   }
 
-  /** Recomputes the outputs of very slow workers before reducers have to wait for them. */
+  /** Replaces the outputs of very slow workers before reducers have to wait for them. */
   void relocateOutputsOfSlowWorkers() {
     for (Worker worker : workers.getWorkersWithProblem()) {
       if (worker.problem == Worker.Problem.SLOW && worker.slowdown >= RELOCATION_SLOW_FACTOR) {
-        relocateOutputsInLastWave(worker);
+        replaceOutputs(worker);
       }
     }
   }
 
-  private void relocateOutputsInLastWave(Worker worker) {
+  private void replaceOutputs(Worker worker) {
     for (Participant holder : worker.participants) {
-      // While maps are queued anyway, waiting for the worker to recover costs nothing.
-      if (holder.job.hasBackupsEnabled()
-          && (!holder.job.maps.winners.isComplete()
-              || (worker.silent && isSilenceSignificant(worker, holder.job)))
-          && holder.job.maps.pending.size() < workers.getSlotCount()) {
+      Job job = holder.job;
+      if (!job.hasBackupsEnabled()
+          || (worker.silent ? !isSilenceSignificant(worker, job) : job.maps.winners.isComplete())) {
+        continue;
+      }
+      // While maps are queued anyway, postponing reruns in case the worker recovers costs nothing.
+      if (job.maps.pending.size() < workers.getSlotCount()) {
         slowSources.relocateOutputs(holder);
+      } else {
+        outputs.switchToCopies(holder);
       }
     }
   }
 
+  /** One silent process on a live host is more often starved of CPU than dead. */
   private boolean isSilenceSignificant(Worker worker, Job job) {
-    return clock.getActiveMillis() - worker.lastHeardMillis
-        > job.fetchDurations.getTypicalMillis() / 3;
+    long silenceMillis = clock.getActiveMillis() - worker.lastHeardMillis;
+    long fetchMillis = job.fetchDurations.getTypicalMillis();
+    return workers.getFailureDomain(worker).stream().allMatch(peer -> peer.silent)
+        ? silenceMillis > fetchMillis / 3
+        : silenceMillis > Math.max(MIN_PROCESS_SILENCE_MILLIS, fetchMillis);
   }
 
   private void finishFetchStep(Attempt reducer, long sizeBytes, long endMillis) {

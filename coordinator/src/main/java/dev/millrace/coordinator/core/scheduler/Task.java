@@ -27,6 +27,9 @@ final class Task {
   /** The attempt that holds the winning version of a map's output. */
   @Nullable Attempt output;
 
+  /** A copy of {@link #output} on another worker. It is running until the transfer has ended. */
+  @Nullable Attempt copy;
+
   /** When {@link #output} was last withdrawn. */
   long outputLostMillis;
 
@@ -63,6 +66,15 @@ final class Task {
 
   boolean hasWinner() {
     return stage.winners.hasWinner(index);
+  }
+
+  long getWinningDigest() {
+    return stage.winners.getWinner(index).getResult().getMap().getDigest();
+  }
+
+  /** Returns whether reducers could fetch {@link #copy} at once. */
+  boolean hasUsableCopy() {
+    return copy != null && !copy.isRunning() && !copy.worker.isSuspect() && !anchored;
   }
 
   /** Returns whether a successful attempt would be of use. */

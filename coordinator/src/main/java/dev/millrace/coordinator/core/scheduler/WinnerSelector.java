@@ -31,6 +31,7 @@ final class WinnerSelector {
   void onSuccess(Attempt attempt, AttemptResult result) {
     Task task = attempt.task;
     attempt.storedBytes = result.getMap().getStoredBytes();
+    attempt.digest = result.getMap().getDigest();
     if (!task.needsResult()) {
       attempts.cancelAttempt(attempt, AttemptState.CANCELLED, "Another attempt finished first");
     } else if (task.hasWinner()) {
@@ -49,9 +50,7 @@ final class WinnerSelector {
    * copy of a superseded version never becomes the winner again.
    */
   void onInventoryOutput(Task task, Worker worker, AttemptEnded ended) {
-    WinnerChosen winner = task.stage.winners.getWinner(task.index);
-    if (!task.needsResult()
-        || ended.getResult().getMap().getDigest() != winner.getResult().getMap().getDigest()) {
+    if (!task.hasWinner() || ended.getResult().getMap().getDigest() != task.getWinningDigest()) {
       attempts.sendCancel(worker, ended.getAttempt());
       return;
     }
@@ -64,14 +63,14 @@ final class WinnerSelector {
             attempts.joinJob(job, worker),
             previous == null ? AttemptReason.FIRST : previous.reason);
     output.state = AttemptState.SUCCEEDED;
+    output.digest = task.getWinningDigest();
     output.storedBytes = ended.getResult().getMap().getStoredBytes();
-    if (previous != null) {
+    if (previous != null && !ended.getIsCopy() && task.needsResult()) {
       output.startEpochMillis = previous.startEpochMillis;
       output.endEpochMillis = previous.endEpochMillis;
       job.timeline.putAttempt(output);
     }
-    outputs.publishOutput(output);
-    attempts.cancelAttempts(task.running, "Worker " + worker.id + " returned with the output");
+    outputs.restoreOutput(output);
   }
 
   /** Makes finished output tasks run again. */
@@ -120,8 +119,7 @@ final class WinnerSelector {
 
   private void onMapRerun(Attempt attempt, AttemptResult result) {
     Task task = attempt.task;
-    if (result.getMap().getDigest()
-        == task.stage.winners.getWinner(task.index).getResult().getMap().getDigest()) {
+    if (result.getMap().getDigest() == task.getWinningDigest()) {
       acceptAttempt(attempt);
       return;
     }

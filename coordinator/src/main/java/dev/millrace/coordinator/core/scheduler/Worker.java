@@ -53,10 +53,6 @@ final class Worker {
 
   final Set<Participant> participants = new LinkedHashSet<>();
   final ReportWindow fetchFailureReporters = new ReportWindow();
-  final ReportWindow slowFetchReporters = new ReportWindow();
-
-  /** The reporters that would finish sooner if this worker's maps were rerun. */
-  final ReportWindow rerunVoters = new ReportWindow();
 
   boolean connected = true;
   boolean draining;

@@ -15,7 +15,6 @@ import dev.millrace.protocol.message.Registered;
 import dev.millrace.protocol.message.RemoveJob;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
@@ -113,7 +112,7 @@ final class WorkerMembership {
     }
     worker.attempts.clear();
     for (Participant participant : worker.participants) {
-      List.copyOf(participant.outputs).forEach(output -> outputs.loseOutput(output, message));
+      outputs.removeHolder(participant, message);
       participant.job.participants.remove(worker);
       participant.job.warmWorkers.remove(worker);
       participant.job.unsharedWorkerCount -= participant.pathsNotShared ? 1 : 0;
@@ -162,7 +161,7 @@ final class WorkerMembership {
     if (task == null) {
       return;
     }
-    if (!task.hasWinner()) {
+    if (!task.hasWinner() && !ended.getIsCopy()) {
       Attempt attempt = attempts.adoptAttempt(ended.getAttempt(), task, worker);
       attempts.releaseSlot(attempt);
       winners.onSuccess(attempt, ended.getResult());

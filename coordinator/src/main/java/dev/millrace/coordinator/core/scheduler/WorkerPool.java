@@ -63,6 +63,9 @@ final class WorkerPool {
   /** When each host lost its last worker, in that order. */
   private final SequencedMap<String, Long> lostHosts = new LinkedHashMap<>();
 
+  /** When each host that is still starting up returned, in that order. */
+  private final SequencedMap<String, Long> restartedHosts = new LinkedHashMap<>();
+
   private final SequencedSet<String> degradedHosts = new LinkedHashSet<>();
 
   WorkerPool(Outbox outbox, LogicalClock clock) {
@@ -108,18 +111,25 @@ final class WorkerPool {
     return hosts.size() < MIN_COMPARABLE_HOSTS ? List.of(worker) : getHost(worker).workers;
   }
 
-  /** Returns whether some of several hosts are suspect, or were lost recently. */
+  int getFailureDomainCount() {
+    return hosts.size() < MIN_COMPARABLE_HOSTS ? byId.size() : hosts.size();
+  }
+
+  int getHostCount() {
+    return hosts.size();
+  }
+
+  /** Returns whether some of several hosts are suspect, restarting, or were lost recently. */
   boolean hasUnhealthyHosts() {
-    return hosts.size() >= MIN_COMPARABLE_HOSTS && (!suspects.isEmpty() || !lostHosts.isEmpty());
+    return hosts.size() >= MIN_COMPARABLE_HOSTS
+        && (!suspects.isEmpty() || !lostHosts.isEmpty() || !restartedHosts.isEmpty());
   }
 
   /** A host that has never had a worker counts as healthy. */
   Host.Health getHostHealth(String name) {
     Host host = hosts.get(name);
     if (host != null) {
-      return clock.getActiveMillis() < host.restartingUntilMillis
-          ? Host.Health.RESTARTING
-          : host.getHealth();
+      return restartedHosts.containsKey(name) ? Host.Health.RESTARTING : host.getHealth();
     }
     return lostHosts.containsKey(name) ? Host.Health.DOWN : Host.Health.HEALTHY;
   }
@@ -157,7 +167,7 @@ final class WorkerPool {
     host.addWorker(worker);
     // A machine that returns within the timeout replaces silent workers, and was never lost.
     if ((lostHosts.remove(host.name) != null || wasSilent) && worker.coldStartMillis >= 0) {
-      host.restartingUntilMillis = clock.getActiveMillis() + RESTART_MILLIS;
+      restartedHosts.putLast(host.name, clock.getActiveMillis());
     }
     countActive(host, worker, 1);
     reindexHealth(worker);
@@ -218,10 +228,8 @@ final class WorkerPool {
   }
 
   void expireProblems() {
-    while (!lostHosts.isEmpty()
-        && lostHosts.firstEntry().getValue() + LOST_HOST_MILLIS <= clock.getActiveMillis()) {
-      lostHosts.pollFirstEntry();
-    }
+    expireHosts(lostHosts, LOST_HOST_MILLIS);
+    expireHosts(restartedHosts, RESTART_MILLIS);
     while (!withProblem.isEmpty()
         && withProblem.getFirst().problemExpiryMillis <= clock.getActiveMillis()) {
       clearProblem(withProblem.getFirst(), requireNonNull(withProblem.getFirst().problem));
@@ -232,6 +240,13 @@ final class WorkerPool {
   void reindexHealth(Worker worker) {
     reindexWorker(worker);
     selectSpares(getHost(worker));
+  }
+
+  private void expireHosts(SequencedMap<String, Long> startMillisByHost, long durationMillis) {
+    while (!startMillisByHost.isEmpty()
+        && startMillisByHost.firstEntry().getValue() + durationMillis <= clock.getActiveMillis()) {
+      startMillisByHost.pollFirstEntry();
+    }
   }
 
   private void reindexWorker(Worker worker) {

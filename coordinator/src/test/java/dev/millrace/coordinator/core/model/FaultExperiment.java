@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 /**
  * Prints the submit-to-commit times of a 100-worker job under seeded faults, in virtual time. It
  * runs only when it is named with {@code -Dtest}. With {@code -Dtimeline=WORKLOAD,FAULTS,SEED} it
- * prints one run's attempts instead.
+ * prints one run's attempts instead. {@code -DfailCopies} disables the copies of map outputs.
  */
 class FaultExperiment {
   private static final int WORKER_COUNT = 100;
@@ -94,6 +94,7 @@ class FaultExperiment {
 
     ModelJob job = new ModelJob("seed-" + seed, 10 * WORKER_COUNT, WORKER_COUNT);
     job.request.setBackupsEnabled(faults != Faults.SLOW_WITHOUT_BACKUPS);
+    job.copiesSucceed = !Boolean.getBoolean("failCopies");
     job.noise = 0.1;
     job.warmUpMillis = 1_500;
     boolean rollup = workload == Workload.ROLLUP;

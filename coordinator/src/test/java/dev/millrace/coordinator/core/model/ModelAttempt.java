@@ -200,7 +200,8 @@ final class ModelAttempt {
       ModelWorker.Locations locations,
       double inboundShare,
       int stepMillis) {
-    fetch.maps.removeIf(map -> fetchedMaps.get(map.getTaskIndex()) || !locations.isCurrent(map));
+    fetch.maps.removeIf(
+        map -> fetchedMaps.get(map.getTaskIndex()) || !locations.isCurrent(map, source));
     if (fetch.maps.isEmpty()) {
       return true;
     }

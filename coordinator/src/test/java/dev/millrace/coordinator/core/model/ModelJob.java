@@ -32,6 +32,9 @@ public final class ModelJob {
   /** The size of partition 0 relative to the others. */
   public int skew = 1;
 
+  /** Unless this is set, every copy of a map output fails, so that recovery has to rerun maps. */
+  public boolean copiesSucceed;
+
   public boolean deterministic = true;
   public IntFunction<List<String>> splitHosts = _ -> List.of();
 

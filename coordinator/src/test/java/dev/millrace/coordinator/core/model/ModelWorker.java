@@ -7,6 +7,8 @@ import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.CoordinatorMessage;
+import dev.millrace.protocol.message.CopyEnded;
+import dev.millrace.protocol.message.CopyOutput;
 import dev.millrace.protocol.message.CpuTimes;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.Heartbeat;
@@ -38,16 +40,15 @@ public final class ModelWorker {
   static final class Locations {
     final List<Location> entries = new ArrayList<>();
     private final List<ModelWorker> sources = new ArrayList<>();
-    private final Map<Integer, AttemptId> currentAttempts = new HashMap<>();
+    private final Map<Integer, Location> currentLocations = new HashMap<>();
 
     void addEntry(Location entry) {
       entries.add(entry);
-      currentAttempts.put(
-          entry.attempt().getTaskIndex(), entry.source() == null ? null : entry.attempt());
+      currentLocations.put(entry.attempt().getTaskIndex(), entry);
     }
 
-    boolean isCurrent(AttemptId attempt) {
-      return attempt.equals(currentAttempts.get(attempt.getTaskIndex()));
+    boolean isCurrent(AttemptId attempt, ModelWorker source) {
+      return new Location(attempt, source).equals(currentLocations.get(attempt.getTaskIndex()));
     }
   }
 
@@ -75,6 +76,7 @@ public final class ModelWorker {
   private final int slotCount;
   private final List<ModelAttempt> attempts = new ArrayList<>();
   private final Map<AttemptId, AttemptEnded> finished = new LinkedHashMap<>();
+  private final Map<CopyOutput, Double> receivedBytesByCopy = new LinkedHashMap<>();
   private final Set<JobKey> jobs = new LinkedHashSet<>();
   private final Set<JobKey> warmJobs = new HashSet<>();
   private final Map<JobKey, Locations> locations = new HashMap<>();
@@ -100,6 +102,7 @@ public final class ModelWorker {
     closeConnection();
     alive = false;
     attempts.clear();
+    receivedBytesByCopy.clear();
     warmJobs.clear();
     startedAttemptCount = 0;
   }
@@ -126,6 +129,10 @@ public final class ModelWorker {
     AttemptId lost = finished.keySet().iterator().next();
     finished.remove(lost);
     sendMessage(WorkerMessage.newBuilder().setOutputLost(OutputLost.newBuilder().setAttempt(lost)));
+  }
+
+  public long countCopies() {
+    return finished.values().stream().filter(AttemptEnded::getIsCopy).count();
   }
 
   public boolean hasJobState() {
@@ -179,6 +186,7 @@ public final class ModelWorker {
         endAttempt(attempt, attempt.buildOutcome());
       }
     }
+    List.copyOf(receivedBytesByCopy.keySet()).forEach(copy -> advanceCopy(copy, stepMillis));
     while (!inbox.isEmpty() && !isAwaitingPeer(inbox.element())) {
       handleMessage(inbox.remove());
     }
@@ -197,6 +205,39 @@ public final class ModelWorker {
                               .map(ModelAttempt::buildProgress)
                               .toList())));
     }
+  }
+
+  private void startCopy(CopyOutput copy) {
+    AttemptId attempt = copy.getInventoryEntry().getAttempt();
+    if (cluster.getJob(attempt.getJob()).copiesSucceed) {
+      receivedBytesByCopy.put(copy, 0.0);
+    } else {
+      endCopy(attempt, false);
+    }
+  }
+
+  private void advanceCopy(CopyOutput copy, int stepMillis) {
+    AttemptEnded entry = copy.getInventoryEntry();
+    ModelWorker source = cluster.getWorker(copy.getSource().getWorkerId());
+    if (!source.isServing() || cluster.isFetchBlocked.test(this, source)) {
+      return;
+    }
+    double bytes = stepMillis * Math.min(getLinkBytesPerMilli(), source.claimOutboundShare());
+    if (receivedBytesByCopy.merge(copy, bytes, Double::sum)
+        >= (double) entry.getResult().getMap().getStoredBytes()) {
+      receivedBytesByCopy.remove(copy);
+      boolean succeeded = source.findOutput(entry.getAttempt()) != null;
+      if (succeeded) {
+        finished.putIfAbsent(entry.getAttempt(), entry);
+      }
+      endCopy(entry.getAttempt(), succeeded);
+    }
+  }
+
+  private void endCopy(AttemptId attempt, boolean succeeded) {
+    sendMessage(
+        WorkerMessage.newBuilder()
+            .setCopyEnded(CopyEnded.newBuilder().setAttempt(attempt).setSucceeded(succeeded)));
   }
 
   private List<ModelAttempt> listRunningAttempts() {
@@ -235,6 +276,7 @@ public final class ModelWorker {
         attempts.add(new ModelAttempt(cluster, this, attempt, warmJobs.add(attempt.getJob())));
       }
       case CANCEL_ATTEMPT -> cancelAttempts(message.getCancelAttempt().getAttempt()::equals);
+      case COPY_OUTPUT -> startCopy(message.getCopyOutput());
       case LOCATION_HINT -> applyHint(message.getLocationHint());
       case LOCATION_DELTA -> applyDelta(message.getLocationDelta());
       case REMOVE_JOB -> {
@@ -287,6 +329,9 @@ public final class ModelWorker {
 
   private void cancelAttempts(Predicate<AttemptId> selector) {
     finished.keySet().removeIf(selector);
+    receivedBytesByCopy
+        .keySet()
+        .removeIf(copy -> selector.test(copy.getInventoryEntry().getAttempt()));
     for (ModelAttempt attempt : List.copyOf(attempts)) {
       if (selector.test(attempt.id)) {
         endAttempt(

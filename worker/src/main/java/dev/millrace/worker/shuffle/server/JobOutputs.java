@@ -25,6 +25,10 @@ public final class JobOutputs {
     void writeSegments(int partition, ResponseWriter response) throws IOException;
   }
 
+  private interface OutputReader {
+    void readOutput(StoredOutput output) throws IOException;
+  }
+
   private record ResponsePlan(ByteString maps, List<ResponseStep> steps) {}
 
   private final DefineJob definition;
@@ -54,6 +58,7 @@ public final class JobOutputs {
 
   /** Starts serving {@code file}. Does no I/O. */
   public void addOutput(AttemptId attempt, Path file, long lengthBytes) {
+    removedOutputs.remove(OutputKey.of(attempt));
     outputs.computeIfAbsent(
         OutputKey.of(attempt), _ -> new StoredOutput(attempt, file, lengthBytes, budget));
   }
@@ -96,6 +101,12 @@ public final class JobOutputs {
   }
 
   void writeSegments(FetchRequest request, ResponseWriter response) throws IOException {
+    if (request.getWholeFiles()) {
+      for (OutputKey key : OutputKey.parseList(request.getMaps())) {
+        readOutput(key, response, output -> output.writeFile(response));
+      }
+      return;
+    }
     if (request.getVerify() || request.getExtraPartitionCount() > 0) {
       SegmentEncoding verifiedEncoding = request.getVerify() ? keys.getEncoding() : null;
       for (OutputKey key : OutputKey.parseList(request.getMaps())) {
@@ -145,13 +156,18 @@ public final class JobOutputs {
       @Nullable SegmentEncoding verifiedEncoding,
       ResponseWriter response)
       throws IOException {
+    readOutput(key, response, output -> output.writeSegment(partition, verifiedEncoding, response));
+  }
+
+  private void readOutput(OutputKey key, ResponseWriter response, OutputReader reader)
+      throws IOException {
     StoredOutput output = outputs.get(key);
     if (output == null) {
       reportLoss(key, "the worker does not have this map output", response);
       return;
     }
     try {
-      output.writeSegment(partition, verifiedEncoding, response);
+      reader.readOutput(output);
     } catch (StoredOutput.UnreadableException e) {
       reportLoss(key, String.valueOf(e.getMessage()), response);
     }

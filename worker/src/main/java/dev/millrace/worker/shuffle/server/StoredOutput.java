@@ -86,6 +86,12 @@ final class StoredOutput {
     }
   }
 
+  void writeFile(ResponseWriter response) throws IOException {
+    try (MapOutputFile file = openFile()) {
+      response.transferSegment(file.getChannel(), 0, lengthBytes);
+    }
+  }
+
   /** Returns this output's memory to the budget, permanently. */
   synchronized void release() {
     released = true;

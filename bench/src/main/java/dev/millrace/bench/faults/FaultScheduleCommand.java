@@ -1,0 +1,40 @@
+package dev.millrace.bench.faults;
+
+import java.util.List;
+import java.util.Locale;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code bench/run fault-schedule}, for faults that only a user's infrastructure can inject. */
+@Command(
+    name = "fault-schedule",
+    description =
+        "Prints the seeded faults of 'faults' for separate machines: seconds after the submission, action, host.")
+public final class FaultScheduleCommand implements Runnable {
+  @Parameters(paramLabel = "HOST", arity = "1..*")
+  private List<String> hosts = List.of();
+
+  @Option(names = "--seconds", required = true, description = "The time of a fault-free run.")
+  private double windowSeconds;
+
+  @Option(names = "--seed")
+  private long seed = 1;
+
+  @Option(names = "--scenario", description = "slow or faults.")
+  private Scenario scenario = Scenario.FAULTS;
+
+  @Override
+  public void run() {
+    FaultSchedule schedule =
+        FaultSchedule.draw(scenario, hosts.size(), (long) (windowSeconds * 1e3), seed);
+    for (FaultSchedule.Step step : schedule.steps()) {
+      System.out.printf(
+          Locale.ROOT,
+          "%.1f %s %s%n",
+          (double) step.offsetMillis() / 1e3,
+          step.action(),
+          hosts.get(step.workerIndex()));
+    }
+  }
+}

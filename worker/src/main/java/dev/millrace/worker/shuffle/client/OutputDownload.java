@@ -1,0 +1,77 @@
+package dev.millrace.worker.shuffle.client;
+
+import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.CopyOutput;
+import dev.millrace.protocol.message.FetchRequest;
+import dev.millrace.protocol.message.MapAttemptList;
+import dev.millrace.protocol.message.ShuffleSource;
+import dev.millrace.protocol.transport.Closeables;
+import dev.millrace.worker.shuffle.ShuffleKeys;
+import dev.millrace.worker.shuffle.ShuffleSockets;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.ProtocolException;
+import java.net.Proxy;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * One transfer of another worker's whole map output file. The bytes stay opaque: reducers verify
+ * each segment, wherever they fetch it. One thread runs it, and any thread may close it.
+ */
+public final class OutputDownload implements AutoCloseable {
+  private static final int TIMEOUT_MILLIS = 30_000;
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  private final Socket socket = new Socket(Proxy.NO_PROXY);
+
+  /** Writes the output that {@code command} names to {@code file}. */
+  public void writeFile(CopyOutput command, ShuffleKeys keys, Path file) throws IOException {
+    ShuffleSource source = command.getSource();
+    try (socket;
+        OutputStream output = Files.newOutputStream(file)) {
+      socket.setSoTimeout(TIMEOUT_MILLIS);
+      ShuffleSockets.connectSocket(socket, source.getHost(), source.getPort(), TIMEOUT_MILLIS);
+      ShuffleSockets.sendRequest(socket, keys.signRequest(buildRequest(command, keys)));
+      DataInputStream input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+      ShuffleSockets.readHeader(input);
+      long length = input.readLong();
+      long expectedLength = command.getInventoryEntry().getResult().getMap().getStoredBytes();
+      if (length != expectedLength) {
+        throw new ProtocolException(
+            "the source offers " + length + " bytes instead of " + expectedLength);
+      }
+      byte[] buffer = new byte[BUFFER_BYTES];
+      for (long remaining = length; remaining > 0; remaining -= BUFFER_BYTES) {
+        int count = (int) Math.min(remaining, BUFFER_BYTES);
+        input.readFully(buffer, 0, count);
+        output.write(buffer, 0, count);
+      }
+    }
+  }
+
+  /** Makes {@link #writeFile} fail promptly. */
+  @Override
+  public void close() {
+    Closeables.closeQuietly(socket);
+  }
+
+  private static FetchRequest buildRequest(CopyOutput command, ShuffleKeys keys) {
+    AttemptId attempt = command.getInventoryEntry().getAttempt();
+    return FetchRequest.newBuilder()
+        .setSourceWorkerId(command.getSource().getWorkerId())
+        .setEncrypted(keys.isEncrypted())
+        .setWholeFiles(true)
+        .setMaps(
+            MapAttemptList.newBuilder()
+                .addMapIndexes(attempt.getTaskIndex())
+                .addAttemptEpochs(attempt.getEpoch())
+                .addAttemptNumbers(attempt.getNumber())
+                .build()
+                .toByteString())
+        .build();
+  }
+}
