@@ -1,6 +1,6 @@
 # What the code assumes about HDFS, POSIX and NFS
 
-Read against the Hadoop 3.5.0 sources and excerpts of fsync(2), link(2), nfs(5) and the glibc manual on `rename`.
+Read against the sources of Hadoop 3.5.0, the JDK and the compression libraries, and excerpts of fsync(2), link(2), nfs(5) and the glibc manual on `rename`.
 The test machine's kernel has no NFS client, so the NFS rows rest on the documentation alone.
 
 | Assumption | Finding | Consequence |
