@@ -2,6 +2,7 @@ package dev.millrace.engine.merge;
 
 import dev.millrace.engine.memory.TaskMemory;
 import dev.millrace.engine.program.SortedRecords;
+import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.scratch.ScratchOutput;
 import dev.millrace.engine.scratch.ScratchSpace;
 import dev.millrace.engine.segment.RecordCursor;
@@ -106,7 +107,7 @@ public final class SpillSet implements AutoCloseable {
     try {
       return new RecordCursor(run.openReader(codec));
     } catch (IOException e) {
-      throw ScratchSpace.createDiskFailure(e);
+      throw TaskFailure.forDiskError(e);
     }
   }
 

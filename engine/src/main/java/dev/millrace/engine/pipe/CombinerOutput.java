@@ -5,7 +5,6 @@ import dev.millrace.engine.program.RecordSink;
 import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
-import dev.millrace.engine.scratch.ScratchSpace;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -40,7 +39,7 @@ public final class CombinerOutput implements RecordSink, AutoCloseable {
       keyWriter = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file)));
       keyReader = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)));
     } catch (IOException e) {
-      throw ScratchSpace.createDiskFailure(e);
+      throw TaskFailure.forDiskError(e);
     }
   }
 
@@ -52,7 +51,7 @@ public final class CombinerOutput implements RecordSink, AutoCloseable {
       keyWriter.write(input.getKeyBytes(), input.getKeyOffset(), input.getKeyLength());
       pendingKeyCount++;
     } catch (IOException e) {
-      throw ScratchSpace.createDiskFailure(e);
+      throw TaskFailure.forDiskError(e);
     }
   }
 
@@ -73,7 +72,7 @@ public final class CombinerOutput implements RecordSink, AutoCloseable {
         accepted.setLastPartition(currentPartition);
       }
     } catch (IOException e) {
-      throw ScratchSpace.createDiskFailure(e);
+      throw TaskFailure.forDiskError(e);
     }
     accepted.flushTo(sink);
   }
@@ -83,7 +82,7 @@ public final class CombinerOutput implements RecordSink, AutoCloseable {
     try (keyReader) {
       keyWriter.close();
     } catch (IOException e) {
-      throw ScratchSpace.createDiskFailure(e);
+      throw TaskFailure.forDiskError(e);
     }
   }
 

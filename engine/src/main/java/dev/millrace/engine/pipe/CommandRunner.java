@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
-import dev.millrace.engine.scratch.ScratchSpace;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -45,7 +44,7 @@ public final class CommandRunner {
       workingDirectory = Files.createTempDirectory(scratchDirectory, "work-").toAbsolutePath();
       linkArtifacts(artifactDirectory);
     } catch (IOException e) {
-      throw ScratchSpace.createDiskFailure(e);
+      throw TaskFailure.forDiskError(e);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.millrace.engine.program;
 
+import java.io.IOException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,13 @@ public final class TaskFailure extends RuntimeException {
   public TaskFailure(Kind kind, String message, @Nullable Throwable cause) {
     super(message, cause);
     this.kind = kind;
+  }
+
+  /**
+   * Returns the failure for an error of the worker's disk, which spends none of a task's retries.
+   */
+  public static TaskFailure forDiskError(IOException cause) {
+    return new TaskFailure(Kind.WORKER_FAULT, "The worker's scratch disk failed: " + cause, cause);
   }
 
   public Kind getKind() {

@@ -12,7 +12,7 @@ import dev.millrace.engine.program.RecordSink;
 import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.program.TaskContext;
-import dev.millrace.engine.scratch.ScratchSpace;
+import dev.millrace.engine.program.TaskFailure;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -151,7 +151,7 @@ public final class PythonProgram implements JobProgram {
             directory.resolve(name), CommandRunner.readScript(PythonProgram.class, name));
       }
     } catch (IOException e) {
-      throw ScratchSpace.createDiskFailure(e);
+      throw TaskFailure.forDiskError(e);
     }
     return List.of(
         "python3",

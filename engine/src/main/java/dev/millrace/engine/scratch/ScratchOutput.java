@@ -1,6 +1,7 @@
 package dev.millrace.engine.scratch;
 
 import dev.millrace.engine.memory.TaskMemory;
+import dev.millrace.engine.program.TaskFailure;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -27,7 +28,7 @@ public final class ScratchOutput implements AutoCloseable {
     try {
       channel = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
     } catch (IOException e) {
-      throw ScratchSpace.createDiskFailure(e);
+      throw TaskFailure.forDiskError(e);
     }
     buffer = bufferPool.acquireBuffer();
   }
@@ -72,7 +73,7 @@ public final class ScratchOutput implements AutoCloseable {
     try {
       channel.close();
     } catch (IOException e) {
-      throw ScratchSpace.createDiskFailure(e);
+      throw TaskFailure.forDiskError(e);
     }
     closed = true;
     bufferPool.releaseBuffer(buffer);
@@ -109,7 +110,7 @@ public final class ScratchOutput implements AutoCloseable {
         position += channel.write(source, position);
       }
     } catch (IOException e) {
-      throw ScratchSpace.createDiskFailure(e);
+      throw TaskFailure.forDiskError(e);
     }
   }
 }

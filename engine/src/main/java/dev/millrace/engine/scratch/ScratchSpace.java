@@ -19,21 +19,13 @@ public final class ScratchSpace {
     this.limitBytes = limitBytes;
   }
 
-  /**
-   * Returns the failure for an error of the worker's disk, which spends none of a task's retries.
-   */
-  public static TaskFailure createDiskFailure(IOException cause) {
-    return new TaskFailure(
-        TaskFailure.Kind.WORKER_FAULT, "The worker's scratch disk failed: " + cause, cause);
-  }
-
   /** Returns an unused path in the scratch directory. */
   public synchronized Path allocateSpillPath() {
     if (spillCount == 0) {
       try {
         Files.createDirectories(context.getScratchDirectory());
       } catch (IOException e) {
-        throw createDiskFailure(e);
+        throw TaskFailure.forDiskError(e);
       }
     }
     return context.getScratchDirectory().resolve("spill-" + spillCount++);

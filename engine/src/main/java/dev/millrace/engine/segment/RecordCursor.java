@@ -4,7 +4,7 @@ import static dev.millrace.engine.memory.TaskMemory.PADDING_BYTES;
 
 import dev.millrace.engine.memory.ByteArrays;
 import dev.millrace.engine.program.SortedRecords;
-import dev.millrace.engine.scratch.ScratchSpace;
+import dev.millrace.engine.program.TaskFailure;
 import java.io.IOException;
 import java.util.Arrays;
 
@@ -122,7 +122,7 @@ public final class RecordCursor extends SortedRecords {
       length -= count;
       position = limit;
       if (!loadBlock()) {
-        throw ScratchSpace.createDiskFailure(blocks.createException("ends within a record"));
+        throw TaskFailure.forDiskError(blocks.createException("ends within a record"));
       }
     }
     System.arraycopy(bytes, position, target, offset, length);
@@ -154,7 +154,7 @@ public final class RecordCursor extends SortedRecords {
       }
       return false;
     } catch (IOException e) {
-      throw ScratchSpace.createDiskFailure(e);
+      throw TaskFailure.forDiskError(e);
     }
   }
 }
