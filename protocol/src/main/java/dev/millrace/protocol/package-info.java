@@ -1,4 +1,4 @@
-/** Values that coordinators and workers must compute identically. Stateless; runs on any thread. */
+/** Values that all nodes must compute or parse identically. Stateless; runs on any thread. */
 @NullMarked
 package dev.millrace.protocol;
 

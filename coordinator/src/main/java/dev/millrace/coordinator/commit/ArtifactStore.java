@@ -22,7 +22,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.regex.Pattern;
 
 /**
  * One leader's view of the jars, scripts and side files in storage, addressed by SHA-256.
@@ -34,8 +33,6 @@ import java.util.regex.Pattern;
  */
 public final class ArtifactStore {
   public static final long MAX_ARTIFACT_BYTES = 1L << 30;
-
-  private static final Pattern SHA256 = Pattern.compile("[0-9a-f]{64}");
 
   private final Storage storage;
   private final StoragePath directory;
@@ -141,7 +138,7 @@ public final class ArtifactStore {
   }
 
   private StoragePath retainArtifact(String sha256) {
-    if (!SHA256.matcher(sha256).matches()) {
+    if (!Digests.isSha256(sha256)) {
       throw new IllegalArgumentException(
           "An artifact's SHA-256 must be 64 lowercase hexadecimal digits");
     }

@@ -53,9 +53,8 @@ final class OutputPublisher {
 
   StorageResult tombstoneOutput() throws StorageException {
     Round round = staging.findRound(roundNumber).orElse(null);
-    if (round == null) {
-      return new StorageResult
-          .Tombstoned(); // The staging directory is gone; nobody can publish it.
+    if (round == null) { // The staging directory is gone, so no leader can publish it.
+      return new StorageResult.Tombstoned();
     }
     try {
       storage.publishIfAbsent(round.getOutput(), round.getTombstone());

@@ -19,7 +19,7 @@ public final class StateMachine {
   private final CoreConfig config;
   private final RandomGenerator random;
   private final ClusterState state = new ClusterState();
-  private @Nullable Leader leader;
+  private @Nullable EventRouter router;
 
   /** Creates an empty standby. In production {@code random} must be a {@code SecureRandom}. */
   public StateMachine(CoreConfig config, RandomGenerator random) {
@@ -36,17 +36,17 @@ public final class StateMachine {
   /** Starts the next epoch. The caller has fenced the log and replayed all of it. */
   public void becomeLeader(long nowMillis) {
     checkStandby();
-    leader = new Leader(config, state, random, nowMillis);
+    router = new EventRouter(config, state, random, nowMillis);
   }
 
   /** Applies one event. {@code nowMillis} approximates Unix time and never decreases. */
   public void apply(Event event, long nowMillis) {
-    getLeader().applyEvent(event, nowMillis);
+    getRouter().applyEvent(event, nowMillis);
   }
 
   /** Runs the scheduler and returns the effects of all events since the previous call. */
   public Effects takeEffects() {
-    return getLeader().takeEffects();
+    return getRouter().takeEffects();
   }
 
   /**
@@ -57,12 +57,12 @@ public final class StateMachine {
     return state.createSnapshot();
   }
 
-  private Leader getLeader() {
-    return requireNonNull(leader, "becomeLeader has not been called");
+  private EventRouter getRouter() {
+    return requireNonNull(router, "becomeLeader has not been called");
   }
 
   private void checkStandby() {
-    if (leader != null) {
+    if (router != null) {
       throw new IllegalStateException("becomeLeader has already been called");
     }
   }

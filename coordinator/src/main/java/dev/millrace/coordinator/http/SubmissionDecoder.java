@@ -11,6 +11,7 @@ import dev.millrace.coordinator.http.api.JobSubmission.ArtifactReference;
 import dev.millrace.protocol.message.Artifact;
 import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.protocol.message.Program;
+import dev.millrace.protocol.security.Digests;
 import org.jspecify.annotations.Nullable;
 
 /** Converts a submission to the protocol's form. The state machine validates the result. */
@@ -61,7 +62,7 @@ final class SubmissionDecoder {
 
   static String requireSha256(@Nullable String text) {
     String sha256 = requireField("sha256", text);
-    if (!sha256.matches("[0-9a-f]{64}")) {
+    if (!Digests.isSha256(sha256)) {
       throw new ApiException(ErrorCode.INVALID, "sha256 must be 64 lowercase hexadecimal digits");
     }
     return sha256;

@@ -3,8 +3,9 @@
  *
  * <p>The {@code coordinator} thread follows the log as a standby and runs the event loop as a
  * leader; only it touches the state machine. {@code log-writer} appends batches, {@code storage-N}
- * threads run storage operations, and each connection and client request has a thread that only
- * queues events.
+ * threads run storage operations, {@code message-dispatcher} wakes the connections' senders, and
+ * {@code task-log-writer} saves task logs. Each connection and client request has a thread that
+ * only queues events.
  */
 @NullMarked
 package dev.millrace.coordinator.server;

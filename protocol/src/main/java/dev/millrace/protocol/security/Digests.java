@@ -2,10 +2,18 @@ package dev.millrace.protocol.security;
 
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.regex.Pattern;
 
-/** Creates the digest that identifies artifacts and tokens. */
+/** The digest that identifies artifacts and tokens. */
 public final class Digests {
+  private static final Pattern SHA256 = Pattern.compile("[0-9a-f]{64}");
+
   private Digests() {}
+
+  /** Returns whether {@code text} is a SHA-256 in lowercase hexadecimal digits. */
+  public static boolean isSha256(String text) {
+    return SHA256.matcher(text).matches();
+  }
 
   public static MessageDigest createSha256() {
     try {

@@ -1,6 +1,6 @@
 /**
  * Authenticated connections that carry length-prefixed protobuf messages. The caller's thread
- * receives; each connection has one virtual thread that sends.
+ * receives; each connection has one more thread that sends.
  */
 @NullMarked
 package dev.millrace.protocol.transport;

@@ -10,7 +10,6 @@ import java.util.regex.Pattern;
 /** Checks job requests and callers' rights. */
 final class RequestValidator {
   private static final Pattern JOB_ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._:+-]{0,127}");
-  private static final int MAX_PRIORITY = 9;
   private static final int MAX_NAME_LENGTH = 256;
   private static final int MAX_ATTEMPTS = 100;
   private static final int DEFAULT_MAX_ATTEMPTS = 4;
@@ -50,7 +49,7 @@ final class RequestValidator {
   }
 
   static void checkPriority(Caller caller, int priority) {
-    requireRange("The priority", priority, MAX_PRIORITY);
+    requireRange("The priority", priority, Caller.MAX_PRIORITY);
     if (priority > caller.maxPriority() && !caller.administrator()) {
       throw new RequestRejectedException(
           RejectionReason.FORBIDDEN,

@@ -20,15 +20,15 @@ import dev.millrace.protocol.message.WorkerMessage;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
 
-/** The parts of the state machine that exist only while it leads, and the routing of events. */
-final class Leader {
+/** Creates the parts of the state machine that only a leader has, and routes events to them. */
+final class EventRouter {
   private final LogicalClock clock;
   private final Outbox outbox;
   private final StorageDispatcher storage;
   private final Scheduler scheduler;
   private final RequestHandler requests;
 
-  Leader(CoreConfig config, ClusterState state, RandomGenerator random, long nowMillis) {
+  EventRouter(CoreConfig config, ClusterState state, RandomGenerator random, long nowMillis) {
     clock = new LogicalClock(nowMillis);
     outbox = new Outbox(state, clock);
     LeaderElected.Builder elected =
