@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A reducer's verified segments: in memory while they fit, and merged into a spill when it is full.
- * Not thread-safe; {@link SegmentStore} serializes access.
+ * Not thread-safe; {@link SharedRunStore} serializes access.
  *
  * <p>A merge of thousands of cursors misses the cache at every step. So tiny segments are combined
  * or merged in groups as they arrive, and memory also counts as full when it holds too many runs.
@@ -38,6 +38,9 @@ final class RunStore implements AutoCloseable {
   /** The heap memory of {@link #memoryRuns} and their cursors, which is reserved. */
   private long heapBytes;
 
+  /** A duplicate segment may arrive during the final merge, and must not spill its runs. */
+  private boolean isMerging;
+
   RunStore(
       TaskMemory memory,
       ScratchSpace scratch,
@@ -51,7 +54,7 @@ final class RunStore implements AutoCloseable {
   /** Returns pages for {@code length} bytes, which the caller then owns, or an empty list. */
   List<byte[]> acquirePages(long length, boolean maySpill) {
     List<byte[]> acquired = memory.tryAcquirePages(length);
-    if (acquired.isEmpty() && maySpill && !memoryRuns.isEmpty()) {
+    if (acquired.isEmpty() && maySpill && !isMerging && !memoryRuns.isEmpty()) {
       spillMemoryRuns();
       return memory.tryAcquirePages(length);
     }
@@ -73,6 +76,7 @@ final class RunStore implements AutoCloseable {
   }
 
   MergedRecords mergeAll() {
+    isMerging = true;
     if (combiner != null) {
       combiner.finish(this::writeRun);
     }

@@ -1,7 +1,6 @@
 package dev.millrace.engine.merge;
 
 import dev.millrace.engine.memory.TaskMemory;
-import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.scratch.ScratchOutput;
 import dev.millrace.engine.scratch.ScratchSpace;
 import dev.millrace.engine.segment.BlockReader;
@@ -21,7 +20,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.function.Supplier;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +39,7 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
   private final SegmentEncoding encoding;
   private final int partition;
   private final int mapCount;
+  private final SharedRunStore runs;
 
   /** Whether one pass could merge all segments from files, so that spilling would be wasted. */
   private final boolean isSinglePass;
@@ -52,7 +51,6 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
   private volatile Totals totals = new Totals(0, 0, 0);
 
   // Guarded by this.
-  private final RunStore runs;
   private final BitSet acceptedMaps;
   private final long[] digests;
   private boolean closed;
@@ -72,7 +70,7 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
     isSinglePass =
         mapCount
             <= Math.min(SpillSet.MAX_OPEN_FILES, memory.getMergeBudgetBytes() / FILE_CURSOR_BYTES);
-    runs = new RunStore(memory, scratch, encoding, combiner);
+    runs = new SharedRunStore(new RunStore(memory, scratch, encoding, combiner), memory, scratch);
     acceptedMaps = new BitSet(mapCount);
     digests = new long[mapCount];
     if (mapCount == 0) {
@@ -92,7 +90,7 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
       return length <= memory.getPageBytes() / 4
           ? receiveSmallSegment(codec, identity, (int) length, input)
           : receiveLargeSegment(codec, identity, length, input);
-    } catch (TaskFailure e) {
+    } catch (RuntimeException | Error e) {
       abort(e);
       throw e;
     } finally {
@@ -129,14 +127,16 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
   }
 
   /** Returns the merge of all segments. Call it once, after {@link #awaitSegments}. */
-  public synchronized MergedRecords mergeSegments() {
+  public MergedRecords mergeSegments() {
     return runs.mergeAll();
   }
 
   /** Frees all memory and files. A transfer in progress frees its own when it ends. */
   @Override
-  public synchronized void close() {
-    closed = true;
+  public void close() {
+    synchronized (this) {
+      closed = true;
+    }
     runs.close();
   }
 
@@ -152,7 +152,7 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
   private long receiveLargeSegment(
       SegmentCodec codec, SegmentIdentity identity, long length, InputStream input)
       throws IOException {
-    List<byte[]> pages = acquirePages(identity, length);
+    List<byte[]> pages = acquirePages(length);
     if (pages.isEmpty()) {
       return receiveIntoFile(codec, identity, length, input);
     }
@@ -170,19 +170,15 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
   }
 
   /** Returns pages for a large segment, or an empty list if it should be stored in a file. */
-  private synchronized List<byte[]> acquirePages(SegmentIdentity identity, long length) {
+  private List<byte[]> acquirePages(long length) {
     checkRunning();
     // A file then costs no merge pass, and its memory in the page cache is reclaimable, whereas
     // pages stay resident for later tasks (journal/reduce-side-merge.md).
     if (isSinglePass && memory.getReservedBytes() + length > memory.getBudgetBytes() / 2) {
       return List.of();
     }
-    // A duplicate must not spill, because the final merge may already be reading the runs.
-    boolean maySpill =
-        !isSinglePass
-            && length <= memory.getRecordBudgetBytes() / 4
-            && !acceptedMaps.get(identity.mapIndex());
-    return updateRuns(() -> runs.acquirePages(length, maySpill));
+    boolean maySpill = !isSinglePass && length <= memory.getRecordBudgetBytes() / 4;
+    return runs.acquirePages(length, maySpill);
   }
 
   private long receiveIntoFile(
@@ -198,44 +194,33 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
   }
 
   /** Adds a run to the store, or discards it if it is a duplicate or comes too late. */
-  private synchronized long commitRun(
+  private long commitRun(
       SegmentIdentity identity, long receivedBytes, SegmentSummary summary, SortedRun run) {
-    if (hasEnded() || acceptedMaps.get(identity.mapIndex())) {
-      switch (run) {
-        case MemoryRun memoryRun -> memoryRun.releasePages(memory);
-        case FileRun fileRun -> fileRun.deleteFile(scratch);
-      }
+    if (!tryAcceptRun(identity, receivedBytes, summary, run)) {
+      runs.discardRun(run);
       checkRunning();
-      return digests[identity.mapIndex()];
+      return getDigest(identity.mapIndex());
     }
-    return updateRuns(
-        () -> {
-          runs.addRun(run);
-          return markAccepted(identity, receivedBytes, summary);
-        });
+    runs.addFullBatch();
+    return summary.digest();
   }
 
-  /** Applies an update. One that fails may have lost runs, so it aborts before the lock is free. */
-  private <T> T updateRuns(Supplier<T> update) {
-    try {
-      return update.get();
-    } catch (RuntimeException | Error e) {
-      abort(e);
-      throw e;
-    }
-  }
-
-  private boolean hasEnded() {
+  private synchronized boolean hasEnded() {
     return closed || completion.isCompletedExceptionally();
   }
 
   private void checkRunning() {
     if (hasEnded()) {
-      throw new TaskFailure(TaskFailure.Kind.CANCELLED, "The reduce attempt has ended");
+      throw SharedRunStore.createEndedFailure();
     }
   }
 
-  private long markAccepted(SegmentIdentity identity, long receivedBytes, SegmentSummary summary) {
+  private synchronized boolean tryAcceptRun(
+      SegmentIdentity identity, long receivedBytes, SegmentSummary summary, SortedRun run) {
+    if (hasEnded() || acceptedMaps.get(identity.mapIndex())) {
+      return false;
+    }
+    runs.enqueueRun(run);
     acceptedMaps.set(identity.mapIndex());
     digests[identity.mapIndex()] = summary.digest();
     Totals previous = totals;
@@ -248,6 +233,6 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
     if (updated.segmentCount() == mapCount) {
       completion.complete(updated);
     }
-    return summary.digest();
+    return true;
   }
 }

@@ -9,6 +9,7 @@ import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure.Kind;
+import dev.millrace.engine.segment.ShuffleTotals;
 import dev.millrace.engine.task.ScriptedProgram.Emitted;
 import dev.millrace.engine.task.ScriptedProgram.Group;
 import dev.millrace.engine.task.TaskFixture.MapOutput;
@@ -75,6 +76,41 @@ class TaskLimitsTest {
     task.run();
 
     assertNumbered(program, 40_000, 7);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {64 << 10, 8 << 20})
+  void addsEachSegmentOnceWhileFetchesRaceWithTheReduce(int memoryBytes) throws IOException {
+    var worker = new TaskFixture(directory, memoryBytes);
+    List<List<Emitted>> splits = new ArrayList<>();
+    for (int mapIndex = 0; mapIndex < 1_000; mapIndex++) {
+      List<Long> addends = List.of((long) mapIndex);
+      splits.add(
+          IntStream.range(0, mapIndex % 200 == 199 ? 15_000 : 5)
+              .mapToObj(index -> new Emitted("key" + index, "", addends))
+              .toList());
+    }
+    var program = new ScriptedProgram(splits, 1, false);
+    List<byte[]> segments = new ArrayList<>();
+    ShuffleTotals produced = ShuffleTotals.ZERO;
+    for (MapOutput output : worker.runMaps(program)) {
+      segments.add(output.readSegment(0));
+      produced = produced.add(output.summary().produced());
+    }
+
+    for (int round = 0; round < 20; round++) {
+      ReduceTask task = worker.createReduce(program, 0, segments.size());
+      try (var fetchers = Executors.newFixedThreadPool(8)) {
+        for (int index = 0; index < 2 * segments.size(); index++) {
+          int mapIndex = index / 2;
+          // A duplicate that arrives after the reduce has ended is refused.
+          var _ = fetchers.submit(() -> deliverSegment(task, mapIndex, segments.get(mapIndex)));
+        }
+        assertThat(((ReduceSummary) task.run().summary()).consumed()).isEqualTo(produced);
+      }
+      assertThat(worker.memory.getReservedBytes()).isZero();
+      assertThat(worker.listScratchFiles()).isEmpty();
+    }
   }
 
   @Test
