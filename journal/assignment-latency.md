@@ -39,7 +39,7 @@ their own.
 Spreading a location broadcast over several ticks was tried and dropped. The job ended 5 s later, with 390 extra
 attempts. The likely reason is that the relay tree changes between ticks, so that a worker can be visited before its parent.
 
-## Result
+## First result
 
 32 idle cores, with start-up caches. The commits did not alternate, and no change was timed alone there.
 
@@ -48,5 +48,47 @@ attempts. The likely reason is that the relay tree changes between ticks, so tha
 | a08f235: the changes above | 18.2, 27.3, 20.1 | 23,499 |
 | 87f0787: another thread wakes the senders, and a snapshot allocates nothing for each winner | 22.1, 20.9, 15.9 | 27,234 |
 
-Two of the last three runs still miss 20 ms. Their order follows the time for which the virtual CPUs waited for the
-host: 111, 28 and 11 s. What remains is the first second, the first reducers and the longest G1 pauses.
+Two of these last three runs missed 20 ms. Their order follows the time for which the virtual CPUs waited for the
+host: 111, 28 and 11 s. What remained was the first second, the first reducers and the longest G1 pauses.
+
+## The collector did matter, once the larger stalls were gone
+
+A pause of 20 ms in every second covers 2% of the time, so it sets the p99 by itself. The G1 log, slow steps of the event
+loop and late assignments were merged into one timeline, and CPU and allocation were profiled.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Each snapshot parsed every winner twice | 32% of all allocation; a collection every 0.4 s around the first reducers | Snapshots copy serialized records |
+| G1 kept the heap small, and large buffers started marking cycles | A young collection about every second | It grows until pauses take 0.5%; regions of 16 MB; promotion after one survival. One every 3 to 4 s |
+| Assignments queued behind the 5,000 wake-ups of a location broadcast | Late assignments after each broadcast, with an idle event loop | Those senders are woken at 32 a millisecond. Each connection keeps its order, and the relay tree is still visited at once |
+| 32 carrier threads and their pollers mostly woke each other | 197 to 201 CPU s | 8 carriers and 2 pollers: 125 to 129 s |
+| Cold code nearly saturates the event loop in the first second | A tenth of its time sorted duration samples, and a tenth computed message lengths | The samples stay sorted, and receivers compute the length |
+
+Six cores cannot rank these changes: they saturate at the full rate, and at 40% of it the JIT compilers of the two
+processes take half of them. The JVM options were therefore compared on 32 cores, at 4c3135e, in this order:
+
+| Options | p99, ms | Wait for the host, s | CPU, s | Peak RSS, MB |
+|---|---|---|---|---|
+| Unchanged | 34.1 | 290 | 212 | 1,258 |
+| G1 as above | 25.6 | 169 | 201 | 1,735 |
+| G1 as above, fewer threads | 18.0 | 111 | 129 | 1,670 |
+| The same, huge pages | 17.0 | 57 | 125 | 1,614 |
+| G1 as above | 11.4 | 63 | 197 | 1,664 |
+| G1 as above, fewer threads | 13.0 | 11 | 125 | 1,677 |
+| ZGC | 20.9 | 23 | 218 | 2,317 |
+| ZGC, fewer threads | 7.3 | 1 | 143 | 2,322 |
+
+The host grew quieter during the series, so the p99 column does not rank the options either. G1 stays because ZGC
+filled its whole heap, even at 40% of the load. Generational Shenandoah did too.
+
+The final commits alternated on a quiet host (1 to 5 s of waiting):
+
+| Commit | p99, ms | CPU, s | Peak RSS, MB |
+|---|---|---|---|
+| 50814c5, before | 18.8, 13.9, 13.3 | 227, 193, 196 | 1,169, 1,159, 1,188 |
+| 2eb6d09 | 12.0, 14.0, 9.3 | 134, 124, 130 | 1,629, 1,746, 1,656 |
+
+The old code also meets the target there, so the earlier misses were largely the host's. The latency ranges overlap; the
+clear gain is a third of the CPU time, for 500 MB more memory under load. No code change was timed alone. One run at
+saturation assigned 24,518 tasks a second, against the single 27,234 above. Most of the remaining late assignments
+fall in the first second (202 to 565) and around the large job's end (212 to 1,443).
