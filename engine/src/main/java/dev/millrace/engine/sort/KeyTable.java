@@ -41,6 +41,9 @@ final class KeyTable {
   private int recurrenceCount;
   private long lookupCount;
 
+  @SuppressWarnings("unused") // Written so that the JIT compiler keeps the prefetching loads.
+  private long prefetchedSum;
+
   KeyTable(int maxKeyCount) {
     maxSlotCount = Math.max(1 << SAMPLING_BITS, Integer.highestOneBit(2 * maxKeyCount));
     sampledHashes = new int[Math.min(INITIAL_SLOT_COUNT, maxSlotCount >>> SAMPLING_BITS)];
@@ -65,6 +68,13 @@ final class KeyTable {
 
   /** Calls {@link #findEntry} for the first {@code count} hashes, with overlapping cache misses. */
   void findEntries(int[] hashes, int[] addresses, int count) {
+    // A look-up has so many instructions that few would overlap without this loop.
+    long sum = 0;
+    for (int index = 0; index < count; index++) {
+      int bucket = getBucket(hashes[index]);
+      sum += slots[bucket] + slots[bucket + BUCKET_SLOT_COUNT - 1];
+    }
+    prefetchedSum = sum;
     for (int index = 0; index < count; index++) {
       addresses[index] = findEntry(hashes[index]);
     }
