@@ -22,6 +22,12 @@ public final class SumCombiner implements SegmentCombiner {
   /** Combining ends if a full buffer has not replaced this many records for each of its keys. */
   private static final int MIN_RECORDS_PER_KEY = 2;
 
+  /** A merge of fewer segments is cheap. */
+  public static final int MIN_MAP_COUNT = 16;
+
+  /** A table that exceeds the cache is faster only than a merge of many segments. */
+  private static final long BUDGET_BYTES_PER_MAP = 32 << 10;
+
   private static final long MAX_BUDGET_BYTES = 64 << 20;
 
   private final TaskContext context;
@@ -36,14 +42,17 @@ public final class SumCombiner implements SegmentCombiner {
   private int nextSourceIndex;
   private boolean isAccepting = true;
 
-  /** Creates a combiner that uses half of the merge budget of {@code memory}. */
+  /** Creates a combiner that uses at most half of the merge budget of {@code memory}. */
   public SumCombiner(TaskContext context, TaskMemory memory, int sumWidth, int mapCount) {
     this.context = context;
     this.sumWidth = sumWidth;
     this.mapCount = mapCount;
     nextSourceIndex = mapCount;
     long budgetBytes =
-        Math.clamp(memory.getMergeBudgetBytes() / 2, TaskMemory.MIN_BUDGET_BYTES, MAX_BUDGET_BYTES);
+        Math.clamp(
+            Math.min(memory.getMergeBudgetBytes() / 2, mapCount * BUDGET_BYTES_PER_MAP),
+            TaskMemory.MIN_BUDGET_BYTES,
+            MAX_BUDGET_BYTES);
     buffer = new RecordBuffer(new TaskMemory(budgetBytes));
     buffer.setSumWidth(sumWidth + 1);
     batch = new RecordBatch(1, sumWidth + 1);

@@ -46,7 +46,9 @@ public final class ReduceTask implements Task, SegmentSink {
     var scratch = new ScratchSpace(context, resources.scratchLimitBytes());
     int sumWidth = definition.program().getSumWidth();
     combiner =
-        sumWidth == 0 ? null : new SumCombiner(context, resources.memory(), sumWidth, mapCount);
+        sumWidth == 0 || mapCount < SumCombiner.MIN_MAP_COUNT
+            ? null
+            : new SumCombiner(context, resources.memory(), sumWidth, mapCount);
     segments =
         new SegmentStore(
             resources.memory(), scratch, definition.encoding(), partition, mapCount, combiner);
