@@ -27,8 +27,17 @@ no split both held such a line and parsed one.
   alone. Only odd lines are examined, and only in jobs that contain a CSV call.
 
 The delimiters come from the job's bytecode, because assuming all common ones refuses a tab-separated log with a
-truncated quoted field. A record that breaks RFC 4180, with a quote or a tab in an earlier unquoted field, is still caught
-only by the file's name or by `Line.getCsvField`. Allowing tabs there would refuse logs in which one column holds a CSV list.
+truncated quoted field. Allowing tabs in unquoted fields would refuse logs in which one column holds a CSV list.
+
+That left a record that breaks RFC 4180, with a quote or a tab in an earlier unquoted field: it was misread if one split
+held its first line and another parsed its inner lines. Each map now reports, for each file, whether it is known to be CSV
+and the offset of its first unbalanced line. The coordinator and the sequential runner fail a job in which one file has
+both, so the verdict no longer depends on the split size. A log never gets the first flag. It costs four bytes of the log
+for each CSV range.
+
+A second gap appeared while writing the test. A line with an even number of quotes had to be open under every delimiter of
+the job, so a second delimiter hid it, and in Python any `";"` or `"|"` literal counts as one. It is now a fragment if it is
+open under one delimiter and an RFC 4180 record under none.
 
 Of 66 variations of a small CSV file, as spreadsheets and people save them, one gave another result without a message: an
 appended row of totals, which is a well-formed record.

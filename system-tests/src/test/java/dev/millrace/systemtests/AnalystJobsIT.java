@@ -129,6 +129,41 @@ class AnalystJobsIT {
   }
 
   @Test
+  void counterThatOverflowsAcrossTasksCommitsNothing() throws IOException {
+    Path input = Files.writeString(directory.resolve("input"), Long.MAX_VALUE + "\n0\n1\n");
+    assertThat(
+            captureFailure(
+                "--mapper=sed s/^/reporter:counter:g,n,/ >&2",
+                "--input",
+                input,
+                "--split-size=20",
+                "--reducers=0"))
+        .contains("Counter \"g.n\" overflows");
+  }
+
+  @Test
+  void unbalancedQuoteFailsTheJobOnlyIfAnotherSplitReadsTheSameFileAsCsv() throws IOException {
+    Path job =
+        Files.writeString(
+            directory.resolve("job.py"),
+            """
+            def map(line, context):
+                if line.startswith("click"):
+                    yield tuple(context.parse_csv(line))
+            """);
+    Path input = Files.createDirectory(directory.resolve("input é"));
+    Files.writeString(input.resolve("a.log"), "view 5\" disk\nview\n");
+    Files.writeString(input.resolve("b.txt"), "click,1\nclick,2\n");
+    List<Object> arguments = List.of(job, "--input", input, "--split-size=8", "--reducers=0");
+    assertThat(readRows(runAndCompare(directory, arguments)))
+        .containsExactly("click\t1", "click\t2");
+
+    Files.writeString(input.resolve("c.txt"), "view 5\",\"first\nclick,5\nlast\",7\"\n");
+    assertThat(captureFailure(arguments))
+        .contains("c.txt: the CSV line at offset 0 has an unbalanced quote");
+  }
+
+  @Test
   void mapperThatFailsAfterWritingCommitsNothing() throws IOException {
     Path input = Files.writeString(directory.resolve("input"), "a\nb\n");
     assertThat(

@@ -14,6 +14,7 @@ import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import java.io.IOException;
+import java.util.Map;
 import java.util.UUID;
 
 /** Runs a whole job sequentially into a staging directory, and publishes that with one rename. */
@@ -89,6 +90,7 @@ final class CommittingRun {
     if (stagingDeleted) {
       throw new StorageException("The run was interrupted");
     }
+    Map<String, Long> counters = runner.sumCounters();
     String badRecordsUri = null;
     if (runner.getTotals().badRecords() > 0) {
       storage.publishIfAbsent(getBadRecordDirectory(), layout.getBadRecordDirectory());
@@ -101,7 +103,7 @@ final class CommittingRun {
             LocalResult.State.COMMITTED,
             layout.outputDirectory().toString(),
             null);
-    return new LocalResult(summary, runner.getTotals(), runner.getCounters(), badRecordsUri, null);
+    return new LocalResult(summary, runner.getTotals(), counters, badRecordsUri, null);
   }
 
   private synchronized void deleteStaging() {

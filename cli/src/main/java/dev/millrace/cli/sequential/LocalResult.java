@@ -40,7 +40,7 @@ public record LocalResult(
   static LocalResult createFinished(
       JobDefinition job, SequentialRunner runner, @Nullable List<String> rows) {
     var summary = new Summary(job.program().name(), State.FINISHED, null, null);
-    return new LocalResult(summary, runner.getTotals(), runner.getCounters(), null, rows);
+    return new LocalResult(summary, runner.getTotals(), runner.sumCounters(), null, rows);
   }
 
   String formatText() {

@@ -1,6 +1,7 @@
 package dev.millrace.cli.sequential;
 
 import dev.millrace.engine.program.BadRecordSink;
+import dev.millrace.engine.program.FinishedTasks;
 import dev.millrace.engine.program.InputSource;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.RowSink;
@@ -10,7 +11,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.TreeMap;
 import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +27,7 @@ final class SequentialRunner implements Closeable {
   private final long maxBadRecords;
   private final Path scratchDirectory;
   private final ReferenceSorter sorter;
-  private final Map<String, Long> counters = new TreeMap<>();
+  private final FinishedTasks finishedTasks = new FinishedTasks();
   private @Nullable ReferenceRecords sortedRecords;
   private long inputRecordCount;
   private long outputRecordCount;
@@ -77,8 +77,9 @@ final class SequentialRunner implements Closeable {
     return new LocalResult.Totals(inputRecordCount, outputRecordCount, badRecordCount);
   }
 
-  Map<String, Long> getCounters() {
-    return counters;
+  /** Fails the job if a sum overflows, so it must precede the commit. */
+  Map<String, Long> sumCounters() {
+    return finishedTasks.sumCounters();
   }
 
   @Override
@@ -93,7 +94,7 @@ final class SequentialRunner implements Closeable {
   }
 
   private void finishTask(TaskContext context) throws IOException {
-    context.getCounters().forEach((name, value) -> counters.merge(name, value, Long::sum));
+    finishedTasks.addTask(context);
     inputRecordCount += context.getInputRecordCount();
     badRecordCount += context.getBadRecordCount();
     FileUtils.deleteDirectory(context.getScratchDirectory().toFile());

@@ -14,6 +14,7 @@ import dev.millrace.coordinator.core.model.ModelCluster;
 import dev.millrace.coordinator.core.model.ModelJob;
 import dev.millrace.coordinator.core.model.ModelWorker;
 import dev.millrace.coordinator.core.view.JobState;
+import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.coordinator.core.view.JobSummary;
 import dev.millrace.protocol.message.TaskKind;
 import java.util.List;
@@ -186,6 +187,31 @@ class CommitTest {
     assertThat(cluster.awaitEnd(job).summary().failure()).contains("6 bad records");
     assertThat(cluster.runJob(within).totals().badRecords()).isEqualTo(6);
     assertThat(listOperations(AssembleOutput.class).getLast().badRecordFiles()).hasSize(6);
+  }
+
+  @Test
+  void aCounterThatOverflowsAcrossTasksNeverCommits() {
+    job.outcomeEditor = (_, ended) -> ended.getResultBuilder().putCounters("bytes", 1L << 62);
+    cluster.submitJob(job);
+
+    JobStatus status = cluster.awaitEnd(job);
+    assertThat(status.summary().failure()).contains("Counter \"bytes\" overflows");
+    assertThat(status.counters()).containsEntry("bytes", Long.MAX_VALUE);
+    assertThat(listOperations(AssembleOutput.class)).isEmpty();
+  }
+
+  @Test
+  void aPartialSumOfACounterMayOverflow() {
+    ModelJob balanced = new ModelJob("balanced", 3, 2);
+    balanced.outcomeEditor =
+        (_, ended) ->
+            ended
+                .getResultBuilder()
+                .putCounters(
+                    "balance",
+                    ended.getAttempt().getKind() == TaskKind.MAP ? Long.MAX_VALUE : Long.MIN_VALUE);
+
+    assertThat(cluster.runJob(balanced).counters()).containsEntry("balance", Long.MAX_VALUE - 2);
   }
 
   private static @Nullable StorageResult refuseStagingDeletion(StorageOperation operation) {

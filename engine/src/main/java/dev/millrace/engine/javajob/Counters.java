@@ -14,9 +14,14 @@ final class Counters {
   private long recordNumber;
 
   private final class RevertibleCounter implements Counter {
+    private final String name;
     private long total;
     private long totalBeforeRecord;
     private long lastRecordNumber;
+
+    RevertibleCounter(String name) {
+      this.name = name;
+    }
 
     @Override
     public void add(long amount) {
@@ -25,7 +30,13 @@ final class Counters {
         lastRecordNumber = recordNumber;
         totalBeforeRecord = total;
       }
-      total += amount;
+      try {
+        total = Math.addExact(total, amount);
+      } catch (ArithmeticException _) {
+        TaskFailure failure = TaskFailure.forCounterOverflow(name);
+        guard.recordFailure(failure);
+        throw failure;
+      }
     }
   }
 
@@ -46,7 +57,7 @@ final class Counters {
       guard.recordFailure(failure);
       throw failure;
     }
-    var counter = new RevertibleCounter();
+    var counter = new RevertibleCounter(name);
     counters.put(name, counter);
     return counter;
   }

@@ -60,6 +60,7 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
       context.reportProgress();
     }
     context.addInputRecords(inputRecordCount);
+    scanner.reportCsvEvidence(context);
     isBatchDiscardable = false;
     try {
       job.finishMap(this);

@@ -4,6 +4,7 @@ import dev.millrace.api.TextAccess;
 import dev.millrace.api.internal.Bytes;
 import dev.millrace.api.internal.CsvUsage;
 import dev.millrace.api.internal.UnbalancedQuoteException;
+import dev.millrace.engine.program.CsvEvidence;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A <em>fragment</em> is a line that may be the first or last of such a record. It may also be a
  * log line with a stray quote, so it is refused only if the file is known to be CSV: by its name,
- * because the job parses one of its lines as CSV, or because the fragment follows RFC 4180.
+ * because the job parses one of its lines as CSV, or because the fragment follows RFC 4180. {@link
+ * CsvEvidence} extends this rule to the other splits of the file.
  */
 final class CsvRecordCheck {
   private static final byte QUOTE = '"';
@@ -25,6 +27,7 @@ final class CsvRecordCheck {
   private final char[] delimiters;
   private final CsvUsage usage = CsvUsage.forCurrentThread();
   private @Nullable String fragmentDescription;
+  private @Nullable Long fragmentOffset;
 
   /**
    * @param delimiters those of the job's calls of CSV methods; empty if it has none
@@ -34,10 +37,16 @@ final class CsvRecordCheck {
     this.delimiters = delimiters.toCharArray();
     this.isCsv = hasCsvCalls && hasCsvExtension(path);
     usage.takeMaxParsedBytes(); // Discards what setUp or an earlier task parsed.
-    if (header != null && startsRfc4180Record(header, 0, header.length)) {
+    if (header != null
+        && Bytes.countByte(header, 0, header.length, QUOTE) % 2 != 0
+        && followsRfc4180(header, 0, header.length)) {
       isCsv = true;
       fragmentDescription = "the CSV header";
     }
+  }
+
+  CsvEvidence getEvidence() {
+    return new CsvEvidence(isCsv, fragmentOffset);
   }
 
   boolean isEnabled() {
@@ -52,7 +61,8 @@ final class CsvRecordCheck {
   void checkLine(LineBlock block, int start, int end) {
     isCsv = isCsv || wasParsedAsText(block.bytes, start, end);
     if (inspectLine(block.bytes, start, end)) {
-      fragmentDescription = "the CSV line at offset " + (block.baseOffset + start);
+      fragmentOffset = block.baseOffset + start;
+      fragmentDescription = "the CSV line at offset " + fragmentOffset;
     }
     checkEarlierLines();
   }
@@ -76,16 +86,16 @@ final class CsvRecordCheck {
     if (quoteCount % 2 == 0) {
       return quoteCount > 0 && fragmentDescription == null && hasOpenField(bytes, start, end);
     }
-    if (startsRfc4180Record(bytes, start, end)) {
+    if (followsRfc4180(bytes, start, end)) {
       isCsv = true;
       return true;
     }
     return fragmentDescription == null;
   }
 
-  private boolean startsRfc4180Record(byte[] bytes, int start, int end) {
+  private boolean followsRfc4180(byte[] bytes, int start, int end) {
     for (char delimiter : delimiters) {
-      if (startsRfc4180Record(bytes, start, end, delimiter)) {
+      if (followsRfc4180(bytes, start, end, delimiter)) {
         return true;
       }
     }
@@ -93,10 +103,10 @@ final class CsvRecordCheck {
   }
 
   /**
-   * Returns whether a line is well-formed fields, of which the last is quoted and not closed. In
+   * Returns whether a line is well-formed fields, of which the last may lack its closing quote. In
    * RFC 4180, an unquoted field holds no quote and no tab.
    */
-  private static boolean startsRfc4180Record(byte[] bytes, int start, int end, char delimiter) {
+  private static boolean followsRfc4180(byte[] bytes, int start, int end, char delimiter) {
     boolean isQuoted = false;
     int previous = delimiter;
     for (int index = start; index < end; index++) {
@@ -113,17 +123,17 @@ final class CsvRecordCheck {
       isQuoted ^= current == QUOTE;
       previous = current;
     }
-    return isQuoted;
+    return true;
   }
 
-  /** Requires all delimiters, because a complete record can look open with one it does not use. */
   private boolean hasOpenField(byte[] bytes, int start, int end) {
     for (char delimiter : delimiters) {
-      if (!endsInQuotedField(bytes, start, end, delimiter)) {
-        return false;
+      if (endsInQuotedField(bytes, start, end, delimiter)) {
+        // A complete record can look open with a delimiter that it does not use.
+        return !followsRfc4180(bytes, start, end);
       }
     }
-    return hasCsvCalls;
+    return false;
   }
 
   /** Parses as spreadsheets do: a quote opens a field only as its first character. */

@@ -5,7 +5,10 @@ import dev.millrace.api.internal.Utf8;
 import dev.millrace.engine.line.CsvMasks.Quoting;
 import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.InputSource;
+import dev.millrace.engine.program.TaskContext;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Divides a split's chunks into cache-sized blocks of whole lines, and indexes each block. */
@@ -20,6 +23,7 @@ public final class LineScanner {
   private final String csvDelimiters;
   private final SeparatorIndex index = new SeparatorIndex();
   private final ByteMatcher matcher = new ByteMatcher();
+  private final Map<String, CsvRecordCheck> csvChecksByUri = new LinkedHashMap<>();
   private long[] lineFeeds = {};
   private long[] delimiters = {};
   private long[] quotes = {};
@@ -59,6 +63,13 @@ public final class LineScanner {
     return scanBlock(chunk, file);
   }
 
+  /** Called once the job has seen every line of the split. */
+  public void reportCsvEvidence(TaskContext context) {
+    for (Map.Entry<String, CsvRecordCheck> entry : csvChecksByUri.entrySet()) {
+      context.addCsvEvidence(entry.getKey(), entry.getValue().getEvidence());
+    }
+  }
+
   private void startChunk(InputChunk next) {
     if (file == null || !file.uri.equals(next.path())) {
       file =
@@ -66,6 +77,7 @@ public final class LineScanner {
               next,
               file == null ? Dialect.ofDelimited('\t') : file.requestedDialect,
               csvDelimiters);
+      csvChecksByUri.put(file.uri, file.csvCheck);
     }
     int paddedEnd = next.end() + InputChunk.PADDING_BYTES;
     bytes =

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.millrace.api.internal.Bytes;
 import dev.millrace.engine.program.TaskContext;
+import dev.millrace.engine.program.TaskFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayDeque;
@@ -19,7 +20,7 @@ final class ErrorStreamReader {
 
   private static final Pattern EXIT = Pattern.compile(EXIT_MARKER + "(\\d{1,3})");
   private static final Pattern COUNTER =
-      Pattern.compile("reporter:counter:\\s*([^,]*),([^,]*),\\s*([-+]?\\d{1,18})\\s*");
+      Pattern.compile("reporter:counter:\\s*([^,]*),([^,]*),([^,]*)");
   private static final String REPORTER_PREFIX = "reporter:";
   private static final int MAX_TAIL_LINES = 20;
   private static final int MAX_TAIL_LINE_LENGTH = 300;
@@ -65,8 +66,7 @@ final class ErrorStreamReader {
       context.reportProgress();
       Matcher counter = COUNTER.matcher(line);
       if (counter.matches()) {
-        context.addToCounter(
-            counter.group(1) + "." + counter.group(2), Long.parseLong(counter.group(3)));
+        addToCounter(counter.group(1) + "." + counter.group(2), counter.group(3).strip());
         return;
       }
       Matcher exit = EXIT.matcher(line);
@@ -79,6 +79,17 @@ final class ErrorStreamReader {
     if (!line.isEmpty()) {
       logText.append(line).append('\n');
       addToTail(line);
+    }
+  }
+
+  private void addToCounter(String name, String amount) {
+    try {
+      context.addToCounter(name, Long.parseLong(amount));
+    } catch (NumberFormatException _) {
+      throw new TaskFailure(
+          TaskFailure.Kind.USER_CODE,
+          "The amount \"%.200s\" of counter \"%.200s\" is not a signed 64-bit integer"
+              .formatted(amount, name));
     }
   }
 

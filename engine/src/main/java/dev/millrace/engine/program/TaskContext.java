@@ -1,6 +1,8 @@
 package dev.millrace.engine.program;
 
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -16,6 +18,7 @@ public final class TaskContext {
   private final long maxBadRecords;
   private final BadRecordSink badRecords;
   private final SortedMap<String, Long> counters = new TreeMap<>();
+  private final Map<String, CsvEvidence> csvEvidenceByUri = new LinkedHashMap<>();
   private final AtomicLong inputRecordCount = new AtomicLong();
   private final AtomicLong progressCount = new AtomicLong();
   private long badRecordCount;
@@ -78,12 +81,16 @@ public final class TaskContext {
     return badRecordCount;
   }
 
-  /** Adds to a user counter. */
+  /** Adds to a user counter, or fails the task if it overflows. */
   public synchronized void addToCounter(String name, long amount) {
     if (!counters.containsKey(name)) {
       checkNewCounter(name, counters.size());
     }
-    counters.merge(name, amount, Long::sum);
+    try {
+      counters.merge(name, amount, Math::addExact);
+    } catch (ArithmeticException _) {
+      throw TaskFailure.forCounterOverflow(name);
+    }
   }
 
   /**
@@ -108,6 +115,17 @@ public final class TaskContext {
   /** Returns a snapshot of the user counters. */
   public synchronized SortedMap<String, Long> getCounters() {
     return new TreeMap<>(counters);
+  }
+
+  public synchronized void addCsvEvidence(String uri, CsvEvidence evidence) {
+    if (evidence.isCsv() || evidence.fragmentOffset() != null) {
+      csvEvidenceByUri.merge(uri, evidence, CsvEvidence::mergeWith);
+    }
+  }
+
+  /** Returns a snapshot by URI, without the files that have no evidence. */
+  public synchronized Map<String, CsvEvidence> getCsvEvidence() {
+    return new LinkedHashMap<>(csvEvidenceByUri);
   }
 
   /**

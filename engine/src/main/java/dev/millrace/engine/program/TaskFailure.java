@@ -42,6 +42,11 @@ public final class TaskFailure extends RuntimeException {
     return new TaskFailure(Kind.WORKER_FAULT, "The worker's scratch disk failed: " + cause, cause);
   }
 
+  public static TaskFailure forCounterOverflow(String name) {
+    return new TaskFailure(
+        Kind.USER_CODE, "Counter \"" + name + "\" overflows a signed 64-bit integer");
+  }
+
   public Kind getKind() {
     return kind;
   }

@@ -23,6 +23,12 @@ final class FrameType {
   /** From Python: a counter's name and 64-bit amount. */
   static final byte COUNTER = 'C';
 
+  /** From Python: the URI of a file that is known to be CSV. */
+  static final byte CSV_FILE = 'S';
+
+  /** From Python: the URI and 64-bit offset of a file's first line with an unbalanced quote. */
+  static final byte CSV_FRAGMENT = 'Q';
+
   /** From Python, last: the task's failure message. */
   static final byte ERROR = 'E';
 

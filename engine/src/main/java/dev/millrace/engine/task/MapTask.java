@@ -4,6 +4,7 @@ import dev.millrace.engine.input.SplitReader;
 import dev.millrace.engine.merge.SpillSet;
 import dev.millrace.engine.output.BadRecordWriter;
 import dev.millrace.engine.output.OutputWriter;
+import dev.millrace.engine.program.CsvEvidence;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.program.TaskContext;
@@ -18,12 +19,15 @@ import dev.millrace.engine.task.TaskResult.StagedFile;
 import dev.millrace.storage.InputSplit;
 import dev.millrace.storage.StoragePath;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Maps one split into a map output file or, in a map-only job, into a staged file of rows. */
 public final class MapTask implements Task {
   private final TaskDefinition definition;
   private final TaskResources resources;
+  private final InputSplit split;
   private final long splitBytes;
   private final Path outputFile;
   private final StoragePath badRecordFile;
@@ -41,6 +45,7 @@ public final class MapTask implements Task {
       Path outputFile) {
     this.definition = definition;
     this.resources = resources;
+    this.split = split;
     this.splitBytes = split.getLength();
     this.outputFile = outputFile;
     badRecordFile = Attempts.appendSuffix(definition.stagedFile(), ".bad");
@@ -151,7 +156,18 @@ public final class MapTask implements Task {
             input.getProcessedBytes(),
             context.getInputRecordCount(),
             segments.length(),
-            skipped);
+            skipped,
+            listCsvEvidence());
     return new TaskResult(summary, rows, context.getCounters(), timer.getPhaseNanos());
+  }
+
+  private List<CsvEvidence> listCsvEvidence() {
+    Map<String, CsvEvidence> evidenceByUri = context.getCsvEvidence();
+    if (evidenceByUri.isEmpty()) {
+      return List.of();
+    }
+    return split.ranges().stream()
+        .map(range -> evidenceByUri.getOrDefault(range.file().path().toString(), CsvEvidence.NONE))
+        .toList();
   }
 }

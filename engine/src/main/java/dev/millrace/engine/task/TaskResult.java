@@ -1,6 +1,8 @@
 package dev.millrace.engine.task;
 
+import dev.millrace.engine.program.CsvEvidence;
 import dev.millrace.engine.segment.ShuffleTotals;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,7 @@ public record TaskResult(
    * @param digest of the logical output, including the order of each key's values
    * @param storedBytes the length of the map output file; 0 in a map-only job
    * @param badRecords present if records were skipped
+   * @param csvEvidence for each range of the split, or empty if none has any
    */
   public record MapSummary(
       long digest,
@@ -30,7 +33,8 @@ public record TaskResult(
       long inputBytes,
       long inputRecords,
       long storedBytes,
-      @Nullable StagedFile badRecords)
+      @Nullable StagedFile badRecords,
+      List<CsvEvidence> csvEvidence)
       implements Summary {}
 
   /**

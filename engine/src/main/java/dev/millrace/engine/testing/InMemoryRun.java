@@ -2,6 +2,7 @@ package dev.millrace.engine.testing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.millrace.engine.program.FinishedTasks;
 import dev.millrace.engine.program.InputSource;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.RowSink;
@@ -9,8 +10,6 @@ import dev.millrace.engine.program.TaskContext;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 
 /** The tasks of one {@link JobTester} run, and their accumulated results. */
 final class InMemoryRun {
@@ -20,7 +19,7 @@ final class InMemoryRun {
   private final Path scratchDirectory;
   private final InMemoryShuffle shuffle = new InMemoryShuffle();
   private final List<List<String>> files = new ArrayList<>();
-  private final Map<String, Long> counters = new TreeMap<>();
+  private final FinishedTasks finishedTasks = new FinishedTasks();
   private final List<String> badRecords = new ArrayList<>();
   private int splitCount;
 
@@ -42,16 +41,16 @@ final class InMemoryRun {
     } else {
       program.map(context, input, shuffle);
     }
-    addCounters(context);
+    finishedTasks.addTask(context);
   }
 
   JobResult reducePartitions() {
     for (int partition = 0; partition < reducerCount; partition++) {
       TaskContext context = createContext(partition);
       program.reduce(context, shuffle.readPartitions(partition, partition + 1), createFile());
-      addCounters(context);
+      finishedTasks.addTask(context);
     }
-    return new JobResult(files, counters, badRecords);
+    return new JobResult(files, finishedTasks.sumCounters(), badRecords);
   }
 
   private TaskContext createContext(int taskIndex) {
@@ -68,9 +67,5 @@ final class InMemoryRun {
     files.add(rows);
     return (bytes, offset, length, _) ->
         rows.addAll(List.of(new String(bytes, offset, length - 1, UTF_8).split("\n", -1)));
-  }
-
-  private void addCounters(TaskContext context) {
-    context.getCounters().forEach((name, total) -> counters.merge(name, total, Long::sum));
   }
 }

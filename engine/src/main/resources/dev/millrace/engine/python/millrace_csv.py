@@ -6,6 +6,7 @@ import re
 
 _create_reader = csv.reader
 _OPEN_FIELD = '"[^"]*(?:""[^"]*)*'
+_COMPLETE_TEMPLATE = r'(?:(?:{open}"|[^"\t{delimiter}]*)(?:{delimiter}|$))*'
 # Both match fields of which the last is quoted and not closed.
 _RFC_4180_TEMPLATE = r'(?:(?:{open}"|[^"\t{delimiter}]*){delimiter})*{open}'
 _LENIENT_TEMPLATE = r'(?:(?:{open}")?(?!")[^{delimiter}]*{delimiter})*{open}'
@@ -31,9 +32,11 @@ class QuoteCheck:
     """Refuses unbalanced quotes in a CSV file, also in lines that the job does not parse."""
 
     def __init__(self, context, delimiters):
+        self.fragment_offsets = {}
         self._context = context
         self._fragment_descriptions = {}
         self._max_parsed_length = 0
+        self._complete_patterns = _compile_patterns(_COMPLETE_TEMPLATE, delimiters)
         self._rfc_4180_patterns = _compile_patterns(_RFC_4180_TEMPLATE, delimiters)
         self._lenient_patterns = _compile_patterns(_LENIENT_TEMPLATE, delimiters)
         self._opening_prefixes = "".join(delimiters).encode() + b'"'
@@ -74,6 +77,7 @@ class QuoteCheck:
                 context.last_csv_path = path
             self._max_parsed_length = 0
         if self._inspect_line(line):
+            self.fragment_offsets[path] = offset
             self._fragment_descriptions[path] = f"the line at offset {offset}"
         if path in self._fragment_descriptions and path == context.last_csv_path:
             context.quote_error = UnbalancedQuoteError(
@@ -98,8 +102,10 @@ class QuoteCheck:
 
     def _has_open_field(self, line):
         # The last quote of an open field follows a delimiter or a quote, which spares most matches.
-        return line[line.rindex(b'"') - 1] in self._opening_prefixes and all(
-            pattern.fullmatch(line) for pattern in self._lenient_patterns
+        return (
+            line[line.rindex(b'"') - 1] in self._opening_prefixes
+            and any(pattern.fullmatch(line) for pattern in self._lenient_patterns)
+            and not any(pattern.fullmatch(line) for pattern in self._complete_patterns)
         )
 
     def _create_observed_reader(self, lines, *arguments, **options):

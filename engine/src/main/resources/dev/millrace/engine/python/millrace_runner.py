@@ -78,8 +78,15 @@ class Task:
             self.reduce_groups(function, phase)
         self.flush_output()
         self.commit_counts()
+        self.write_counters()
+
+    def write_counters(self):
         for name, amount in self.counters.items():
-            self.write_frame(b"C", [str(name).encode(), struct.pack("<q", amount)])
+            try:
+                encoded_amount = amount.to_bytes(8, "little", signed=True)
+            except OverflowError as error:
+                raise TaskFailure(f'Counter "{name}" overflows a signed 64-bit integer') from error
+            self.write_frame(b"C", [str(name).encode(), encoded_amount])
 
     def bind_context(self, function):
         original = function
@@ -138,6 +145,16 @@ class Task:
             if context.pending_counts:
                 self.commit_counts()
         self.flush_output()
+        if quote_check:
+            self.write_csv_evidence(uri)
+
+    def write_csv_evidence(self, uri):
+        path = self.context.input_path
+        if path == self.context.last_csv_path:
+            self.write_frame(b"S", [uri])
+        fragment_offset = self.quote_check.fragment_offsets.get(path)
+        if fragment_offset is not None:
+            self.write_frame(b"Q", [uri, struct.pack("<q", fragment_offset)])
 
     def skip_record(self, uri, offset, line, error):
         self.context.pending_counts.clear()

@@ -1,5 +1,6 @@
 package dev.millrace.worker.executor;
 
+import dev.millrace.engine.program.CsvEvidence;
 import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.task.TaskResult;
 import dev.millrace.protocol.message.AttemptFailure;
@@ -98,6 +99,12 @@ final class TaskMessages {
             .setStoredBytes(map.storedBytes());
     if (map.badRecords() != null) {
       message.setBadRecords(toStagedFile(map.badRecords()));
+    }
+    for (CsvEvidence evidence : map.csvEvidence()) {
+      var builder = message.addCsvEvidenceBuilder().setIsCsv(evidence.isCsv());
+      if (evidence.fragmentOffset() != null) {
+        builder.setFragmentOffset(evidence.fragmentOffset());
+      }
     }
     return message.build();
   }

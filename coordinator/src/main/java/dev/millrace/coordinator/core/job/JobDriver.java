@@ -120,11 +120,11 @@ final class JobDriver implements JobListener {
   public void onTasksComplete() {
     onMilestone("tasksFinished");
     String mismatch = Reconciler.findMismatch(ledger.buildTotals().build());
-    String exceededLimit = ledger.findExceededLimit();
+    String violation = ledger.findViolation();
     if (mismatch != null) {
       onFailure("Reconciliation failed, so nothing was committed: " + mismatch);
-    } else if (exceededLimit != null) {
-      onFailure(exceededLimit);
+    } else if (violation != null) {
+      onFailure(violation);
     } else {
       assembleOutput();
     }

@@ -191,9 +191,9 @@ final class WinnerSelector {
     if (stage.feedsReducers && stage.winners.isComplete()) {
       job.listener.onMilestone("mapsFinished");
     }
-    String exceededLimit = job.ledger.findExceededLimit();
-    if (exceededLimit != null) {
-      job.listener.onFailure(exceededLimit);
+    String violation = job.ledger.findViolation();
+    if (violation != null) {
+      job.listener.onFailure(violation);
     } else if (job.ledger.isComplete()) {
       attempts.cancelAttempts(job.maps.running, "No reducer needs the output any more");
       job.listener.onTasksComplete();

@@ -39,6 +39,7 @@ public final class JobLedger {
   private final WinnerTable reduces;
   private final @Nullable Part[] parts;
   private final WinnerTotals totals = new WinnerTotals();
+  private final CsvFileCheck csvCheck = new CsvFileCheck();
   private final NavigableSet<Integer> nondeterministicMaps = new TreeSet<>();
   private final long plannedInputBytes;
   private final List<InputFileSummary> inputFiles;
@@ -119,8 +120,8 @@ public final class JobLedger {
     return totals.getBadRecordCount();
   }
 
-  /** Describes a job-wide limit that the winners exceed together, or returns null. */
-  public @Nullable String findExceededLimit() {
+  /** Describes a job-wide rule that the winners violate together, or returns null. */
+  public @Nullable String findViolation() {
     if (getBadRecordCount() > getRequest().getMaxBadRecords()) {
       return "The job has at least "
           + getBadRecordCount()
@@ -130,7 +131,16 @@ public final class JobLedger {
     if (totals.getCounterCount() > MAX_COUNTERS) {
       return "The job uses more than " + MAX_COUNTERS + " distinct counters";
     }
-    return null;
+    if (csvCheck.getFailure() != null) {
+      return csvCheck.getFailure();
+    }
+    if (!isComplete()) {
+      return null; // Whether a partial sum overflows depends on the order in which tasks finish.
+    }
+    return totals
+        .findOverflowedCounter()
+        .map(name -> "Counter \"" + name + "\" overflows a signed 64-bit integer")
+        .orElse(null);
   }
 
   /** Returns the finished partition that consumed the most bytes. */
@@ -209,6 +219,10 @@ public final class JobLedger {
     }
     table.addWinner(winner);
     totals.addWinner(winner);
+    if (winner.getAttempt().getKind() == TaskKind.MAP) {
+      csvCheck.addResult(
+          getPlan().getSplits(winner.getAttempt().getTaskIndex()), winner.getResult().getMap());
+    }
     long consumedBytes = winner.getResult().getReduce().getConsumed().getByteCount();
     if (consumedBytes > largestReduceBytes) {
       largestReduceBytes = consumedBytes;

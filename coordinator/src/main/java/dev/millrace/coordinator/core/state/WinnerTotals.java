@@ -7,13 +7,26 @@ import dev.millrace.protocol.message.AttemptResult;
 import dev.millrace.protocol.message.MapResult;
 import dev.millrace.protocol.message.ShuffleTotals;
 import dev.millrace.protocol.message.TaskKind;
+import java.math.BigInteger;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
-/** Running sums over a job's winners. All arithmetic wraps, so removing a winner is exact. */
+/** Running sums over a job's winners. Each is unbounded or wraps, so removing a winner is exact. */
 final class WinnerTotals {
   /** A sum and the number of winners in it, so that a name disappears with its last winner. */
-  private record Sum(long value, int termCount) {}
+  private record Sum(BigInteger value, int termCount) {
+    boolean isOverflowed() {
+      return value.bitLength() >= Long.SIZE;
+    }
+
+    long toSaturatedLong() {
+      if (isOverflowed()) {
+        return value.signum() < 0 ? Long.MIN_VALUE : Long.MAX_VALUE;
+      }
+      return value.longValue();
+    }
+  }
 
   private final JobTotals.Builder totals = JobTotals.newBuilder();
   private final Map<String, Sum> counters = new TreeMap<>();
@@ -52,10 +65,18 @@ final class WinnerTotals {
     return counters.size();
   }
 
+  /** Returns the name of the first counter whose sum is outside the range of {@code long}. */
+  Optional<String> findOverflowedCounter() {
+    return counters.entrySet().stream()
+        .filter(entry -> entry.getValue().isOverflowed())
+        .map(Map.Entry::getKey)
+        .findFirst();
+  }
+
   JobTotals.Builder toBuilder() {
     JobTotals.Builder copy = totals.build().toBuilder();
-    counters.forEach((name, sum) -> copy.putCounters(name, sum.value()));
-    phaseNanos.forEach((name, sum) -> copy.putPhaseNanos(name, sum.value()));
+    counters.forEach((name, sum) -> copy.putCounters(name, sum.toSaturatedLong()));
+    phaseNanos.forEach((name, sum) -> copy.putPhaseNanos(name, sum.toSaturatedLong()));
     return copy;
   }
 
@@ -92,12 +113,13 @@ final class WinnerTotals {
   }
 
   private static void accumulateSum(Map<String, Sum> sums, String name, long value, int sign) {
+    BigInteger term = BigInteger.valueOf(value);
     Sum sum =
         sums.merge(
             name,
-            new Sum(sign * value, sign),
+            new Sum(sign < 0 ? term.negate() : term, sign),
             (left, right) ->
-                new Sum(left.value() + right.value(), left.termCount() + right.termCount()));
+                new Sum(left.value().add(right.value()), left.termCount() + right.termCount()));
     if (sum.termCount() == 0) {
       sums.remove(name);
     }

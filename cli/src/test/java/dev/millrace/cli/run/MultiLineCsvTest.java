@@ -1,0 +1,73 @@
+package dev.millrace.cli.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MultiLineCsvTest extends LocalRunFixture {
+  private static final List<Integer> SPLIT_BYTES = List.of(2, 12, 1000);
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "view\t,\"first\nclick,5\nlast\"\n",
+        "view, \"first\nclick,5\nlast\"\n",
+        "view 5\",\"first\nclick,5\nlast\",7\"\n"
+      })
+  void recordThatBreaksRfc4180IsRefusedAtEverySplitSize(String content) throws IOException {
+    writeInput("a.txt", content);
+    for (Path job : writeJobs()) {
+      for (int splitBytes : SPLIT_BYTES) {
+        assertThat(captureError(1, job, "--reducers=0", "--split-size", splitBytes))
+            .contains("a.txt", "has an unbalanced quote");
+      }
+    }
+  }
+
+  @Test
+  void strayQuotesInALogAndCompleteRecordsAreAccepted() throws IOException {
+    writeInput("a.txt", "click,5\nview,\"a;\"\n");
+    writeInput("b.log", "view\t,\"first\nview 5\",\"first\nlast\"\n");
+    writeInput("c.txt", "sale;\"6,\"\n");
+    for (Path job : writeJobs()) {
+      for (int splitBytes : SPLIT_BYTES) {
+        assertThat(String.join("", computeParts(job, "--reducers=0", "--split-size", splitBytes)))
+            .isEqualTo("click\t5\nsale\t6,\n");
+      }
+    }
+  }
+
+  /** Returns a job in each language that filters raw lines, and uses two delimiters. */
+  private List<Path> writeJobs() throws IOException {
+    return List.of(
+        writeFile(
+            "job.py",
+            """
+            def map(line, context):
+                if line.startswith("click"):
+                    yield tuple(context.parse_csv(line))
+                elif line.startswith("sale"):
+                    yield tuple(context.parse_csv(line, ";"))
+            """),
+        writeFile(
+            "Filter.java",
+            """
+            import dev.millrace.api.*;
+
+            public class Filter implements MapOnlyJob<Text, Text> {
+              public void map(Line line, Emitter<Text, Text> output) {
+                if (line.getText().startsWith("click")) {
+                  output.emit(line.getCsvField(0), line.getCsvField(1));
+                } else if (line.getText().startsWith("sale")) {
+                  output.emit(line.getCsvField(';', 0), line.getCsvField(';', 1));
+                }
+              }
+            }
+            """));
+  }
+}
