@@ -206,6 +206,26 @@ class HostTest {
         .noneMatch(attempt -> attempt.reason() == AttemptReason.SLOW_SOURCE);
   }
 
+  @Test
+  void aMapWhoseOnlyReplicaIsBehindASlowLinkRunsOnThatHost() {
+    cluster.addWorkers(20, 2);
+    ModelWorker slowWorker = cluster.workers.getFirst();
+    slowWorker.linkSlowdown = 100;
+    job.segmentBytes = 1 << 20;
+    job.reduceCpuMillis = 30_000;
+    cluster.submitJob(job);
+    cluster.runFor(15_000);
+    assertThat(cluster.sendRequest(new Request.GetMetrics()).suspectWorkers()).isOne();
+
+    ModelJob later = new ModelJob("later", 20, 0);
+    later.splitHosts = index -> List.of("host-" + (19 - index));
+    cluster.runJob(later);
+    assertThat(cluster.getTimeline(later))
+        .filteredOn(attempt -> attempt.taskIndex() == 19)
+        .extracting(AttemptView::workerId)
+        .containsExactly(slowWorker.id);
+  }
+
   private List<ModelWorker> listUsedWorkers() {
     return cluster.workers.stream().filter(worker -> !worker.receivedStarts.isEmpty()).toList();
   }

@@ -78,6 +78,9 @@ final class Placement {
   /** Returns a match on a worker with a free slot: a local one, a warm one, or any. */
   @Nullable Match findIdleMatch() {
     Match match = job.anchor != null && job.anchor.hasFreeSlot() ? matchWorker(job.anchor) : null;
+    if (match == null) {
+      match = findMatchBehindSlowLink();
+    }
     if (match == null && !workers.idle.getHosts().isEmpty()) {
       match = findLocalMatch();
       if (match == null && (allowRemote || !stage.pending.withoutLocalWorker.isEmpty())) {
@@ -128,7 +131,7 @@ final class Placement {
 
   /**
    * Returns whether a worker started after the job's first result, and has finished no task of this
-   * stage.
+   * stage, or shares its host with storage that is still starting.
    */
   boolean isColdStart(Worker worker) {
     if (!job.isLateStarter(worker)) {
@@ -136,6 +139,7 @@ final class Placement {
     }
     Participant participant = job.participants.get(worker);
     return participant == null
+        || (job.hasLocalInput && workers.getHostHealth(worker.host) == Host.Health.RESTARTING)
         || (stage.kind == TaskKind.MAP
                 ? participant.finishedMapCount
                 : participant.finishedReduceCount)
@@ -187,6 +191,30 @@ final class Placement {
     return waitedMillis >= penaltyMillis || backlogMillis > penaltyMillis + typicalMillis;
   }
 
+  /** If a split's only replica is behind a slow link, its map runs there instead of reading it. */
+  private @Nullable Match findMatchBehindSlowLink() {
+    if (stage.pending.withoutLocalWorker.isEmpty()) {
+      return null;
+    }
+    return BoundedScan.findRotating(
+        workers.idleSuspects,
+        worker -> {
+          if (worker.problem != Worker.Problem.SLOW_SHUFFLE || !canRunJob(worker)) {
+            return null;
+          }
+          return BoundedScan.findFirst(
+              stage.pending.withoutLocalWorker,
+              task ->
+                  task.hosts.contains(worker.host)
+                          && !task.hasWinner()
+                          && !workers.hasReadableReplica(task.hosts)
+                          && task.avoidedWorkers.stream()
+                              .noneMatch(avoided -> avoided.getHost().equals(worker.host))
+                      ? new Match(task, worker)
+                      : null);
+        });
+  }
+
   private @Nullable Match findLocalMatch() {
     SequencedSet<String> inputHosts = stage.pending.byHost.getHosts();
     SequencedSet<String> idleHosts = workers.idle.getHosts();
@@ -210,14 +238,15 @@ final class Placement {
     return null;
   }
 
-  private boolean isWorkerAllowed(Worker worker) {
+  private boolean canRunJob(Worker worker) {
     Participant participant = job.participants.get(worker);
-    if (!worker.isUsable()
-        || (participant != null
-            && (participant.pathsNotShared || participant.backoffUntilMillis > nowMillis))) {
-      return false;
-    }
-    if (!allowCold && isColdStart(worker)) {
+    return worker.isUsable()
+        && (participant == null
+            || (!participant.pathsNotShared && participant.backoffUntilMillis <= nowMillis));
+  }
+
+  private boolean isWorkerAllowed(Worker worker) {
+    if (!canRunJob(worker) || (!allowCold && isColdStart(worker))) {
       return false;
     }
     boolean probed =

@@ -131,8 +131,7 @@ final class SlowSourceDetector {
     List<String> otherHosts = map.hosts.stream().filter(host -> !host.equals(holder.host)).toList();
     return otherHosts.size() < map.hosts.size()
         && workers.getHostHealth(holder.host) != Host.Health.DOWN
-        && otherHosts.stream().anyMatch(host -> workers.getHostHealth(host) != Host.Health.HEALTHY)
-        && !workers.hasReadableReplica(otherHosts);
+        && workers.hasOnlyUnhealthyReplicas(otherHosts);
   }
 
   /** Returns the holders of output that a request waits for. */
@@ -206,7 +205,10 @@ final class SlowSourceDetector {
   }
 
   private void replaceIfCheaper(Attempt reducer, List<Participant> holders, double delayMillis) {
-    double fetchMillis = (double) reducer.projectFetchMillis(clock.getActiveMillis());
+    double fetchMillis =
+        Math.max(
+            (double) reducer.projectFetchMillis(clock.getActiveMillis()),
+            reducer.job.fetchDurations.estimateMillis(0, false));
     if (delayMillis
         <= Math.max(MIN_SWITCH_COST_MILLIS, estimateRequestMillis(holders.size(), fetchMillis))) {
       return;

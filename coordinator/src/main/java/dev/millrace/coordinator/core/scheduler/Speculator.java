@@ -234,14 +234,17 @@ final class Speculator {
     }
   }
 
-  /** A backup of a map that reads from unhealthy hosts would only compete for their bandwidth. */
+  /**
+   * A backup of a map that reads from unhealthy hosts would only compete for their bandwidth,
+   * unless it can run on one whose only fault is its link.
+   */
   private boolean isInputSlow(Attempt attempt) {
     return attempt.isRemoteAmongLocal()
         && attempt.worker.problem == null
         && !attempt.cold
-        && !workers.hasReadableReplica(attempt.task.hosts)
+        && workers.hasOnlyUnhealthyReplicas(attempt.task.hosts)
         && attempt.task.hosts.stream()
-            .anyMatch(host -> workers.getHostHealth(host) != Host.Health.HEALTHY);
+            .noneMatch(host -> workers.getHostHealth(host) == Host.Health.SLOW_LINK);
   }
 
   /** Finds a reducer that is too slow overall although none of its steps is slow enough alone. */

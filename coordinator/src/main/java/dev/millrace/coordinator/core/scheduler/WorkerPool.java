@@ -143,6 +143,12 @@ final class WorkerPool {
                     && getHostHealth(name) != Host.Health.RESTARTING);
   }
 
+  /** Returns false for hosts that run no workers, about which nothing is known. */
+  boolean hasOnlyUnhealthyReplicas(List<String> names) {
+    return !hasReadableReplica(names)
+        && names.stream().anyMatch(name -> getHostHealth(name) != Host.Health.HEALTHY);
+  }
+
   /** Returns the hosts that have lost their last healthy worker since the previous call. */
   List<String> takeDegradedHosts() {
     List<String> names = List.copyOf(degradedHosts);
