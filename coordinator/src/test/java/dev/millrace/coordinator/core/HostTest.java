@@ -226,6 +226,21 @@ class HostTest {
         .containsExactly(slowWorker.id);
   }
 
+  @Test
+  void theBackupOfASlowRemoteReadRunsBesideItsSplit() {
+    cluster.addWorkers(10, 1);
+    ModelJob skewed = new ModelJob("skewed", 10, 10);
+    skewed.splitBytes = 20 << 20;
+    skewed.splitHosts = index -> List.of("host-" + Math.max(1, index));
+    skewed.remoteReadMillis = 20_000;
+
+    assertThat(cluster.runJob(skewed).summary().elapsedMillis()).isLessThan(6_000);
+    assertThat(cluster.getTimeline(skewed))
+        .filteredOn(attempt -> attempt.reason() == AttemptReason.BACKUP)
+        .extracting(AttemptView::workerId)
+        .containsExactly("worker-1");
+  }
+
   private List<ModelWorker> listUsedWorkers() {
     return cluster.workers.stream().filter(worker -> !worker.receivedStarts.isEmpty()).toList();
   }

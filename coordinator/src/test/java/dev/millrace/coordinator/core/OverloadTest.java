@@ -32,6 +32,19 @@ class OverloadTest {
   }
 
   @Test
+  void aSourceThatDelaysOnlyAFewReducersKeepsItsOutputs() {
+    long outageEndMillis = cluster.getNowMillis() + 15_000;
+    job.segmentBytes = 1 << 20;
+    cluster.isFetchBlocked =
+        (reducer, source) ->
+            source.equals(cluster.workers.getFirst())
+                && cluster.workers.indexOf(reducer) >= WORKER_COUNT - 2
+                && cluster.getNowMillis() < outageEndMillis;
+
+    assertThat(cluster.runJob(job).attempts().started()).isEqualTo(660);
+  }
+
+  @Test
   void lateHeartbeatsEverywhereSetOffNoStorm() {
     SplittableRandom random = new SplittableRandom(1);
     for (ModelWorker worker : cluster.workers) {

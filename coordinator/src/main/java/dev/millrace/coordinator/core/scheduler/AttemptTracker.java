@@ -50,7 +50,7 @@ final class AttemptTracker {
     if (task.needsResult() && !held && (task.running.isEmpty() || task.backupRequested)) {
       stage.pending.addTask(
           task,
-          !Collections.disjoint(workers.healthyByHost.getHosts(), task.hosts),
+          !Collections.disjoint(workers.hosts.healthyWorkers.getHosts(), task.hosts),
           clock.getActiveMillis());
     } else {
       stage.pending.removeTask(task);

@@ -44,6 +44,11 @@ final class DurationModel {
     return (long) (warm.millis.isEmpty() ? recent : warm).millis.getMedian();
   }
 
+  /** Returns the duration of finished steps, without extrapolations, or 0 if there are none. */
+  double getFinishedMillis() {
+    return Math.max(warm.estimateMillis(0), cold.estimateMillis(0));
+  }
+
   /** Returns a cautious estimate for a task of {@code sizeBytes}, or 0 if nothing is known yet. */
   double estimateMillis(long sizeBytes, boolean isCold) {
     double warmMillis = Math.max(warm.estimateMillis(sizeBytes), recent.estimateMillis(sizeBytes));

@@ -75,7 +75,7 @@ final class LivenessMonitor {
       workers.reindexHealth(worker);
       // A host that is known to be slow says nothing about the load of the others.
       if (!worker.spare
-          && workers.getFailureDomain(worker).stream().allMatch(peer -> peer.problem == null)
+          && workers.hosts.getFailureDomain(worker).stream().allMatch(peer -> peer.problem == null)
           && recoveredWorkers.addReport(worker, nowMillis)
               >= Math.max(
                   MIN_MASS_SILENCE_COUNT, OVERLOAD_RECOVERED_FRACTION * workers.getWorkerCount())) {

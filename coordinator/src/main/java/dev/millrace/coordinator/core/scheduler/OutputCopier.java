@@ -22,7 +22,7 @@ final class OutputCopier {
   private static final double TRANSFER_OVERHEAD_MILLIS = 5;
 
   /** An output is copied if its transfer takes at most this part of a typical map's duration. */
-  private static final double MAX_COST_FRACTION = 0.025;
+  private static final double MAX_COST_FRACTION = 0.04;
 
   private final Outbox outbox;
   private final WorkerPool workers;
@@ -150,6 +150,6 @@ final class OutputCopier {
   private boolean canMirror(Participant candidate, Participant source) {
     return candidate.worker.isHealthy()
         && !candidate.equals(source)
-        && (!candidate.worker.host.equals(source.worker.host) || workers.getHostCount() == 1);
+        && (!candidate.worker.host.equals(source.worker.host) || workers.hosts.getHostCount() == 1);
   }
 }

@@ -78,8 +78,8 @@ final class Placement {
   /** Returns a match on a worker with a free slot: a local one, a warm one, or any. */
   @Nullable Match findIdleMatch() {
     Match match = job.anchor != null && job.anchor.hasFreeSlot() ? matchWorker(job.anchor) : null;
-    if (match == null) {
-      match = findMatchBehindSlowLink();
+    if (match == null && !stage.pending.withoutLocalWorker.isEmpty()) {
+      match = BoundedScan.findRotating(workers.idleSuspects, this::matchBehindSlowLink);
     }
     if (match == null && !workers.idle.getHosts().isEmpty()) {
       match = findLocalMatch();
@@ -113,7 +113,7 @@ final class Placement {
   /** Returns the best pending task for a worker, whether or not it has a free slot. */
   @Nullable Match matchWorker(Worker worker) {
     if (!isWorkerAllowed(worker)) {
-      return null;
+      return matchBehindSlowLink(worker);
     }
     Task task =
         hasFewRemoteTasks() ? findAllowedTask(stage.pending.withoutLocalWorker, worker) : null;
@@ -139,7 +139,7 @@ final class Placement {
     }
     Participant participant = job.participants.get(worker);
     return participant == null
-        || (job.hasLocalInput && workers.getHostHealth(worker.host) == Host.Health.RESTARTING)
+        || (job.hasLocalInput && workers.hosts.getHostHealth(worker.host) == Host.Health.RESTARTING)
         || (stage.kind == TaskKind.MAP
                 ? participant.finishedMapCount
                 : participant.finishedReduceCount)
@@ -151,7 +151,7 @@ final class Placement {
     SequencedSet<Task> tasks = stage.pending.withoutLocalWorker;
     return !tasks.isEmpty()
         && tasks.size() <= workers.getSlotCount() / 4
-        && Collections.disjoint(workers.healthyByHost.getHosts(), tasks.getFirst().hosts);
+        && Collections.disjoint(workers.hosts.healthyWorkers.getHosts(), tasks.getFirst().hosts);
   }
 
   /** Compares the cost of a remote read with the past and the expected wait for a local slot. */
@@ -171,7 +171,7 @@ final class Placement {
     long localSlotCount =
         (long) stage.pending.byHost.getHosts().size()
             * workers.getSlotCount()
-            / Math.max(1, workers.healthyByHost.getHosts().size());
+            / Math.max(1, workers.hosts.healthyWorkers.getHosts().size());
 
     // In the last wave, the wait for a local slot is a whole task or more.
     if (stage.pending.size() < workers.getSlotCount()
@@ -192,27 +192,19 @@ final class Placement {
   }
 
   /** If a split's only replica is behind a slow link, its map runs there instead of reading it. */
-  private @Nullable Match findMatchBehindSlowLink() {
-    if (stage.pending.withoutLocalWorker.isEmpty()) {
+  private @Nullable Match matchBehindSlowLink(Worker worker) {
+    if (worker.problem != Worker.Problem.SLOW_SHUFFLE || !canRunJob(worker)) {
       return null;
     }
-    return BoundedScan.findRotating(
-        workers.idleSuspects,
-        worker -> {
-          if (worker.problem != Worker.Problem.SLOW_SHUFFLE || !canRunJob(worker)) {
-            return null;
-          }
-          return BoundedScan.findFirst(
-              stage.pending.withoutLocalWorker,
-              task ->
-                  task.hosts.contains(worker.host)
-                          && !task.hasWinner()
-                          && !workers.hasReadableReplica(task.hosts)
-                          && task.avoidedWorkers.stream()
-                              .noneMatch(avoided -> avoided.getHost().equals(worker.host))
-                      ? new Match(task, worker)
-                      : null);
-        });
+    return BoundedScan.findFirst(
+        stage.pending.byHost.getElements(worker.host),
+        task ->
+            !task.hasWinner()
+                    && !workers.hosts.hasReadableReplica(task.hosts)
+                    && task.avoidedWorkers.stream()
+                        .noneMatch(avoided -> avoided.getHost().equals(worker.host))
+                ? new Match(task, worker)
+                : null);
   }
 
   private @Nullable Match findLocalMatch() {
@@ -302,14 +294,25 @@ final class Placement {
     if (worker.problem != null && !allowSuspects && task.nextReason != AttemptReason.FIRST) {
       return false;
     }
+    if (!allowSuspects && needsLocalBackup(task) && !task.hosts.contains(worker.host)) {
+      return false;
+    }
     return allowAvoided || task.avoidedWorkers.isEmpty() || isBestAlternative(task, worker);
+  }
+
+  /** A second remote read would probably be as slow as the first, and share its bandwidth. */
+  private boolean needsLocalBackup(Task task) {
+    return task.backupRequested
+        && task.running.stream()
+            .anyMatch(attempt -> attempt.isRemoteAmongLocal() && !attempt.worker.isSuspect())
+        && workers.hosts.canMapLocally(task.hosts);
   }
 
   /** Prefers another machine than those the task failed on, and failing that another worker. */
   private boolean isBestAlternative(Task task, Worker worker) {
     Set<String> hosts =
         task.avoidedWorkers.stream().map(ShuffleSource::getHost).collect(Collectors.toSet());
-    if (!hosts.containsAll(workers.healthyByHost.getHosts())) {
+    if (!hosts.containsAll(workers.hosts.healthyWorkers.getHosts())) {
       return !hosts.contains(worker.host);
     }
     List<Worker> avoided =

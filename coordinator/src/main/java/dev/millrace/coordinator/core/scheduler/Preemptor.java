@@ -93,7 +93,7 @@ final class Preemptor {
   private @Nullable Preemption findLocalVictim(Job job, Placement placement) {
     List<Attempt> candidates =
         placement.stage.pending.all.getFirst().hosts.stream()
-            .flatMap(host -> workers.healthyByHost.getElements(host).stream())
+            .flatMap(host -> workers.hosts.healthyWorkers.getElements(host).stream())
             .flatMap(worker -> worker.attempts.stream())
             .limit(BoundedScan.LIMIT)
             .filter(

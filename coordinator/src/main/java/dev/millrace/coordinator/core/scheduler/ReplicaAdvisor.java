@@ -19,20 +19,23 @@ final class ReplicaAdvisor {
     }
     String ownHost = attempt.worker.host;
     attempt.task.hosts.stream()
-        .filter(host -> !host.equals(ownHost) && workers.getHostHealth(host) != Host.Health.HEALTHY)
-        .sorted(Comparator.comparing(workers::getHostHealth))
+        .filter(
+            host ->
+                !host.equals(ownHost) && workers.hosts.getHostHealth(host) != Host.Health.HEALTHY)
+        .sorted(Comparator.comparing(workers.hosts::getHostHealth))
         .forEachOrdered(start::addAvoidedHosts);
     if (attempt.task.stage.feedsReducers) {
       return;
     }
     start.addReplicaHosts(ownHost);
     BoundedScan.findRotating(
-        workers.healthyByHost.getHosts(),
+        workers.hosts.healthyWorkers.getHosts(),
         host -> {
           // A machine that has just restarted is still busy with its own start.
           if (!host.equals(ownHost)
-              && !attempt.job.isLateStarter(workers.healthyByHost.getElements(host).getFirst())
-              && workers.getHostHealth(host) == Host.Health.HEALTHY) {
+              && !attempt.job.isLateStarter(
+                  workers.hosts.healthyWorkers.getElements(host).getFirst())
+              && workers.hosts.getHostHealth(host) == Host.Health.HEALTHY) {
             start.addReplicaHosts(host);
           }
           return start.getReplicaHostsCount() == REPLICA_COUNT ? host : null;

@@ -199,10 +199,12 @@ public final class Scheduler {
       grace.releaseJobs();
       liveness.getSilentOutliers().forEach(speculator::onSilence);
       speculator.relocateOutputsOfSlowWorkers();
-      for (String host : workers.takeDegradedHosts()) {
+      for (String host : workers.hosts.takeDegradedHosts()) {
         jobs.values()
             .forEach(
-                job -> job.maps.pending.recheckLocality(host, workers.healthyByHost.getHosts()));
+                job ->
+                    job.maps.pending.recheckLocality(
+                        host, workers.hosts.healthyWorkers.getHosts()));
       }
       for (Job job : List.copyOf(jobs.values())) {
         if (job.reducersWaitingSinceMillis >= 0) {

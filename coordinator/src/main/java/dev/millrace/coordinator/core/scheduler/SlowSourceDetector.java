@@ -130,8 +130,8 @@ final class SlowSourceDetector {
   private boolean holdsLastReplica(Worker holder, Task map) {
     List<String> otherHosts = map.hosts.stream().filter(host -> !host.equals(holder.host)).toList();
     return otherHosts.size() < map.hosts.size()
-        && workers.getHostHealth(holder.host) != Host.Health.DOWN
-        && workers.hasOnlyUnhealthyReplicas(otherHosts);
+        && workers.hosts.getHostHealth(holder.host) != Host.Health.DOWN
+        && workers.hosts.hasOnlyUnhealthyReplicas(otherHosts);
   }
 
   /** Returns the holders of output that a request waits for. */
@@ -142,7 +142,7 @@ final class SlowSourceDetector {
     }
     List<Participant> holders =
         listHolders(
-            job, wait.getUsesGateway() ? workers.getFailureDomain(source) : List.of(source));
+            job, wait.getUsesGateway() ? workers.hosts.getFailureDomain(source) : List.of(source));
     // A gateway may be waiting for one other worker, which the direct requests will then identify.
     boolean isAmbiguous =
         wait.getUsesGateway() && (holders.size() == 1 || hasIsolatedSilence(holders));
@@ -178,7 +178,7 @@ final class SlowSourceDetector {
     Job job = reducer.job;
     Worker source = holders.getFirst().worker;
     Map<SourceDelay, List<Participant>> suspects = new LinkedHashMap<>();
-    List<Participant> hostHolders = listHolders(job, workers.getFailureDomain(source));
+    List<Participant> hostHolders = listHolders(job, workers.hosts.getFailureDomain(source));
     if (hostHolders.size() > 1 && !hasIsolatedSilence(hostHolders)) {
       suspects.put(
           job.delaysByHost.computeIfAbsent(source.host, _ -> new SourceDelay()), hostHolders);
@@ -208,7 +208,7 @@ final class SlowSourceDetector {
     double fetchMillis =
         Math.max(
             (double) reducer.projectFetchMillis(clock.getActiveMillis()),
-            reducer.job.fetchDurations.estimateMillis(0, false));
+            reducer.job.fetchDurations.getFinishedMillis());
     if (delayMillis
         <= Math.max(MIN_SWITCH_COST_MILLIS, estimateRequestMillis(holders.size(), fetchMillis))) {
       return;

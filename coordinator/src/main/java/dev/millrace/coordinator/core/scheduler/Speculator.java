@@ -183,7 +183,7 @@ final class Speculator {
   private boolean isSilenceSignificant(Worker worker, Job job) {
     long silenceMillis = clock.getActiveMillis() - worker.lastHeardMillis;
     long fetchMillis = job.fetchDurations.getTypicalMillis();
-    return workers.getFailureDomain(worker).stream().allMatch(peer -> peer.silent)
+    return workers.hosts.getFailureDomain(worker).stream().allMatch(peer -> peer.silent)
         ? silenceMillis > fetchMillis / 3
         : silenceMillis > Math.max(MIN_PROCESS_SILENCE_MILLIS, fetchMillis);
   }
@@ -242,9 +242,8 @@ final class Speculator {
     return attempt.isRemoteAmongLocal()
         && attempt.worker.problem == null
         && !attempt.cold
-        && workers.hasOnlyUnhealthyReplicas(attempt.task.hosts)
-        && attempt.task.hosts.stream()
-            .noneMatch(host -> workers.getHostHealth(host) == Host.Health.SLOW_LINK);
+        && workers.hosts.hasOnlyUnhealthyReplicas(attempt.task.hosts)
+        && !workers.hosts.canMapLocally(attempt.task.hosts);
   }
 
   /** Finds a reducer that is too slow overall although none of its steps is slow enough alone. */

@@ -10,10 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.SequencedCollection;
-import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -24,17 +21,6 @@ final class WorkerPool {
   private static final double MAX_AVOIDED_FRACTION = 0.15;
   private static final double BUSY_SLOT_FRACTION = 0.85;
 
-  /**
-   * With fewer hosts, a slow one cannot be told from the others, so each worker is judged alone.
-   */
-  private static final int MIN_COMPARABLE_HOSTS = 3;
-
-  /** HDFS gives up on a silent DataNode after 10.5 minutes by default. */
-  private static final long LOST_HOST_MILLIS = 660_000;
-
-  /** After a machine's restart, its DataNode may need this much longer than its workers. */
-  private static final long RESTART_MILLIS = 20_000;
-
   /** Healthy workers with a free slot. */
   final HostIndex<Worker> idle = new HostIndex<>();
 
@@ -44,13 +30,12 @@ final class WorkerPool {
   /** Usable spare workers with a free slot. */
   final SequencedSet<Worker> idleSpares = new LinkedHashSet<>();
 
-  final HostIndex<Worker> healthyByHost = new HostIndex<>();
+  final HostTable hosts;
 
   private final Outbox outbox;
   private final LogicalClock clock;
   private final Map<Long, Worker> byConnection = new HashMap<>();
   private final Map<String, Worker> byId = new LinkedHashMap<>();
-  private final Map<String, Host> hosts = new HashMap<>();
   private final Set<Worker> healthy = new HashSet<>();
   private final Set<Worker> suspects = new HashSet<>();
 
@@ -60,17 +45,10 @@ final class WorkerPool {
   private int slotCount;
   private int activeWorkerCount;
 
-  /** When each host lost its last worker, in that order. */
-  private final SequencedMap<String, Long> lostHosts = new LinkedHashMap<>();
-
-  /** When each host that is still starting up returned, in that order. */
-  private final SequencedMap<String, Long> restartedHosts = new LinkedHashMap<>();
-
-  private final SequencedSet<String> degradedHosts = new LinkedHashSet<>();
-
   WorkerPool(Outbox outbox, LogicalClock clock) {
     this.outbox = outbox;
     this.clock = clock;
+    hosts = new HostTable(clock);
   }
 
   @Nullable Worker findByConnection(long connectionId) {
@@ -106,58 +84,17 @@ final class WorkerPool {
     return slotCount;
   }
 
-  /** Returns the workers that share the fate of {@code worker}, itself included. */
-  SequencedCollection<Worker> getFailureDomain(Worker worker) {
-    return hosts.size() < MIN_COMPARABLE_HOSTS ? List.of(worker) : getHost(worker).workers;
-  }
-
   int getFailureDomainCount() {
-    return hosts.size() < MIN_COMPARABLE_HOSTS ? byId.size() : hosts.size();
-  }
-
-  int getHostCount() {
-    return hosts.size();
+    return hosts.hasComparableHosts() ? hosts.getHostCount() : byId.size();
   }
 
   /** Returns whether some of several hosts are suspect, restarting, or were lost recently. */
   boolean hasUnhealthyHosts() {
-    return hosts.size() >= MIN_COMPARABLE_HOSTS
-        && (!suspects.isEmpty() || !lostHosts.isEmpty() || !restartedHosts.isEmpty());
-  }
-
-  /** A host that has never had a worker counts as healthy. */
-  Host.Health getHostHealth(String name) {
-    Host host = hosts.get(name);
-    if (host != null) {
-      return restartedHosts.containsKey(name) ? Host.Health.RESTARTING : host.getHealth();
-    }
-    return lostHosts.containsKey(name) ? Host.Health.DOWN : Host.Health.HEALTHY;
-  }
-
-  /** Returns whether one of {@code names} has a healthy worker, and has not just restarted. */
-  boolean hasReadableReplica(List<String> names) {
-    return names.stream()
-        .anyMatch(
-            name ->
-                healthyByHost.getHosts().contains(name)
-                    && getHostHealth(name) != Host.Health.RESTARTING);
-  }
-
-  /** Returns false for hosts that run no workers, about which nothing is known. */
-  boolean hasOnlyUnhealthyReplicas(List<String> names) {
-    return !hasReadableReplica(names)
-        && names.stream().anyMatch(name -> getHostHealth(name) != Host.Health.HEALTHY);
-  }
-
-  /** Returns the hosts that have lost their last healthy worker since the previous call. */
-  List<String> takeDegradedHosts() {
-    List<String> names = List.copyOf(degradedHosts);
-    degradedHosts.clear();
-    return names;
+    return hosts.hasComparableHosts() && (!suspects.isEmpty() || hosts.hasLostOrRestartingHosts());
   }
 
   void recordCpuTimes(Worker reporter, CpuTimes times) {
-    Host host = getHost(reporter);
+    Host host = hosts.getHost(reporter);
     if (host.slotLimit.recordCpuTimes(
         times, host.slotCount, () -> needsSlots(host), clock.getActiveMillis())) {
       selectSpares(host);
@@ -167,15 +104,7 @@ final class WorkerPool {
   void addWorker(Worker worker) {
     byConnection.put(worker.connectionId, worker);
     byId.put(worker.id, worker);
-    Host host =
-        hosts.computeIfAbsent(worker.host, name -> new Host(name, worker.hostProcessorCount));
-    boolean wasSilent = !host.workers.isEmpty() && host.getHealth() == Host.Health.DOWN;
-    host.addWorker(worker);
-    // A machine that returns within the timeout replaces silent workers, and was never lost.
-    if ((lostHosts.remove(host.name) != null || wasSilent) && worker.coldStartMillis >= 0) {
-      restartedHosts.putLast(host.name, clock.getActiveMillis());
-    }
-    countActive(host, worker, 1);
+    countActive(hosts.addWorker(worker), worker, 1);
     reindexHealth(worker);
   }
 
@@ -184,14 +113,11 @@ final class WorkerPool {
     byConnection.remove(worker.connectionId);
     byId.remove(worker.id);
     withProblem.remove(worker);
-    Host host = getHost(worker);
+    Host host = hosts.getHost(worker);
     host.removeWorker(worker);
     countActive(host, worker, worker.spare ? 0 : -1);
     reindexHealth(worker);
-    if (host.workers.isEmpty()) {
-      hosts.remove(host.name);
-      lostHosts.putLast(host.name, clock.getActiveMillis());
-    }
+    hosts.removeIfEmpty(host);
   }
 
   /**
@@ -202,7 +128,7 @@ final class WorkerPool {
     if (worker.problem == null) {
       // The limit never splits a host.
       if (withProblem.size() >= MAX_AVOIDED_FRACTION * activeWorkerCount
-          && getFailureDomain(worker).stream().allMatch(peer -> peer.problem == null)) {
+          && hosts.getFailureDomain(worker).stream().allMatch(peer -> peer.problem == null)) {
         return false;
       }
       outbox.logWarning("Avoiding worker " + worker.id + ": " + problem.description);
@@ -234,8 +160,7 @@ final class WorkerPool {
   }
 
   void expireProblems() {
-    expireHosts(lostHosts, LOST_HOST_MILLIS);
-    expireHosts(restartedHosts, RESTART_MILLIS);
+    hosts.expireHistory();
     while (!withProblem.isEmpty()
         && withProblem.getFirst().problemExpiryMillis <= clock.getActiveMillis()) {
       clearProblem(withProblem.getFirst(), requireNonNull(withProblem.getFirst().problem));
@@ -245,24 +170,13 @@ final class WorkerPool {
   /** Must follow each change of a worker's connected, draining, silent or problem field. */
   void reindexHealth(Worker worker) {
     reindexWorker(worker);
-    selectSpares(getHost(worker));
-  }
-
-  private void expireHosts(SequencedMap<String, Long> startMillisByHost, long durationMillis) {
-    while (!startMillisByHost.isEmpty()
-        && startMillisByHost.firstEntry().getValue() + durationMillis <= clock.getActiveMillis()) {
-      startMillisByHost.pollFirstEntry();
-    }
+    selectSpares(hosts.getHost(worker));
   }
 
   private void reindexWorker(Worker worker) {
-    boolean wasHealthy = healthy.contains(worker);
     setMembership(healthy, worker, worker.isHealthy());
     setMembership(suspects, worker, worker.isSuspect());
-    healthyByHost.setMembership(worker.host, worker, worker.isHealthy());
-    if (wasHealthy && !healthyByHost.getHosts().contains(worker.host)) {
-      degradedHosts.add(worker.host);
-    }
+    hosts.reindexWorker(worker);
     reindexLoad(worker);
   }
 
@@ -272,10 +186,6 @@ final class WorkerPool {
     boolean isAvailable = worker.hasFreeSlot() && worker.isUsable();
     setMembership(idleSuspects, worker, isAvailable && !worker.spare && worker.problem != null);
     setMembership(idleSpares, worker, isAvailable && worker.spare);
-  }
-
-  private Host getHost(Worker worker) {
-    return requireNonNull(hosts.get(worker.host));
   }
 
   /** Keeps the same workers active as far as possible, because their executors are warm. */
@@ -307,7 +217,7 @@ final class WorkerPool {
   /** More reducers would not speed up fetches that wait for maps or for the network. */
   private boolean needsSlots(Host host) {
     long workingCount =
-        healthyByHost.getElements(host.name).stream()
+        hosts.healthyWorkers.getElements(host.name).stream()
             .flatMap(worker -> worker.attempts.stream())
             .filter(
                 attempt ->

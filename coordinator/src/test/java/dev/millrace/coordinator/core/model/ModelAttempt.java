@@ -61,6 +61,9 @@ final class ModelAttempt {
         isMap()
             ? job.mapCpuMillis + (cold ? job.warmUpMillis : 0)
             : job.reduceCpuMillis * (id.getTaskIndex() == 0 ? job.skew : 1);
+    if (isMap() && !job.splitHosts.apply(id.getTaskIndex()).contains(worker.host)) {
+      baseMillis += job.remoteReadMillis;
+    }
     cpuMillis = baseMillis * Math.exp(job.noise * cluster.random.nextGaussian());
   }
 

@@ -23,6 +23,9 @@ public final class ModelJob {
   public double reduceCpuMillis = 1_000;
   public double reduceDiskMillis = 20;
 
+  /** The extra time of a map that does not run on one of {@link #splitHosts}. */
+  public double remoteReadMillis;
+
   /** The extra CPU time of the first map on each worker. */
   public double warmUpMillis;
 
