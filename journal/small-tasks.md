@@ -4,7 +4,7 @@
 meet the target ([hosts.md](hosts.md#the-healthy-job)). A machine runs 200 maps of 20 MB, each with 1,000 segments of 25 records, and
 20 reducers of 10,000 such segments.
 
-**Result.** A map takes 6 to 12% less CPU time and a fifth less wall time, and a reducer about 40% less CPU time. That
+**Result.** A map takes 7 to 12% less CPU time and a fifth less wall time, and a reducer about 40% less CPU time. That
 extrapolates to **about 1.6 CPU s for each machine, not the 6 that are needed**.
 
 All figures were **taken on a shared machine**, whose speed drifted by up to 2x. Tasks ran in JVMs with an executor's
@@ -20,7 +20,7 @@ The limits are those of [data-path-roofline.md](data-path-roofline.md), scaled t
 |---|---|---|
 | The kernel's copy | 3.3 | 11% |
 | HDFS checksums and two more copies | 1.0* | 9% |
-| Three NameNode calls | 0 | 7%, and as much in the client's threads |
+| Three NameNode calls | 0 | 7%, and nearly as much in the client's threads |
 | Delimiter scan | 3.7 | 11% |
 | User map and encode | 2.3 | 10% |
 | Aggregate | 3.0 | 19% |
@@ -96,6 +96,6 @@ Five one-slot workers on four cores ran 200 maps and 20 reducers a job, before t
 
 The guess was that each job deoptimizes something. One executor's log shows instead a long tail of methods that run a few times a
 task, mostly Hadoop's and protobuf's, reaching their thresholds for the first time. A tier 3 threshold of 60 or 20 instead of 200
-raised the compilers' time in jobs 3 to 6 from 3.4 and 3.8 s to between 4.4 and 4.7 s, and was dropped.
+raised the compilers' time in jobs 3 to 6 from 3.4 and 3.8 s to between 4.3 and 4.7 s, and was dropped.
 
 The collector's peaks are the full collections that `HeapTrimmer` starts after a job has ended, so they delay only a job that follows at once.

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The records that a reducer is fed. The totals are computed here, after the last merge and from
  * the bytes that the program sees, so they expose a record that any stage lost, repeated or
- * changed.
+ * changed. {@link SumCombiner} supplies the terms of the records that it has added up.
  */
 final class ReduceInput extends SortedRecords {
   private static final int MAX_DISPLAYED_KEY_CHARACTERS = 200;
