@@ -91,5 +91,5 @@ job's own cost had to fall: `split` was 248 of the map's 483 ns, and two thirds 
 
 `SplitRewriter` replaces a call whose delimiter is one constant character and whose result is a local variable that is
 read only at constant indexes or for its length. Anything else keeps the JDK's method. It applies to jars that are cached,
-which use no reflection and so cannot observe it. The sequential run loads the original bytecode, so it stays an
+which use no reflection and so cannot observe it. The sequential run keeps the original calls, so it stays an
 independent check, and a debugger there shows every field.

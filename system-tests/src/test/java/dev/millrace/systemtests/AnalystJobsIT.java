@@ -164,6 +164,29 @@ class AnalystJobsIT {
   }
 
   @Test
+  void immutableCollectionsHaveTheSameOrderInEveryProcess() throws IOException {
+    Path job =
+        Files.writeString(
+            directory.resolve("Order.java"),
+            """
+            import dev.millrace.api.*;
+            import java.util.*;
+
+            public class Order implements MapOnlyJob<String, String> {
+              static final Map<Integer, Integer> RATES = Map.of(3, 6, 1, 2, 4, 8, 2, 4);
+
+              public void map(Line line, Emitter<String, String> output) {
+                String[] fields = line.toString().split(",");
+                output.emit("" + Set.of(fields[0], fields[1], fields[2], fields[3]), "" + RATES);
+              }
+            }
+            """);
+    Path input = Files.writeString(directory.resolve("input"), "c,a,d,b\n");
+    assertThat(readRows(runAndCompare(directory, job, "--input", input)))
+        .containsExactly("[c, a, d, b]\t{3=6, 1=2, 4=8, 2=4}");
+  }
+
+  @Test
   void mapperThatFailsAfterWritingCommitsNothing() throws IOException {
     Path input = Files.writeString(directory.resolve("input"), "a\nb\n");
     assertThat(

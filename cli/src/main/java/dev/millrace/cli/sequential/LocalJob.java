@@ -99,7 +99,7 @@ final class LocalJob implements AutoCloseable {
           PosixFilePermissions.fromString(artifact.executable() ? "r-x------" : "r--------"));
     }
     program =
-        ProgramLoader.withoutRewriting()
+        ProgramLoader.withoutOptimization()
             .loadProgram(settings, definition.program().parameters(), artifactDirectory);
     return program;
   }

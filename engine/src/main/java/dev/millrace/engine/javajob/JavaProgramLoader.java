@@ -3,10 +3,12 @@ package dev.millrace.engine.javajob;
 import dev.millrace.engine.bytecode.JarClasses;
 import dev.millrace.engine.bytecode.SplitRewriter;
 import dev.millrace.engine.bytecode.StateAnalysis;
+import dev.millrace.engine.collection.FactoryRewriter;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.TaskFailure;
 import java.io.IOException;
+import java.lang.classfile.ClassModel;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,13 +36,13 @@ public final class JavaProgramLoader {
   private final SequencedMap<Map.Entry<String, ByteBuffer>, JobCode> cachedCode =
       new LinkedHashMap<>();
 
-  private final boolean rewritesClasses;
+  private final boolean rewritesSplit;
 
   /**
-   * Creates a loader that applies {@link SplitRewriter} to cached jars if {@code rewritesClasses}.
+   * Creates a loader that applies {@link SplitRewriter} to cached jars if {@code rewritesSplit}.
    */
-  public JavaProgramLoader(boolean rewritesClasses) {
-    this.rewritesClasses = rewritesClasses;
+  public JavaProgramLoader(boolean rewritesSplit) {
+    this.rewritesSplit = rewritesSplit;
   }
 
   public synchronized JobProgram loadProgram(
@@ -114,9 +116,8 @@ public final class JavaProgramLoader {
             artifactDirectory);
       }
       JobClassLoader loader =
-          rewritesClasses
-                  && classes.getClasses().stream().anyMatch(SplitRewriter::hasRewritableCall)
-              ? new RewritingClassLoader(jar, classes)
+          classes.getClasses().stream().anyMatch(this::needsRewriting)
+              ? new RewritingClassLoader(jar, classes, rewritesSplit)
               : new JobClassLoader(jar);
       code = loadCode(loader, className, mayRetainViews);
       // The jar is deleted with its job, so the cached loader must never need it again.
@@ -131,6 +132,11 @@ public final class JavaProgramLoader {
       cachedCode.pollFirstEntry();
     }
     return new JavaProgram(code, parameters, new SideFiles(artifactDirectory, className));
+  }
+
+  private boolean needsRewriting(ClassModel model) {
+    return FactoryRewriter.hasRewritableCall(model)
+        || (rewritesSplit && SplitRewriter.hasRewritableCall(model));
   }
 
   /** Closes {@code loader} if it fails. */

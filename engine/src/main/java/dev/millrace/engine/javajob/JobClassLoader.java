@@ -2,6 +2,7 @@ package dev.millrace.engine.javajob;
 
 import dev.millrace.api.Job;
 import dev.millrace.api.TextAccess;
+import dev.millrace.engine.collection.OrderedFactories;
 import java.net.MalformedURLException;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -27,6 +28,9 @@ public sealed class JobClassLoader extends URLClassLoader
     if (packageName.equals(Job.class.getPackageName())
         && !name.equals(TextAccess.class.getName())) {
       return Job.class.getClassLoader().loadClass(name);
+    }
+    if (name.equals(OrderedFactories.class.getName())) {
+      return OrderedFactories.class;
     }
     return findJobClass(name, packageName);
   }

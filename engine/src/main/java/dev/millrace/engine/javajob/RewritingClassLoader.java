@@ -4,21 +4,30 @@ import dev.millrace.api.Job;
 import dev.millrace.engine.bytecode.JarClasses;
 import dev.millrace.engine.bytecode.PartialSplit;
 import dev.millrace.engine.bytecode.SplitRewriter;
+import dev.millrace.engine.collection.FactoryRewriter;
+import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassHierarchyResolver;
 import java.lang.classfile.ClassModel;
+import java.lang.classfile.ClassTransform;
 import java.net.MalformedURLException;
 import java.nio.file.Path;
 
-/** Defines a job's classes as {@link SplitRewriter} rewrites them. */
+/**
+ * Defines a job's classes as {@link FactoryRewriter} and, optionally, {@link SplitRewriter} rewrite
+ * them.
+ */
 final class RewritingClassLoader extends JobClassLoader {
   private final JarClasses classes;
+  private final boolean rewritesSplit;
   private final ClassHierarchyResolver hierarchy =
       ClassHierarchyResolver.ofResourceParsing(this)
           .orElse(ClassHierarchyResolver.ofResourceParsing(Job.class.getClassLoader()));
 
-  RewritingClassLoader(Path jar, JarClasses classes) throws MalformedURLException {
+  RewritingClassLoader(Path jar, JarClasses classes, boolean rewritesSplit)
+      throws MalformedURLException {
     super(jar);
     this.classes = classes;
+    this.rewritesSplit = rewritesSplit;
   }
 
   @Override
@@ -30,7 +39,11 @@ final class RewritingClassLoader extends JobClassLoader {
     if (model == null) {
       throw new ClassNotFoundException(name);
     }
-    byte[] classFile = SplitRewriter.rewriteClass(model, hierarchy);
+    byte[] classFile =
+        FactoryRewriter.rewriteClass(
+            rewritesSplit
+                ? SplitRewriter.rewriteClass(model, hierarchy)
+                : ClassFile.of().transformClass(model, ClassTransform.ACCEPT_ALL));
     return defineClass(name, classFile, 0, classFile.length);
   }
 }

@@ -1,6 +1,7 @@
 package dev.millrace.engine.javajob;
 
 import dev.millrace.engine.bytecode.InitializerHook;
+import dev.millrace.engine.collection.FactoryRewriter;
 import java.io.IOException;
 import java.net.URL;
 import java.security.CodeSource;
@@ -27,13 +28,15 @@ abstract sealed class TrackingClassLoader extends JobClassLoader implements Cons
 
   final Class<?> defineTrackedClass(String name, byte[] classFile, @Nullable CodeSource source) {
     Optional<byte[]> instrumented = Optional.empty();
+    byte[] rewritten = classFile;
     try {
       JdkRegistries.inspectClass(classFile);
-      instrumented = InitializerHook.instrumentClass(classFile, this);
+      rewritten = FactoryRewriter.rewriteClass(classFile);
+      instrumented = InitializerHook.instrumentClass(rewritten, this);
     } catch (IllegalArgumentException _) {
       staticState.addUntrackedClass(name);
     }
-    byte[] bytes = instrumented.orElse(classFile);
+    byte[] bytes = instrumented.orElse(rewritten);
     Class<?> type = defineClass(name, bytes, 0, bytes.length, source);
     if (instrumented.isEmpty()) {
       staticState.addClassWithoutInitializer(type);

@@ -23,8 +23,8 @@ public final class ProgramLoader {
     this.javaLoader = javaLoader;
   }
 
-  /** Returns a loader that runs a job's bytecode unchanged, for reference runs and debuggers. */
-  public static ProgramLoader withoutRewriting() {
+  /** Returns a loader that does not optimize a job's bytecode, for reference runs and debuggers. */
+  public static ProgramLoader withoutOptimization() {
     return new ProgramLoader(new JavaProgramLoader(false));
   }
 

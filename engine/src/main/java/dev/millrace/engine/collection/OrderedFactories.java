@@ -1,0 +1,77 @@
+package dev.millrace.engine.collection;
+
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BinaryOperator;
+import java.util.function.Function;
+import java.util.stream.Collector;
+import java.util.stream.Collectors;
+
+/** The replacements of the JDK's factories that {@link FactoryRewriter} calls. */
+@SuppressWarnings("unchecked") // Arrays of Object hold the elements, and are never exposed.
+public final class OrderedFactories {
+  private OrderedFactories() {}
+
+  /** Takes ownership of {@code elements}. */
+  public static <E> Set<E> createSet(E[] elements) {
+    return new OrderedSet<>(elements);
+  }
+
+  /** Takes ownership of both arrays. */
+  public static <K, V> Map<K, V> createMap(K[] keys, V[] values) {
+    return new OrderedMap<>(keys, values);
+  }
+
+  public static <E> Set<E> of(E[] elements) {
+    return createSet((E[]) Arrays.copyOf(elements, elements.length, Object[].class));
+  }
+
+  public static <K, V> Map<K, V> ofEntries(Map.Entry<?, ?>[] entries) {
+    var keys = new Object[entries.length];
+    var values = new Object[entries.length];
+    for (int index = 0; index < entries.length; index++) {
+      keys[index] = entries[index].getKey();
+      values[index] = entries[index].getValue();
+    }
+    return createMap((K[]) keys, (V[]) values);
+  }
+
+  public static <E> Set<E> copyOf(Collection<E> source) {
+    return source instanceof OrderedSet<E> set
+        ? set
+        : new OrderedSet<>((E[]) new LinkedHashSet<>(source).toArray());
+  }
+
+  public static <K, V> Map<K, V> copyOf(Map<K, V> source) {
+    return source instanceof OrderedMap
+        ? source
+        : ofEntries(source.entrySet().toArray(new Map.Entry<?, ?>[0]));
+  }
+
+  public static <T> Collector<T, ?, Set<T>> toUnmodifiableSet() {
+    return Collectors.collectingAndThen(
+        Collectors.toCollection(LinkedHashSet<T>::new), set -> createSet((T[]) set.toArray()));
+  }
+
+  public static <T, K, V> Collector<T, ?, Map<K, V>> toUnmodifiableMap(
+      Function<T, K> keyMapper, Function<T, V> valueMapper) {
+    return toUnmodifiableMap(
+        keyMapper,
+        valueMapper,
+        (first, second) -> {
+          throw new IllegalStateException(
+              "duplicate key for the values " + first + " and " + second);
+        });
+  }
+
+  public static <T, K, V> Collector<T, ?, Map<K, V>> toUnmodifiableMap(
+      Function<T, K> keyMapper, Function<T, V> valueMapper, BinaryOperator<V> merger) {
+    return Collectors.collectingAndThen(
+        Collectors.toMap(keyMapper, valueMapper, merger, LinkedHashMap<K, V>::new),
+        OrderedFactories::copyOf);
+  }
+}

@@ -1,0 +1,65 @@
+package dev.millrace.engine.collection;
+
+import java.io.Serializable;
+import java.util.AbstractMap;
+import java.util.AbstractSet;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable map without nulls that iterates in insertion order. */
+final class OrderedMap<K, V> extends AbstractMap<K, V> implements Serializable {
+  private static final long serialVersionUID = 1;
+
+  private final transient OrderedSet<K> keys;
+  private final transient V[] values;
+
+  /** Takes ownership of both arrays. */
+  OrderedMap(K[] keys, V[] values) {
+    this.keys = new OrderedSet<>(keys);
+    this.values = values;
+    for (V value : values) {
+      Objects.requireNonNull(value);
+    }
+  }
+
+  @Override
+  public @Nullable V get(Object key) {
+    int index = keys.findIndex(key);
+    return index < 0 ? null : values[index];
+  }
+
+  @Override
+  public boolean containsKey(Object key) {
+    return keys.contains(key);
+  }
+
+  @Override
+  public Set<K> keySet() {
+    return keys;
+  }
+
+  @Override
+  public Set<Entry<K, V>> entrySet() {
+    return new AbstractSet<>() {
+      @Override
+      public Iterator<Entry<K, V>> iterator() {
+        return new IndexIterator<>(
+            keys.size(), index -> Map.entry(keys.getElement(index), values[index]));
+      }
+
+      @Override
+      public int size() {
+        return keys.size();
+      }
+    };
+  }
+
+  private Object writeReplace() {
+    return Collections.unmodifiableMap(new LinkedHashMap<>(this));
+  }
+}
