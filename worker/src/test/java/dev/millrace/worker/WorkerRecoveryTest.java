@@ -7,7 +7,9 @@ import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.DefineJob;
+import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.Register;
+import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.protocol.message.WorkerMessage;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -97,6 +99,18 @@ final class WorkerRecoveryTest {
     sendLocation(coordinator, 1, worker.runMap(job, 1, ""));
     assertThat(TestWorker.readOutput(job, coordinator.takeEnd(worker.startReduce(job))))
         .isEqualTo("winner\t1\n");
+  }
+
+  @Test
+  void javaJobWithoutItsJarIsInvalid() throws Exception {
+    DefineJob.Builder definition = worker.createJavaJob(1);
+    definition.getProgramBuilder().clearArtifacts();
+    AttemptId attempt = Fixtures.createAttempt(worker.defineJob(definition), TaskKind.MAP, 0, 0);
+
+    var failure = coordinator.takeEnd(worker.startMap(attempt, "a\n")).getFailure();
+
+    assertThat(failure.getCause()).isEqualTo(FailureCause.INVALID_JOB);
+    assertThat(failure.getMessage()).contains("millrace-job.jar");
   }
 
   @Test

@@ -15,11 +15,17 @@ import org.jspecify.annotations.Nullable;
 /** Assigns attempts to slots in arrival order. */
 final class AttemptQueue {
   private final JobTable jobs;
+  private final JobInstaller installer;
   private final List<Slot> slots = new ArrayList<>();
   private final Deque<LocalAttempt> queuedAttempts = new ArrayDeque<>();
 
-  AttemptQueue(JobTable jobs, int slotCount, Function<Slot.Listener, Slot> slotFactory) {
+  AttemptQueue(
+      JobTable jobs,
+      JobInstaller installer,
+      int slotCount,
+      Function<Slot.Listener, Slot> slotFactory) {
     this.jobs = jobs;
+    this.installer = installer;
     for (int i = 0; i < slotCount; i++) {
       slots.add(slotFactory.apply(this::handleEndedAttempt));
     }
@@ -95,7 +101,7 @@ final class AttemptQueue {
   }
 
   private void prepareJob(LocalJob job) {
-    jobs.prepareJob(
+    installer.prepareJob(
         job,
         failure ->
             failure.ifPresentOrElse(

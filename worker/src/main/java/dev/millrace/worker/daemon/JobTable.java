@@ -3,9 +3,7 @@ package dev.millrace.worker.daemon;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.millrace.protocol.AttemptNames;
-import dev.millrace.protocol.message.Artifact;
 import dev.millrace.protocol.message.AttemptEnded;
-import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.FailureCause;
@@ -13,7 +11,6 @@ import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.OutputLost;
 import dev.millrace.protocol.message.Register;
 import dev.millrace.protocol.message.WorkerMessage;
-import dev.millrace.worker.disk.ArtifactCache;
 import dev.millrace.worker.disk.DataDirectory;
 import dev.millrace.worker.disk.InventoryFile;
 import dev.millrace.worker.disk.LocalFiles;
@@ -21,16 +18,13 @@ import dev.millrace.worker.shuffle.ShuffleKeys;
 import dev.millrace.worker.shuffle.client.OutputDownload;
 import dev.millrace.worker.shuffle.server.ShuffleServer;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,8 +37,6 @@ final class JobTable {
 
   private final Object lock;
   private final DataDirectory disk;
-  private final ArtifactCache artifactCache;
-  private final ArtifactDownloader downloader;
   private final ShuffleServer shuffleServer;
   private final CoordinatorLink link;
   private final boolean isOffLoopback;
@@ -61,18 +53,15 @@ final class JobTable {
       Object lock,
       DataDirectory disk,
       Executor diskThread,
-      ArtifactDownloader downloader,
       ShuffleServer shuffleServer,
       CoordinatorLink link,
       boolean isOffLoopback) {
     this.lock = lock;
     this.disk = disk;
     this.diskThread = diskThread;
-    this.downloader = downloader;
     this.shuffleServer = shuffleServer;
     this.link = link;
     this.isOffLoopback = isOffLoopback;
-    artifactCache = disk.createArtifactCache();
   }
 
   /** Does not need the lock. */
@@ -115,35 +104,6 @@ final class JobTable {
   void resetLocations(int epoch) {
     leaderEpoch = epoch;
     jobs.values().forEach(job -> job.locations = new LocationList(job.getKey(), epoch));
-  }
-
-  /**
-   * Starts installing the job's files, unless that is done or in progress.
-   *
-   * @param callback called under the lock with the failure, if any
-   */
-  void prepareJob(LocalJob job, Consumer<Optional<AttemptFailure>> callback) {
-    if (job.isPrepared || job.preparation != null) {
-      return;
-    }
-    boolean usePeer = job.preparationCount++ == 0; // The peer may be why an earlier one failed.
-    ArtifactCache.Source source =
-        (artifact, output) ->
-            downloader.downloadArtifact(
-                artifact,
-                usePeer ? ArtifactRelay.downloadFromPeer(job, artifact, output) : 0,
-                output);
-    Runnable preparation =
-        () -> {
-          Optional<AttemptFailure> failure = installFiles(job, source);
-          synchronized (lock) {
-            job.preparation = null;
-            job.isPrepared = failure.isEmpty();
-            deleteIfUnused(job);
-            callback.accept(failure);
-          }
-        };
-    job.preparation = Thread.ofPlatform().daemon().name("job-preparation").start(preparation);
   }
 
   /**
@@ -234,22 +194,6 @@ final class JobTable {
     }
   }
 
-  private Optional<AttemptFailure> installFiles(LocalJob job, ArtifactCache.Source artifactSource) {
-    try {
-      InventoryFile.createIfAbsent(job.paths, job.definition);
-      Files.createDirectories(job.paths.getArtifactDirectory());
-      for (Artifact artifact : job.definition.getProgram().getArtifactsList()) {
-        artifactCache.installArtifact(artifact, job.paths, artifactSource);
-      }
-      return Optional.empty();
-    } catch (IOException | UncheckedIOException e) {
-      return Optional.of(
-          Failures.create(FailureCause.WORKER_FAULT, "cannot store the job's files: " + e));
-    } catch (IllegalArgumentException e) {
-      return Optional.of(Failures.create(FailureCause.INVALID_JOB, String.valueOf(e.getMessage())));
-    }
-  }
-
   void deleteIfUnused(LocalJob job) {
     if (job.isRemoved
         && job.activeAttemptCount == 0
@@ -268,7 +212,6 @@ final class JobTable {
    * Runs on a virtual thread, which must not take the lock: a stalled disk can block its carrier.
    */
   private void reportLostOutput(OutputLost lost) {
-
     diskThread.execute(
         () -> {
           LOG.warn(

@@ -29,9 +29,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Slot {
   private static final Logger LOG = LoggerFactory.getLogger(Slot.class);
-  private static final long CANCEL_TIMEOUT_MILLIS = 3_000;
-  private static final long SUSPENSION_TIMEOUT_MILLIS = 10_000;
-  private static final long MIN_SILENCE_TIMEOUT_MILLIS = 120_000;
 
   private enum State {
     STARTING,
@@ -49,6 +46,7 @@ final class Slot {
   private final ExecutorLauncher launcher;
   private final CoordinatorLink link;
   private final Listener listener;
+  private final ExecutorTimeouts timeouts = new ExecutorTimeouts();
 
   /** The jobs that the executor knows, each with how much of the location list it has. */
   private final Map<LocalJob, LocationList.Position> sentLocations = new HashMap<>();
@@ -56,7 +54,6 @@ final class Slot {
   private ExecutorProcess executor = new ExecutorProcess();
   private State state = State.STARTING;
   private int definedJobCount;
-  private long silentMillis;
   private @Nullable LocalAttempt attempt;
   private boolean closed;
 
@@ -125,7 +122,7 @@ final class Slot {
     }
     current.isSent = true;
     current.sentNanos = System.nanoTime();
-    silentMillis = 0;
+    timeouts.resetSilence();
     forwardLocations();
 
     executor.send(
@@ -183,14 +180,14 @@ final class Slot {
   void advanceTime(long elapsedMillis) {
     LocalAttempt current = attempt;
     if (state == State.STARTING) {
-      silentMillis += elapsedMillis;
-      if (silentMillis > MIN_SILENCE_TIMEOUT_MILLIS) {
+      timeouts.addSilence(elapsedMillis);
+      if (timeouts.hasStartTimedOut()) {
         killExecutor();
       }
     } else if (state == State.READY && current != null && current.isSent) {
-      silentMillis += elapsedMillis;
+      timeouts.addSilence(elapsedMillis);
       current.cancelledMillis += current.isCancelled ? elapsedMillis : 0;
-      current.pendingFailure = findTimeout(current);
+      current.pendingFailure = timeouts.findTimeout(current, executor);
       if (current.pendingFailure != null) {
         killExecutor();
       }
@@ -202,23 +199,6 @@ final class Slot {
     killExecutor();
   }
 
-  private @Nullable AttemptFailure findTimeout(LocalAttempt current) {
-    if (current.cancelledMillis > CANCEL_TIMEOUT_MILLIS) {
-      return Failures.CANCELLED;
-    }
-    if (silentMillis > SUSPENSION_TIMEOUT_MILLIS && executor.isSuspended()) {
-      return Failures.create(FailureCause.EXECUTOR_KILLED, "a signal suspended the executor");
-    }
-    if (silentMillis
-        > Math.max(
-            MIN_SILENCE_TIMEOUT_MILLIS, current.job.definition.getNoProgressTimeoutMillis())) {
-      return Failures.create(
-          FailureCause.NO_PROGRESS,
-          "the executor did not respond for " + silentMillis / 1000 + " s");
-    }
-    return null;
-  }
-
   private void killExecutor() {
     state = State.KILLED;
     executor.kill();
@@ -228,7 +208,7 @@ final class Slot {
     if (state == State.KILLED) {
       return;
     }
-    silentMillis = 0;
+    timeouts.resetSilence();
     if (!report.getReplacementReason().isEmpty()) {
       killExecutor();
     }
@@ -278,7 +258,7 @@ final class Slot {
     state = State.STARTING;
     sentLocations.clear();
     definedJobCount = 0;
-    silentMillis = 0;
+    timeouts.resetSilence();
     startExecutor();
 
     LocalAttempt current = attempt;

@@ -75,16 +75,13 @@ public final class WorkerDaemon implements AutoCloseable {
     this.shuffleServer = shuffleServer;
     jobs =
         new JobTable(
-            this,
-            disk,
-            diskThread,
-            downloader,
-            shuffleServer,
-            link,
-            launcher.getSettings().getOffLoopback());
+            this, disk, diskThread, shuffleServer, link, launcher.getSettings().getOffLoopback());
     attempts =
         new AttemptQueue(
-            jobs, identity.getSlotCount(), listener -> new Slot(this, launcher, link, listener));
+            jobs,
+            new JobInstaller(this, jobs, disk.createArtifactCache(), downloader),
+            identity.getSlotCount(),
+            listener -> new Slot(this, launcher, link, listener));
     copies = new CopyDownloader(this, jobs, diskThread, link);
     locationRelay =
         new LocationRelay(this, link, () -> attempts.getSlots().forEach(Slot::forwardLocations));

@@ -1,0 +1,44 @@
+package dev.millrace.worker.daemon;
+
+import dev.millrace.protocol.message.AttemptFailure;
+import dev.millrace.protocol.message.FailureCause;
+import dev.millrace.worker.process.ExecutorProcess;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when an executor has been silent, or has ignored a cancellation, for too long. */
+final class ExecutorTimeouts {
+  private static final long CANCEL_TIMEOUT_MILLIS = 3_000;
+  private static final long SUSPENSION_TIMEOUT_MILLIS = 10_000;
+  private static final long MIN_SILENCE_TIMEOUT_MILLIS = 120_000;
+
+  private long silentMillis;
+
+  void resetSilence() {
+    silentMillis = 0;
+  }
+
+  void addSilence(long elapsedMillis) {
+    silentMillis += elapsedMillis;
+  }
+
+  boolean hasStartTimedOut() {
+    return silentMillis > MIN_SILENCE_TIMEOUT_MILLIS;
+  }
+
+  @Nullable AttemptFailure findTimeout(LocalAttempt current, ExecutorProcess executor) {
+    if (current.cancelledMillis > CANCEL_TIMEOUT_MILLIS) {
+      return Failures.CANCELLED;
+    }
+    if (silentMillis > SUSPENSION_TIMEOUT_MILLIS && executor.isSuspended()) {
+      return Failures.create(FailureCause.EXECUTOR_KILLED, "a signal suspended the executor");
+    }
+    if (silentMillis
+        > Math.max(
+            MIN_SILENCE_TIMEOUT_MILLIS, current.job.definition.getNoProgressTimeoutMillis())) {
+      return Failures.create(
+          FailureCause.NO_PROGRESS,
+          "the executor did not respond for " + silentMillis / 1000 + " s");
+    }
+    return null;
+  }
+}

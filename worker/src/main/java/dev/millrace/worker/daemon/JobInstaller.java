@@ -1,0 +1,86 @@
+package dev.millrace.worker.daemon;
+
+import dev.millrace.engine.program.JobSettings;
+import dev.millrace.protocol.message.Artifact;
+import dev.millrace.protocol.message.AttemptFailure;
+import dev.millrace.protocol.message.FailureCause;
+import dev.millrace.worker.disk.ArtifactCache;
+import dev.millrace.worker.disk.InventoryFile;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Installs a job's directory and artifacts, on one thread for each job. */
+final class JobInstaller {
+  private final Object lock;
+  private final JobTable jobs;
+  private final ArtifactCache artifactCache;
+  private final ArtifactDownloader downloader;
+
+  JobInstaller(
+      Object lock, JobTable jobs, ArtifactCache artifactCache, ArtifactDownloader downloader) {
+    this.lock = lock;
+    this.jobs = jobs;
+    this.artifactCache = artifactCache;
+    this.downloader = downloader;
+  }
+
+  /**
+   * Starts installing the job's files, unless that is done or in progress.
+   *
+   * @param callback called under the lock with the failure, if any
+   */
+  void prepareJob(LocalJob job, Consumer<Optional<AttemptFailure>> callback) {
+    if (job.isPrepared || job.preparation != null) {
+      return;
+    }
+    boolean usePeer = job.preparationCount++ == 0; // The peer may be why an earlier one failed.
+    ArtifactCache.Source source =
+        (artifact, output) ->
+            downloader.downloadArtifact(
+                artifact,
+                usePeer ? ArtifactRelay.downloadFromPeer(job, artifact, output) : 0,
+                output);
+    Runnable preparation =
+        () -> {
+          Optional<AttemptFailure> failure = installFiles(job, source);
+          synchronized (lock) {
+            job.preparation = null;
+            job.isPrepared = failure.isEmpty();
+            jobs.deleteIfUnused(job);
+            callback.accept(failure);
+          }
+        };
+    job.preparation = Thread.ofPlatform().daemon().name("job-preparation").start(preparation);
+  }
+
+  private Optional<AttemptFailure> installFiles(LocalJob job, ArtifactCache.Source artifactSource) {
+    try {
+      requireJar(job);
+      InventoryFile.createIfAbsent(job.paths, job.definition);
+      Files.createDirectories(job.paths.getArtifactDirectory());
+      for (Artifact artifact : job.definition.getProgram().getArtifactsList()) {
+        artifactCache.installArtifact(artifact, job.paths, artifactSource);
+      }
+      return Optional.empty();
+    } catch (IOException | UncheckedIOException e) {
+      return Optional.of(
+          Failures.create(FailureCause.WORKER_FAULT, "cannot store the job's files: " + e));
+    } catch (IllegalArgumentException e) {
+      return Optional.of(Failures.create(FailureCause.INVALID_JOB, String.valueOf(e.getMessage())));
+    }
+  }
+
+  /** An executor would report the absent file as a worker fault, which is retried without limit. */
+  private static void requireJar(LocalJob job) {
+    var program = job.definition.getProgram();
+    if (new JobSettings(program.getSettingsMap()).getJobClassName().isPresent()
+        && program.getArtifactsList().stream()
+            .noneMatch(artifact -> artifact.getName().equals(JobSettings.JAR_ARTIFACT_NAME))) {
+      throw new IllegalArgumentException(
+          "a Java job needs an artifact named " + JobSettings.JAR_ARTIFACT_NAME);
+    }
+  }
+}
