@@ -76,13 +76,13 @@ class FailureCasesIT extends OwnClusterTestBase {
     Gate<Execution> reducer =
         workload.getTaskGates().holdFirst(1, task -> task.isAt(Point.REDUCE_END));
     JobRun run = startJob(JobKind.STAMP_ATTEMPT, 10, 1, "--backups", "off");
-    WorkerNode victim =
+    WorkerNode target =
         cluster.findWorkerOfExecutor(reducer.awaitFirstArrival().pid()).orElseThrow();
 
-    victim.getControlLinks().forEach(link -> link.blockDirection(Link.Direction.TO_SERVER));
+    target.getControlLinks().forEach(link -> link.blockDirection(Link.Direction.TO_SERVER));
     reducer.open();
     Polling.waitUntil("the file is written", () -> countStagedFiles() == 1);
-    victim.destroy();
+    target.destroy();
 
     run.awaitEnd().requireSuccess();
     assertThat(listExecutions(Point.REDUCE_END)).hasSizeGreaterThan(1);

@@ -38,16 +38,16 @@ class ScenarioIT extends OwnClusterTestBase {
   @EnumSource(names = {"LIST_VALUES", "STAMP_ATTEMPT"})
   void s1WorkerDiesWithFortyFinishedMapsWhileReducersAreMidFetch(JobKind kind) throws IOException {
     startCluster(ClusterSpec.ofWorkers(6, 1));
-    WorkerNode victim = cluster.getWorkers().getFirst();
+    WorkerNode target = cluster.getWorkers().getFirst();
     Gate<Link.Transfer> midFetch =
         cluster
             .getTransferGates()
             .holdFirst(
                 3,
                 transfer ->
-                    transfer.workerId().equals(victim.getId())
+                    transfer.workerId().equals(target.getId())
                         && transfer.deliveredBytes() > MID_FETCH_BYTES);
-    JobRun run = finishFortyMapsOn(victim, kind);
+    JobRun run = finishFortyMapsOn(target, kind);
     midFetch.awaitArrivals(3);
     waitUntilJob(
         run,
@@ -58,14 +58,14 @@ class ScenarioIT extends OwnClusterTestBase {
             .filter(
                 attempt ->
                     attempt.state() == AttemptState.RUNNING
-                        && !attempt.workerId().equals(victim.getId()))
+                        && !attempt.workerId().equals(target.getId()))
             .toList();
     assertThat(fetchingReducers).hasSizeGreaterThan(1);
     // The reruns would otherwise displace these reducers, which would then fetch everything again.
     fetchingReducers.forEach(
         reducer -> client.runCommand("drain", reducer.workerId()).requireSuccess());
 
-    victim.destroy();
+    target.destroy();
     midFetch.open();
 
     run.awaitEnd().requireSuccess();
@@ -93,14 +93,14 @@ class ScenarioIT extends OwnClusterTestBase {
   @Test
   void s1FortyMapsBehindABlockedShufflePortAreRerun() throws IOException {
     startCluster(ClusterSpec.ofSlots(List.of(1, 2, 2, 2)));
-    WorkerNode victim = cluster.getWorkers().getFirst();
-    victim.getShuffleLink().blockDirection(Link.Direction.TO_CLIENT);
-    // The victim can read its own map output, so its reducer must not do all the work.
+    WorkerNode target = cluster.getWorkers().getFirst();
+    target.getShuffleLink().blockDirection(Link.Direction.TO_CLIENT);
+    // The target can read its own map output, so its reducer must not do all the work.
     Gate<Execution> victimReducer =
         workload
             .getTaskGates()
-            .holdAll(task -> task.isAt(Point.REDUCE_START) && runsOn(victim, task));
-    JobRun run = finishFortyMapsOn(victim, JobKind.LIST_VALUES);
+            .holdAll(task -> task.isAt(Point.REDUCE_START) && runsOn(target, task));
+    JobRun run = finishFortyMapsOn(target, JobKind.LIST_VALUES);
 
     Polling.waitUntil(
         "the maps are rerun",
@@ -209,10 +209,10 @@ class ScenarioIT extends OwnClusterTestBase {
     assertPromisesHold();
   }
 
-  /** Starts a job of which {@code victim}, which has one slot, finishes exactly 40 maps. */
-  private JobRun finishFortyMapsOn(WorkerNode victim, JobKind kind) throws IOException {
+  /** Starts a job of which {@code target}, which has one slot, finishes exactly 40 maps. */
+  private JobRun finishFortyMapsOn(WorkerNode target, JobKind kind) throws IOException {
     for (WorkerNode other :
-        cluster.getWorkers().stream().filter(worker -> !worker.equals(victim)).toList()) {
+        cluster.getWorkers().stream().filter(worker -> !worker.equals(target)).toList()) {
       other.kill();
     }
     AtomicInteger endedMapCount = new AtomicInteger();
@@ -234,7 +234,7 @@ class ScenarioIT extends OwnClusterTestBase {
             listAttempts(run, TaskKind.MAP).stream()
                     .filter(
                         attempt ->
-                            attempt.workerId().equals(victim.getId())
+                            attempt.workerId().equals(target.getId())
                                 && attempt.state() != AttemptState.RUNNING)
                     .count()
                 >= FINISHED_MAP_COUNT);

@@ -37,6 +37,7 @@ public final class ClusterCommand {
     try (var _ = directory.acquireLock()) {
       var cluster = new LocalCluster(directory, directory.readSpec());
       if (delete) {
+        cluster.startCoordinatorsForCleanUp();
         cluster.deleteCluster();
       } else {
         cluster.stopAllNodes();

@@ -12,6 +12,7 @@ import dev.millrace.coordinator.http.AccessTokens;
 import dev.millrace.protocol.security.ClusterKeys;
 import dev.millrace.protocol.transport.LoopbackPorts;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.HashMap;
@@ -39,6 +40,32 @@ final class LocalCluster {
 
   /** Starts every node that is not running. It waits for HDFS, but not for the other nodes. */
   void startDeadNodes() throws IOException {
+    startDeadCoordinators();
+    startedProcesses.putAll(
+        new NodeLauncher(directory, spec)
+            .startDeadNodes(directory.listNodes(spec, NodeRole.WORKER)));
+  }
+
+  /** Starts the coordinators if none runs, because only a leader can clean up active jobs. */
+  void startCoordinatorsForCleanUp() throws IOException {
+    if (findProcesses(directory.listNodes(spec, NodeRole.COORDINATOR)).isEmpty()) {
+      try {
+        startDeadCoordinators();
+        waitForLeader();
+      } catch (CommandException | UncheckedIOException e) {
+        System.err.println("Active jobs cannot be cancelled: " + e.getMessage());
+      }
+    }
+  }
+
+  private ApiClient waitForLeader() throws IOException {
+    var client = new ApiClient(directory.readAddress(), START_TIMEOUT);
+    waitForStart("a coordinator to lead", () -> client.findLeader().isPresent());
+    return client;
+  }
+
+  /** Also starts HDFS, which holds their log. */
+  private void startDeadCoordinators() throws IOException {
     ClusterKeys.generateSecretIfAbsent(directory.getKeyDirectory());
     AccessTokens.generateAdminTokenIfAbsent(directory.getKeyDirectory());
     directory.writeSpec(spec);
@@ -51,7 +78,6 @@ final class LocalCluster {
         () -> hdfsNodes.stream().map(NodeLauncher::getHdfsReadyFile).allMatch(Files::exists));
     startedProcesses.putAll(
         launcher.startDeadNodes(directory.listNodes(spec, NodeRole.COORDINATOR)));
-    startedProcesses.putAll(launcher.startDeadNodes(directory.listNodes(spec, NodeRole.WORKER)));
   }
 
   /** Returns whether a node that this object started has exited. */
@@ -65,8 +91,7 @@ final class LocalCluster {
 
   /** Waits until a coordinator leads and each worker that was just started has registered. */
   void waitUntilReady() throws IOException {
-    var client = new ApiClient(directory.readAddress(), START_TIMEOUT);
-    waitForStart("a coordinator to lead", () -> client.findLeader().isPresent());
+    ApiClient client = waitForLeader();
     Set<String> pendingWorkerIds = new HashSet<>();
     for (LocalNode node : startedProcesses.keySet()) {
       if (node.role() == NodeRole.WORKER) {

@@ -103,7 +103,7 @@ final class NodeLauncher {
 
   private ProcessBuilder createHdfsBuilder(LocalNode node) {
     List<String> command = new ArrayList<>();
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.add(Distribution.getJdkProgram("java"));
     command.add("@" + Distribution.getRootDirectory().resolve("conf/jvm-common.options"));
     command.addAll(List.of("-XX:+UseSerialGC", "-Xms64m", "-Xmx1g"));
     command.addAll(List.of("-cp", findHdfsLibraryDirectory() + "/*"));

@@ -1,6 +1,7 @@
 /**
  * Local clusters of separate processes, and the options that select a cluster. Nodes are launched
- * from a short-lived thread pool; all else runs on the caller's thread.
+ * from the common fork-join pool, and a temporary cluster starts and restarts them in the
+ * background.
  */
 @NullMarked
 package dev.millrace.cli.cluster;

@@ -27,14 +27,15 @@ public final class JobCompiler {
   public static CompiledJob compileJob(Path file, @Nullable String className)
       throws JobCompileException {
     if (!Files.isRegularFile(file)) {
-      throw new JobCompileException("job file " + file + " does not exist");
+      throw new JobCompileException(
+          "job file " + file + (Files.exists(file) ? " is not a regular file" : " does not exist"));
     }
     try {
       if (file.toString().endsWith(".jar")) {
         return checkJar(file, file, className);
       }
       if (!file.toString().endsWith(".java")) {
-        throw new JobCompileException("job file " + file + " is neither a .java nor a .jar file");
+        throw new JobCompileException("job file " + file + " must end in .java, .jar or .py");
       }
       byte[] content = SourceCompiler.compileToJar(file);
       try (var directory = TemporaryDirectory.create()) {

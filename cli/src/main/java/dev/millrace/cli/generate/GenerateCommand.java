@@ -1,6 +1,7 @@
 package dev.millrace.cli.generate;
 
 import dev.millrace.cli.cluster.ConnectionOptions;
+import dev.millrace.cli.submit.DataOptions;
 import dev.millrace.cli.submit.JobRunner;
 import dev.millrace.cli.submit.SchedulingOptions;
 import dev.millrace.cli.support.CommandException;
@@ -54,7 +55,7 @@ public final class GenerateCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Dataset dataset = datasetOptions.createDataset();
-    StoragePath output = parseOutput();
+    StoragePath output = StoragePath.parse(DataOptions.resolveUri("--output", outputUri));
     if (expectedFile != null && Files.exists(expectedFile)) {
       throw new CommandException(ExitCode.USAGE, "--expected already exists: " + expectedFile);
     }
@@ -81,14 +82,6 @@ public final class GenerateCommand implements Callable<Integer> {
       Files.write(expectedFile, ExpectedTotals.computeRows(dataset), StandardOpenOption.CREATE_NEW);
     }
     return exitCode;
-  }
-
-  private StoragePath parseOutput() {
-    try {
-      return StoragePath.parse(outputUri);
-    } catch (IllegalArgumentException e) {
-      throw new CommandException(ExitCode.USAGE, "--output: " + e.getMessage(), e);
-    }
   }
 
   private int generateOnCluster(DatasetWriter writer, StoragePath output) throws IOException {

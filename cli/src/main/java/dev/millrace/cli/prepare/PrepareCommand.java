@@ -5,6 +5,7 @@ import dev.millrace.cli.support.Distribution;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.cli.support.JsonOption;
 import dev.millrace.cli.support.Watchdog;
+import dev.millrace.storage.file.LocalTrees;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -20,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import org.apache.commons.io.FileUtils;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -79,7 +79,7 @@ public final class PrepareCommand implements Callable<Integer> {
     try (DirectoryStream<Path> directories =
         Files.newDirectoryStream(cacheRoot, Files::isDirectory)) {
       for (Path directory : directories) {
-        FileUtils.deleteDirectory(directory.toFile());
+        LocalTrees.deleteTree(directory);
       }
     }
   }

@@ -111,6 +111,9 @@ public final class ProgramOptions {
 
   private PreparedProgram preparePythonJob(Path source, ShippedFiles files) {
     files.addFile(source);
+    if (className != null) {
+      throw new CommandException(ExitCode.USAGE, "--class applies only to a Java job");
+    }
     PythonJobFile functions = PythonJobFile.inspectFile(source);
     hasReduce = functions.hasReduce();
     String name = source.getFileName().toString();

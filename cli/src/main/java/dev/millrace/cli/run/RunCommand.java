@@ -3,6 +3,8 @@ package dev.millrace.cli.run;
 import dev.millrace.cli.sequential.SequentialOptions;
 import dev.millrace.cli.submit.DataOptions;
 import dev.millrace.cli.submit.SubmitOptions;
+import dev.millrace.cli.support.CommandException;
+import dev.millrace.cli.support.ExitCode;
 import dev.millrace.cli.support.TemporaryDirectory;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -18,6 +20,10 @@ public final class RunCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
+    if (sequential.commitsOutput() && !data.hasOutput()) {
+      throw new CommandException(
+          ExitCode.USAGE, "--output is required; to print rows instead, pass --sample N");
+    }
     try (var workDirectory = TemporaryDirectory.create()) {
       return sequential.runOrSubmitJob(
           () -> program.defineJob(data, workDirectory.getPath()), submission);

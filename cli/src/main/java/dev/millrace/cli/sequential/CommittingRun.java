@@ -1,7 +1,5 @@
 package dev.millrace.cli.sequential;
 
-import dev.millrace.cli.support.CommandException;
-import dev.millrace.cli.support.ExitCode;
 import dev.millrace.cli.support.OutputPaths;
 import dev.millrace.cli.support.Watchdog;
 import dev.millrace.engine.input.SplitReader;
@@ -15,24 +13,22 @@ import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import java.io.IOException;
 import java.util.Map;
+import java.util.Objects;
 import java.util.UUID;
 
 /** Runs a whole job sequentially into a staging directory, and publishes that with one rename. */
 final class CommittingRun {
-  private final LocalJob job;
+  private final SequentialJob job;
   private final Storage storage;
   private final StagingLayout layout;
   private final OutputCompression compression;
   private final int reducerCount;
   private boolean stagingDeleted;
 
-  CommittingRun(LocalJob job) throws StorageException {
+  CommittingRun(SequentialJob job) throws StorageException {
     this.job = job;
     storage = job.storage;
-    String outputUri = job.definition.outputUri();
-    if (outputUri == null) {
-      throw new CommandException(ExitCode.USAGE, "--output is required");
-    }
+    String outputUri = Objects.requireNonNull(job.definition.outputUri());
     StoragePath output = OutputPaths.requireAvailable(storage, StoragePath.parse(outputUri));
     layout = new StagingLayout(output, UUID.randomUUID());
     compression =
@@ -93,9 +89,11 @@ final class CommittingRun {
     Map<String, Long> counters = runner.sumCounters();
     String badRecordsUri = null;
     if (runner.getTotals().badRecords() > 0) {
+      storage.syncDirectory(getBadRecordDirectory());
       storage.publishIfAbsent(getBadRecordDirectory(), layout.getBadRecordDirectory());
       badRecordsUri = layout.getBadRecordDirectory().toString();
     }
+    storage.syncDirectory(getPartDirectory());
     storage.publishIfAbsent(getPartDirectory(), layout.outputDirectory());
     var summary =
         new LocalResult.Summary(

@@ -3,6 +3,7 @@ package dev.millrace.cli.sequential;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.millrace.cli.submit.JobDefinition;
 import dev.millrace.cli.support.CommandException;
+import dev.millrace.cli.support.Distribution;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.cli.support.Formats;
 import dev.millrace.engine.program.TaskFailure;
@@ -23,7 +24,7 @@ public final class JavaDebugger {
   /** Takes a file with a job definition, and the location of a record. */
   public static void main(String[] arguments) throws IOException {
     var definition = new ObjectMapper().readValue(new File(arguments[0]), JobDefinition.class);
-    try (var job = new LocalJob(definition)) {
+    try (var job = new SequentialJob(definition)) {
       System.err.print(
           Formats.escapeControlCharacters(SplitReplay.replaySplit(job, arguments[1]).formatText()));
     } catch (TaskFailure | CommandException e) {
@@ -33,12 +34,12 @@ public final class JavaDebugger {
   }
 
   /** Returns the exit status of the new JVM. */
-  static int debugSplit(LocalJob job, String location) throws IOException, InterruptedException {
+  static int debugSplit(SequentialJob job, String location)
+      throws IOException, InterruptedException {
     Path definitionFile = job.getScratchDirectory().resolve("job.json");
     new ObjectMapper().writeValue(definitionFile.toFile(), job.definition);
-    Path binaries = Path.of(System.getProperty("java.home"), "bin");
     List<String> command = new ArrayList<>();
-    command.add(binaries.resolve("java").toString());
+    command.add(Distribution.getJdkProgram("java"));
     // A JVM with the debugging agent cannot use an ahead-of-time cache.
     getJvmOptions().stream().filter(option -> !option.startsWith("-XX:AOT")).forEach(command::add);
     command.add("-agentlib:jdwp=transport=dt_socket,server=y,suspend=y,address=127.0.0.1:0");
@@ -46,7 +47,7 @@ public final class JavaDebugger {
     command.addAll(List.of(JavaDebugger.class.getName(), definitionFile.toString(), location));
     System.err.println(
         "Attach your IDE to the port below, or run: "
-            + binaries.resolve("jdb")
+            + Distribution.getJdkProgram("jdb")
             + " -attach 127.0.0.1:PORT");
     Process process = new ProcessBuilder(command).inheritIO().start();
     Runtime.getRuntime().addShutdownHook(new Thread(process::destroyForcibly));

@@ -2,6 +2,8 @@ package dev.millrace.cli.sequential;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.millrace.cli.support.CommandException;
+import dev.millrace.cli.support.ExitCode;
 import dev.millrace.cli.support.Formats;
 import dev.millrace.engine.input.LineCursor;
 import dev.millrace.engine.input.SplitReader;
@@ -30,7 +32,8 @@ final class SampleRun {
   }
 
   /** Prints the rows, or returns them in the result if {@code json} is set. */
-  static LocalResult runSample(LocalJob job, long recordCount, boolean json) throws IOException {
+  static LocalResult runSample(SequentialJob job, long recordCount, boolean json)
+      throws IOException {
     var sample = new SampleRun(recordCount);
     var collectedRows = new ByteArrayOutputStream();
     PrintStream destination =
@@ -51,7 +54,9 @@ final class SampleRun {
       for (int index = 0; index < reducerCount; index++) {
         runner.reducePartition(index, output);
       }
-      destination.flush();
+      if (destination.checkError()) {
+        throw new CommandException(ExitCode.FAILED, "cannot write the rows to stdout");
+      }
       return LocalResult.createFinished(
           job.definition, runner, json ? collectedRows.toString(UTF_8).lines().toList() : null);
     }

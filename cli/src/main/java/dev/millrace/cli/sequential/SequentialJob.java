@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  * A job's pinned input, splits and program in this process. While it is open, user code sees an
  * executor's time zone and locale, and what it prints goes to stderr.
  */
-final class LocalJob implements AutoCloseable {
+final class SequentialJob implements AutoCloseable {
   final JobDefinition definition;
   final Storage storage = new RoutingStorage();
   final InputManifest manifest;
@@ -48,7 +48,7 @@ final class LocalJob implements AutoCloseable {
   private final TemporaryDirectory directory;
   private @Nullable JobProgram program;
 
-  LocalJob(JobDefinition definition) throws IOException {
+  SequentialJob(JobDefinition definition) throws IOException {
     this.definition = definition;
     settings = new JobSettings(definition.program().settings());
     try {

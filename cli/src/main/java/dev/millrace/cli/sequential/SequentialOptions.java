@@ -48,6 +48,9 @@ public final class SequentialOptions {
   public int runOrSubmitJob(Callable<JobDefinition> definer, SubmitOptions submission)
       throws Exception {
     OptionChecks.requireAtLeast("--sample", sampleRecordCount, 1);
+    if (sampleRecordCount != null && replayLocation != null) {
+      System.err.println("--replay maps the whole split, so --sample has no effect.");
+    }
     if (debug) {
       return debugJob(definer);
     }
@@ -71,11 +74,16 @@ public final class SequentialOptions {
     return ExitCode.SUCCESS.getValue();
   }
 
+  /** Returns false for a sample or a replay. */
+  public boolean commitsOutput() {
+    return sampleRecordCount == null && replayLocation == null && !debug;
+  }
+
   private int debugJob(Callable<JobDefinition> definer) throws Exception {
     if (replayLocation == null) {
       throw new CommandException(ExitCode.USAGE, "--debug needs --replay FILE:OFFSET");
     }
-    try (var job = new LocalJob(definer.call())) {
+    try (var job = new SequentialJob(definer.call())) {
       return SplitReplay.debugSplit(job, replayLocation);
     } catch (TaskFailure e) {
       throw new CommandException(ExitCode.FAILED, e.getMessage(), e);
@@ -87,7 +95,7 @@ public final class SequentialOptions {
   }
 
   private LocalResult runLocally(JobDefinition definition, boolean json) throws IOException {
-    try (var job = new LocalJob(definition)) {
+    try (var job = new SequentialJob(definition)) {
       try {
         if (replayLocation != null) {
           return SplitReplay.replaySplit(job, replayLocation);

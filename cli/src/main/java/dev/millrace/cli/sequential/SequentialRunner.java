@@ -6,12 +6,12 @@ import dev.millrace.engine.program.InputSource;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.program.TaskContext;
+import dev.millrace.storage.file.LocalTrees;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
-import org.apache.commons.io.FileUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,7 +97,7 @@ final class SequentialRunner implements Closeable {
     finishedTasks.addTask(context);
     inputRecordCount += context.getInputRecordCount();
     badRecordCount += context.getBadRecordCount();
-    FileUtils.deleteDirectory(context.getScratchDirectory().toFile());
+    LocalTrees.deleteTree(context.getScratchDirectory());
   }
 
   private RowSink countRows(RowSink output) {

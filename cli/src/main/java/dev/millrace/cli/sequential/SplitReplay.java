@@ -19,7 +19,7 @@ final class SplitReplay {
 
   private SplitReplay() {}
 
-  static LocalResult replaySplit(LocalJob job, String location) throws IOException {
+  static LocalResult replaySplit(SequentialJob job, String location) throws IOException {
     int splitIndex = findSplitIndex(job, location);
     int reducerCount = job.getReducerCount();
     try (SequentialRunner runner = job.createRunner(reducerCount);
@@ -34,7 +34,8 @@ final class SplitReplay {
   }
 
   /** Replays the split under pdb or in a JVM that waits for a debugger. Returns the exit code. */
-  static int debugSplit(LocalJob job, String location) throws IOException, InterruptedException {
+  static int debugSplit(SequentialJob job, String location)
+      throws IOException, InterruptedException {
     int splitIndex = findSplitIndex(job, location);
     if (!(job.loadProgram() instanceof PythonProgram python)) {
       return JavaDebugger.debugSplit(job, location);
@@ -51,7 +52,7 @@ final class SplitReplay {
     }
   }
 
-  private static int findSplitIndex(LocalJob job, String location) throws IOException {
+  private static int findSplitIndex(SequentialJob job, String location) throws IOException {
     Matcher matcher = LOCATION.matcher(location);
     if (!matcher.matches()) {
       throw new CommandException(ExitCode.USAGE, "--replay needs FILE:OFFSET, not " + location);

@@ -57,7 +57,7 @@ public final class DataOptions {
         maxBadRecords);
   }
 
-  boolean hasOutput() {
+  public boolean hasOutput() {
     return output != null;
   }
 

@@ -2,8 +2,10 @@ package dev.millrace.cli.submit;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.DeadlineConverter;
 import dev.millrace.cli.support.DurationConverter;
+import dev.millrace.cli.support.ExitCode;
 import dev.millrace.cli.support.OptionChecks;
 import dev.millrace.coordinator.http.api.ApiLimits;
 import dev.millrace.coordinator.http.api.JobSubmission;
@@ -73,6 +75,9 @@ public final class SchedulingOptions {
   void validateOptions() {
     OptionChecks.requireRange("--priority", priority, 0, ApiLimits.MAX_PRIORITY);
     OptionChecks.requireAtLeast("--max-attempts", maxAttempts, 1);
+    if (taskTimeout != null && taskTimeout.isZero()) {
+      throw new CommandException(ExitCode.USAGE, "--task-timeout must be longer than 0");
+    }
   }
 
   /** Returns {@code --job-id}, or else a new ID such as {@code billing-rollup-3f9a1c0e52}. */

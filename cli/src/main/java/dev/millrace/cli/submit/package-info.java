@@ -1,7 +1,4 @@
-/**
- * The {@code run} command: describes a job, submits it and follows it to its end, on the main
- * thread.
- */
+/** Describes a job, submits it and follows it to its end, on the main thread. */
 @NullMarked
 package dev.millrace.cli.submit;
 

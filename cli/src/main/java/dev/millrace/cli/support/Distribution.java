@@ -30,6 +30,11 @@ public final class Distribution implements IVersionProvider {
     return Path.of(URI.create(entryUrl.replaceFirst("^jar:(.*)!$", "$1")));
   }
 
+  /** Returns the path of a program of this JDK, such as {@code java}. */
+  public static String getJdkProgram(String name) {
+    return Path.of(System.getProperty("java.home"), "bin", name).toString();
+  }
+
   /** Returns a builder that runs {@code bin/millrace} with {@code arguments} on this JDK. */
   public static ProcessBuilder createLauncherBuilder(List<String> arguments) {
     var builder = new ProcessBuilder(getRootDirectory().resolve("bin/millrace").toString());

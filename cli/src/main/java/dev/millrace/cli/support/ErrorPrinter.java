@@ -1,6 +1,7 @@
 package dev.millrace.cli.support;
 
 import dev.millrace.protocol.config.ConfigException;
+import dev.millrace.storage.StorageException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -36,6 +37,8 @@ public final class ErrorPrinter implements IParameterExceptionHandler, IExecutio
         error.println("millrace: " + invalid.getMessage());
         return ExitCode.USAGE.getValue();
       }
+      case StorageException failure ->
+          error.println(Formats.escapeControlCharacters("millrace: " + failure.getMessage()));
       case IOException failure -> error.println("millrace: " + failure);
       case UncheckedIOException failure -> error.println("millrace: " + failure.getCause());
       default -> exception.printStackTrace(error);

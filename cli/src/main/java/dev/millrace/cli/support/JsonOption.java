@@ -25,5 +25,8 @@ public final class JsonOption {
     } else {
       System.out.println(Formats.escapeControlCharacters(formatter.apply(value)).stripTrailing());
     }
+    if (System.out.checkError()) {
+      throw new CommandException(ExitCode.FAILED, "cannot write the result to stdout");
+    }
   }
 }

@@ -2,7 +2,6 @@ package dev.millrace.cli.support;
 
 import dev.millrace.storage.StoragePath;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 
 /**
@@ -35,7 +34,7 @@ public final class Watchdog implements AutoCloseable {
         path.isLocal()
             ? new ProcessBuilder("rm", "-rf", path.path())
             : new ProcessBuilder(
-                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                Distribution.getJdkProgram("java"),
                 "-cp",
                 System.getProperty("java.class.path"),
                 DeletePathMain.class.getName(),

@@ -1,6 +1,6 @@
 /**
- * Exit codes, errors, option converters and text output that commands share. No class here starts a
- * thread.
+ * What commands share: exit codes, option converters, text output, process control and temporary
+ * files. Everything runs on the caller's thread, except one shutdown hook.
  */
 @NullMarked
 package dev.millrace.cli.support;

@@ -34,6 +34,13 @@ class SequentialRunTest extends LocalRunFixture {
   }
 
   @Test
+  void missingOutputOptionIsNamedBeforeAnyClusterStarts() {
+    Outcome outcome = runCommand(List.of("run", job, "--input", input));
+    assertThat(outcome.exitCode()).isEqualTo(2);
+    assertThat(outcome.stderr()).startsWith("millrace: --output is required");
+  }
+
+  @Test
   void messyFilesGroupWithCleanOnes() throws IOException {
     writeInput("clean", "é\t1\n");
     writeInput("empty", "");

@@ -155,12 +155,12 @@ public final class FaultInjector {
   }
 
   private ActiveFault destroyOtherWorkers() throws IOException {
-    List<WorkerNode> victims = cluster.getWorkers().stream().skip(1).toList();
-    for (WorkerNode victim : victims) {
-      victim.destroy();
+    List<WorkerNode> targets = cluster.getWorkers().stream().skip(1).toList();
+    for (WorkerNode target : targets) {
+      target.destroy();
     }
     return killNodes(
-        victims.stream().map(WorkerNode::getProcess).toList(),
+        targets.stream().map(WorkerNode::getProcess).toList(),
         () ->
             cluster
                 .getClient()

@@ -1,4 +1,7 @@
-/** Faults, and the injector that aims them at a phase of a running job. One thread injects. */
+/**
+ * Faults, and the injector that begins them in a chosen phase of a running job. Each sequence of
+ * faults has its own thread.
+ */
 @NullMarked
 package dev.millrace.systemtests.fault;
 

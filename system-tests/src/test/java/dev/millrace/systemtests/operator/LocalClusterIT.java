@@ -133,20 +133,38 @@ class LocalClusterIT {
   }
 
   @Test
-  void sparesProcessThatReusesPidAndFilesOfOthers() throws Exception {
+  void deletingStoppedClusterDeletesStagingDirectories() throws Exception {
+    var job = new GatedJob(directory, "active");
+    var cluster = new StartedCluster(directory.resolve("cluster"));
+    try (cluster) {
+      cluster.startNodes("--workers", 1);
+      cluster.runCommand(job.createArguments(), "--detach").requireSuccess();
+      job.waitUntilStarted();
+    }
+    assertThat(job.getOutputDirectory().getParent()).isNotEmptyDirectory();
+
+    cluster.runClusterCommand("stop", "--delete");
+
+    assertThat(job.getOutputDirectory().getParent()).isEmptyDirectory();
+    assertThat(StartedCluster.findProcesses(cluster.directory())).isEmpty();
+  }
+
+  @Test
+  void keepsProcessThatReusesPidAndFilesOfOthers() throws Exception {
     var cluster = new StartedCluster(directory);
     killNode(cluster.startNodes("--workers", 0).at("/coordinators/0"));
     Files.writeString(directory.resolve("notes.txt"), "not the cluster's");
-    Process bystander = new ProcessBuilder("sleep", "600").start();
+    Process unrelatedProcess = new ProcessBuilder("sleep", "600").start();
     try {
-      Files.writeString(directory.resolve("nodes/coordinator-0/pid"), bystander.pid() + "\n");
+      Files.writeString(
+          directory.resolve("nodes/coordinator-0/pid"), unrelatedProcess.pid() + "\n");
 
       cluster.runClusterCommand("stop", "--delete");
 
-      assertThat(bystander.isAlive()).isTrue();
+      assertThat(unrelatedProcess.isAlive()).isTrue();
       assertThat(SharedCluster.listNames(directory)).containsExactly("notes.txt");
     } finally {
-      bystander.destroy();
+      unrelatedProcess.destroy();
     }
   }
 
