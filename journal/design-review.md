@@ -2,7 +2,7 @@
 
 The review followed one record (reader, codecs, sort, segments, reduce, reconciliation, commit) and one failure (slot,
 fetcher, winner selection) through the code. It also searched the whole tree for repeated blocks, cycles between packages,
-unreferenced methods and packages without a description. It did not read every file.
+unreferenced methods and packages without a description. A [second pass](#reading-every-file) read the files one by one.
 
 | Finding | Outcome |
 |---|---|
@@ -14,6 +14,47 @@ unreferenced methods and packages without a description. It did not read every f
 | Other repeated blocks of six or more lines | The 60 largest are mostly option declarations, constructors and examples, and stay |
 | Unreferenced methods; packages without a description | None |
 | `JobQueue`, the largest class at 376 lines, also holds the express quota | Not split: the quota is one of its sort orders |
+
+## Reading every file
+
+This covers the main files of `api`, `storage`, `local-hdfs`, `protocol`, `cli` and the fault harness; of `engine` outside sort,
+merge, segment and task; of `coordinator` outside the scheduler; and of `worker` outside shuffle and executor.
+
+| Defect | Outcome |
+|---|---|
+| The ninth queued job of a million maps ended the coordinator with `OutOfMemoryError` | Active jobs may have one task for each 2 KiB of heap |
+| A successor with an earlier clock took a committed job's output path for reserved | It counts ended jobs instead of comparing times |
+| The staging directory outlived `run` in 99 of 250 jobs | [0 of 100](staging-clean-up.md) |
+| `cluster stop --delete` on a stopped cluster left active jobs' staging directories | It starts the coordinator to cancel them |
+| A sequential run renamed its output directory without syncing its entries | It syncs them; no test cuts the power there |
+| `report --json` and `--sample` exited with 0 when stdout was full | Exit code 1 |
+
+| Design | Change |
+|---|---|
+| Second jobs | Split out: `HistoryKeeper` and `StagingCleaner` from `JobRegistry`, `JobInstaller` from `JobTable`, `ExecutorTimeouts` from `Slot`, `CsvRecordCheck` from `LineBlock`; also side-file parsing, loaded-class rules, locale handling and the HDFS replica check |
+| Logic written twice | Merged: byte searches, word accessors, single-byte reads, compression suffixes, disk failures, URI parsing, JDK program paths, the SHA-256 syntax, and the limits on maps, priority and artifacts |
+| Two classes named `Leader`, two named `LocalJob` | `EventRouter`, `SequentialJob` |
+| Eight outdated package descriptions | Corrected |
+| The harness repeats the client's polling and jar writing | Kept: it must not depend on the code that it checks |
+| Admitting a job of 200,000 maps stalls the event loop for several hundred milliseconds | Open |
+
+## The documented commands
+
+They ran at small sizes from a release archive: the README, the tutorial, every example job, the Java, Python and streaming
+snippets, both debuggers, the subcommands, the HTTP routes, one simulation seed and a short `check-promises local`. The
+installation ran under a scratch prefix, as one user, with TLS, two coordinators and HDFS in a network namespace.
+`systemd-analyze verify` accepts both units.
+
+Not run: `systemctl`, `journalctl`, the keys' `chown`, `ssh`, Kerberos, Prometheus, cron and Airflow themselves,
+`check-promises remote`, and a million seeds. `hdfs dfs` ran as `FsShell`.
+
+One example failed. The HTTP submission named its jar `job.jar`, and the engine reads `millrace-job.jar`. The absent file
+counted as a worker fault, so the job kept retrying and made the worker suspect. It now fails at once with that name.
+Of about 70 ordinary mistakes, five gave a misleading message and one, `--class` for a Python job, gave none; they are fixed.
+
+Of 252 variations of CSV, TSV, JSON lines, a lookup table and job files, those with another result differ in their values,
+such as spaces or case, or in quotes or columns of the lookup table, which is read literally. A `#!` script with CRLF
+fails with the error of `env`. One with CR alone did not end within the check's timeout; `--sample` has none of its own.
 
 ## Multi-line CSV records
 
