@@ -92,3 +92,7 @@ The old code also meets the target there, so the earlier misses were largely the
 clear gain is a third of the CPU time, for 500 MB more memory under load. No code change was timed alone. One run at
 saturation assigned 24,518 tasks a second, against the single 27,234 above. Most of the remaining late assignments
 fall in the first second (202 to 565) and around the large job's end (212 to 1,443).
+
+The goal of 0.5% was a mistake for small clusters: in `bench/run soak`, the coordinator grew to 697 MiB for 21 MiB of live
+data. The heap is now four times the data that a marking cycle finds. On six cores at the full rate, that gave one
+collection every 3 s and a peak RSS of 1,756 MB, much as above. Its latency was not measured on 32 cores.

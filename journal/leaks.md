@@ -25,7 +25,16 @@ bounds what libraries leak in native memory.
 | Coordinator committed by the JVM, MiB | 386 | 385 | 385 | 385 | 385 | |
 
 Descriptors and disk did not grow, and threads varied by one. The coordinator's resident size still rises by about 0.3 MiB in 1,000 jobs
-while its committed memory and live heap are constant. That fits first use of committed pages, which was not confirmed.
+while its committed memory and live heap are constant. `/proc/PID/smaps`, sampled during further runs, shows two causes and no leak:
+
+| Part | Finding | Change |
+|---|---|---|
+| Java heap | G1 touches its committed pages gradually. In 24,000 jobs, 114 MiB became 259 of the 272 committed, with 21 MiB live | None: the committed size bounds it |
+| Other anonymous memory | It rose in steps to 109 MiB in 15,000 jobs and never fell, because `malloc` keeps freed memory | It is trimmed every minute, and was 56 MiB after 24,000 jobs |
+
+From job 8,000 to job 24,000 the resident size then stayed between 393 and 397 MiB, before the last change of the
+[heap options](assignment-latency.md). In the default 3,000 jobs the heap is still being touched: it gained about 50 MiB
+after job 2,000, with regions of 16 MB and of the default size, and the soak test reports that as growth.
 
 With `--jobs 300 --leak-threads`, every job left a thread, and each executor had 20 threads and 87 MiB at every sample.
 

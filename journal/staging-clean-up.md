@@ -19,3 +19,16 @@ Deletions now sync the parent, and a failed one joins the sweep. The cost is one
 
 With the strict checks, 40,000 simulation seeds pass. So does `check-promises local` with only coordinator kills and
 pauses: 150 jobs and 85 faults on `file:` (seed 11), and 30 jobs and 35 faults on HDFS (seed 12). No coordinator exited.
+
+## The outcome waits for the deletion
+
+The outcome and the deletion both followed the same log write, so a client that deleted or moved the output's parent raced
+with the clean-up. The staging directory still existed when `run` returned in 99 of 250 small jobs.
+
+Deleting before that write would remove the evidence that recovery needs. Showing the job as active until the deletion
+would let a successor withdraw an outcome that its predecessor had reported. So only the reply waits, also on a successor,
+for at most 3 s. The job list does not wait. The directory then existed in 0 of 100 jobs. The median job took 113 ms
+against 122 and 123 ms before, on a shared machine: the cost is below the noise. HDFS was not timed.
+
+A first version started the deletion only once the end was durable, so it no longer superseded an assembly in flight.
+Five simulation seeds caught that.
