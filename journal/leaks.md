@@ -34,7 +34,8 @@ while its committed memory and live heap are constant. `/proc/PID/smaps`, sample
 
 From job 8,000 to job 24,000 the resident size then stayed between 393 and 397 MiB, before the last change of the
 [heap options](assignment-latency.md). In the default 3,000 jobs the heap is still being touched: it gained about 50 MiB
-after job 2,000, with regions of 16 MB and of the default size, and the soak test reports that as growth.
+after job 2,000, with regions of 16 MB and of the default size, and the soak test reports that as growth. It did so in
+all three runs with the present heap ratio, and in one with the earlier options. The cause of that step is not known.
 
 With `--jobs 300 --leak-threads`, every job left a thread, and each executor had 20 threads and 87 MiB at every sample.
 
