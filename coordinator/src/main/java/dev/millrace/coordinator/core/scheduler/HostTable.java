@@ -25,6 +25,8 @@ final class HostTable {
   /** After a machine's restart, its DataNode may need this much longer than its workers. */
   private static final long RESTART_MILLIS = 20_000;
 
+  private static final double MAX_RESERVED_FRACTION = 0.15;
+
   final HostIndex<Worker> healthyWorkers = new HostIndex<>();
 
   private final LogicalClock clock;
@@ -61,6 +63,15 @@ final class HostTable {
 
   boolean hasLostOrRestartingHosts() {
     return !lostHosts.isEmpty() || !restartedHosts.isEmpty();
+  }
+
+  /**
+   * Returns whether tasks would only delay the start of the host's DataNode, which may hold a
+   * block's last replica. That does not apply if many hosts have restarted.
+   */
+  boolean isReservedForStartUp(String name) {
+    return restartedHosts.containsKey(name)
+        && restartedHosts.size() <= MAX_RESERVED_FRACTION * hosts.size();
   }
 
   /** A host that has never had a worker counts as healthy. */

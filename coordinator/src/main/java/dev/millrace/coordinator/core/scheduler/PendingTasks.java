@@ -3,6 +3,7 @@ package dev.millrace.coordinator.core.scheduler;
 import dev.millrace.coordinator.core.view.AttemptReason;
 import java.util.Collections;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
 
@@ -37,11 +38,19 @@ final class PendingTasks {
     task.hosts.forEach(host -> byHost.addElement(host, task, first));
   }
 
-  /** Finds the tasks whose last local worker was on {@code host}. */
-  void recheckLocality(String host, Set<String> healthyHosts) {
-    byHost.getElements(host).stream()
+  /**
+   * Notes that {@code host} has no healthy worker any more. Its tasks move to the front on their
+   * other hosts, because further failures could leave their splits without a replica.
+   */
+  void onHostDegraded(String host, Set<String> healthyHosts) {
+    List<Task> tasks = List.copyOf(byHost.getElements(host));
+    tasks.stream()
         .filter(task -> Collections.disjoint(healthyHosts, task.hosts))
         .forEachOrdered(withoutLocalWorker::add);
+    tasks.reversed().forEach(this::moveToFrontOfHosts);
+    all.stream()
+        .takeWhile(task -> task.nextReason != AttemptReason.FIRST)
+        .forEachOrdered(this::moveToFrontOfHosts);
   }
 
   void removeTask(Task task) {
@@ -49,6 +58,10 @@ final class PendingTasks {
       withoutLocalWorker.remove(task);
       task.hosts.forEach(host -> byHost.removeElement(host, task));
     }
+  }
+
+  private void moveToFrontOfHosts(Task task) {
+    task.hosts.forEach(host -> byHost.addElement(host, task, true));
   }
 
   private static void insertTask(SequencedSet<Task> queue, Task task, boolean first) {

@@ -131,7 +131,7 @@ final class Placement {
 
   /**
    * Returns whether a worker started after the job's first result, and has finished no task of this
-   * stage, or shares its host with storage that is still starting.
+   * stage.
    */
   boolean isColdStart(Worker worker) {
     if (!job.isLateStarter(worker)) {
@@ -139,7 +139,6 @@ final class Placement {
     }
     Participant participant = job.participants.get(worker);
     return participant == null
-        || (job.hasLocalInput && workers.hosts.getHostHealth(worker.host) == Host.Health.RESTARTING)
         || (stage.kind == TaskKind.MAP
                 ? participant.finishedMapCount
                 : participant.finishedReduceCount)
@@ -238,7 +237,9 @@ final class Placement {
   }
 
   private boolean isWorkerAllowed(Worker worker) {
-    if (!canRunJob(worker) || (!allowCold && isColdStart(worker))) {
+    if (!canRunJob(worker)
+        || (!allowCold && isColdStart(worker))
+        || (job.hasLocalInput && workers.hosts.isReservedForStartUp(worker.host))) {
       return false;
     }
     boolean probed =
@@ -268,15 +269,20 @@ final class Placement {
     return best;
   }
 
-  /** Returns the shortest queue among the other hosts that store the task's input. */
+  /**
+   * Returns the shortest queue among the task's other hosts, plus a penalty for each unhealthy one.
+   */
   private int computeAlternativeBacklog(Task task, Worker worker) {
-    int backlog = Integer.MAX_VALUE;
+    long backlog = Integer.MAX_VALUE;
+    long penalty = 0;
     for (String host : task.hosts) {
-      if (!host.equals(worker.host)) {
+      if (!workers.hosts.healthyWorkers.getHosts().contains(host)) {
+        penalty += stage.tasks.size();
+      } else if (!host.equals(worker.host)) {
         backlog = Math.min(backlog, stage.pending.byHost.getElements(host).size());
       }
     }
-    return backlog;
+    return Math.clamp(backlog + penalty, 0, Integer.MAX_VALUE);
   }
 
   private boolean isTaskAllowed(Task task, Worker worker) {

@@ -203,8 +203,7 @@ public final class Scheduler {
         jobs.values()
             .forEach(
                 job ->
-                    job.maps.pending.recheckLocality(
-                        host, workers.hosts.healthyWorkers.getHosts()));
+                    job.maps.pending.onHostDegraded(host, workers.hosts.healthyWorkers.getHosts()));
       }
       for (Job job : List.copyOf(jobs.values())) {
         if (job.reducersWaitingSinceMillis >= 0) {
