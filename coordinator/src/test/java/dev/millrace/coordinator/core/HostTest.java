@@ -57,6 +57,16 @@ class HostTest {
   }
 
   @Test
+  void aRaisedSlotLimitKeepsRisingWhileAQuarterOfTheProcessorsIdle() {
+    List<ModelWorker> workers = cluster.addHost(20, 4);
+    workers.forEach(worker -> worker.hostUtilization = 0.5);
+    cluster.scheduleAction(1_700, () -> workers.forEach(worker -> worker.hostUtilization = 0.75));
+    cluster.runJob(job);
+
+    assertThat(listUsedWorkers()).hasSize(20);
+  }
+
+  @Test
   void aSpareReplacesALostWorker() {
     List<ModelWorker> workers = cluster.addHost(20, 4);
     cluster.scheduleAction(2_500, workers.getFirst()::killProcess);

@@ -24,6 +24,12 @@ final class SlotLimit {
   private static final double MAX_GROWTH_FACTOR = 2.5;
 
   private static final double LOW_UTILIZATION = 0.7;
+
+  /**
+   * Applies once tasks are known to need more slots, so that other load cannot strand the limit.
+   */
+  private static final double RAISED_LOW_UTILIZATION = 0.87;
+
   private static final double TARGET_UTILIZATION = 0.95;
   private static final double SATURATED_UTILIZATION = 0.98;
 
@@ -67,7 +73,8 @@ final class SlotLimit {
     sampleStart = times;
     sampleStartMillis = nowMillis;
 
-    boolean isLow = isValid && utilization < LOW_UTILIZATION && needsSlots.getAsBoolean();
+    double lowUtilization = limit == minLimit ? LOW_UTILIZATION : RAISED_LOW_UTILIZATION;
+    boolean isLow = isValid && utilization < lowUtilization && needsSlots.getAsBoolean();
     lowSampleCount = isLow ? lowSampleCount + 1 : 0;
     saturatedSampleCount =
         isValid && utilization > SATURATED_UTILIZATION ? saturatedSampleCount + 1 : 0;
