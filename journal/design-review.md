@@ -96,3 +96,9 @@ in rows or in order.
 wait. They compute: the two cores were 5% idle during `SingleFaultIT`, which takes a third of the time and starts at least
 ten JVMs for each of its 28 cases. Other work shared the cores during part of that measurement. Fewer nodes, a shared
 cluster or a cheaper JIT compiler would change what the fault tests exercise, so they stay as they are.
+
+## The scheduler
+
+`HostTable` took host health out of `WorkerPool`. The tests for a late-started worker and for unhealthy replicas each existed twice, and
+now once. A host's evidence was kept on its first worker, and now belongs to the job. A restarting host was ignored when choosing
+replicas unless another host was suspect, against the manual. `SlowSourceDetector` lost its three kinds of vote ([hosts.md](hosts.md)).

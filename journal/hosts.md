@@ -45,22 +45,22 @@ tenth of their CPU, disk or link. The rows add up; changes within one row were n
 Step 3 made its own seed worse, which is how step 4 was found. Five new seeds then took 39 to 54 s. In two of them, reruns again
 read through the slow link for up to 10 s, apparently because a restarted host's workers register before its DataNode serves.
 Its replicas now count as unreadable for 20 s (bbee9cb). Those two seeds gained 3.6 and 5.6 s and the other three lost 1.7 to
-6.1 s, on a cluster that had lost a machine in between, so **no gain is shown**. [docs/performance.md](../docs/performance.md)
-has both series.
+6.1 s, on a cluster that had lost a machine in between, so **no gain is shown**. The series were 39.0, 44.6, 53.7, 52.3 and
+40.9 s, and 45.2, 41.0, 55.7, 46.7 and 42.6 s.
 
-Blaming hosts at first fired in healthy runs too, on one to five hosts a job, because some host is always the slowest. It now
-needs 60% of the fetching workers, each of which must lack little else.
+Blaming hosts at first fired in healthy runs too, on one to five hosts a job, because some host is always the slowest. It then
+needed 60% of the fetching workers, until the rule below replaced the votes.
 
-**What is left.** The lost machines take about 12% of the map capacity with them; a restarted one needs 8 s of all its cores to
+**What was left**, which led to [copies of map output](map-output-copies.md). The lost machines take about 12% of the map capacity with them; a restarted one needs 8 s of all its cores to
 start 40 JVMs, so it adds little within a 30 s job. A slow link is invisible until the shuffle starts, and finding it and
 rerunning its maps costs about 3 s. Probing links during the maps would hide that unless the link fails late, so it would improve the
 median but not the worst seed. It was not built. The final timelines show two more causes. A host's maps are
 often rerun one or two workers at a time, over 3 to 5 s, because its workers fall silent in turn before the host's vote is
 reached. And a few reducers then stay on the lossy link for seconds, waiting for the maps that were not rerun.
 
-## Still open: reruns in an overloaded cluster
+## Reruns in an overloaded cluster
 
-With all 1,000 workers active, a healthy 20,000 x 2,000 job reruns a fifth of its maps or more. It took 25.3 s at f95be98.
+With all 1,000 workers active, a healthy 20,000 x 2,000 job reran a fifth of its maps or more. It took 25.3 s at f95be98.
 
 | Coordinator | Change | Seconds | Attempts, of 22,004 tasks |
 |---|---|---|---|
@@ -77,8 +77,36 @@ workers, where a healthy job reran 165 of 1,667 maps and took 5.9 s instead of 4
 
 The default settings reached the same state once. After a failover, maps took 250 ms instead of 50 in the job's first
 second, for an unknown reason. The idle CPU activated 500 spares within the next second, and the job took 44 s instead of 12.
-The slot limit cannot tell tasks that wait from a bottleneck that all of them share. Raising it in small steps, and only
-while throughput rises, is the next thing to try.
+The slot limit cannot tell tasks that wait from a bottleneck that all of them share.
+
+### The price of a rerun was wrong
+
+The votes priced a rerun by its maps. But 200 rerun maps also cost 1,000 reducers one request each: at 4.6 ms a request, that is
+over 4 s of the whole cluster for one host, which makes the next host look slow. Waits are now added up for each worker and host, as
+time that the average reducer has lost, and a source is replaced only when that exceeds the price, requests included. A silent
+worker on a live host must also stay silent for a whole fetch. The two changes were not measured separately.
+
+| Commit | Seconds | Attempts, of 22,004 tasks |
+|---|---|---|
+| ab16f35 | 19.4, 21.2, 14.1 | 22,104, 22,913, 22,034 |
+| 40398d3 | 22.1, 16.3, 13.2; without backups 13.8, 14.4, 12.6 | 22,505, 22,279, 22,184 |
+
+The feedback is gone, but about one run in three still reruns one host's maps, which costs 3 to 8 s. The price first used the
+complaining reducer's own fetch time, so the fastest reducer set it. Using the job's estimate instead made the model's worst full shuffle
+1.51x instead of 1.40x, because the slow source inflates that estimate. The time of finished fetches gives 1.34x.
+
+The limit on how many reducers a rerun may displace ([overload.md](overload.md)) had the same flaw. Removing it took that worst case
+from 1.55x to 1.40x.
+
+The slot limit now grows by at most 1.5x at first. A series of the 100-worker benchmark then showed an older fault: other load
+on the machine lowered the limit to 67, and it stayed there for four runs of 46 to 49 s, apparently because utilization remained just
+above 70%. A raised limit now grows below 87%.
+
+### Wrong guess: the daemons lack CPU
+
+Linux shared CPU time by session on those machines, and each executor has its own. Lowering the executors' weight took the all-active
+rollup from 12.5 to 8.7 and 7.8 s, but restoring it gave 7.6 and 8.6 s: the gain was compilation. Lowering it again gave 7.5 and
+7.0 s. It was not kept, because tasks would also yield to every other program.
 
 ## Two mistakes
 
