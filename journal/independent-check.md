@@ -5,7 +5,7 @@
 The project's own tests share their authors' assumptions. This check was written by a model that wrote none of the
 engine and did not read its source. It used the manual, `bin/millrace` and the HTTP API, with new jobs and new fault
 schedules. The first two passes ran on one machine. The third was written anew, after the map-side table, the sort and the
-segment code had been rewritten, and also ran on six separate machines.
+segment code had been rewritten, and also ran on six separate machines. The fifth was written anew again.
 
 ## Method of the first two passes
 
@@ -103,8 +103,7 @@ The third pass, on one machine and on separate ones:
 | Skipped records are discarded and saved; one too many fails | Output, counters and the saved records | Held |
 | An ended job leaves no files | Staging directories; on one machine also map output | Held |
 
-Not repeated in the third pass: `--sequential`, changes to pinned input, lost staged files, side files and tokens. Not covered by any pass:
-Kerberos, NFS, clock skew, the installation steps, and S1 to S3 at full scale.
+Not covered by any pass: Kerberos, NFS, the installation steps, and S1 to S3 at full scale.
 
 ## First pass: commit f9721cc
 
@@ -169,6 +168,66 @@ The third pass's scripts, unchanged, after the last change to the product. No pr
 | 1 | `file:`, a new seed | 125 | 22 | 113 | 12 | | 0 |
 | 1 | `hdfs:`, a new seed | 31 | 19 | 29 | 1 | 1 | 0 |
 
+## Fifth pass: commit 46d43bd
+
+A new Python oracle, new jobs and new schedules. A seed gives 40 cases: random key schemas under `SumJob`, order-sensitive
+reducers, `@GroupBy`, `combine` and map-only jobs, with up to 520 x 140 tasks, 700 maps for two reducers, 70 KB keys and 1.5 MB
+values; 144 generated uses of `String.split`; side files with bad records; random stamps; streaming and Python. Input mixes line
+endings, byte order marks and the three compression formats. Four or five clients used three priorities, cancellations and both
+settings of `--backups`; deterministic Java jobs had `--max-attempts 1`. A separate program checks the recorded history. It
+rejected each of eight deliberately altered histories.
+
+| Deployment | Faults |
+|---|---|
+| All | Workers killed, paused, or restarted with an old or empty disk; executors killed; workers' files flipped, zeroed, truncated, swapped or deleted; the leader killed or paused |
+| One machine | Also whole hosts killed or paused, one or two erased, both coordinators killed, HDFS daemons restarted, every copy of a map output damaged |
+| Five network namespaces | Also one-way isolation, a 2 Mbit/s link, and shuffle connections dropped or reset: between hosts, inside one, or everywhere |
+| Six machines | Power loss on all five servers just after the upload and the first commits. Then, in 255 s: a 3 Mbit/s link, two partitions, a paused machine, and power loss on one, on all, and on one for good. Clocks differed by up to 34 hours and were stepped in both directions |
+
+| Promise | Check |
+|---|---|
+| P1, key and value order, the partition, exact sums, `combine`, messy and compressed files | Every committed output, also of `--sequential`, against the oracle |
+| P2; exit codes; an accepted job never disappears, and its final state never changes | Listings every 30 ms and states every 250 ms, against the exit code |
+| P3 | All outputs read again after all workers' disks were erased, and after the power losses |
+| P4 | Jobs held across a change of leader with 11 of 12 reducers finished |
+| P5; faults and preemption spend no attempt; a higher priority preempts | Each job ends within 300 s, and fails only if it must |
+| S1, also with copied map outputs | Every key has the same stamps |
+| S2, S3 | A blocked reducer; two attempts released together; every committed job's counters |
+| The input is pinned | A file appended to, rewritten, replaced, truncated or deleted during a map |
+| A lost staged file is recomputed | Files deleted, truncated and extended |
+| Side files are fixed at submission; IDs reattach; outputs are reserved | A changed side file; repeated and changed commands |
+| Tokens | Another user's job, the priority limit, and a revoked token, after the faults |
+| Damaged input, a final overflow and one bad record too many fail the job | Cases that must fail |
+| An ended job leaves no files | Staging and workers' job directories |
+
+No promise was violated. The pinned input, staged file, ID, S2 and preemption scenarios ran only on one machine.
+
+| Machines | Run | Jobs | Faults | Correct output | Failed as expected | Cancelled | Wrong |
+|---|---|---|---|---|---|---|---|
+| 6 | `hdfs:`, 148 workers | 46 | 63 | 39 | 3 | 4 | 0 |
+| 1 | `file:`, loopback: cases, scenarios, 38 sequential runs, faults | 143 | 49 | 126 | 14 | 3 | 0 |
+| 1 | `hdfs:`, 28 workers in namespaces: scenarios, faults | 30 | 41 | 22 | 6 | 2 | 0 |
+| 1 | `file:`, 28 workers, slow maps with small outputs, clocks stepped by libfaketime | 52 | 63 | 47 | | 5 | 0 |
+| 1 | `file:`, 150 workers | 21 | 42 | 19 | 1 | 1 | 0 |
+| 1 | The same with one client, and faults of the shuffle and workers | 21 | 61 | 21 | | | 0 |
+| 1 | 14 earlier runs with other seeds, at 50814c5, da6b37b and c8b2054 | 523 | 513 | 470 | 40 | 13 | 0 |
+
+At 46d43bd, P4 was checked in 10 jobs, a rerun changed the stamps in 11, and the slowest job took 96 s. Two observations concern
+only speed, and were not investigated:
+
+- At da6b37b, with HDFS and 150 workers on six cores, jobs took 276 s across a NameNode restart and other faults. The NameNode
+  logged that it could not place replicas.
+- In the run with one client, eight consecutive jobs of 300 or more maps ran them on only 50 to 69 of the 150 workers, although
+  `worker.host-processors` equalled the slot count. The jobs before and after used 117 to 148.
+
+The check's own errors and limits:
+
+- Gateways need 128 workers with a job's outputs, but concurrent jobs shared the workers, and none reached that on separate
+  machines. The run with one client was added for this; eight of its jobs did. The evidence that gateways were used is indirect:
+  0.4 connections inside a host for each from outside, where direct fetches would give 0.25.
+- In the 276 s run, its 3 s HTTP timeout made a cancellation go unanswered for 200 s. Requests that change state now get 30 s.
+- At c8b2054, two of its faults raced on one directory, which ended one host's fault schedule early.
+
 ## Findings
 
 Of 1 to 7, all but 5 and 6 came from the scenarios, and each fix was checked again at c8b926b. 8 and 9 needed a real power loss.
@@ -183,6 +242,6 @@ Of 1 to 7, all but 5 and 6 came from the scenarios, and each fix was checked aga
 | 6 | A job's attempt statistics restart at zero after a failover; its counters do not | Documented |
 | 7 | After the first fix of 1, a seeded `static final Random` still committed a total that depends on scheduling | Fixed: the job is refused |
 | 8 | `local-hdfs` did not sync the NameNode's first image. After a power loss six minutes later it had 0 bytes, the NameNode could not start, and all committed output and the log were unreachable | Fixed in d288506; the same schedule and seed then passed |
-| 9 | `local-hdfs` did not sync blocks on close. After a power loss, 37 of 88 blocks of input, uploaded without `hsync`, had no intact replica, and the NameNode stayed in safe mode. All 170 blocks of job output were intact | Fixed in d288506 with `dfs.datanode.synconclose`. Schedule B, whose early power loss tests it directly, was not repeated |
+| 9 | `local-hdfs` did not sync blocks on close. After a power loss, 37 of 88 blocks of input, uploaded without `hsync`, had no intact replica, and the NameNode stayed in safe mode. All 170 blocks of job output were intact | Fixed in d288506 with `dfs.datanode.synconclose`. The fifth pass's early power loss confirmed the fix |
 
 The fixes of 1 and 7 covered only some types. [Fresh static state for each task](state-between-tasks.md) later replaced both.
