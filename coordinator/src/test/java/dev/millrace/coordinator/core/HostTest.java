@@ -113,6 +113,25 @@ class HostTest {
   }
 
   @Test
+  void diskFaultsOnEveryHostExceedTheAvoidanceLimitByOneHostAtMost() {
+    for (int index = 0; index < 5; index++) {
+      cluster.addHost(30, 30);
+    }
+    ModelJob large = new ModelJob("large", 600, 1);
+    large.noise = 0.1;
+    large.outcomeEditor =
+        (workerId, ended) -> {
+          if (cluster.workers.indexOf(cluster.getWorker(workerId)) % 30 < 18) {
+            ended.setFailure(AttemptFailure.newBuilder().setCause(FailureCause.WORKER_FAULT));
+          }
+        };
+    cluster.runJob(large);
+
+    assertThat(cluster.sendRequest(new Request.GetMetrics()).suspectWorkers())
+        .isBetween(23, 22 + 30);
+  }
+
+  @Test
   void theWarmWorkersStayActiveAfterAFailover() {
     List<ModelWorker> workers = cluster.addHost(20, 4);
     cluster.runJob(job);

@@ -56,6 +56,21 @@ class OutputCopyTest {
   }
 
   @Test
+  void aSwitchToSeveralCopiesCostsEachReducerOneMessage() {
+    ModelWorker reducerWorker = cluster.workers.getLast();
+    cluster.submitJob(job);
+    cluster.runFor(4_900);
+    cluster.isFetchBlocked =
+        (reducer, source) -> reducer.equals(reducerWorker) && source.equals(firstHost.getLast());
+    cluster.runFor(700);
+    int previousDeltaCount = reducerWorker.locationDeltaCount;
+    firstHost.getFirst().killProcess();
+    cluster.runFor(100);
+
+    assertThat(reducerWorker.locationDeltaCount).isEqualTo(previousDeltaCount + 1);
+  }
+
+  @Test
   void copiesAreKnownAgainAfterAFailover() {
     cluster.scheduleAction(3_200, cluster::restartCoordinator);
     cluster.scheduleAction(3_900, () -> firstHost.forEach(ModelWorker::killProcess));

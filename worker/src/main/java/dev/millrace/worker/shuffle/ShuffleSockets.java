@@ -2,6 +2,7 @@ package dev.millrace.worker.shuffle;
 
 import dev.millrace.protocol.message.SignedRequest;
 import dev.millrace.protocol.transport.Frames;
+import java.io.BufferedInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -14,8 +15,25 @@ import jdk.net.ExtendedSocketOptions;
 /** The steps that every client of a shuffle port takes. */
 public final class ShuffleSockets {
   private static final int MAX_SHOWN_REFUSAL_LENGTH = 200;
+  private static final int BUFFER_BYTES = 32 << 10;
 
   private ShuffleSockets() {}
+
+  /**
+   * Connects, sends {@code request}, and returns the response after its header. {@code
+   * timeoutMillis} applies to each wait.
+   */
+  public static DataInputStream openResponse(
+      Socket socket, String host, int port, SignedRequest request, int timeoutMillis)
+      throws IOException {
+    socket.setSoTimeout(timeoutMillis);
+    connectSocket(socket, host, port, timeoutMillis);
+    sendRequest(socket, request);
+    DataInputStream input =
+        new DataInputStream(new BufferedInputStream(socket.getInputStream(), BUFFER_BYTES));
+    readHeader(input);
+    return input;
+  }
 
   /** Connects with the fewest packets. A {@code timeoutMillis} of 0 means no timeout. */
   public static void connectSocket(Socket socket, String host, int port, int timeoutMillis)

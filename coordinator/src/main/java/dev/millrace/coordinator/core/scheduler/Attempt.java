@@ -43,9 +43,8 @@ final class Attempt {
   /** The sources that a reduce attempt currently fails to fetch from, by worker ID. */
   @Nullable Map<String, ReportWindow> failingSources;
 
-  // The length of a finished map's output file, and the digest of its content.
+  /** The length of a finished map's output file. */
   long storedBytes;
-  long digest;
 
   Attempt(AttemptId id, Task task, Participant participant, AttemptReason reason) {
     this.id = id;

@@ -113,12 +113,13 @@ final class OutputCopier {
 
   private void startTransfer(Attempt output, Participant mirror) {
     Attempt copy = new Attempt(output.id, output.task, mirror, output.reason);
-    copy.digest = output.digest;
     copy.storedBytes = output.storedBytes;
     attachCopy(copy);
     output.participant.outgoingCopyCount++;
     MapResult.Builder result =
-        MapResult.newBuilder().setDigest(output.digest).setStoredBytes(output.storedBytes);
+        MapResult.newBuilder()
+            .setDigest(output.task.getWinningDigest())
+            .setStoredBytes(output.storedBytes);
     outbox.sendMessage(
         mirror.worker.connectionId,
         CoordinatorMessage.newBuilder()

@@ -8,7 +8,9 @@ import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.coordinator.core.view.AttemptState;
 import dev.millrace.protocol.message.CopyEnded;
 import dev.millrace.protocol.message.OutputLost;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Tracks which worker serves each map's output. */
 final class OutputTracker {
@@ -19,6 +21,9 @@ final class OutputTracker {
   private final LogicalClock clock;
   private final AttemptTracker attempts;
   private final OutputCopier copier;
+
+  /** The jobs whose last awaited output has arrived since the previous broadcast. */
+  private final Set<Job> completedJobs = new LinkedHashSet<>();
 
   OutputTracker(Outbox outbox, LogicalClock clock, WorkerPool workers, AttemptTracker attempts) {
     this.outbox = outbox;
@@ -31,6 +36,13 @@ final class OutputTracker {
   void publishOutput(Attempt attempt) {
     attachOutput(attempt);
     copier.requestCopy(attempt);
+  }
+
+  /** Sends each job's last locations without delay, but only once for a batch of events. */
+  void broadcastLastLocations() {
+    completedJobs.forEach(
+        job -> job.locations.broadcastChanges(outbox, clock.getActiveMillis(), true));
+    completedJobs.clear();
   }
 
   /** Adopts an output from a registration: as the one to fetch, or else as its copy. */
@@ -116,7 +128,7 @@ final class OutputTracker {
       job.locations.enableEagerFetch();
     }
     if (job.countAwaitedMaps() == 0) {
-      job.locations.broadcastChanges(outbox, clock.getActiveMillis(), true);
+      completedJobs.add(job);
     }
     attempts.refreshTask(task);
   }

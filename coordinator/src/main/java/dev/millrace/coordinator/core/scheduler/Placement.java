@@ -79,7 +79,7 @@ final class Placement {
   @Nullable Match findIdleMatch() {
     Match match = job.anchor != null && job.anchor.hasFreeSlot() ? matchWorker(job.anchor) : null;
     if (match == null && !stage.pending.withoutLocalWorker.isEmpty()) {
-      match = BoundedScan.findRotating(workers.idleSuspects, this::matchBehindSlowLink);
+      match = BoundedScan.findRotating(workers.idleSuspects, this::matchLastReplica);
     }
     if (match == null && !workers.idle.getHosts().isEmpty()) {
       match = findLocalMatch();
@@ -112,8 +112,10 @@ final class Placement {
 
   /** Returns the best pending task for a worker, whether or not it has a free slot. */
   @Nullable Match matchWorker(Worker worker) {
-    if (!isWorkerAllowed(worker)) {
-      return matchBehindSlowLink(worker);
+    if (worker.problem == Worker.Problem.SLOW_SHUFFLE
+        ? !canRunJob(worker)
+        : !isWorkerAllowed(worker)) {
+      return null;
     }
     Task task =
         hasFewRemoteTasks() ? findAllowedTask(stage.pending.withoutLocalWorker, worker) : null;
@@ -190,20 +192,9 @@ final class Placement {
     return waitedMillis >= penaltyMillis || backlogMillis > penaltyMillis + typicalMillis;
   }
 
-  /** If a split's only replica is behind a slow link, its map runs there instead of reading it. */
-  private @Nullable Match matchBehindSlowLink(Worker worker) {
-    if (worker.problem != Worker.Problem.SLOW_SHUFFLE || !canRunJob(worker)) {
-      return null;
-    }
-    return BoundedScan.findFirst(
-        stage.pending.byHost.getElements(worker.host),
-        task ->
-            !task.hasWinner()
-                    && !workers.hosts.hasReadableReplica(task.hosts)
-                    && task.avoidedWorkers.stream()
-                        .noneMatch(avoided -> avoided.getHost().equals(worker.host))
-                ? new Match(task, worker)
-                : null);
+  private @Nullable Match matchLastReplica(Worker worker) {
+    Match match = matchWorker(worker);
+    return match != null && isInputBehindSlowLink(match.task(), worker) ? match : null;
   }
 
   private @Nullable Match findLocalMatch() {
@@ -297,13 +288,26 @@ final class Placement {
         && isWorkerAllowed(job.anchor)) {
       return worker.equals(job.anchor);
     }
-    if (worker.problem != null && !allowSuspects && task.nextReason != AttemptReason.FIRST) {
+    if (worker.problem != null && !isSuspectAllowed(task, worker)) {
       return false;
     }
     if (!allowSuspects && needsLocalBackup(task) && !task.hosts.contains(worker.host)) {
       return false;
     }
     return allowAvoided || task.avoidedWorkers.isEmpty() || isBestAlternative(task, worker);
+  }
+
+  private boolean isSuspectAllowed(Task task, Worker worker) {
+    return isInputBehindSlowLink(task, worker)
+        || (isWorkerAllowed(worker) && (allowSuspects || task.nextReason == AttemptReason.FIRST));
+  }
+
+  /** If a split's only replica is behind a slow link, its map runs there instead of reading it. */
+  private boolean isInputBehindSlowLink(Task task, Worker worker) {
+    return worker.problem == Worker.Problem.SLOW_SHUFFLE
+        && !task.hasWinner()
+        && task.hosts.contains(worker.host)
+        && !workers.hosts.hasReadableReplica(task.hosts);
   }
 
   /** A second remote read would probably be as slow as the first, and share its bandwidth. */

@@ -216,6 +216,7 @@ public final class Scheduler {
 
   /** Runs one scheduling pass for all events since the previous call. */
   public void assignTasks() {
+    outputs.broadcastLastLocations();
     if (passDue) {
       assigner.runPass(exhaustivePassDue);
       passDue = false;

@@ -101,11 +101,14 @@ final class SlowSourceDetector {
     return blocked;
   }
 
-  /** Replaces a suspect worker's outputs: by their copies, or else by reruns. */
-  void relocateOutputs(Participant holder) {
+  /**
+   * Replaces a suspect worker's outputs: by their copies, or else by reruns if {@code mayRerun}.
+   */
+  void replaceOutputs(Participant holder, boolean mayRerun) {
     Job job = holder.job;
     outputs.switchToCopies(holder);
-    if (workers.getHealthyCount() == 0
+    if (!mayRerun
+        || workers.getHealthyCount() == 0
         || (liveness.isMassSilence() && !liveness.isSilentOutlier(holder.worker))
         || job.ledger.hasNondeterministicMaps()
         || holder.worker.equals(job.anchor)
@@ -215,13 +218,10 @@ final class SlowSourceDetector {
     }
     boolean isRerunCheaper = delayMillis > estimateRerunCostMillis(holders, fetchMillis);
     for (Participant holder : holders) {
-      if (isRerunCheaper) {
-        if (workers.reportSlowness(holder, Worker.Problem.SLOW_SHUFFLE)) {
-          relocateOutputs(holder);
-        }
-      } else if (holder.outputs.stream().anyMatch(output -> output.task.hasUsableCopy())
+      if ((isRerunCheaper
+              || holder.outputs.stream().anyMatch(output -> output.task.hasUsableCopy()))
           && workers.reportSlowness(holder, Worker.Problem.SLOW_SHUFFLE)) {
-        outputs.switchToCopies(holder);
+        replaceOutputs(holder, isRerunCheaper);
       }
     }
   }

@@ -41,7 +41,6 @@ final class Speculator {
   private final LogicalClock clock;
   private final WorkerPool workers;
   private final AttemptTracker attempts;
-  private final OutputTracker outputs;
   private final SlowSourceDetector slowSources;
 
   Speculator(
@@ -53,7 +52,6 @@ final class Speculator {
     this.clock = clock;
     this.workers = workers;
     this.attempts = attempts;
-    this.outputs = outputs;
     slowSources = new SlowSourceDetector(clock, workers, liveness, outputs);
   }
 
@@ -171,11 +169,7 @@ final class Speculator {
         continue;
       }
       // While maps are queued anyway, postponing reruns in case the worker recovers costs nothing.
-      if (job.maps.pending.size() < workers.getSlotCount()) {
-        slowSources.relocateOutputs(holder);
-      } else {
-        outputs.switchToCopies(holder);
-      }
+      slowSources.replaceOutputs(holder, job.maps.pending.size() < workers.getSlotCount());
     }
   }
 

@@ -31,7 +31,6 @@ final class WinnerSelector {
   void onSuccess(Attempt attempt, AttemptResult result) {
     Task task = attempt.task;
     attempt.storedBytes = result.getMap().getStoredBytes();
-    attempt.digest = result.getMap().getDigest();
     if (!task.needsResult()) {
       attempts.cancelAttempt(attempt, AttemptState.CANCELLED, "Another attempt finished first");
     } else if (task.hasWinner()) {
@@ -39,8 +38,7 @@ final class WinnerSelector {
     } else if (task.stage.kind == TaskKind.REDUCE && !hasCurrentInput(attempt.job, result)) {
       onStaleReduce(attempt);
     } else {
-      acceptAttempt(attempt);
-      logWinner(attempt, result);
+      acceptWinner(attempt, result);
       reportProgress(task.stage);
     }
   }
@@ -63,7 +61,6 @@ final class WinnerSelector {
             attempts.joinJob(job, worker),
             previous == null ? AttemptReason.FIRST : previous.reason);
     output.state = AttemptState.SUCCEEDED;
-    output.digest = task.getWinningDigest();
     output.storedBytes = ended.getResult().getMap().getStoredBytes();
     if (previous != null && !ended.getIsCopy() && task.needsResult()) {
       output.startEpochMillis = previous.startEpochMillis;
@@ -120,7 +117,8 @@ final class WinnerSelector {
   private void onMapRerun(Attempt attempt, AttemptResult result) {
     Task task = attempt.task;
     if (result.getMap().getDigest() == task.getWinningDigest()) {
-      acceptAttempt(attempt);
+      attempts.endAttempt(attempt, AttemptState.SUCCEEDED, null);
+      publishResult(attempt);
       return;
     }
     retries.markNondeterministic(attempt);
@@ -150,23 +148,24 @@ final class WinnerSelector {
       revokeWinners(job, finishedConsumers, message);
     }
     attempts.cancelAttempts(runningConsumers, message);
-    acceptAttempt(attempt);
-    logWinner(attempt, result);
+    acceptWinner(attempt, result);
     boolean consumed = !finishedConsumers.isEmpty() || !runningConsumers.isEmpty();
     if (consumed) {
       retries.spendAttempt(attempt, message);
     }
   }
 
-  private void acceptAttempt(Attempt attempt) {
-    attempts.endAttempt(attempt, AttemptState.SUCCEEDED, null);
+  private void publishResult(Attempt attempt) {
     if (attempt.task.stage.feedsReducers) {
       outputs.publishOutput(attempt);
+    } else {
+      attempts.refreshTask(attempt.task);
     }
     attempts.cancelAttempts(attempt.task.running, "Another attempt finished first");
   }
 
-  private void logWinner(Attempt attempt, AttemptResult result) {
+  private void acceptWinner(Attempt attempt, AttemptResult result) {
+    attempts.endAttempt(attempt, AttemptState.SUCCEEDED, null);
     outbox.appendRecord(
         LogRecord.newBuilder()
             .setWinnerChosen(
@@ -178,7 +177,7 @@ final class WinnerSelector {
                     .setEndEpochMillis(attempt.endEpochMillis)
                     .setCommitRound(attempt.job.ledger.getCommitRound())));
     updateDurableCount(attempt.task.stage);
-    attempts.refreshTask(attempt.task);
+    publishResult(attempt);
   }
 
   private void updateDurableCount(Stage stage) {

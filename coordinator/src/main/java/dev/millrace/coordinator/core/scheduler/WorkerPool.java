@@ -126,9 +126,10 @@ final class WorkerPool {
    */
   boolean reportProblem(Worker worker, Worker.Problem problem) {
     if (worker.problem == null) {
-      // The limit never splits a host.
-      if (withProblem.size() >= MAX_AVOIDED_FRACTION * activeWorkerCount
-          && hosts.getFailureDomain(worker).stream().allMatch(peer -> peer.problem == null)) {
+      // Only other hosts' workers count, so the limit is exceeded by one host at most.
+      long peerCount =
+          hosts.getFailureDomain(worker).stream().filter(peer -> peer.problem != null).count();
+      if (withProblem.size() - peerCount >= MAX_AVOIDED_FRACTION * activeWorkerCount) {
         return false;
       }
       outbox.logWarning("Avoiding worker " + worker.id + ": " + problem.description);

@@ -72,6 +72,8 @@ public final class ModelWorker {
   /** The location entries that came from the coordinator and not from a peer. */
   public int directLocationCount;
 
+  public int locationDeltaCount;
+
   private final ModelCluster cluster;
   private final int slotCount;
   private final List<ModelAttempt> attempts = new ArrayList<>();
@@ -313,6 +315,7 @@ public final class ModelWorker {
     delta
         .getSourcesList()
         .forEach(source -> list.sources.add(cluster.getWorker(source.getWorkerId())));
+    locationDeltaCount++;
     directLocationCount += delta.getMapIndexesCount();
     for (int row = 0; row < delta.getMapIndexesCount(); row++) {
       AttemptId attempt =

@@ -8,7 +8,6 @@ import dev.millrace.protocol.message.ShuffleSource;
 import dev.millrace.protocol.transport.Closeables;
 import dev.millrace.worker.shuffle.ShuffleKeys;
 import dev.millrace.worker.shuffle.ShuffleSockets;
-import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -33,11 +32,13 @@ public final class OutputDownload implements AutoCloseable {
     ShuffleSource source = command.getSource();
     try (socket;
         OutputStream output = Files.newOutputStream(file)) {
-      socket.setSoTimeout(TIMEOUT_MILLIS);
-      ShuffleSockets.connectSocket(socket, source.getHost(), source.getPort(), TIMEOUT_MILLIS);
-      ShuffleSockets.sendRequest(socket, keys.signRequest(buildRequest(command, keys)));
-      DataInputStream input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
-      ShuffleSockets.readHeader(input);
+      DataInputStream input =
+          ShuffleSockets.openResponse(
+              socket,
+              source.getHost(),
+              source.getPort(),
+              keys.signRequest(buildRequest(command, keys)),
+              TIMEOUT_MILLIS);
       long length = input.readLong();
       long expectedLength = command.getInventoryEntry().getResult().getMap().getStoredBytes();
       if (length != expectedLength) {

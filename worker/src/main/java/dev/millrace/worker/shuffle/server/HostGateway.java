@@ -6,7 +6,6 @@ import dev.millrace.protocol.message.Sibling;
 import dev.millrace.worker.shuffle.ShuffleKeys;
 import dev.millrace.worker.shuffle.ShuffleLimits;
 import dev.millrace.worker.shuffle.ShuffleSockets;
-import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -144,13 +143,9 @@ final class HostGateway {
       int port, ShuffleKeys keys, FetchRequest request, List<OutputKey> maps, Block block) {
     Map<OutputKey, byte[][]> segmentsByMap = new HashMap<>();
     try (Socket socket = new Socket(Proxy.NO_PROXY)) {
-      socket.setSoTimeout(PULL_TIMEOUT_MILLIS);
-      ShuffleSockets.connectSocket(socket, host, port, PULL_TIMEOUT_MILLIS);
-      ShuffleSockets.sendRequest(socket, keys.signRequest(request));
       DataInputStream input =
-          new DataInputStream(
-              new BufferedInputStream(socket.getInputStream(), ResponseWriter.BUFFER_BYTES));
-      ShuffleSockets.readHeader(input);
+          ShuffleSockets.openResponse(
+              socket, host, port, keys.signRequest(request), PULL_TIMEOUT_MILLIS);
       for (OutputKey key : maps) {
         byte[][] segments = new byte[request.getExtraPartitionCount() + 1][];
         for (int i = 0; i < segments.length; i++) {
