@@ -23,6 +23,8 @@ import dev.millrace.cli.run.RunCommand;
 import dev.millrace.cli.streaming.StreamingCommand;
 import dev.millrace.cli.support.Distribution;
 import dev.millrace.cli.support.ErrorPrinter;
+import dev.millrace.cli.support.PathConverter;
+import java.nio.file.Path;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -104,6 +106,7 @@ public final class Main {
     commands.forEach(parser::addSubcommand);
     var errorPrinter = new ErrorPrinter();
     return parser
+        .registerConverter(Path.class, new PathConverter())
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExpandAtFiles(false)
         .setParameterExceptionHandler(errorPrinter)

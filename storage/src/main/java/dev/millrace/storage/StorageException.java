@@ -20,6 +20,7 @@ public class StorageException extends IOException {
   public static StorageException wrap(StoragePath path, IOException cause) {
     return cause instanceof StorageException narrowed
         ? narrowed
-        : new StorageUnavailableException("Cannot access " + path + ": " + cause, cause);
+        : new StorageUnavailableException(
+            "Cannot access " + path + ": " + IoErrors.getReason(cause), cause);
   }
 }

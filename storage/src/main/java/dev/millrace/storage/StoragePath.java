@@ -75,7 +75,8 @@ public record StoragePath(String scheme, String authority, String path)
         try {
           resolved = resolved.toRealPath();
         } catch (IOException e) {
-          throw new IllegalArgumentException("Cannot resolve " + localPath + ": " + e, e);
+          throw new IllegalArgumentException(
+              "Cannot resolve " + localPath + ": " + IoErrors.getReason(e), e);
         }
       }
       resolved = resolved.resolve(name);

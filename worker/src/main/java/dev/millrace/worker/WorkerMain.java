@@ -4,10 +4,10 @@ import dev.millrace.protocol.config.ConfigException;
 import dev.millrace.protocol.config.ConfigKey;
 import dev.millrace.protocol.config.ConfigKeys;
 import dev.millrace.protocol.config.NodeConfig;
+import dev.millrace.protocol.config.UserPaths;
 import dev.millrace.protocol.security.ClusterKeys;
+import dev.millrace.storage.IoErrors;
 import java.io.IOException;
-import java.nio.file.FileSystemException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -81,8 +81,7 @@ public final class WorkerMain {
       System.err.println("millrace worker: " + e.getMessage() + "\nSee 'millrace worker --help'.");
       return 2;
     } catch (IOException e) {
-      System.err.println(
-          "millrace worker: " + (e instanceof FileSystemException ? e.toString() : e.getMessage()));
+      System.err.println("millrace worker: " + IoErrors.describeFailure(e));
       return 1;
     }
   }
@@ -115,7 +114,7 @@ public final class WorkerMain {
       if (key != null) {
         overrides.put(key.name(), value);
       } else if (option.equals("--config")) {
-        config = NodeConfig.load(Path.of(value));
+        config = NodeConfig.load(UserPaths.parsePath(value));
       } else {
         String[] setting = value.split("=", 2);
         overrides.put(setting[0], setting.length == 2 ? setting[1] : "");

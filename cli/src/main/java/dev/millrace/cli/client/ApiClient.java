@@ -168,7 +168,10 @@ public final class ApiClient {
     return "/jobs/" + encodeSegment(jobId);
   }
 
-  private static String encodeSegment(String text) {
-    return URLEncoder.encode(text, UTF_8).replace("+", "%20");
+  private static String encodeSegment(String id) {
+    if (id.isEmpty()) {
+      throw new CommandException(ExitCode.USAGE, "the ID is empty");
+    }
+    return URLEncoder.encode(id, UTF_8).replace("+", "%20");
   }
 }

@@ -1,12 +1,11 @@
 package dev.millrace.cli.cluster;
 
-import static java.util.Objects.requireNonNullElse;
-
 import dev.millrace.cli.client.ClusterAddress;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.coordinator.http.AccessTokens;
 import dev.millrace.coordinator.http.api.Json;
+import dev.millrace.protocol.config.UserPaths;
 import dev.millrace.protocol.security.PrivateFiles;
 import java.io.Closeable;
 import java.io.IOException;
@@ -35,9 +34,7 @@ record ClusterDirectory(Path path) {
   }
 
   static Path getDefaultPath() {
-    String home =
-        requireNonNullElse(ConnectionOptions.getVariable("HOME"), System.getProperty("user.home"));
-    return Path.of(home, ".millrace", "cluster");
+    return UserPaths.getHomeDirectory().resolve(".millrace", "cluster");
   }
 
   boolean exists() {
@@ -114,7 +111,14 @@ record ClusterDirectory(Path path) {
 
   ClusterSpec readSpec() throws IOException {
     requireCluster();
-    ClusterSpec spec = Json.parse(Files.readAllBytes(getSpecFile()), ClusterSpec.class);
+    byte[] content = Files.readAllBytes(getSpecFile());
+    ClusterSpec spec;
+    try {
+      spec = Json.parse(content, ClusterSpec.class);
+    } catch (IOException e) {
+      throw new CommandException(
+          ExitCode.USAGE, getSpecFile() + " is damaged, or is not a Millrace cluster's file", e);
+    }
     if (spec.formatVersion() != ClusterSpec.FORMAT_VERSION) {
       throw new CommandException(
           ExitCode.USAGE,

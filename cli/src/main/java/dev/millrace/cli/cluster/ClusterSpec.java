@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -28,6 +29,13 @@ record ClusterSpec(
   static final String HOST = "127.0.0.1";
   static final ClusterSpec EMPTY =
       new ClusterSpec(FORMAT_VERSION, List.of(), 0, 0, List.of(), Map.of());
+
+  ClusterSpec {
+    // A damaged file then fails while it is parsed.
+    Objects.requireNonNull(coordinators);
+    Objects.requireNonNull(dataNodePorts);
+    Objects.requireNonNull(settings);
+  }
 
   record CoordinatorPorts(int httpPort, int controlPort) {}
 

@@ -7,6 +7,8 @@ import dev.millrace.cli.client.ClusterAddress;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.DurationConverter;
 import dev.millrace.cli.support.ExitCode;
+import dev.millrace.protocol.config.UserPaths;
+import dev.millrace.storage.IoErrors;
 import java.io.IOException;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -85,11 +87,11 @@ public final class ConnectionOptions {
                   new CommandException(
                       ExitCode.USAGE,
                       "a cluster URL needs a token: pass --token-file or set MILLRACE_TOKEN")),
-          certificateFile == null ? null : Path.of(certificateFile));
+          certificateFile == null ? null : UserPaths.parsePath(certificateFile));
     }
     var directory =
         new ClusterDirectory(
-            cluster == null ? ClusterDirectory.getDefaultPath() : Path.of(cluster));
+            cluster == null ? ClusterDirectory.getDefaultPath() : UserPaths.parsePath(cluster));
     if (!directory.isStarted()) {
       throw new CommandException(
           directory.exists() ? ExitCode.UNKNOWN_OUTCOME : ExitCode.USAGE,
@@ -116,14 +118,15 @@ public final class ConnectionOptions {
         .or(
             () ->
                 Optional.ofNullable(getVariable("MILLRACE_TOKEN_FILE"))
-                    .map(file -> readToken(Path.of(file))));
+                    .map(file -> readToken(UserPaths.parsePath(file))));
   }
 
   private static String readToken(Path file) {
     try {
       return parseToken(Files.readString(file), file.toString());
     } catch (IOException e) {
-      throw new CommandException(ExitCode.USAGE, "cannot read the token file: " + e, e);
+      throw new CommandException(
+          ExitCode.USAGE, "cannot read the token file " + file + ": " + IoErrors.getReason(e), e);
     }
   }
 
@@ -140,6 +143,7 @@ public final class ConnectionOptions {
     try {
       var url = new URI(text.strip());
       if (url.getHost() == null
+          || url.getPort() > 65_535
           || !("http".equals(url.getScheme()) || "https".equals(url.getScheme()))) {
         throw new CommandException(ExitCode.USAGE, problem);
       }

@@ -1,5 +1,6 @@
 package dev.millrace.cli.cluster;
 
+import dev.millrace.protocol.config.UserPaths;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -21,7 +22,7 @@ final class DirectoryOption {
     return new ClusterDirectory(
         variable == null || ConnectionOptions.isUrl(variable)
             ? ClusterDirectory.getDefaultPath()
-            : Path.of(variable));
+            : UserPaths.parsePath(variable));
   }
 
   /** Returns the option that other commands need to reach this cluster, with a leading space. */

@@ -5,6 +5,7 @@ import dev.millrace.engine.bytecode.JarClasses;
 import dev.millrace.engine.bytecode.StaticFieldAnalysis;
 import dev.millrace.engine.javajob.JobClass;
 import dev.millrace.engine.javajob.JobClassLoader;
+import dev.millrace.storage.IoErrors;
 import java.io.IOException;
 import java.lang.classfile.ClassModel;
 import java.lang.reflect.AccessFlag;
@@ -43,7 +44,8 @@ public final class JobCompiler {
         return checkJar(jar, file, className);
       }
     } catch (IOException | IllegalArgumentException exception) {
-      throw new JobCompileException("cannot read " + file + ": " + exception, exception);
+      throw new JobCompileException(
+          "cannot read " + file + ": " + IoErrors.getReason(exception), exception);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.millrace.cli.generate;
 import dev.millrace.cli.support.ByteSizeConverter;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
+import dev.millrace.cli.support.OptionChecks;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -40,6 +41,7 @@ public final class DatasetOptions {
   private long seed = 42;
 
   public Dataset createDataset() {
+    OptionChecks.requireAtLeast("--size", totalBytes, 1);
     int count =
         fileCount != null
             ? fileCount

@@ -1,6 +1,5 @@
 package dev.millrace.cli.node;
 
-import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.coordinator.http.HttpApi;
 import dev.millrace.coordinator.server.CoordinatorServer;
@@ -84,17 +83,13 @@ public final class CoordinatorCommand implements Callable<Integer> {
   }
 
   @Override
-  public Integer call() throws InterruptedException {
+  public Integer call() throws IOException, InterruptedException {
     LogRotation.startIfConfigured();
     NodeConfig config =
         configFile == null
             ? NodeConfig.of(overrides)
             : NodeConfig.load(configFile).withOverrides(overrides);
-    try {
-      startCoordinator(config).awaitFailure();
-    } catch (IOException e) {
-      throw new CommandException(ExitCode.FAILED, e.getMessage(), e);
-    }
+    startCoordinator(config).awaitFailure();
     return ExitCode.FAILED.getValue();
   }
 

@@ -40,9 +40,9 @@ public final class KeysCommand {
           @Nullable List<String> hosts,
       @Mixin JsonOption json)
       throws IOException {
+    ClusterCertificate.generateIfAbsent(directory, requireNonNullElse(hosts, List.of()));
     ClusterKeys.generateSecretIfAbsent(directory);
     AccessTokens.generateAdminTokenIfAbsent(directory);
-    ClusterCertificate.generateIfAbsent(directory, requireNonNullElse(hosts, List.of()));
     List<KeyFile> files =
         List.of(
             describeFile(directory, ClusterKeys.SECRET_FILE_NAME, "coordinators, workers"),

@@ -3,6 +3,7 @@ package dev.millrace.cli.sequential;
 import dev.millrace.engine.program.RecordBatch;
 import dev.millrace.engine.program.RecordSink;
 import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.storage.IoErrors;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
@@ -113,7 +114,9 @@ final class ReferenceSorter implements RecordSink, Closeable {
 
   private TaskFailure createScratchFailure(IOException cause) {
     return new TaskFailure(
-        TaskFailure.Kind.WORKER_FAULT, "Cannot sort in " + scratchDirectory + ": " + cause, cause);
+        TaskFailure.Kind.WORKER_FAULT,
+        "Cannot sort in " + scratchDirectory + ": " + IoErrors.getReason(cause),
+        cause);
   }
 
   /** Sorted entries in an unlinked file, whose space is freed however the process ends. */

@@ -4,6 +4,7 @@ import dev.millrace.cli.support.ByteSizeConverter;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.cli.support.OptionChecks;
+import dev.millrace.protocol.config.UserPaths;
 import dev.millrace.storage.StoragePath;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,7 +65,7 @@ public final class DataOptions {
   /** Returns the absolute URI of {@code text}, which the user passed to {@code option}. */
   public static String resolveUri(String option, String text) {
     try {
-      return StoragePath.parse(text).toString();
+      return StoragePath.parse(UserPaths.expandHome(text)).toString();
     } catch (IllegalArgumentException e) {
       throw new CommandException(ExitCode.USAGE, "invalid " + option + ": " + e.getMessage(), e);
     }

@@ -19,7 +19,9 @@ public final class DeadlineConverter implements ITypeConverter<Instant> {
   static Instant parseDeadline(String text, ZonedDateTime now) {
     try {
       if (text.contains("T")) {
-        return Instant.from(DateTimeFormatter.ISO_DATE_TIME.withZone(now.getZone()).parse(text));
+        Instant time =
+            Instant.from(DateTimeFormatter.ISO_DATE_TIME.withZone(now.getZone()).parse(text));
+        return Instant.ofEpochMilli(time.toEpochMilli()); // The API's range.
       }
       if (text.contains(":")) {
         LocalTime time = LocalTime.parse(text.indexOf(':') == 1 ? "0" + text : text);
@@ -27,7 +29,7 @@ public final class DeadlineConverter implements ITypeConverter<Instant> {
         return (today.isAfter(now) ? today : now.plusDays(1).with(time)).toInstant();
       }
       return now.toInstant().plus(new DurationConverter().convert(text));
-    } catch (DateTimeException | TypeConversionException e) {
+    } catch (DateTimeException | ArithmeticException | TypeConversionException e) {
       throw new TypeConversionException(
           "expected a time such as 06:00, 90m or 2027-01-08T06:00:00Z, but got '" + text + "'");
     }

@@ -1,10 +1,12 @@
 package dev.millrace.cli.support;
 
 import dev.millrace.protocol.config.ConfigException;
-import dev.millrace.storage.StorageException;
+import dev.millrace.storage.IoErrors;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.IExecutionExceptionHandler;
 import picocli.CommandLine.IParameterExceptionHandler;
@@ -30,19 +32,22 @@ public final class ErrorPrinter implements IParameterExceptionHandler, IExecutio
     PrintWriter error = command.getErr();
     switch (exception) {
       case CommandException expected -> {
-        error.println(Formats.escapeControlCharacters("millrace: " + expected.getMessage()));
+        printError(error, expected.getMessage());
         return expected.getExitCode().getValue();
       }
       case ConfigException invalid -> {
-        error.println("millrace: " + invalid.getMessage());
+        printError(error, invalid.getMessage());
         return ExitCode.USAGE.getValue();
       }
-      case StorageException failure ->
-          error.println(Formats.escapeControlCharacters("millrace: " + failure.getMessage()));
-      case IOException failure -> error.println("millrace: " + failure);
-      case UncheckedIOException failure -> error.println("millrace: " + failure.getCause());
+      case IOException failure -> printError(error, IoErrors.describeFailure(failure));
+      case UncheckedIOException failure ->
+          printError(error, IoErrors.describeFailure(Objects.requireNonNull(failure.getCause())));
       default -> exception.printStackTrace(error);
     }
     return ExitCode.FAILED.getValue();
+  }
+
+  private static void printError(PrintWriter error, @Nullable String message) {
+    error.println(Formats.escapeControlCharacters("millrace: " + message));
   }
 }

@@ -27,7 +27,7 @@ def main(path):
         statements = ast.parse(source, path).body
         symbols = symtable.symtable(source, path, "exec").get_symbols()
     except SyntaxError as error:
-        sys.exit(f"{path}:{error.lineno}: {error.msg}\n  {(error.text or '').strip()}")
+        sys.exit(f"{path}:{error.lineno or 1}: {error.msg}\n  {(error.text or '').strip()}")
     for statement in statements:
         if isinstance(statement, ast.FunctionDef) and statement.name in PARAMETERS:
             check_signature(path, statement)

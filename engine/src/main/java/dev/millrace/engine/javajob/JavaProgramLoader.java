@@ -7,6 +7,7 @@ import dev.millrace.engine.collection.FactoryRewriter;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.storage.IoErrors;
 import java.io.IOException;
 import java.lang.classfile.ClassModel;
 import java.nio.ByteBuffer;
@@ -89,7 +90,9 @@ public final class JavaProgramLoader {
           thrown);
     } catch (IOException exception) {
       throw new TaskFailure(
-          TaskFailure.Kind.WORKER_FAULT, "Cannot read the job's jar: " + exception, exception);
+          TaskFailure.Kind.WORKER_FAULT,
+          "Cannot read the job's jar: " + IoErrors.describeFailure(exception),
+          exception);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.millrace.engine.program;
 
+import dev.millrace.storage.IoErrors;
 import java.io.IOException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +40,10 @@ public final class TaskFailure extends RuntimeException {
    * Returns the failure for an error of the worker's disk, which spends none of a task's retries.
    */
   public static TaskFailure forDiskError(IOException cause) {
-    return new TaskFailure(Kind.WORKER_FAULT, "The worker's scratch disk failed: " + cause, cause);
+    return new TaskFailure(
+        Kind.WORKER_FAULT,
+        "The worker's scratch disk failed: " + IoErrors.describeFailure(cause),
+        cause);
   }
 
   public static TaskFailure forCounterOverflow(String name) {

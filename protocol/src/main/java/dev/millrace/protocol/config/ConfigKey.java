@@ -16,7 +16,7 @@ public record ConfigKey<T>(String name, @Nullable String defaultText, Function<S
   }
 
   static ConfigKey<Path> ofPath(String name) {
-    return new ConfigKey<>(name, null, Path::of);
+    return new ConfigKey<>(name, null, UserPaths::parsePath);
   }
 
   static ConfigKey<Integer> ofInteger(

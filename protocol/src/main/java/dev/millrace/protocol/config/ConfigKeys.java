@@ -35,7 +35,7 @@ public final class ConfigKeys {
 
   /** The {@code file:} or {@code hdfs:} directory that holds the coordinator's log. */
   public static final ConfigKey<String> STATE_URI =
-      registerKey(ofText("coordinator.state-uri", null));
+      registerKey(new ConfigKey<>("coordinator.state-uri", null, UserPaths::expandHome));
 
   public static final ConfigKey<Integer> CONTROL_PORT =
       registerKey(ofPort("coordinator.control-port", "7401"));

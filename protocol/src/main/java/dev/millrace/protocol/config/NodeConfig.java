@@ -6,6 +6,7 @@ import java.io.StringReader;
 import java.lang.management.ManagementFactory;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -31,11 +32,17 @@ public final class NodeConfig {
 
   /** Reads a UTF-8 properties file. Relative paths in it are resolved against its directory. */
   public static NodeConfig load(Path file) {
+    if (!Files.isReadable(file)) {
+      throw new ConfigException("the configuration file " + file + " is missing or not readable");
+    }
     Properties properties = new Properties();
     try {
       properties.load(new StringReader(Files.readString(file).replaceFirst("^\uFEFF", "")));
+    } catch (CharacterCodingException e) {
+      throw new ConfigException("the configuration file " + file + " is not valid UTF-8", e);
     } catch (IOException | IllegalArgumentException e) {
-      throw new ConfigException("cannot read the configuration file " + file + ": " + e, e);
+      throw new ConfigException(
+          "cannot read the configuration file " + file + ": " + e.getMessage(), e);
     }
     Map<String, String> values = new HashMap<>();
     for (String name : properties.stringPropertyNames()) {

@@ -1,5 +1,6 @@
 package dev.millrace.storage.file;
 
+import dev.millrace.storage.IoErrors;
 import dev.millrace.storage.PathExistsException;
 import dev.millrace.storage.PathNotFoundException;
 import dev.millrace.storage.StorageException;
@@ -8,11 +9,8 @@ import dev.millrace.storage.StorageUnavailableException;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
-import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.NotDirectoryException;
 import java.util.List;
-import java.util.Objects;
 
 /** Classifies the JDK's file system exceptions. */
 final class FileErrors {
@@ -38,7 +36,7 @@ final class FileErrors {
       case FileAlreadyExistsException _ -> new PathExistsException(path);
       case AccessDeniedException _ -> new StorageException("Permission denied: " + path, cause);
       default -> {
-        String reason = getReason(cause);
+        String reason = IoErrors.getReason(cause);
         yield isNotDirectory(cause) || PERMANENT_REASONS.stream().anyMatch(reason::startsWith)
             ? new StorageException(reason + ": " + path, cause)
             : new StorageUnavailableException(reason + ": " + path, cause);
@@ -48,16 +46,6 @@ final class FileErrors {
 
   /** Returns whether {@code cause} is ENOTDIR. */
   static boolean isNotDirectory(IOException cause) {
-    return getReason(cause).equals("Not a directory");
-  }
-
-  private static String getReason(IOException cause) {
-    String reason =
-        switch (cause) {
-          case NotDirectoryException _ -> "Not a directory";
-          case FileSystemException exception -> exception.getReason();
-          default -> cause.getMessage();
-        };
-    return Objects.requireNonNullElse(reason, cause.getClass().getSimpleName());
+    return IoErrors.getReason(cause).equals("Not a directory");
   }
 }

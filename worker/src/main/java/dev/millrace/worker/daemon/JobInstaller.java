@@ -4,6 +4,7 @@ import dev.millrace.engine.program.JobSettings;
 import dev.millrace.protocol.message.Artifact;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.FailureCause;
+import dev.millrace.storage.IoErrors;
 import dev.millrace.worker.disk.ArtifactCache;
 import dev.millrace.worker.disk.InventoryFile;
 import java.io.IOException;
@@ -67,7 +68,9 @@ final class JobInstaller {
       return Optional.empty();
     } catch (IOException | UncheckedIOException e) {
       return Optional.of(
-          Failures.create(FailureCause.WORKER_FAULT, "cannot store the job's files: " + e));
+          Failures.create(
+              FailureCause.WORKER_FAULT,
+              "cannot store the job's files: " + IoErrors.describeFailure(e)));
     } catch (IllegalArgumentException e) {
       return Optional.of(Failures.create(FailureCause.INVALID_JOB, String.valueOf(e.getMessage())));
     }
