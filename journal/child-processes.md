@@ -19,6 +19,20 @@ drains and closes a child's pipes when it exits, which would cut off a backgroun
 | Small files packed into a split | One mapper; one for each file | One for each file, or `mapreduce_map_input_file` would be wrong in joins |
 | Combiner | One process for each partition; for each split | For each split: 2,000 interpreter starts would cost more than the map. Its keys are checked against a file of the keys sent |
 
+## Daemons
+
+A child that called `setsid` was recognized by an environment variable, so one started with `env -i` outlived its job. No daemon
+counted towards the task's memory limit.
+
+| Option | Verdict |
+|---|---|
+| The executor as child subreaper | Not built. Its orphans move on when it is killed, which is how executors end, and it would have to reap them beside the JDK |
+| The worker as child subreaper | Not built. It cannot tell which executor an orphan came from, and loses them all with `kill -9` |
+| A control group or PID namespace | Needs delegation or privileges that a local cluster lacks |
+| A random number as the soft `RLIMIT_LOCKS` | Chosen. Linux has not enforced it since 2.4.25, `fork`, `execve` and `setsid` keep it, and `/proc/PID/limits` shows it. One shell built-in sets it |
+
+It does not stop a task that resets the limit on purpose, which could as well ask `cron` to start its process.
+
 ## Comparison with Hadoop
 
 The `hadoop-streaming` artifact was not obtainable (3.5.0 and 3.4.1), so the protocol follows its source: `PipeMapRed`,

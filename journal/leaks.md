@@ -45,6 +45,6 @@ With `--jobs 300 --leak-threads`, every job left a thread, and each executor had
 |---|---|
 | lz4-java's native library and jobs' temporary files stayed in `/tmp`, because executors are killed | Each executor has its own `java.io.tmpdir` in the data directory |
 | SIGKILL left a client's compile directory, and the staging of `--sequential` and `generate` | A watchdog shell deletes them. `run --sample` took a median of 792 ms with it and 736 ms without, in 15 alternating runs on a shared machine that ranged from 567 to 921 ms |
-| A task's child that called `setsid` outlived its job and executor | It is found by an inherited environment variable. One that also clears its environment needs a control group, which the systemd unit has |
+| A task's child that called `setsid` outlived its job and executor | It is found by an [inherited resource limit](child-processes.md#daemons) |
 | A killed `prepare` left its training run going | A watchdog kills it |
 | A failed `prepare` left its cluster running. Reproduced by deleting `lib` during the training: the cluster's watchdog needed the launcher | It falls back to `kill` and `rm` |

@@ -239,6 +239,15 @@ final class ExecutorIsolationTest {
     assertFailure(worker.runMap(memoryJob, 0, "a"), FailureCause.MEMORY_LIMIT, "child processes");
   }
 
+  @Test
+  void memoryLimitAppliesToDaemons() throws Exception {
+    DefineJob daemonJob =
+        worker.defineJob(
+            worker.createStreamingJob(
+                "env -i setsid -f sh -c '(head -c 100000000 /dev/zero; sleep 100) | tail'; sleep 100"));
+    assertFailure(worker.runMap(daemonJob, 0, "a"), FailureCause.MEMORY_LIMIT, "child processes");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void daemonEndsWithItsJobOrItsExecutor(boolean killsExecutor) throws Exception {
@@ -246,7 +255,7 @@ final class ExecutorIsolationTest {
     DefineJob daemonJob =
         worker.defineJob(
             worker.createStreamingJob(
-                "echo $(setsid -f sh -c 'echo $$; exec sleep 150 <&- >&- 2>&-') >&2"));
+                "echo $(env -i setsid -f sh -c 'echo $$; exec sleep 150 <&- >&- 2>&-') >&2"));
     worker.startMap(daemonJob, 0, "a");
     long daemonPid =
         Long.parseLong(

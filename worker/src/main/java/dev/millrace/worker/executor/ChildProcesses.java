@@ -3,21 +3,17 @@ package dev.millrace.worker.executor;
 import dev.millrace.worker.process.ExecutorLauncher;
 import dev.millrace.worker.process.ProcFiles;
 import java.util.List;
-import java.util.function.Supplier;
 
 /**
- * The processes that tasks have started, orphans included: the rest of this executor's session.
- * Daemons, which have left it, are found by the executor's ID when they are to be killed.
+ * The processes that tasks have started, orphans included: the rest of this executor's session, and
+ * the daemons that have left it but inherited the executor's ID.
  */
 final class ChildProcesses {
   private final long executorPid = ProcessHandle.current().pid();
   private final long watchdogPid =
       Long.parseLong(System.getenv().getOrDefault(ExecutorLauncher.WATCHDOG_PID_VARIABLE, "0"));
-
-  private final String environmentEntry =
-      ExecutorLauncher.EXECUTOR_ID_VARIABLE
-          + "="
-          + System.getenv(ExecutorLauncher.EXECUTOR_ID_VARIABLE);
+  private final long executorId =
+      Long.parseLong(System.getenv().getOrDefault(ExecutorLauncher.EXECUTOR_ID_VARIABLE, "-1"));
 
   // Listing a session reads all of /proc, which executors that start no process never pay for.
   private volatile boolean isUsed;
@@ -37,21 +33,21 @@ final class ChildProcesses {
 
   long measureMemoryBytes() {
     detectUse();
-    return listPids(() -> ProcFiles.listSession(executorPid)).stream()
-        .mapToLong(ProcFiles::readAnonymousBytes)
-        .sum();
+    return listPids().stream().mapToLong(ProcFiles::readAnonymousBytes).sum();
   }
 
   void killAll() {
-    List<Long> pids = listPids(() -> ProcFiles.listSessionOrMarked(executorPid, environmentEntry));
+    List<Long> pids = listPids();
     pids.forEach(pid -> ProcessHandle.of(pid).ifPresent(ProcessHandle::destroyForcibly));
     isUsed = !pids.isEmpty();
   }
 
-  private List<Long> listPids(Supplier<List<Long>> lister) {
+  private List<Long> listPids() {
     if (!isUsed) {
       return List.of();
     }
-    return lister.get().stream().filter(pid -> pid != executorPid && pid != watchdogPid).toList();
+    return ProcFiles.listSessionOrMarked(executorPid, executorId).stream()
+        .filter(pid -> pid != executorPid && pid != watchdogPid)
+        .toList();
   }
 }

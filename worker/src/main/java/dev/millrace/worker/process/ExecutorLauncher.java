@@ -20,7 +20,10 @@ public final class ExecutorLauncher {
   /** Names the watchdog, which is in the executor's process group but belongs to no task. */
   public static final String WATCHDOG_PID_VARIABLE = "MILLRACE_WATCHDOG_PID";
 
-  /** Has a unique value for each executor, which its descendants inherit even across setsid(2). */
+  /**
+   * A random number, which is also the executor's soft RLIMIT_LOCKS. Linux does not enforce that
+   * limit, and descendants inherit it even if they call setsid(2) and clear their environment.
+   */
   public static final String EXECUTOR_ID_VARIABLE = "MILLRACE_EXECUTOR_ID";
 
   private static final int SIGKILL_EXIT_CODE = 137;
@@ -37,14 +40,15 @@ public final class ExecutorLauncher {
   private static final String WATCHDOG_SCRIPT =
       """
       exec 3<&0 </dev/null
-      marker=%s=$1
+      id=$1
       shift
       (
         read -r line <&3
         kill -s KILL $$
-        kill -s KILL -- $(timeout 5 grep -lxzF "$marker" /proc/[0-9]*/environ | cut -d/ -f3) -$$
+        kill -s KILL -- $(grep -l "^Max file locks *$id " /proc/[0-9]*/limits | cut -d/ -f3) -$$
       ) >/dev/null 2>&1 &
-      export "$marker" %s=$!
+      export %s="$id" %s=$!
+      { ulimit -S -x "$id" || ulimit -S -w "$id"; } 2>/dev/null # The option of bash, then of dash.
       exec "$@" 3<&-
       """
           .formatted(EXECUTOR_ID_VARIABLE, WATCHDOG_PID_VARIABLE);
@@ -91,9 +95,9 @@ public final class ExecutorLauncher {
     if (Files.isExecutable(Path.of("/usr/bin/setsid"))) {
       arguments.add("/usr/bin/setsid");
     }
+    long executorId = UUID.randomUUID().getLeastSignificantBits() & Long.MAX_VALUE;
     arguments.addAll(
-        List.of(
-            "/bin/sh", "-c", WATCHDOG_SCRIPT, "millrace-watchdog", UUID.randomUUID().toString()));
+        List.of("/bin/sh", "-c", WATCHDOG_SCRIPT, "millrace-watchdog", Long.toString(executorId)));
     arguments.addAll(command);
     arguments.add("-Djava.io.tmpdir=" + temporaryDirectory);
     Path cache = cacheFile;

@@ -43,13 +43,11 @@ public final class ProcFiles {
     return listProcesses(pid -> isInSession(pid, sessionId));
   }
 
-  /** Like {@link #listSession}, and adds the processes that started with {@code NAME=VALUE}. */
-  public static List<Long> listSessionOrMarked(long sessionId, String environmentEntry) {
-    String entry = "\0" + environmentEntry + "\0";
+  /** Like {@link #listSession}, and adds those whose soft RLIMIT_LOCKS is {@code lockLimit}. */
+  public static List<Long> listSessionOrMarked(long sessionId, long lockLimit) {
+    Pattern marker = Pattern.compile("\nMax file locks +" + lockLimit + " ");
     return listProcesses(
-        pid ->
-            isInSession(pid, sessionId)
-                || ("\0" + readFile(pid + "/environ", Integer.MAX_VALUE)).contains(entry));
+        pid -> isInSession(pid, sessionId) || marker.matcher(readFile(pid, "limits")).find());
   }
 
   /** Returns the memory that no file backs. Pages that forked processes share count once in all. */
