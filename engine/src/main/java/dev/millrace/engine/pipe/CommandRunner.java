@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 
 /** Runs a task's commands in a private working directory that links to the job's shipped files. */
 public final class CommandRunner {
@@ -105,8 +106,14 @@ public final class CommandRunner {
   private void linkArtifacts(Path artifactDirectory) throws IOException {
     try (DirectoryStream<Path> artifacts = Files.newDirectoryStream(artifactDirectory)) {
       for (Path artifact : artifacts) {
-        Files.createSymbolicLink(
-            workingDirectory.resolve(artifact.getFileName()), artifact.toAbsolutePath());
+        Path target = workingDirectory.resolve(artifact.getFileName());
+        Optional<byte[]> script = ScriptText.convertScript(artifact);
+        if (script.isPresent()) {
+          Files.write(target, script.get());
+          Files.setPosixFilePermissions(target, Files.getPosixFilePermissions(artifact));
+        } else {
+          Files.createSymbolicLink(target, artifact.toAbsolutePath());
+        }
       }
     }
   }

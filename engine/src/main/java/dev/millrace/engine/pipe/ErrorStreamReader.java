@@ -19,8 +19,7 @@ final class ErrorStreamReader {
   static final String EXIT_MARKER = "reporter:millrace-exit-status:";
 
   private static final Pattern EXIT = Pattern.compile(EXIT_MARKER + "(\\d{1,3})");
-  private static final Pattern COUNTER =
-      Pattern.compile("reporter:counter:\\s*([^,]*),([^,]*),([^,]*)");
+  private static final String COUNTER_PREFIX = "reporter:counter:";
   private static final String REPORTER_PREFIX = "reporter:";
   private static final int MAX_TAIL_LINES = 20;
   private static final int MAX_TAIL_LINE_LENGTH = 300;
@@ -64,9 +63,8 @@ final class ErrorStreamReader {
   private void handleLine(String line) {
     if (line.startsWith(REPORTER_PREFIX)) {
       context.reportProgress();
-      Matcher counter = COUNTER.matcher(line);
-      if (counter.matches()) {
-        addToCounter(counter.group(1) + "." + counter.group(2), counter.group(3).strip());
+      if (line.startsWith(COUNTER_PREFIX)) {
+        addToCounter(line);
         return;
       }
       Matcher exit = EXIT.matcher(line);
@@ -82,7 +80,16 @@ final class ErrorStreamReader {
     }
   }
 
-  private void addToCounter(String name, String amount) {
+  private void addToCounter(String line) {
+    String[] fields = line.substring(COUNTER_PREFIX.length()).strip().split(",", -1);
+    if (fields.length != 3) {
+      throw new TaskFailure(
+          TaskFailure.Kind.USER_CODE,
+          "The stderr line \"%.200s\" has %d comma-separated fields; expected %sGROUP,NAME,AMOUNT"
+              .formatted(line, fields.length, COUNTER_PREFIX));
+    }
+    String name = fields[0] + "." + fields[1];
+    String amount = fields[2].strip();
     try {
       context.addToCounter(name, Long.parseLong(amount));
     } catch (NumberFormatException _) {

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
@@ -19,6 +20,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class CommandRunnerTest {
@@ -65,6 +68,32 @@ class CommandRunnerTest {
         "cat; printf 'reporter:counter:g,n,2\\nreporter:status:busy\\nreporter:counter:g,n,3' >&2");
     assertThat(context.getCounters()).isEqualTo(Map.of("g.n", 5L));
     assertThat(log.toString(UTF_8)).contains("busy").doesNotContain("counter");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"rows,1", "g,Acme, Inc.,1", "g,n,1,", ""})
+  void counterLineWithoutThreeFieldsFails(String fields) {
+    assertThatThrownBy(() -> runCommand("cat; echo 'reporter:counter:" + fields + "' >&2"))
+        .hasMessageContainingAll("reporter:counter:" + fields, "GROUP,NAME,AMOUNT");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r\n", "\r", "\r\r\n"})
+  void scriptRunsWithAnyLineEndsAndByteOrderMark(String lineEnd) throws IOException {
+    String body = "word=é" + lineEnd + "echo \"$word\"" + lineEnd;
+    shipFile("plain", "#!/usr/bin/env bash" + lineEnd + body);
+    shipFile("marked", "\uFEFF#!/usr/bin/env bash" + lineEnd + body);
+    shipFile("named.sh", "# comment" + lineEnd + body);
+    runCommand("cat >/dev/null; plain; marked; bash named.sh");
+    assertThat(output.bytes.toString(UTF_8)).isEqualTo("é\né\né\n");
+  }
+
+  @Test
+  void carriageReturnsThatAreDataAreKept() throws IOException {
+    shipFile("table.tsv", "a\r\nb\r");
+    shipFile("replace.sh", "tr '\r' -\n");
+    runCommand("cat >/dev/null; bash replace.sh <table.tsv");
+    assertThat(output.bytes.toString(UTF_8)).isEqualTo("a-\nb-");
   }
 
   @Test
@@ -145,6 +174,12 @@ class CommandRunnerTest {
     assertThatThrownBy(() -> runCommand(START_ORPHAN + "cat; kill -KILL $PPID; sleep 1000"))
         .isInstanceOf(TaskFailure.class);
     awaitOrphanExit();
+  }
+
+  private void shipFile(String name, String content) throws IOException {
+    Files.setPosixFilePermissions(
+        Files.writeString(artifactDirectory.resolve(name), content),
+        PosixFilePermissions.fromString("r-x------"));
   }
 
   private void runCommand(String command) {
