@@ -13,9 +13,14 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /** The worker's copy of a side file, and the text formats that the API reads from it. */
 record LocalSideFile(Path path) implements SideFile {
+  /** Whether such quotes are CSV syntax or data is ambiguous, and a wrong guess matches no key. */
+  private static final Pattern QUOTED_FIELD =
+      Pattern.compile("(?:^|\t)\"(?:[^\"]++|\"\")*+\"(?:\t|$)");
+
   @Override
   public Path getPath() {
     return path;
@@ -47,7 +52,10 @@ record LocalSideFile(Path path) implements SideFile {
     for (Text line : file.readLines()) {
       Text key = line.getField(0);
       if (key.getByteCount() == line.getByteCount()) {
-        throw new IOException("line " + UserErrors.quoteText(line.toString()) + " has no tab");
+        throw createFormatError(line, "has no tab");
+      }
+      if (line.contains("\"") && QUOTED_FIELD.matcher(line.toString()).find()) {
+        throw createFormatError(line, "has a field in quotes");
       }
       Text value =
           TextAccess.wrapBytes(
@@ -59,5 +67,12 @@ record LocalSideFile(Path path) implements SideFile {
       }
     }
     return Collections.unmodifiableMap(table);
+  }
+
+  private static IOException createFormatError(Text line, String problem) {
+    return new IOException(
+        ("line %s %s. loadLookupTable reads tab-separated fields without quoting; for another"
+                + " format, use loadSideFile with Text.getCsvField or Text.getField")
+            .formatted(UserErrors.quoteText(line.toString()), problem));
   }
 }

@@ -195,6 +195,27 @@ class JobFeaturesTest {
         .hasMessageContainingAll("names.tsv", "two different values");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"\"1\"\tone", "1\t\"a \"\"b\"\"\"", "1\t\"a\tb\"\tc", "\"1\",\"one\""})
+  void lookupTableInCsvSyntaxFails(String line) {
+    assertThatThrownBy(createLookupTester(line)::runJob)
+        .hasMessageContainingAll("names.tsv", "without quoting", "getCsvField");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"5\" disk", "\"a\" or \"b\"", "{\"a\": \"b\"}"})
+  void lookupTableKeepsOtherQuotes(String value) {
+    assertThat(createLookupTester("1\t" + value).runJob().getRows()).containsExactly(value + "\ta");
+  }
+
+  private static JobTester createLookupTester(String table) {
+    return new JobTester(Lookup.class)
+        .enableHeader()
+        .addInputFile("a", "id\n1")
+        .setParameter("suffix", "")
+        .addSideFile("names.tsv", table);
+  }
+
   static class CapturingParser extends Concatenation {
     @Override
     public void setUp(JobContext context) {
