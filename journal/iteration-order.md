@@ -4,7 +4,7 @@ A job that writes the entries of a `Map.of`, or of a `HashMap` keyed by an enum,
 of JDK 25, a `Set.of` of six strings had 8 orders, and 7 with an AOT cache: its salt comes from `System.nanoTime`. A
 `HashSet` of six enum constants had 20 orders when the thread had first taken 1 to 20 other identity hashes.
 
-## `Set.of` and `Map.of`: fixed
+## `Set.of` and `Map.of`
 
 | Option | Result |
 |---|---|
@@ -31,17 +31,47 @@ The sequential runner and `JobTester` rewrite these calls too, so they are no in
 changed 154 of the 60,876 classes of the JDK and of the distribution's jars, and the class file verifier found no new error.
 Calls by reflection or through a serializable method reference, and collections that the JDK creates itself, keep the salt.
 
-## Hash tables keyed by enums: not fixed
+## Identity hashes
 
-`Enum.hashCode` is final and returns the identity hash, and the JDK's `HashMap` calls it, so no rewriting of a job reaches it.
+The first attempt stopped at "`Enum.hashCode` is final and returns the identity hash". That was wrong: it returns a private
+field, which it fills from the identity hash only while the field is 0.
+
+A second wrong guess was that tables with value-hashed keys are safe. `HashMap` turns a long bucket into a tree, and orders
+keys that have equal hash codes and are not `Comparable` by their identity hashes. Records of two small integers collide in
+that way.
 
 | Option | Result |
 |---|---|
 | `-XX:hashCode=2`: every identity hash is 1 | One order, but 100,000 insertions into an `IdentityHashMap` took 11.0, 9.1 and 11.9 s instead of 34, 48 and 40 ms. `ObjectSnapshot` would also miss a replaced object |
 | `-XX:hashCode=3`: a sequence | 6 orders in 20 JVMs, because it depends on what the executor ran before |
-| Write a hash into each constant's header through `Unsafe` | Not tried. The layout is private to the JVM, and changes with its version and options |
-| Replace a job's `HashMap` and `HashSet` by linked ones | Not built. Key types are erased, so every map would pay two references for each entry |
-| Refuse a job that has an enum and a hash table | Refuses correct jobs, which only look keys up or sort the result |
+| Hash the constants on a new thread | Not built. HotSpot seeds each thread's generator from a global one, which earlier work has advanced |
+| Write a hash into each constant's header | Not built. The layout changes with the JVM's version and options |
+| Refuse a job with an enum and a hash table, or fail when it iterates one | Refuses correct jobs, which only look keys up or sort the result |
+| A subclass that starts linking at the first unsafe key | Not built. It needs every method and view of `Map` and `Set` twice |
+| Link every `HashMap` and `HashSet` | Slows large tables that were already deterministic; see below |
+| Chosen: set `Enum.hash` in each enum's constructor | Free at run time, and covers `ConcurrentHashMap`, libraries' tables and a `Partitioner` that uses `hashCode`. Needs `Unsafe` and one private field; without them the job fails with that reason |
+| Also chosen: link tables unless their declared key type is value-hashed and `Comparable` | Covers every other key, such as a `Pattern`, an array or a colliding record |
 
-A job's totals are affected only if they depend on the order, as a sum of doubles or the choice of a first entry does. A
-map that runs twice with different output is reported as nondeterministic; one that runs once is not.
+Nanoseconds for each operation, the median of 9 passes in each of four JVMs, alternately, on a loaded machine:
+
+| Operation | `HashMap` | `LinkedHashMap` |
+|---|---|---|
+| Create, fill and iterate a table of 8 strings | 28 26 26 26 | 16 18 15 15 |
+| `merge`, 1,000 strings | 19 13 18 17 | 19 20 18 18 |
+| `merge`, 860,000 strings | 319 295 312 365 | 468 386 336 383 |
+| `put`, 860,000 longs | 118 90 89 112 | 182 187 135 189 |
+| `get`, 860,000 strings | 212 248 232 263 | 274 238 190 333 |
+
+Seconds for a sequential run that counts 6 million lines in a table of up to 500,000 keys, before and after, alternately:
+
+| Key | Before | After |
+|---|---|---|
+| `Long`, not linked | 2.4 2.9 2.5 2.6 | 2.5 3.2 2.7 2.5 |
+| A record with an enum, linked | 3.3 2.7 3.3 3.6 | 3.0 3.0 4.0 4.2 |
+
+Four jobs from the independent check each had two outputs in three JVMs with different hash generators, and now have one.
+The rewriter changes 4,997 of 87,421 classes in the distribution's jars and other libraries, and the JVM's verifier found no new error.
+
+Not covered: identity hashes other than enums' in `ConcurrentHashMap`, `Hashtable`, `WeakHashMap`, a library's own table or
+a table created by reflection, and any `IdentityHashMap`. A linked table that several threads fill has the order of their timing.
+A local variable's key type is debug information, so the same source compiled without `-g` has another fixed order.

@@ -187,6 +187,43 @@ class AnalystJobsIT {
   }
 
   @Test
+  void hashTablesHaveTheSameOrderInEveryProcess() throws IOException {
+    Path job =
+        Files.writeString(
+            directory.resolve("Tables.java"),
+            """
+            import dev.millrace.api.*;
+            import java.time.*;
+            import java.util.*;
+            import java.util.concurrent.ConcurrentHashMap;
+            import java.util.stream.*;
+
+            public class Tables implements Job<Tables.Key, String> {
+              enum Device { PHONE, TABLET, DESKTOP, TV, WATCH, CAR }
+              record Key(Device device, DayOfWeek day) {}
+              record Cell(int row, int column) {}
+
+              public void map(Line line, Emitter<Key, String> output) {
+                Set<Key> keys = ConcurrentHashMap.newKeySet();
+                for (Device device : Device.values()) {
+                  for (DayOfWeek day : DayOfWeek.values()) keys.add(new Key(device, day));
+                }
+                int rank = 0;
+                for (Key key : keys) output.emit(key, rank++ + " " + key.hashCode());
+              }
+
+              public void reduce(Key key, Iterable<String> values, Output output) {
+                Set<Cell> colliding = new HashSet<>();
+                for (int row = 0; row < 40; row++) colliding.add(new Cell(row, -31 * row));
+                output.write(values.iterator().next(), "" + colliding);
+              }
+            }
+            """);
+    Path input = Files.writeString(directory.resolve("input"), "x\n");
+    assertThat(readRows(runAndCompare(directory, job, "--input", input))).hasSize(42);
+  }
+
+  @Test
   void mapperThatFailsAfterWritingCommitsNothing() throws IOException {
     Path input = Files.writeString(directory.resolve("input"), "a\nb\n");
     assertThat(

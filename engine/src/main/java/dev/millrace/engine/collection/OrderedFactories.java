@@ -4,14 +4,16 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.stream.Collector;
 import java.util.stream.Collectors;
 
-/** The replacements of the JDK's factories that {@link FactoryRewriter} calls. */
+/** The replacements of the JDK's factories that {@link FactoryBridges} call. */
 @SuppressWarnings("unchecked") // Arrays of Object hold the elements, and are never exposed.
 public final class OrderedFactories {
   private OrderedFactories() {}
@@ -52,26 +54,56 @@ public final class OrderedFactories {
         : ofEntries(source.entrySet().toArray(new Map.Entry<?, ?>[0]));
   }
 
+  public static <T> Collector<T, ?, Set<T>> toSet() {
+    return Collectors.toCollection(LinkedHashSet::new);
+  }
+
+  public static <T, K, V> Collector<T, ?, Map<K, V>> toMap(
+      Function<T, K> keyMapper, Function<T, V> valueMapper) {
+    return Collector.<T, Map<K, V>>of(
+        LinkedHashMap::new,
+        (map, element) -> putUnique(map, keyMapper.apply(element), valueMapper.apply(element)),
+        (left, right) -> {
+          right.forEach((key, value) -> putUnique(left, key, value));
+          return left;
+        });
+  }
+
+  public static <T, K, V> Collector<T, ?, Map<K, V>> toMap(
+      Function<T, K> keyMapper, Function<T, V> valueMapper, BinaryOperator<V> merger) {
+    return Collectors.toMap(keyMapper, valueMapper, merger, LinkedHashMap::new);
+  }
+
+  public static <T, K> Collector<T, ?, Map<K, List<T>>> groupingBy(Function<T, K> classifier) {
+    return groupingBy(classifier, Collectors.toList());
+  }
+
+  public static <T, K, D> Collector<T, ?, Map<K, D>> groupingBy(
+      Function<T, K> classifier, Collector<T, ?, D> downstream) {
+    return Collectors.groupingBy(classifier, LinkedHashMap::new, downstream);
+  }
+
   public static <T> Collector<T, ?, Set<T>> toUnmodifiableSet() {
     return Collectors.collectingAndThen(
-        Collectors.toCollection(LinkedHashSet<T>::new), set -> createSet((T[]) set.toArray()));
+        OrderedFactories.<T>toSet(), set -> createSet((T[]) set.toArray()));
   }
 
   public static <T, K, V> Collector<T, ?, Map<K, V>> toUnmodifiableMap(
       Function<T, K> keyMapper, Function<T, V> valueMapper) {
-    return toUnmodifiableMap(
-        keyMapper,
-        valueMapper,
-        (first, second) -> {
-          throw new IllegalStateException(
-              "duplicate key for the values " + first + " and " + second);
-        });
+    return Collectors.collectingAndThen(toMap(keyMapper, valueMapper), OrderedFactories::copyOf);
   }
 
   public static <T, K, V> Collector<T, ?, Map<K, V>> toUnmodifiableMap(
       Function<T, K> keyMapper, Function<T, V> valueMapper, BinaryOperator<V> merger) {
     return Collectors.collectingAndThen(
-        Collectors.toMap(keyMapper, valueMapper, merger, LinkedHashMap<K, V>::new),
-        OrderedFactories::copyOf);
+        toMap(keyMapper, valueMapper, merger), OrderedFactories::copyOf);
+  }
+
+  private static <K, V> void putUnique(Map<K, V> map, K key, V value) {
+    V previous = map.putIfAbsent(key, Objects.requireNonNull(value));
+    if (previous != null) {
+      throw new IllegalStateException(
+          "duplicate key " + key + " for the values " + previous + " and " + value);
+    }
   }
 }

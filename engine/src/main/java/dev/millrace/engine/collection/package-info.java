@@ -1,4 +1,4 @@
-/** Gives a job's {@code Set.of} and {@code Map.of} the same iteration order in every JVM. */
+/** Gives the sets and maps of a job the same iteration order in every JVM. */
 @NullMarked
 package dev.millrace.engine.collection;
 

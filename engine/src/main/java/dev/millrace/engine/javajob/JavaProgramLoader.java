@@ -3,7 +3,7 @@ package dev.millrace.engine.javajob;
 import dev.millrace.engine.bytecode.JarClasses;
 import dev.millrace.engine.bytecode.SplitRewriter;
 import dev.millrace.engine.bytecode.StateAnalysis;
-import dev.millrace.engine.collection.FactoryRewriter;
+import dev.millrace.engine.collection.OrderRewriter;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.TaskFailure;
@@ -138,7 +138,7 @@ public final class JavaProgramLoader {
   }
 
   private boolean needsRewriting(ClassModel model) {
-    return FactoryRewriter.hasRewritableCall(model)
+    return OrderRewriter.needsRewriting(model)
         || (rewritesSplit && SplitRewriter.hasRewritableCall(model));
   }
 

@@ -2,6 +2,7 @@ package dev.millrace.engine.javajob;
 
 import dev.millrace.api.Job;
 import dev.millrace.api.TextAccess;
+import dev.millrace.engine.collection.EnumHashes;
 import dev.millrace.engine.collection.OrderedFactories;
 import java.net.MalformedURLException;
 import java.net.URL;
@@ -23,6 +24,14 @@ public sealed class JobClassLoader extends URLClassLoader
   }
 
   @Override
+  protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+    if (name.startsWith("java.time.")) {
+      EnumHashes.assignCalendarHashes();
+    }
+    return super.loadClass(name, resolve);
+  }
+
+  @Override
   protected Class<?> findClass(String name) throws ClassNotFoundException {
     String packageName = name.substring(0, Math.max(0, name.lastIndexOf('.')));
     if (packageName.equals(Job.class.getPackageName())
@@ -31,6 +40,9 @@ public sealed class JobClassLoader extends URLClassLoader
     }
     if (name.equals(OrderedFactories.class.getName())) {
       return OrderedFactories.class;
+    }
+    if (name.equals(EnumHashes.class.getName())) {
+      return EnumHashes.class;
     }
     return findJobClass(name, packageName);
   }

@@ -4,7 +4,7 @@ import dev.millrace.api.Job;
 import dev.millrace.engine.bytecode.JarClasses;
 import dev.millrace.engine.bytecode.PartialSplit;
 import dev.millrace.engine.bytecode.SplitRewriter;
-import dev.millrace.engine.collection.FactoryRewriter;
+import dev.millrace.engine.collection.OrderRewriter;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassHierarchyResolver;
 import java.lang.classfile.ClassModel;
@@ -13,7 +13,7 @@ import java.net.MalformedURLException;
 import java.nio.file.Path;
 
 /**
- * Defines a job's classes as {@link FactoryRewriter} and, optionally, {@link SplitRewriter} rewrite
+ * Defines a job's classes as {@link OrderRewriter} and, optionally, {@link SplitRewriter} rewrite
  * them.
  */
 final class RewritingClassLoader extends JobClassLoader {
@@ -40,7 +40,7 @@ final class RewritingClassLoader extends JobClassLoader {
       throw new ClassNotFoundException(name);
     }
     byte[] classFile =
-        FactoryRewriter.rewriteClass(
+        OrderRewriter.rewriteClass(
             rewritesSplit
                 ? SplitRewriter.rewriteClass(model, hierarchy)
                 : ClassFile.of().transformClass(model, ClassTransform.ACCEPT_ALL));

@@ -1,7 +1,7 @@
 package dev.millrace.engine.javajob;
 
 import dev.millrace.engine.bytecode.InitializerHook;
-import dev.millrace.engine.collection.FactoryRewriter;
+import dev.millrace.engine.collection.OrderRewriter;
 import java.io.IOException;
 import java.net.URL;
 import java.security.CodeSource;
@@ -31,7 +31,7 @@ abstract sealed class TrackingClassLoader extends JobClassLoader implements Cons
     byte[] rewritten = classFile;
     try {
       JdkRegistries.inspectClass(classFile);
-      rewritten = FactoryRewriter.rewriteClass(classFile);
+      rewritten = OrderRewriter.rewriteClass(classFile);
       instrumented = InitializerHook.instrumentClass(rewritten, this);
     } catch (IllegalArgumentException _) {
       staticState.addUntrackedClass(name);
