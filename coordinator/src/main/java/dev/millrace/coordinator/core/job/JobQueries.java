@@ -4,6 +4,7 @@ import dev.millrace.coordinator.core.event.Command;
 import dev.millrace.coordinator.core.event.RejectionReason;
 import dev.millrace.coordinator.core.event.RequestRejectedException;
 import dev.millrace.coordinator.core.scheduler.JobActivity;
+import dev.millrace.coordinator.core.scheduler.RemainingTime;
 import dev.millrace.coordinator.core.state.ClusterState;
 import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.LogicalClock;
@@ -165,8 +166,8 @@ public final class JobQueries {
     JobState jobState = activity.attempts().started() == 0 ? JobState.QUEUED : JobState.RUNNING;
     long nowMillis = clock.getEpochMillis();
     long submitMillis = ledger.getSubmission().getSubmitEpochMillis();
-    Long remainingMillis = activity.remainingMillis();
-    Long estimatedEndMillis = remainingMillis == null ? null : nowMillis + remainingMillis;
+    RemainingTime remaining = activity.remainingTime();
+    long estimatedEndMillis = nowMillis + (remaining == null ? 0 : remaining.millis());
     return new JobSummary(
         request.getJobId(),
         request.getName(),
@@ -181,8 +182,8 @@ public final class JobQueries {
         null,
         Math.max(0, nowMillis - submitMillis),
         getDeadline(request),
-        estimatedEndMillis,
-        isAfterDeadline(request, estimatedEndMillis == null ? nowMillis : estimatedEndMillis),
+        remaining != null && remaining.isMeasured() ? estimatedEndMillis : null,
+        isAfterDeadline(request, estimatedEndMillis),
         explainWait(driver, activity),
         null);
   }

@@ -39,6 +39,10 @@ final class DurationModel {
     recent.addSample(durationMillis, sizeBytes);
   }
 
+  boolean hasWarmSample() {
+    return !warm.millis.isEmpty();
+  }
+
   /** Returns the median duration, or 0 if nothing is known yet. */
   long getTypicalMillis() {
     return (long) (warm.millis.isEmpty() ? recent : warm).millis.getMedian();

@@ -11,7 +11,7 @@ public record JobActivity(
     TaskCounts maps,
     TaskCounts reduces,
     double progress,
-    @Nullable Long remainingMillis,
+    @Nullable RemainingTime remainingTime,
     @Nullable String waitingFor,
     AttemptCounts attempts,
     List<AttemptView> recentFailures) {

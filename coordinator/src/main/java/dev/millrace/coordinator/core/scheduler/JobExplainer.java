@@ -7,15 +7,11 @@ import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.TaskKind;
 import java.util.Collections;
 import java.util.Locale;
-import org.jspecify.annotations.Nullable;
 
 /** Estimates a job's progress and says what it is waiting for. */
 final class JobExplainer {
   /** The maps' part of the progress figure of a job that has reducers. */
   private static final double MAP_PROGRESS_WEIGHT = 0.7;
-
-  /** The assumed cost of a shuffled byte relative to an input byte, until a reducer is measured. */
-  private static final double REDUCE_COST_FACTOR = 2;
 
   private JobExplainer() {}
 
@@ -28,7 +24,7 @@ final class JobExplainer {
         countTasks(job.maps),
         countTasks(job.reduces),
         progress,
-        estimateRemainingMillis(job),
+        RemainingTime.estimateForJob(job, workers.getSlotCount(), nowMillis),
         explainWait(job, workers, nowMillis),
         job.tally.toView(),
         job.timeline.listRecentFailures());
@@ -47,7 +43,7 @@ final class JobExplainer {
   }
 
   /** Returns the work that running attempts have done, in tasks, from a sample of the oldest. */
-  private static double estimateRunningProgress(Stage stage) {
+  static double estimateRunningProgress(Stage stage) {
     return stage.running.stream()
         .limit(BoundedScan.LIMIT)
         .filter(attempt -> attempt.reason != AttemptReason.BACKUP)
@@ -61,41 +57,6 @@ final class JobExplainer {
                       case STARTING, FETCHING, UNRECOGNIZED -> 0;
                     })
         .sum();
-  }
-
-  /** Assumes that the job keeps the slots that it holds now. */
-  private static @Nullable Long estimateRemainingMillis(Job job) {
-    double mapMillis = (double) job.maps.durations.getTypicalMillis();
-    double reduceMillis = (double) job.reduces.durations.getTypicalMillis();
-    if (mapMillis == 0 && reduceMillis == 0) {
-      return null;
-    }
-    if (reduceMillis == 0 && job.maps.feedsReducers) {
-      reduceMillis =
-          REDUCE_COST_FACTOR
-              * job.ledger.getShuffleRatio()
-              * mapMillis
-              * job.maps.tasks.size()
-              / job.reduces.tasks.size();
-    }
-    reduceMillis += (double) job.fetchDurations.getTypicalMillis();
-    int slotCount = Math.max(1, job.countRunningAttempts());
-    int unfinishedMapCount =
-        job.maps.feedsReducers ? job.countAwaitedMaps() : countUnfinishedTasks(job.maps);
-    return Math.round(
-        mapMillis * countRemainingWaves(job.maps, unfinishedMapCount, slotCount)
-            + reduceMillis
-                * countRemainingWaves(job.reduces, countUnfinishedTasks(job.reduces), slotCount));
-  }
-
-  private static int countUnfinishedTasks(Stage stage) {
-    return stage.tasks.size() - stage.winners.getWinnerCount();
-  }
-
-  private static double countRemainingWaves(Stage stage, int taskCount, int slotCount) {
-    return taskCount == 0
-        ? 0
-        : Math.max(0, taskCount - estimateRunningProgress(stage)) / Math.min(taskCount, slotCount);
   }
 
   private static String explainWait(Job job, WorkerPool workers, long nowMillis) {

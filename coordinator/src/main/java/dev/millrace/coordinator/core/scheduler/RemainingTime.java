@@ -1,0 +1,103 @@
+package dev.millrace.coordinator.core.scheduler;
+
+import dev.millrace.protocol.message.AttemptPhase;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The time that a job still needs if it keeps the slots that it holds.
+ *
+ * @param isMeasured false if much of {@code millis} is the assumed cost of unmeasured reducers
+ */
+public record RemainingTime(long millis, boolean isMeasured) {
+  /** The assumed cost of a shuffled byte relative to an input byte, until a reducer is measured. */
+  private static final double REDUCE_COST_FACTOR = 2;
+
+  private static final double MAX_ASSUMED_FRACTION = 0.25;
+
+  /** Class loading and JIT compilation distort the duration of a shorter first attempt. */
+  private static final long WARM_UP_MILLIS = 10_000;
+
+  /** Returns null while the job holds no slot, or has no representative task duration. */
+  static @Nullable RemainingTime estimateForJob(Job job, int clusterSlotCount, long nowMillis) {
+    // Running attempts include the maps that are queued at a worker.
+    int slotCount = Math.min(job.countRunningAttempts(), clusterSlotCount);
+    int mapCount = job.maps.feedsReducers ? job.countAwaitedMaps() : countUnfinishedTasks(job.maps);
+    boolean areReducesMeasured = hasRepresentativeDuration(job.reduces, nowMillis);
+    if (slotCount == 0
+        || !(hasRepresentativeDuration(job.maps, nowMillis)
+            || (mapCount == 0 && areReducesMeasured))) {
+      return null;
+    }
+    double mapTaskMillis = (double) job.maps.durations.getTypicalMillis();
+    double reduceTaskMillis = (double) job.reduces.durations.getTypicalMillis();
+    if (!areReducesMeasured && job.maps.feedsReducers) {
+      reduceTaskMillis =
+          REDUCE_COST_FACTOR
+              * job.ledger.getShuffleRatio()
+              * mapTaskMillis
+              * job.maps.tasks.size()
+              / job.reduces.tasks.size();
+    }
+    double mapMillis = estimateStageMillis(job.maps, mapCount, mapTaskMillis, slotCount, nowMillis);
+    double reduceMillis =
+        estimateFetchMillis(job, slotCount)
+            + estimateStageMillis(
+                job.reduces,
+                countUnfinishedTasks(job.reduces),
+                reduceTaskMillis,
+                slotCount,
+                nowMillis);
+    double totalMillis = mapMillis + reduceMillis;
+    return new RemainingTime(
+        Math.round(totalMillis),
+        areReducesMeasured || reduceMillis <= MAX_ASSUMED_FRACTION * totalMillis);
+  }
+
+  private static boolean hasRepresentativeDuration(Stage stage, long nowMillis) {
+    DurationModel durations = stage.durations;
+    return durations.hasWarmSample()
+        || durations.getFinishedMillis() >= WARM_UP_MILLIS
+        || (durations.getTypicalMillis() > 0
+            && !stage.running.isEmpty()
+            && stage.running.getFirst().computeStepMillis(nowMillis) >= WARM_UP_MILLIS);
+  }
+
+  private static double estimateFetchMillis(Job job, int slotCount) {
+    double fetchedFraction =
+        job.fetchingReducers.stream()
+            .limit(BoundedScan.LIMIT)
+            .mapToDouble(attempt -> attempt.progress == null ? 0 : attempt.progress.getFraction())
+            .average()
+            .orElse(0);
+    double fetchCount =
+        job.reduces.pending.size() + job.fetchingReducers.size() * (1 - fetchedFraction);
+    return (double) job.fetchDurations.getTypicalMillis()
+        * fetchCount
+        / Math.clamp(countUnfinishedTasks(job.reduces), 1, slotCount);
+  }
+
+  /** A stage ends no sooner than a large task, such as a skewed partition, that it is running. */
+  private static double estimateStageMillis(
+      Stage stage, int taskCount, double taskMillis, int slotCount, long nowMillis) {
+    if (taskCount == 0) {
+      return 0;
+    }
+    double waveCount =
+        Math.max(0, taskCount - JobExplainer.estimateRunningProgress(stage))
+            / Math.min(taskCount, slotCount);
+    return stage.running.stream()
+        .limit(BoundedScan.LIMIT)
+        .mapToDouble(
+            attempt ->
+                attempt.progress == null
+                        || attempt.straggling
+                        || attempt.progress.getPhase() == AttemptPhase.FETCHING
+                    ? 0
+                    : attempt.progress.estimateRemainingMillis(nowMillis))
+        .reduce(waveCount * taskMillis, Math::max);
+  }
+
+  private static int countUnfinishedTasks(Stage stage) {
+    return stage.tasks.size() - stage.winners.getWinnerCount();
+  }
+}
