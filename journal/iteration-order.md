@@ -75,3 +75,18 @@ The rewriter changes 4,997 of 87,421 classes in the distribution's jars and othe
 Not covered: identity hashes other than enums' in `ConcurrentHashMap`, `Hashtable`, `WeakHashMap`, a library's own table or
 a table created by reflection, and any `IdentityHashMap`. A linked table that several threads fill has the order of their timing.
 A local variable's key type is debug information, so the same source compiled without `-g` has another fixed order.
+
+## Reflection
+
+`getDeclaredMethods` has no specified order, and HotSpot's follows the addresses of the names. Jackson writes properties that have
+only a getter in that order. The rewriter sorts the result of each such call.
+
+## Python's `None`: not fixed
+
+Before Python 3.12 the hash of `None` is its address. A set of four tuples, three of them with `None`, had three orders in three
+processes of a position-independent 3.11, although the hash seed was fixed.
+
+| Option | Result |
+|---|---|
+| Overwrite the type's hash slot through `ctypes` at start-up | Built and removed. `None` was no longer found in a `frozenset` that the interpreter had already loaded, and a set literal still had two orders on 3.9 |
+| Turn off address randomization | Not built. It weakens the task's process, and addresses would still differ between machines |

@@ -34,8 +34,8 @@ public interface JobContext {
 
   /**
    * Loads a side file as an unmodifiable map from each line's first tab-separated field to the rest
-   * of the line. A key that occurs with two different values, or a field in CSV quotes, fails the
-   * job.
+   * of the line. A key with two different values or with white space around it, or a field in CSV
+   * quotes, fails the job.
    */
   Map<Text, Text> loadLookupTable(String name);
 }

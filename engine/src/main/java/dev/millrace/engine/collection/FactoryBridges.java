@@ -26,7 +26,7 @@ import java.util.function.Supplier;
  * that the class uses gets a private bridge method with the same descriptor.
  */
 final class FactoryBridges {
-  private static final ClassDesc FACTORIES = ClassDesc.of(OrderedFactories.class.getName());
+  static final ClassDesc FACTORIES = ClassDesc.of(OrderedFactories.class.getName());
   private static final ClassDesc SUPPLIER = ClassDesc.of(Supplier.class.getName());
   private static final Map<String, Set<String>> METHOD_NAMES_BY_OWNER =
       Map.of(

@@ -1,5 +1,6 @@
 package dev.millrace.engine.collection;
 
+import static java.lang.constant.ConstantDescs.CD_Class;
 import static java.lang.constant.ConstantDescs.CD_Enum;
 import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
@@ -29,16 +30,22 @@ import java.lang.constant.ClassDesc;
 import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.DynamicCallSiteDesc;
 import java.lang.constant.MethodTypeDesc;
+import java.lang.reflect.Executable;
+import java.util.Set;
 
 /**
  * Removes from a class the JVM's random salt in {@code Set.of} and {@code Map.of}, and the effect
- * of identity hashes on iteration order ({@code journal/iteration-order.md}).
+ * of identity hashes and addresses on iteration order ({@code journal/iteration-order.md}).
  *
  * <p>Each replacement leaves the same types, or subtypes, on the stack. The stack maps therefore
  * stay valid, and need not be computed from classes that a jar may lack.
  */
 public final class OrderRewriter {
   private static final ClassDesc ENUM_HASHES = ClassDesc.of(EnumHashes.class.getName());
+  private static final MethodTypeDesc SORT_TYPE =
+      MethodTypeDesc.of(CD_void, ClassDesc.of(Executable.class.getName()).arrayType());
+  private static final Set<String> MEMBER_LISTERS =
+      Set.of("getMethods", "getDeclaredMethods", "getConstructors", "getDeclaredConstructors");
 
   private final ClassModel model;
   private final FactoryBridges bridges;
@@ -52,7 +59,9 @@ public final class OrderRewriter {
     var rewriter = new OrderRewriter(model);
     for (PoolEntry entry : model.constantPool()) {
       if (entry instanceof MemberRefEntry member
-          && (rewriter.isReplaceable(member) || isEnumConstructor(member))) {
+          && (rewriter.isReplaceable(member)
+              || isEnumConstructor(member)
+              || listsMembers(member))) {
         return true;
       }
     }
@@ -103,6 +112,8 @@ public final class OrderRewriter {
               .with(call)
               .aload(0)
               .invokestatic(ENUM_HASHES, "assignHash", MethodTypeDesc.of(CD_void, CD_Enum));
+      case InvokeInstruction call when listsMembers(call.method()) ->
+          builder.with(call).dup().invokestatic(FactoryBridges.FACTORIES, "sortMembers", SORT_TYPE);
       case InvokeInstruction call
           when linksTables ? isReplaceable(call.method()) : bridges.isFactory(call.method()) -> {
         DirectMethodHandleDesc target = describeReplacement(call.method());
@@ -143,6 +154,10 @@ public final class OrderRewriter {
 
   private static ClassDesc linkClass(ClassEntry type) {
     return HashTables.findLinkedClass(type.asInternalName()).orElseGet(type::asSymbol);
+  }
+
+  private static boolean listsMembers(MemberRefEntry member) {
+    return member.owner().matches(CD_Class) && MEMBER_LISTERS.contains(member.name().stringValue());
   }
 
   private static boolean isEnumConstructor(MemberRefEntry member) {

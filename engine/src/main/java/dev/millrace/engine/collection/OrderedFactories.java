@@ -1,7 +1,9 @@
 package dev.millrace.engine.collection;
 
+import java.lang.reflect.Executable;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,7 +15,7 @@ import java.util.function.Function;
 import java.util.stream.Collector;
 import java.util.stream.Collectors;
 
-/** The replacements of the JDK's factories that {@link FactoryBridges} call. */
+/** The replacements of the JDK's factories, and a sort, that rewritten classes call. */
 @SuppressWarnings("unchecked") // Arrays of Object hold the elements, and are never exposed.
 public final class OrderedFactories {
   private OrderedFactories() {}
@@ -97,6 +99,12 @@ public final class OrderedFactories {
       Function<T, K> keyMapper, Function<T, V> valueMapper, BinaryOperator<V> merger) {
     return Collectors.collectingAndThen(
         toMap(keyMapper, valueMapper, merger), OrderedFactories::copyOf);
+  }
+
+  /** Sorts a result of reflection, whose order depends on addresses in the JVM. */
+  public static void sortMembers(Executable[] members) {
+    Arrays.sort(
+        members, Comparator.comparing(Executable::getName).thenComparing(Executable::toString));
   }
 
   private static <K, V> void putUnique(Map<K, V> map, K key, V value) {

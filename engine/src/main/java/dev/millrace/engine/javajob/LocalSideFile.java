@@ -30,8 +30,10 @@ record LocalSideFile(Path path) implements SideFile {
   public List<Text> readLines() throws IOException {
     byte[] bytes = Files.readAllBytes(path);
     List<Text> lines = new ArrayList<>();
-    int start = Math.max(0, Utf8.matchPrefix(bytes, 0, bytes.length, "\uFEFF"));
+    int start = 0;
     while (start < bytes.length) {
+      // In concatenated files, any line can start with a byte order mark.
+      start = Math.max(start, Utf8.matchPrefix(bytes, start, bytes.length, "\uFEFF"));
       int lineFeed = Bytes.findByte(bytes, start, bytes.length, (byte) '\n');
       int end = Bytes.findByte(bytes, start, lineFeed, (byte) '\r');
       if (end < lineFeed - 1) {
@@ -57,6 +59,9 @@ record LocalSideFile(Path path) implements SideFile {
       if (line.contains("\"") && QUOTED_FIELD.matcher(line.toString()).find()) {
         throw createFormatError(line, "has a field in quotes");
       }
+      if (key.trim().getByteCount() != key.getByteCount()) {
+        throw createFormatError(line, "has white space around its key");
+      }
       Text value =
           TextAccess.wrapBytes(
               TextAccess.getBytes(line), TextAccess.getEnd(key) + 1, TextAccess.getEnd(line));
@@ -71,7 +76,7 @@ record LocalSideFile(Path path) implements SideFile {
 
   private static IOException createFormatError(Text line, String problem) {
     return new IOException(
-        ("line %s %s. loadLookupTable reads tab-separated fields without quoting; for another"
+        ("line %s %s. loadLookupTable reads tab-separated fields without quoting or padding; for another"
                 + " format, use loadSideFile with Text.getCsvField or Text.getField")
             .formatted(UserErrors.quoteText(line.toString()), problem));
   }

@@ -6,6 +6,7 @@ import dev.millrace.api.Emitter;
 import dev.millrace.api.Line;
 import dev.millrace.api.MapOnlyJob;
 import dev.millrace.engine.testing.JobTester;
+import java.lang.reflect.Method;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -133,6 +134,22 @@ class OrderRewriterTest {
   void onlyTablesDeclaredWithStableKeysStayUnlinked() {
     assertThat(new JobTester(PrintsTableClasses.class).addLines("x").runJob().getRows())
         .containsExactly("HashMap", "HashSet", "LinkedHashSet");
+  }
+
+  static class PrintsMethods implements MapOnlyJob<String, Void> {
+    @Override
+    public void map(Line line, Emitter<String, Void> output) {
+      for (Method method : Line.class.getDeclaredMethods()) {
+        output.emit(method.getName(), null);
+      }
+    }
+  }
+
+  @Test
+  void reflectionListsMethodsByName() {
+    assertThat(new JobTester(PrintsMethods.class).addLines("x").runJob().getRows())
+        .hasSameSizeAs(Line.class.getDeclaredMethods())
+        .isSorted();
   }
 
   enum Event {

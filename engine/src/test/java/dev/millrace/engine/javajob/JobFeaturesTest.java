@@ -208,6 +208,18 @@ class JobFeaturesTest {
     assertThat(createLookupTester("1\t" + value).runJob().getRows()).containsExactly(value + "\ta");
   }
 
+  @Test
+  void lookupTableWithAPaddedKeyFails() {
+    assertThatThrownBy(createLookupTester("1 \tone")::runJob)
+        .hasMessageContainingAll("names.tsv", "white space around its key");
+  }
+
+  @Test
+  void lookupTableMayBeAConcatenationOfFilesWithByteOrderMarks() {
+    assertThat(createLookupTester("\uFEFF2\ttwo\n\uFEFF1\tone\n\uFEFF").runJob().getRows())
+        .containsExactly("one\ta");
+  }
+
   private static JobTester createLookupTester(String table) {
     return new JobTester(Lookup.class)
         .enableHeader()
