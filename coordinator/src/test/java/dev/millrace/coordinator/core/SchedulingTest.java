@@ -147,6 +147,22 @@ class SchedulingTest {
         .isCloseTo(cluster.awaitCommit(job).summary().endEpochMillis(), within(2_000L));
   }
 
+  @Test
+  void aPreemptedJobShowsNoEndButIsAtRisk() {
+    ModelJob job = new ModelJob("job", 240, 2);
+    job.request.setDeadlineEpochMillis(cluster.getNowMillis() + 60_000);
+    cluster.submitJob(job);
+    cluster.runFor(3_500);
+    assertThat(cluster.getStatus(job).summary().atRisk()).isFalse();
+
+    submitLongJob("urgent", "bob");
+    cluster.sendRequest(new Request.SetPriority(ADMINISTRATOR, "urgent", 9));
+    cluster.runFor(5_000);
+
+    assertThat(cluster.getStatus(job).summary().estimatedEndEpochMillis()).isNull();
+    assertThat(cluster.getStatus(job).summary().atRisk()).isTrue();
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"slow warm-up", "cheap reducers", "short maps", "skewed partition"})
   void everyShownEstimateIsCloseToTheRemainingTime(String shape) {

@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The time that a job still needs if it keeps the slots that it holds.
  *
- * @param isMeasured false if much of {@code millis} is the assumed cost of unmeasured reducers
+ * @param isMeasured false if much of {@code millis} is the assumed cost of unmeasured reducers, or
+ *     the job holds no slot and one is assumed
  */
 public record RemainingTime(long millis, boolean isMeasured) {
   /** The assumed cost of a shuffled byte relative to an input byte, until a reducer is measured. */
@@ -17,15 +18,15 @@ public record RemainingTime(long millis, boolean isMeasured) {
   /** Class loading and JIT compilation distort the duration of a shorter first attempt. */
   private static final long WARM_UP_MILLIS = 10_000;
 
-  /** Returns null while the job holds no slot, or has no representative task duration. */
+  /** Returns null while the job has no representative task duration. */
   static @Nullable RemainingTime estimateForJob(Job job, int clusterSlotCount, long nowMillis) {
     // Running attempts include the maps that are queued at a worker.
-    int slotCount = Math.min(job.countRunningAttempts(), clusterSlotCount);
+    int heldSlotCount = Math.min(job.countRunningAttempts(), clusterSlotCount);
+    int slotCount = Math.max(1, heldSlotCount);
     int mapCount = job.maps.feedsReducers ? job.countAwaitedMaps() : countUnfinishedTasks(job.maps);
     boolean areReducesMeasured = hasRepresentativeDuration(job.reduces, nowMillis);
-    if (slotCount == 0
-        || !(hasRepresentativeDuration(job.maps, nowMillis)
-            || (mapCount == 0 && areReducesMeasured))) {
+    if (!(hasRepresentativeDuration(job.maps, nowMillis)
+        || (mapCount == 0 && areReducesMeasured))) {
       return null;
     }
     double mapTaskMillis = (double) job.maps.durations.getTypicalMillis();
@@ -50,7 +51,8 @@ public record RemainingTime(long millis, boolean isMeasured) {
     double totalMillis = mapMillis + reduceMillis;
     return new RemainingTime(
         Math.round(totalMillis),
-        areReducesMeasured || reduceMillis <= MAX_ASSUMED_FRACTION * totalMillis);
+        heldSlotCount > 0
+            && (areReducesMeasured || reduceMillis <= MAX_ASSUMED_FRACTION * totalMillis));
   }
 
   private static boolean hasRepresentativeDuration(Stage stage, long nowMillis) {
