@@ -51,6 +51,32 @@ every 3 s, because the last maps would otherwise be fetched one by one. Whatever
 direct fetches assign blame. With one worker on each machine gateways are never used. The warm job went from 39 s to 15.0, 15.7 and
 16.5 s, and its shuffle from 31 s to 8.5 s.
 
+## Read-ahead that thrashed
+
+**Problem.** With one four-slot worker on each of 50 machines, the shuffle of 55 MB a machine took 1.4 s, where the link needs 0.4.
+Per-thread CPU counters showed the daemon's collector, and its log showed 310 MB promoted and 440 ms of pauses within 0.8 s. Design 1
+assumed that reducers arrive in partition order. But with one reducer for each slot they all run at once, so nearly each request of 10 KB
+read a window of 64 KB and evicted another. Six machines never showed it: their segments are large enough for `sendfile`.
+
+| Option | Outcome |
+|---|---|
+| A larger young generation | Tried earlier without a gain ([hosts.md](hosts.md)), because the windows survive |
+| Open descriptors and cached indexes instead of windows | Not built: one system call for each segment of 300 bytes, and a descriptor for each map |
+| Read ahead only beyond the highest window | Not built: if the first request is for a high partition, all lower ones are read alone |
+| **Keep the two highest windows, and read lower partitions alone** | Chosen. A window is read at most once. A gateway's block is one read that is not kept |
+
+200 GB, seconds to the commit. The builds alternated on one cluster, with new workers and two warm-up jobs for each series. The same
+workers then ran the second shape, whose first run includes compilation. These runs were reconciled, but not compared with the generator.
+
+| Workers | Tasks | Before | After |
+|---|---|---|---|
+| 50 of 4 slots | 1,667 x 200 | 4.2 4.7 4.1; 4.0 5.8 4.1 | 3.9 4.0 3.9; 3.5 3.9 3.5 |
+| 50 of 4 slots | 10,000 x 1,000 | 7.9 6.9 5.9; 7.4 7.0 6.8 | 6.0 6.1 4.8; 5.8 5.7 4.8 |
+| 1,000 of 1 slot, one series each | 10,000 x 1,000 | 6.0 5.8 5.7 5.4 4.9 | 6.2 5.8 5.8 6.6 5.8 |
+
+**The last row shows no gain.** Two machines ran several times slower during its second series. That layout is bound by CPU, at 88% throughout:
+of 18 s on one machine, tasks take 6.9, the network's tunnel 3.4, daemons 2.6, fetching 2.0, and executors' compilers and collectors 1.3.
+
 ## Relaying from the coordinator
 
 Sent directly, the location list costs the coordinator M entries for each worker with a reducer, and a 50 MB jar costs 50 GB for

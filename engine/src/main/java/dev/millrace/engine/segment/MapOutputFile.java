@@ -68,16 +68,17 @@ public final class MapOutputFile implements Closeable {
 
   /** Locates one segment with one read. */
   public SegmentRange locateSegment(int partition) throws IOException {
-    if (partition < 0 || partition >= partitionCount) {
-      throw new CorruptSegmentException(path + " has no partition " + partition);
-    }
-    long[] offsets = readOffsets(partition, 2);
+    long[] offsets = readSegmentOffsets(partition, 1);
     return new SegmentRange(offsets[0], offsets[1] - offsets[0]);
   }
 
-  /** Reads the whole index: partition p's segment extends from element p to element p + 1. */
-  public long[] readSegmentOffsets() throws IOException {
-    return readOffsets(0, partitionCount + 1);
+  /** Reads the boundaries of consecutive segments: the i-th extends from element i to i + 1. */
+  public long[] readSegmentOffsets(int firstPartition, int segmentCount) throws IOException {
+    if (firstPartition < 0 || firstPartition > partitionCount - segmentCount) {
+      throw new CorruptSegmentException(
+          path + " has no partition " + (firstPartition + segmentCount - 1));
+    }
+    return readOffsets(firstPartition, segmentCount + 1);
   }
 
   /**

@@ -74,6 +74,29 @@ final class ShuffleTest {
     }
   }
 
+  @Test
+  void keepsTheHighestPartitionsInMemoryWhileLowerOnesAreRequested() throws Exception {
+    try (var harness = new ShuffleHarness(directory, 1, 64, false)) {
+      ShuffleHarness.Server server = harness.startServer("a");
+      List<String> expectedRows =
+          IntStream.range(0, 3000).mapToObj(key -> key + "\t" + "v".repeat(20)).toList();
+      Path file = harness.runMap(server, 0, 0, String.join("\n", expectedRows));
+      harness.publishLocation(server.source(), 0, 0);
+      List<String> rows = new ArrayList<>();
+      for (int partition = 63; partition >= 0; partition--) {
+        rows.addAll(harness.startReduce(partition).get().lines().toList());
+      }
+      assertThat(rows.stream().sorted().toList())
+          .isEqualTo(expectedRows.stream().sorted().toList());
+
+      Files.delete(file);
+      CompletableFuture<String> repeated = harness.startReduce(62);
+      await().forever().until(() -> repeated.isDone() || !harness.losses.isEmpty());
+      assertThat(harness.losses).isEmpty();
+      assertThat(repeated.get()).isNotEmpty();
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"flip", "truncate", "delete"})
   void sourceConfirmsDamageAndTheReducerUsesTheRerun(String damage) throws Exception {

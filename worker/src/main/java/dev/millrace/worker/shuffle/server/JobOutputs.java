@@ -108,11 +108,8 @@ public final class JobOutputs {
       return;
     }
     if (request.getVerify() || request.getExtraPartitionCount() > 0) {
-      SegmentEncoding verifiedEncoding = request.getVerify() ? keys.getEncoding() : null;
       for (OutputKey key : OutputKey.parseList(request.getMaps())) {
-        for (int i = 0; i <= request.getExtraPartitionCount(); i++) {
-          writeSegment(key, request.getPartition() + i, verifiedEncoding, response);
-        }
+        writeBlock(key, request, response);
       }
       return;
     }
@@ -148,6 +145,22 @@ public final class JobOutputs {
       }
     }
     return steps;
+  }
+
+  /** Writes one map's segments of all partitions that {@code request} names. */
+  private void writeBlock(OutputKey key, FetchRequest request, ResponseWriter response)
+      throws IOException {
+    int firstPartition = request.getPartition();
+    int partitionCount = request.getExtraPartitionCount() + 1;
+    StoredOutput output = request.getVerify() ? null : outputs.get(key);
+    SegmentWindow block = output == null ? null : output.readBlock(firstPartition, partitionCount);
+    for (int partition = firstPartition; partition < firstPartition + partitionCount; partition++) {
+      if (block != null) {
+        block.writeSegment(partition, response);
+      } else {
+        writeSegment(key, partition, request.getVerify() ? keys.getEncoding() : null, response);
+      }
+    }
   }
 
   private void writeSegment(

@@ -58,7 +58,7 @@ final class MergedPart {
       int position = 0;
       for (int i = 0; i < offsets.length; i++) {
         try (MapOutputFile source = outputs.get(i).openFile()) {
-          long[] fileOffsets = source.readSegmentOffsets();
+          long[] fileOffsets = source.readSegmentOffsets(0, partitionCount);
           if (source.getPartitionCount() != partitionCount
               || fileOffsets[partitionCount] > outputs.get(i).getLengthBytes()) {
             throw new CorruptSegmentException("a map output has changed");

@@ -1,9 +1,11 @@
 package dev.millrace.worker.shuffle.server;
 
 import dev.millrace.engine.segment.CorruptSegmentException;
+import dev.millrace.engine.segment.MapOutputFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import org.jspecify.annotations.Nullable;
 
 /** The segments of consecutive partitions of one map output, in memory. Immutable. */
 final class SegmentWindow {
@@ -17,15 +19,20 @@ final class SegmentWindow {
     this.data = data;
   }
 
-  /** Reads the segments whose boundaries in {@code file} are {@code fileOffsets}. */
-  static SegmentWindow read(FileChannel file, int firstPartition, long[] fileOffsets)
+  /** Reads consecutive segments, or returns null if together they exceed {@code maxBytes}. */
+  static @Nullable SegmentWindow read(
+      MapOutputFile file, int firstPartition, int partitionCount, long maxBytes)
       throws IOException {
+    long[] fileOffsets = file.readSegmentOffsets(firstPartition, partitionCount);
+    if (fileOffsets[partitionCount] - fileOffsets[0] > maxBytes) {
+      return null;
+    }
     int[] offsets = new int[fileOffsets.length];
     for (int i = 0; i < offsets.length; i++) {
       offsets[i] = (int) (fileOffsets[i] - fileOffsets[0]);
     }
     byte[] data = new byte[offsets[offsets.length - 1]];
-    readFully(file, fileOffsets[0], data, 0, data.length);
+    readFully(file.getChannel(), fileOffsets[0], data, 0, data.length);
     return new SegmentWindow(firstPartition, offsets, data);
   }
 
@@ -37,6 +44,10 @@ final class SegmentWindow {
         throw new CorruptSegmentException("the map output was truncated");
       }
     }
+  }
+
+  int getFirstPartition() {
+    return firstPartition;
   }
 
   boolean containsPartition(int partition) {

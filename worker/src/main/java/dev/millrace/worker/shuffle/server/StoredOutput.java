@@ -1,24 +1,25 @@
 package dev.millrace.worker.shuffle.server;
 
-import dev.millrace.engine.segment.CorruptSegmentException;
 import dev.millrace.engine.segment.MapOutputFile;
 import dev.millrace.engine.segment.SegmentEncoding;
 import dev.millrace.protocol.message.AttemptId;
 import java.io.IOException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One map attempt's output file. It holds no descriptor between requests. Thread-safe.
  *
  * <p>Reducers start roughly in partition order, so a read of a small segment also reads its
- * neighbors. The last two such windows stay in memory.
+ * neighbors. The two windows with the highest partitions stay in memory, and a lower partition is
+ * read alone. Each window is thus read at most once, even if all reducers run at the same time.
  */
 final class StoredOutput {
   /** The largest single segment that is copied through memory; larger ones use sendfile. */
   private static final int MAX_COPIED_BYTES = 32 << 10;
+
+  private static final int MAX_BLOCK_BYTES = 256 << 10;
 
   /** Reading failed before any byte of the segment was added to the response. */
   static final class UnreadableException extends IOException {
@@ -35,8 +36,8 @@ final class StoredOutput {
   private final Path path;
   private final long lengthBytes;
   private final ReadAheadBudget budget;
-  private volatile @Nullable SegmentWindow newerWindow;
-  private volatile @Nullable SegmentWindow olderWindow;
+  private volatile @Nullable SegmentWindow upperWindow;
+  private volatile @Nullable SegmentWindow lowerWindow;
   private boolean released;
 
   StoredOutput(AttemptId attempt, Path path, long lengthBytes, ReadAheadBudget budget) {
@@ -86,6 +87,15 @@ final class StoredOutput {
     }
   }
 
+  /** Reads consecutive segments at once, or returns null if they are too large or unreadable. */
+  @Nullable SegmentWindow readBlock(int firstPartition, int partitionCount) {
+    try (MapOutputFile file = openFile()) {
+      return SegmentWindow.read(file, firstPartition, partitionCount, MAX_BLOCK_BYTES);
+    } catch (IOException _) {
+      return null; // Reading them one by one reports the loss.
+    }
+  }
+
   void writeFile(ResponseWriter response) throws IOException {
     try (MapOutputFile file = openFile()) {
       response.transferSegment(file.getChannel(), 0, lengthBytes);
@@ -118,61 +128,65 @@ final class StoredOutput {
   }
 
   private @Nullable SegmentWindow findWindow(int partition) {
-    SegmentWindow window = newerWindow;
+    SegmentWindow window = upperWindow;
     if (window == null || !window.containsPartition(partition)) {
-      window = olderWindow;
+      window = lowerWindow;
     }
     return window != null && window.containsPartition(partition) ? window : null;
   }
 
-  /** Returns null if the segment is too large to copy. Concurrent requests share one read. */
-  private synchronized @Nullable SegmentWindow loadWindow(MapOutputFile file, int partition)
+  /** Returns null if the segment is too large to copy. */
+  private @Nullable SegmentWindow loadWindow(MapOutputFile file, int partition)
       throws UnreadableException {
-    SegmentWindow window = findWindow(partition);
-    if (window != null) {
-      return window;
-    }
     try {
-      int partitionCount = file.getPartitionCount();
-      if (partition >= partitionCount) {
-        throw new CorruptSegmentException(path + " has no partition " + partition);
-      }
-      long windowBytes = budget.getWindowBytes();
-      int width =
-          Integer.highestOneBit(Math.clamp(windowBytes * partitionCount / lengthBytes, 1, 4096));
-      long[] offsets = file.readSegmentOffsets();
-      for (; width >= 1; width /= 2) {
-        int first = partition & -width;
-        int end = Math.min(first + width, partitionCount);
-        if (offsets[end] - offsets[first] <= (width > 1 ? windowBytes : MAX_COPIED_BYTES)) {
-          window =
-              SegmentWindow.read(
-                  file.getChannel(), first, Arrays.copyOfRange(offsets, first, end + 1));
-          if (width > 1) {
-            retainWindow(window);
-          }
-          return window;
-        }
-      }
-      return null;
+      SegmentWindow window = readAhead(file, partition);
+      return window != null ? window : SegmentWindow.read(file, partition, 1, MAX_COPIED_BYTES);
     } catch (IOException e) {
       throw new UnreadableException(e);
     }
   }
 
+  /** Returns null if the segment should be read alone. Concurrent requests share one read. */
+  private synchronized @Nullable SegmentWindow readAhead(MapOutputFile file, int partition)
+      throws IOException {
+    SegmentWindow window = findWindow(partition);
+    SegmentWindow lower = lowerWindow;
+    int partitionCount = file.getPartitionCount();
+    if (window != null
+        || partition >= partitionCount
+        || (lower != null && partition < lower.getFirstPartition())) {
+      return window;
+    }
+    long windowBytes = budget.getWindowBytes();
+    int maxWidth = Math.clamp(windowBytes * partitionCount / lengthBytes, 1, 4096);
+    for (int width = Integer.highestOneBit(maxWidth); width > 1; width /= 2) {
+      int first = partition & -width;
+      window =
+          SegmentWindow.read(file, first, Math.min(width, partitionCount - first), windowBytes);
+      if (window != null) {
+        retainWindow(window);
+        return window;
+      }
+    }
+    return null;
+  }
+
   private void retainWindow(SegmentWindow window) {
-    if (!released && budget.tryReserve(window.getMemoryBytes() - getMemoryBytes(olderWindow))) {
-      olderWindow = newerWindow;
-      newerWindow = window;
-    } else {
+    SegmentWindow upper = upperWindow;
+    if (released || !budget.tryReserve(window.getMemoryBytes() - getMemoryBytes(lowerWindow))) {
       discardWindows(); // They were sized when there were fewer outputs.
+    } else if (upper != null && window.getFirstPartition() < upper.getFirstPartition()) {
+      lowerWindow = window;
+    } else {
+      lowerWindow = upper;
+      upperWindow = window;
     }
   }
 
   private synchronized void discardWindows() {
-    budget.release(getMemoryBytes(newerWindow) + getMemoryBytes(olderWindow));
-    newerWindow = null;
-    olderWindow = null;
+    budget.release(getMemoryBytes(upperWindow) + getMemoryBytes(lowerWindow));
+    upperWindow = null;
+    lowerWindow = null;
   }
 
   private static long getMemoryBytes(@Nullable SegmentWindow window) {
