@@ -86,3 +86,17 @@ whose result depends on another registration by an earlier task differs there fr
 
 `JobTester` now uses the same reloading, with copies of the test's classes. A test can therefore no longer pass data to a
 job, or read it back, through a static field, which a cluster never allowed.
+
+## Files that change on a worker's disk
+
+A job's files were verified when they were installed, and afterwards only by length and modification time. The independent check
+changed one byte of a side file and kept both, and the job committed 120 instead of 60.
+
+| Option | Outcome |
+|---|---|
+| Verify every file after every attempt | Not built: by arithmetic a 50 MB jar adds 30 ms to maps of 35 ms |
+| Verify in `loadSideFile` | Not built: it misses classes, resources and scripts |
+| **Verify after an attempt the files that it may have read** | Chosen. A Java job reports its reads. A streaming or Python task may read any file, so it pays for all of them |
+
+The check reads through a descriptor that it opened before the attempt, because another slot's failure makes the worker replace the
+file. A write by the job now spends an attempt instead of failing the job, since another process may have been the writer.

@@ -1,6 +1,7 @@
 package dev.millrace.worker;
 
 import static dev.millrace.worker.TestWorker.getExecutorPid;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -16,6 +17,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -30,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
@@ -140,13 +144,56 @@ final class ExecutorIsolationTest {
   }
 
   @Test
-  void failsAJobThatWritesToAShippedFile() throws Exception {
+  void failsAnAttemptThatWritesToAShippedFile() throws Exception {
     DefineJob.Builder writer = worker.createStreamingJob("cat; chmod u+w side; echo b > side");
     worker.addArtifact(writer, "side", new byte[] {'a', '\n'});
     assertFailure(
         worker.runMap(worker.defineJob(writer), 0, "a"),
-        FailureCause.INVALID_JOB,
+        FailureCause.USER_CODE,
         "modified its file side");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "side, load side file",
+    "side, 'load side file\nfail'",
+    "millrace-job.jar, load class"
+  })
+  void blamesTheWorkerIfAnAttemptReadsASilentlyCorruptedFile(String name, String input)
+      throws Exception {
+    DefineJob.Builder builder = worker.createJavaJob(4);
+    worker.addArtifact(builder, "side", "key\t1".getBytes(UTF_8));
+    DefineJob reader = worker.defineJob(builder);
+    long pid = getExecutorPid(worker.runMap(reader, 0, "a"));
+    corruptArtifact(reader, name);
+    assertThat(getExecutorPid(worker.runMap(reader, 1, "reads no file"))).isEqualTo(pid);
+
+    assertFailure(worker.runMap(reader, 2, input), FailureCause.WORKER_FAULT, name);
+    assertThat(getExecutorPid(worker.runMap(reader, 3, "load side file\nload class")))
+        .isNotEqualTo(pid);
+  }
+
+  @Test
+  void verifiesTheShippedFilesAfterEachStreamingAttempt() throws Exception {
+    DefineJob.Builder builder = worker.createStreamingJob("cat - side").setMapCount(3);
+    worker.addArtifact(builder, "side", "key\t1".getBytes(UTF_8));
+    DefineJob reader = worker.defineJob(builder);
+    long digest = worker.runMap(reader, 0, "a").getResult().getMap().getDigest();
+    corruptArtifact(reader, "side");
+    assertFailure(worker.runMap(reader, 1, "a"), FailureCause.WORKER_FAULT, "side");
+    assertThat(worker.runMap(reader, 2, "a").getResult().getMap().getDigest())
+        .isNotZero()
+        .isEqualTo(digest);
+  }
+
+  /** Changes the fifth byte, and keeps the file's length and modification time. */
+  private void corruptArtifact(DefineJob owner, String name) throws IOException {
+    Path file = worker.getPaths(owner).getArtifactDirectory().resolve(name);
+    FileTime modificationTime = Files.getLastModifiedTime(file);
+    byte[] content = Files.readAllBytes(file);
+    content[4] ^= 2;
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-------"));
+    Files.setLastModifiedTime(Files.write(file, content), modificationTime);
   }
 
   @Test

@@ -56,7 +56,12 @@ final class TestWorker implements AutoCloseable {
           static final ThreadLocal<Buffer> CURRENT = ThreadLocal.withInitial(() -> new Buffer(new byte[120][100_000]));
         }
 
+        static class Unused {}
+
+        JobContext context;
+
         public void setUp(JobContext context) {
+          this.context = context;
           context.getCounter("pid").add(ProcessHandle.current().pid());
         }
 
@@ -70,6 +75,8 @@ final class TestWorker implements AutoCloseable {
             case "create temporary file" -> java.io.File.createTempFile("leaked", "").deleteOnExit();
             case "change registry" -> Registries.setOnce();
             case "fail" -> throw new Exception("scripted");
+            case "load side file" -> context.loadLookupTable("side");
+            case "load class" -> Class.forName("ScriptedJob$Unused");
             case "pause" -> Thread.sleep(200);
             case "retain" -> Objects.requireNonNull(Table.ROWS);
             case "retain more" -> Objects.requireNonNull(SecondTable.ROWS);

@@ -71,6 +71,11 @@ final class JavaProgram implements JobProgram {
   }
 
   @Override
+  public boolean pollFileRead(String name) {
+    return sideFiles.pollFileRead(name);
+  }
+
+  @Override
   public void close() {}
 
   private void runInstance(

@@ -2,6 +2,7 @@ package dev.millrace.engine.javajob;
 
 import dev.millrace.engine.program.InputSource;
 import dev.millrace.engine.program.JobProgram;
+import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.RecordSink;
 import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.program.SortedRecords;
@@ -94,6 +95,14 @@ final class ReloadingProgram implements JobProgram {
   @Override
   public boolean reloadsClasses() {
     return hasReloaded;
+  }
+
+  @Override
+  public boolean pollFileRead(String name) {
+    boolean hasReadJar =
+        name.equals(JobSettings.JAR_ARTIFACT_NAME)
+            && (loaded == null || loaded.loader().hasRead.getAndSet(false));
+    return sideFiles.pollFileRead(name) || hasReadJar;
   }
 
   @Override

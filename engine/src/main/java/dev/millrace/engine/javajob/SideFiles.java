@@ -3,13 +3,16 @@ package dev.millrace.engine.javajob;
 import dev.millrace.api.SideFile;
 import dev.millrace.api.Text;
 import dev.millrace.engine.bytecode.StaticFieldAnalysis;
+import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.TaskFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One job's side files, and their parsed forms that its tasks in this process share. */
@@ -25,6 +28,9 @@ final class SideFiles {
 
   /** Keyed by the file's name and the parser's class. */
   private final Map<Map.Entry<String, Class<?>>, ParsedFile> parsedFiles = new HashMap<>();
+
+  /** The files that were read since they were last polled. Loading a job reads its jar. */
+  private final Set<String> readNames = new HashSet<>(Set.of(JobSettings.JAR_ARTIFACT_NAME));
 
   SideFiles(Path directory, String jobClassName) {
     this.directory = directory;
@@ -42,6 +48,7 @@ final class SideFiles {
     if (parsed != null) {
       return (T) parsed.value();
     }
+    readNames.add(name);
     T value = parser.parse(new LocalSideFile(directory.resolve(name)));
     if (isStateless(parser.getClass())) {
       parsedFiles.put(
@@ -76,6 +83,10 @@ final class SideFiles {
                 + ", which tasks share; modify a copy");
       }
     }
+  }
+
+  synchronized boolean pollFileRead(String name) {
+    return readNames.remove(name);
   }
 
   /** Discards the results of the job's own parsers. */

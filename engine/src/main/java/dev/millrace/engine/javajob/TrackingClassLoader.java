@@ -5,7 +5,9 @@ import dev.millrace.engine.collection.OrderRewriter;
 import java.io.IOException;
 import java.net.URL;
 import java.security.CodeSource;
+import java.util.Enumeration;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +16,29 @@ abstract sealed class TrackingClassLoader extends JobClassLoader implements Cons
     permits JarTrackingLoader, ClassPathTrackingLoader {
   final StaticState staticState = new StaticState();
 
+  /** Set by each search for a class or resource in the jar. */
+  final AtomicBoolean hasRead = new AtomicBoolean();
+
   TrackingClassLoader(URL... jars) {
     super(jars);
+  }
+
+  @Override
+  protected Class<?> findClass(String name) throws ClassNotFoundException {
+    hasRead.set(true);
+    return super.findClass(name);
+  }
+
+  @Override
+  public @Nullable URL findResource(String name) {
+    hasRead.set(true);
+    return super.findResource(name);
+  }
+
+  @Override
+  public Enumeration<URL> findResources(String name) throws IOException {
+    hasRead.set(true);
+    return super.findResources(name);
   }
 
   /**

@@ -42,6 +42,14 @@ public interface JobProgram extends AutoCloseable {
     return false;
   }
 
+  /**
+   * Returns whether the program may have read the artifact {@code name} since the previous call
+   * with that name, so that the caller verifies a large file only when it must.
+   */
+  default boolean pollFileRead(String name) {
+    return true;
+  }
+
   @Override
   void close();
 }

@@ -105,6 +105,16 @@ public final class ArtifactCache {
     }
   }
 
+  /** Returns whether {@code input} is readable and has the SHA-256 of {@code artifact}. */
+  public static boolean hasContent(Artifact artifact, InputStream input) {
+    try {
+      return copyVerified(
+          artifact, (_, output) -> input.transferTo(output), OutputStream.nullOutputStream());
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
   private static boolean isValid(Artifact artifact) {
     return artifact.getName().matches("(?!\\.\\.?$)[^/\\x00]+")
         && artifact.getSha256().matches("[0-9a-f]{64}");
@@ -121,9 +131,14 @@ public final class ArtifactCache {
 
   private static boolean writeVerified(Artifact artifact, Source source, Path target)
       throws IOException {
-    MessageDigest digest = Digests.createSha256();
     Files.deleteIfExists(target);
-    try (OutputStream output = new DigestOutputStream(Files.newOutputStream(target), digest)) {
+    return copyVerified(artifact, source, Files.newOutputStream(target));
+  }
+
+  private static boolean copyVerified(Artifact artifact, Source source, OutputStream target)
+      throws IOException {
+    MessageDigest digest = Digests.createSha256();
+    try (OutputStream output = new DigestOutputStream(target, digest)) {
       source.downloadArtifact(artifact, output);
     }
     return HexFormat.of().formatHex(digest.digest()).equals(artifact.getSha256());

@@ -28,6 +28,12 @@ final class ProgramCache {
     return program;
   }
 
+  /** See {@link JobProgram#pollFileRead}. A program that failed to load may have read any file. */
+  boolean pollFileRead(ExecutorJob job, String name) {
+    JobProgram program = programs.get(job);
+    return program == null || program.pollFileRead(name);
+  }
+
   void closeProgram(ExecutorJob job) {
     JobProgram program = programs.remove(job);
     if (program != null) {

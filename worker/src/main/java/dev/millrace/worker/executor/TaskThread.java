@@ -149,7 +149,9 @@ final class TaskThread {
     System.setErr(stream);
     monitor.setAttempt(attempt);
     ExecutorReport.Builder outcome = ExecutorReport.newBuilder();
+    ArtifactCheck artifacts = new ArtifactCheck(attempt.job);
     try {
+      artifacts.openArtifacts();
       outcome.setResult(computeResult(attempt));
       if (programs.getProgram(attempt.job).reloadsClasses()) {
         findLeakedClasses().ifPresent(outcome::setReplacementReason);
@@ -161,6 +163,15 @@ final class TaskThread {
       }
     }
     monitor.setAttempt(null);
+    try (artifacts) {
+      artifacts
+          .findDamage(name -> programs.pollFileRead(attempt.job, name))
+          .ifPresent(
+              damage ->
+                  outcome
+                      .setFailure(TaskMessages.toFailure(damage))
+                      .setReplacementReason("it may have loaded a damaged file"));
+    }
     latestAttempt = null;
     children.detectUse();
     if (outcome.hasFailure()) {
@@ -178,7 +189,6 @@ final class TaskThread {
       LocalFiles.deleteRecursively(scratchDirectory);
       LocalFiles.deleteRecursively(attempt.job.paths.getMapOutputFile(attempt.getId()));
     }
-    attempt.job.checkArtifactsBeforeAttempt();
     JobProgram program = programs.getProgram(attempt.job);
     long startupNanos = System.nanoTime() - startNanos;
     StartAttempt start = attempt.command.getStart();
@@ -187,7 +197,6 @@ final class TaskThread {
     TaskResources resources =
         new TaskResources(storage, memory, scratchDirectory, settings.getScratchLimitBytes());
     TaskResult result = attempt.runTask(program, resources, connections);
-    attempt.job.checkArtifactsAfterAttempt();
     return TaskMessages.toResult(result).putPhaseNanos("startup", startupNanos);
   }
 
