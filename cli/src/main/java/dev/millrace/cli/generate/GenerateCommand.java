@@ -6,6 +6,7 @@ import dev.millrace.cli.submit.JobRunner;
 import dev.millrace.cli.submit.SchedulingOptions;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
+import dev.millrace.cli.support.Formats;
 import dev.millrace.cli.support.JsonOption;
 import dev.millrace.cli.support.OutputPaths;
 import dev.millrace.cli.support.TemporaryDirectory;
@@ -71,10 +72,10 @@ public final class GenerateCommand implements Callable<Integer> {
             dataset,
             _ ->
                 "Wrote "
-                    + dataset.fileCount()
-                    + " files of "
-                    + dataset.eventsPerFile()
-                    + " events to "
+                    + Formats.formatCount(dataset.fileCount(), "file")
+                    + " of "
+                    + Formats.formatCount(dataset.eventsPerFile(), "event")
+                    + " to "
                     + output);
       }
     }

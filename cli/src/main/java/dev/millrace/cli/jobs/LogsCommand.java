@@ -1,5 +1,6 @@
 package dev.millrace.cli.jobs;
 
+import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.coordinator.server.AttemptLog;
 import dev.millrace.protocol.AttemptNames;
@@ -21,6 +22,11 @@ public final class LogsCommand extends JobCommand {
 
   @Override
   public Integer call() throws IOException {
+    if (task != null && !task.matches("(map|reduce)(-(0|[1-9][0-9]*)(-e[0-9]+(-a[0-9]+)?)?)?")) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "--task expects map, reduce or a task such as map-3, but got '" + task + "'");
+    }
     List<AttemptLog> logs =
         connection.createClient().readLogs(jobId).stream()
             .filter(log -> task == null || (formatName(log) + "-").startsWith(task + "-"))

@@ -35,6 +35,7 @@ class BadArgumentsTest extends LocalRunFixture {
           jobs --token-file=@/binary.jar | binary.jar: Not valid UTF-8
           jobs --token-file=@/token --cluster=http://127.0.0.1:99999 | expects a URL
           jobs --token-file=@/token --cluster=https://127.0.0.1:1 --certificate=@/token | does not hold an X.509 certificate
+          logs job --task=3 --cluster=@/absent | --task expects map, reduce
           coordinator --config=@/absent | absent is missing
           coordinator --config=@/binary.jar | is not valid UTF-8
           cluster status --dir=@/input | cluster.json is damaged

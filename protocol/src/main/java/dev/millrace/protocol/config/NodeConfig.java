@@ -48,8 +48,10 @@ public final class NodeConfig {
     for (String name : properties.stringPropertyNames()) {
       String text = properties.getProperty(name).strip();
       try {
-        if (parseValue(getKey(name), text) instanceof Path path) {
-          text = file.toAbsolutePath().resolveSibling(path).toString();
+        Object value = parseValue(getKey(name), text);
+        if (value instanceof Path
+            || (name.equals(ConfigKeys.STATE_URI.name()) && !text.contains(":/"))) {
+          text = file.toAbsolutePath().resolveSibling(value.toString()).toString();
         }
       } catch (ConfigException e) {
         throw new ConfigException(file + ": " + e.getMessage(), e);

@@ -31,6 +31,14 @@ final class NodeConfigTest {
   }
 
   @Test
+  void relativeStateDirectoryDoesNotDependOnTheWorkingDirectory() throws IOException {
+    assertThat(loadText("coordinator.state-uri=state").get(ConfigKeys.STATE_URI))
+        .isEqualTo(directory.resolve("state").toString());
+    assertThat(loadText("coordinator.state-uri=hdfs:///state").get(ConfigKeys.STATE_URI))
+        .isEqualTo("hdfs:///state");
+  }
+
+  @Test
   void overridesReplaceFileValuesAndDefaultsBindLoopback() throws IOException {
     NodeConfig config = loadText("worker.slots=2").withOverrides(Map.of("worker.slots", "3"));
     assertThat(config.get(ConfigKeys.WORKER_SLOTS)).isEqualTo(3);
