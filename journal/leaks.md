@@ -33,9 +33,31 @@ while its committed memory and live heap are constant. `/proc/PID/smaps`, sample
 | Other anonymous memory | It rose in steps to 109 MiB in 15,000 jobs and never fell, because `malloc` keeps freed memory | It is trimmed every minute, and was 56 MiB after 24,000 jobs |
 
 From job 8,000 to job 24,000 the resident size then stayed between 393 and 397 MiB, before the last change of the
-[heap options](assignment-latency.md). In the default 3,000 jobs the heap is still being touched: it gained about 50 MiB
-after job 2,000, with regions of 16 MB and of the default size, and the soak test reports that as growth. It did so in
-all three runs with the present heap ratio, and in one with the earlier options. The cause of that step is not known.
+[heap options](assignment-latency.md).
+
+### The step near job 2,000
+
+The default soak test showed the coordinator gaining about 50 MiB near job 2,000, and reported growth whenever the step fell
+after the reference round. I guessed that the heap was still being touched, and then suspected compiler arenas. The cause was the
+measurement. `-Xlog:gc+ergo+heap=debug` shows that G1 expands the heap once four pauses have each taken over 1.02% of the time
+since the previous pause. One came at start-up, and three were the sampler's own full collections, of about 115 ms, 3 to 6 s after a young
+one. The heap then went from 272 to 336 MiB with 21 MiB live.
+
+The sampler now waits 20 s more before it measures memory. Its tolerances, and when it counts threads, descriptors and disk, are unchanged.
+The wait also lets 3 to 5 MiB of short-lived data expire, so the live heap no longer varies by more than its tolerance.
+On six shared cores, with native memory tracking:
+
+| Sampler | Jobs | Heap expansions | Coordinator resident after each sixth, MiB | Live heap from the second sample, MiB |
+|---|---|---|---|---|
+| Before | 3,000 | 1 | 317, 350, 340, 391, 384, 396 | 19.5 to 21.7 |
+| Before | 3,000 | 1 | 316, 350, 334, 385, 386, 383 | |
+| After | 3,000 | 0 | 267, 297, 295, 318, 324, 313 | 16.3 to 16.4 |
+| After | 3,000 | 0 | 279, 307, 336, 334, 335, 337 | 16.3 to 16.4 |
+| After | 3,000 | 0 | 276, 298, 298, 324, 326, 321 | 16.3 to 16.4 |
+| After | 24,000 | 0 | 331, 393, 386, 386, 390, 403 | 16.4 to 16.6 |
+
+None of these runs reported growth. In the long one, the JVM's committed memory was 406 MiB from job 8,000 to the end, and the resident size
+moved between 384 and 405 MiB without a trend. Until job 8,000 it rises towards the committed size, so a shorter run can still report that as growth.
 
 With `--jobs 300 --leak-threads`, every job left a thread, and each executor had 20 threads and 87 MiB at every sample.
 

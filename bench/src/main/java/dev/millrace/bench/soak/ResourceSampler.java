@@ -16,6 +16,13 @@ import java.util.stream.Stream;
 /** Measures the nodes and executors of an idle local cluster, on Linux. */
 final class ResourceSampler {
   private static final Duration CLEAN_UP_DELAY = Duration.ofSeconds(2);
+
+  /**
+   * G1 expands a heap after four pauses that each exceed 1% of the time since the previous pause.
+   * This delay keeps the sampler's own full collection below that ({@code journal/leaks.md}).
+   */
+  private static final Duration FULL_COLLECTION_DELAY = Duration.ofSeconds(20);
+
   private static final double TOLERATED_RATIO = 1.05;
 
   /** A resource, and the absolute fluctuation that does not count as growth. */
@@ -40,6 +47,7 @@ final class ResourceSampler {
   record Key(String process, Resource resource) {}
 
   private final Map<Key, Long> values = new LinkedHashMap<>();
+  private final Map<String, Long> pidsByName = new LinkedHashMap<>();
 
   private ResourceSampler() {}
 
@@ -63,10 +71,22 @@ final class ResourceSampler {
         }
       }
     }
+    Thread.sleep(FULL_COLLECTION_DELAY);
+    for (Map.Entry<String, Long> process : sampler.pidsByName.entrySet()) {
+      sampler.sampleMemory(process.getKey(), process.getValue());
+    }
     return sampler.values;
   }
 
   private void sampleProcess(String name, long pid) throws IOException {
+    pidsByName.put(name, pid);
+    values.put(new Key(name, Resource.THREADS), readStatusField(pid, "Threads"));
+    try (Stream<Path> descriptors = Files.list(Path.of("/proc/" + pid + "/fd"))) {
+      values.put(new Key(name, Resource.DESCRIPTORS), descriptors.count());
+    }
+  }
+
+  private void sampleMemory(String name, long pid) throws IOException {
     // The histogram follows a full garbage collection.
     String histogram =
         runProgram(
@@ -76,12 +96,12 @@ final class ResourceSampler {
     values.put(
         new Key(name, Resource.LIVE_HEAP_KIB),
         extractNumber(histogram, "^Total +\\d+ +(\\d+)") / 1024);
-    String status = Files.readString(Path.of("/proc/" + pid + "/status"));
-    values.put(new Key(name, Resource.RESIDENT_KIB), extractNumber(status, "^VmRSS:\\s+(\\d+)"));
-    values.put(new Key(name, Resource.THREADS), extractNumber(status, "^Threads:\\s+(\\d+)"));
-    try (Stream<Path> descriptors = Files.list(Path.of("/proc/" + pid + "/fd"))) {
-      values.put(new Key(name, Resource.DESCRIPTORS), descriptors.count());
-    }
+    values.put(new Key(name, Resource.RESIDENT_KIB), readStatusField(pid, "VmRSS"));
+  }
+
+  private static long readStatusField(long pid, String field) throws IOException {
+    return extractNumber(
+        Files.readString(Path.of("/proc/" + pid + "/status")), "^" + field + ":\\s+(\\d+)");
   }
 
   private static String runProgram(String... command) throws IOException {
