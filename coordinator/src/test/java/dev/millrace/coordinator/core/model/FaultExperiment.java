@@ -20,13 +20,16 @@ import org.junit.jupiter.api.Test;
  */
 class FaultExperiment {
   private static final int WORKER_COUNT = 100;
-  private static final int SEED_COUNT = 20;
+  private static final int SEED_COUNT = Integer.getInteger("seedCount", 20);
   private static final int SLOWDOWN = 10;
   private static final long RESTART_DELAY_MILLIS = 10_000;
 
   private enum Workload {
     ROLLUP,
-    FULL_SHUFFLE
+    FULL_SHUFFLE,
+
+    /** Calibrated to {@code bench/run faults --job regroup}. */
+    REGROUP
   }
 
   private enum Faults {
@@ -103,15 +106,34 @@ class FaultExperiment {
     job.reduceCpuMillis = rollup ? 800 : 4_000;
     job.reduceDiskMillis = rollup ? 50 : 500;
     job.segmentBytes = rollup ? 5_000 : 30_000;
+    if (workload == Workload.REGROUP) {
+      applyBenchmarkCosts(cluster, job);
+    }
     if (faults != Faults.NONE) {
-      scheduleFaults(cluster, faults, new SplittableRandom(seed));
+      long windowMillis = workload == Workload.REGROUP ? 40_000 : 30_000;
+      scheduleFaults(cluster, faults, windowMillis, new SplittableRandom(seed));
     }
     JobStatus status = cluster.runJob(job);
     cluster.getTimeline(job).forEach(timelineConsumer);
     return status;
   }
 
-  private static void scheduleFaults(ModelCluster cluster, Faults faults, SplittableRandom random) {
+  /** The benchmark limits only what a link sends and a disk writes, and transfers cost CPU time. */
+  private static void applyBenchmarkCosts(ModelCluster cluster, ModelJob job) {
+    cluster.inboundRate = worker -> 32_000 / worker.cpuSlowdown;
+    cluster.outboundRate =
+        worker -> Math.min(8_400 / worker.linkSlowdown, 32_000 / worker.cpuSlowdown);
+    cluster.copyWriteRate = worker -> 10_500 / worker.diskSlowdown;
+    job.noise = 0.04;
+    job.warmUpMillis = 0;
+    job.mapCpuMillis = 2_650;
+    job.mapDiskMillis = 450;
+    job.reduceCpuMillis = 3_650;
+    job.reduceDiskMillis = 0;
+    job.segmentBytes = 45_000;
+  }
+
+  private static void scheduleFaults(ModelCluster cluster, Faults faults, long windowMillis, SplittableRandom random) {
     List<ModelWorker> victims = new ArrayList<>(cluster.workers);
     Collections.shuffle(victims, random);
     for (int count = 0; count < WORKER_COUNT / 20; count++) {
@@ -121,11 +143,11 @@ class FaultExperiment {
               () -> worker.cpuSlowdown = SLOWDOWN,
               () -> worker.diskSlowdown = SLOWDOWN,
               () -> worker.linkSlowdown = SLOWDOWN);
-      cluster.scheduleAction(random.nextLong(30_000), kinds.get(random.nextInt(kinds.size())));
+      cluster.scheduleAction(random.nextLong(windowMillis), kinds.get(random.nextInt(kinds.size())));
     }
     if (faults == Faults.SLOW_AND_KILLED || faults == Faults.SLOW_AND_FROZEN) {
       for (ModelWorker worker : victims.subList(0, WORKER_COUNT / 10)) {
-        long delayMillis = random.nextLong(30_000);
+        long delayMillis = random.nextLong(windowMillis);
         // A frozen worker closes no connection, like a machine that loses power.
         cluster.scheduleAction(
             delayMillis,

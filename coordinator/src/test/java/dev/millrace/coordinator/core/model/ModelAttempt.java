@@ -188,7 +188,7 @@ final class ModelAttempt {
       ModelWorker source = ready.get(cluster.random.nextInt(ready.size()));
       fetches.put(source, queuedFetches.remove(source));
     }
-    double inboundShare = worker.getLinkBytesPerMilli() / Math.max(1, fetches.size());
+    double inboundShare = cluster.inboundRate.applyAsDouble(worker) / Math.max(1, fetches.size());
     fetches
         .entrySet()
         .removeIf(

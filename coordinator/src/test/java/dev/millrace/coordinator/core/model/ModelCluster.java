@@ -33,6 +33,7 @@ import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,13 @@ public final class ModelCluster {
   public BiPredicate<ModelWorker, ModelWorker> isFetchBlocked = (_, _) -> false;
 
   public double linkBytesPerMilli = 100_000;
+
+  // The bytes that a worker can fetch, serve, and store as copies in each millisecond.
+  ToDoubleFunction<ModelWorker> inboundRate = worker -> linkBytesPerMilli / worker.linkSlowdown;
+  ToDoubleFunction<ModelWorker> outboundRate =
+      worker -> linkBytesPerMilli / Math.max(worker.linkSlowdown, worker.diskSlowdown / 2);
+  ToDoubleFunction<ModelWorker> copyWriteRate = _ -> Double.POSITIVE_INFINITY;
+
   public boolean logStalled;
   public boolean coordinatorPaused;
 

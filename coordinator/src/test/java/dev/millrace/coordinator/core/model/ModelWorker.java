@@ -161,16 +161,10 @@ public final class ModelWorker {
     return locations.computeIfAbsent(job, _ -> new Locations());
   }
 
-  double getLinkBytesPerMilli() {
-    return cluster.linkBytesPerMilli / linkSlowdown;
-  }
-
   /** Returns one request's share of the outbound bandwidth in this step. */
   double claimOutboundShare() {
     outboundCount++;
-    return cluster.linkBytesPerMilli
-        / Math.max(linkSlowdown, diskSlowdown / 2)
-        / Math.max(1, previousOutboundCount);
+    return cluster.outboundRate.applyAsDouble(this)        / Math.max(1, previousOutboundCount);
   }
 
   void advanceTime(int stepMillis) {
@@ -224,7 +218,11 @@ public final class ModelWorker {
     if (!source.isServing() || cluster.isFetchBlocked.test(this, source)) {
       return;
     }
-    double bytes = stepMillis * Math.min(getLinkBytesPerMilli(), source.claimOutboundShare());
+    double ownRate =
+        Math.min(
+            cluster.inboundRate.applyAsDouble(this),
+            cluster.copyWriteRate.applyAsDouble(this) / receivedBytesByCopy.size());
+    double bytes = stepMillis * Math.min(ownRate, source.claimOutboundShare());
     if (receivedBytesByCopy.merge(copy, bytes, Double::sum)
         >= (double) entry.getResult().getMap().getStoredBytes()) {
       receivedBytesByCopy.remove(copy);
