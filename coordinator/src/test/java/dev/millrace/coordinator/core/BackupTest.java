@@ -22,13 +22,61 @@ class BackupTest {
   @Test
   void aSlowWorkersMapIsBackedUpAndItGetsNoReducer() {
     victim.cpuSlowdown = 10;
+    cluster.submitJob(job);
+    cluster.runFor(5_000);
+    assertThat(getVictimState()).isEqualTo(WorkerView.State.SUSPECT);
 
-    assertThat(cluster.runJob(job).attempts().backupsWon()).isPositive();
+    assertThat(cluster.awaitCommit(job).attempts().backupsWon()).isPositive();
     assertThat(cluster.getTimeline(job))
         .noneMatch(
             attempt -> attempt.kind() == TaskKind.REDUCE && attempt.workerId().equals(victim.id));
-    assertThat(cluster.sendRequest(new Request.ListWorkers()).getFirst().state())
-        .isEqualTo(WorkerView.State.SUSPECT);
+  }
+
+  @Test
+  void aWorkerThatOnlyOneJobFoundSlowIsUsedByTheNext() {
+    victim.cpuSlowdown = 10;
+    cluster.runJob(job);
+    victim.cpuSlowdown = 1;
+    ModelJob later = new ModelJob("later", 10, 10);
+
+    assertThat(cluster.runJob(later).summary().elapsedMillis()).isLessThan(2_500);
+  }
+
+  @Test
+  void aWorkerThatTwoJobsFoundSlowStaysSuspect() {
+    victim.cpuSlowdown = 10;
+    cluster.runJob(job);
+    cluster.runJob(new ModelJob("second", 50, 10));
+    victim.receivedStarts.clear();
+    cluster.runJob(new ModelJob("third", 10, 10));
+
+    assertThat(victim.receivedStarts).isEmpty();
+    assertThat(getVictimState()).isEqualTo(WorkerView.State.SUSPECT);
+  }
+
+  @Test
+  void aJobThatDoesNotUseTheSlowDiskDoesNotClearTheFinding() {
+    ModelJob background = new ModelJob("background", 1_000, 1);
+    background.request.setPriority(1);
+    ModelJob diskBound = new ModelJob("disk-bound", 20, 1);
+    diskBound.mapDiskMillis = 500;
+    diskBound.reduceCpuMillis = 30_000;
+    victim.diskSlowdown = 10;
+    cluster.submitJob(background);
+    cluster.submitJob(diskBound);
+    cluster.runFor(20_000);
+
+    assertThat(getVictimState()).isEqualTo(WorkerView.State.SUSPECT);
+  }
+
+  @Test
+  void aWorkerWithASlowDiskRunsTheReducerThatWouldFormASecondWave() {
+    job.mapDiskMillis = 300;
+    job.reduceCpuMillis = 5_000;
+    victim.diskSlowdown = 10;
+
+    assertThat(cluster.runJob(job).summary().elapsedMillis()).isLessThan(15_000);
+    assertThat(victim.receivedStarts.getLast().getAttempt().getKind()).isEqualTo(TaskKind.REDUCE);
   }
 
   @Test
@@ -104,6 +152,10 @@ class BackupTest {
     victim.cpuSlowdown = 10;
 
     assertThat(cluster.runJob(job).attempts().started()).isEqualTo(60);
+  }
+
+  private WorkerView.State getVictimState() {
+    return cluster.sendRequest(new Request.ListWorkers()).getFirst().state();
   }
 
   private List<AttemptView> listSpeculativeAttempts() {

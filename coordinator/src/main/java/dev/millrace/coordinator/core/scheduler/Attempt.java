@@ -46,6 +46,9 @@ final class Attempt {
   /** The length of a finished map's output file. */
   long storedBytes;
 
+  /** The mirror to which the transfer of a finished map's output was overdue. */
+  @Nullable Participant slowMirror;
+
   Attempt(AttemptId id, Task task, Participant participant, AttemptReason reason) {
     this.id = id;
     this.task = task;

@@ -47,6 +47,7 @@ final class Job {
   final SequencedSet<Worker> warmWorkers = new LinkedHashSet<>();
 
   final DurationModel fetchDurations = new DurationModel();
+  final TransferMonitor transfers = new TransferMonitor();
   final ArtifactTree artifactTree = new ArtifactTree();
   final LocationList locations;
   final Timeline timeline;

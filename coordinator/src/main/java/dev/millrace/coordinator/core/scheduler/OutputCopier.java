@@ -2,6 +2,7 @@ package dev.millrace.coordinator.core.scheduler;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.coordinator.core.view.AttemptState;
 import dev.millrace.protocol.message.AttemptEnded;
@@ -14,8 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a second copy of each map output that is far cheaper to transfer than to recompute, so that
- * a lost or slow worker causes no reruns. One worker's copies go to one mirror, which replaces it
- * at the cost of one request for each reducer. See {@code journal/map-output-copies.md}.
+ * a lost or slow worker causes no reruns. One worker's small copies go to one mirror, which
+ * replaces it at the cost of one request for each reducer. Large ones are spread, so that no mirror
+ * has to serve twice as much as the others. See {@code journal/map-output-copies.md}.
  */
 final class OutputCopier {
   private static final double TRANSFER_BYTES_PER_MILLI = 50_000;
@@ -24,23 +26,32 @@ final class OutputCopier {
   /** An output is copied if its transfer takes at most this part of a typical map's duration. */
   private static final double MAX_COST_FRACTION = 0.04;
 
+  /** A worker changes its mirror once that holds this much of its output for each reducer. */
+  private static final long MIRROR_BYTES_PER_REDUCER = 32 << 10;
+
   private final Outbox outbox;
+  private final LogicalClock clock;
   private final WorkerPool workers;
   private final AttemptTracker attempts;
 
-  OutputCopier(Outbox outbox, WorkerPool workers, AttemptTracker attempts) {
+  OutputCopier(Outbox outbox, LogicalClock clock, WorkerPool workers, AttemptTracker attempts) {
     this.outbox = outbox;
+    this.clock = clock;
     this.workers = workers;
     this.attempts = attempts;
   }
 
   /** Has a published output copied, if that is cheap enough. */
   void requestCopy(Attempt output) {
+    Job job = output.job;
     double costMillis =
         TRANSFER_OVERHEAD_MILLIS + (double) output.storedBytes / TRANSFER_BYTES_PER_MILLI;
-    if (output.job.hasBackupsEnabled()
-        && costMillis
-            <= MAX_COST_FRACTION * (double) output.job.maps.durations.getTypicalMillis()) {
+    if (!job.fetchingReducers.isEmpty()) {
+      // The transfer now takes bandwidth from the fetches, so its measured time counts.
+      costMillis = Math.max(costMillis, job.transfers.estimateMillis(output.storedBytes));
+    }
+    if (job.hasBackupsEnabled()
+        && costMillis <= MAX_COST_FRACTION * (double) job.maps.durations.getTypicalMillis()) {
       output.participant.outputsToCopy.add(output);
       startTransfers(output.participant);
     }
@@ -59,6 +70,7 @@ final class OutputCopier {
     if (succeeded) {
       copy.state = AttemptState.SUCCEEDED;
       source.outgoingCopyCount--;
+      copy.job.transfers.finishTiming(copy, clock.getActiveMillis());
     } else {
       detachCopy(copy);
       source.mirror = null;
@@ -83,6 +95,7 @@ final class OutputCopier {
     copy.task.copy = null;
     copy.participant.copies.remove(copy);
     if (copy.isRunning()) {
+      copy.job.transfers.cancelTiming(copy);
       requireNonNull(copy.task.output).participant.outgoingCopyCount--;
     }
   }
@@ -93,6 +106,30 @@ final class OutputCopier {
       Attempt output = requireNonNull(copy.task.output);
       // If both workers are suspect, either may be the one that survives.
       if (!mirror.worker.connected || !output.worker.isSuspect()) {
+        discardCopy(output);
+        requestCopy(output);
+      }
+    }
+  }
+
+  /**
+   * Redirects each overdue transfer to another mirror. If it is overdue there too, its source is
+   * slow, and the transfer goes on.
+   */
+  void checkTransfers(Job job) {
+    Attempt copy;
+    while ((copy = job.transfers.takeOverdueCopy(clock.getActiveMillis())) != null) {
+      Attempt output = requireNonNull(copy.task.output);
+      Participant source = output.participant;
+      Participant slowMirror = output.slowMirror;
+      if (slowMirror != null && !slowMirror.worker.equals(copy.worker)) {
+        source.slowTransfers = true;
+        workers.reportSlowness(source, Worker.Problem.SLOW_SHUFFLE);
+      } else if (slowMirror == null
+          && !source.worker.isSuspect()
+          && job.fetchingReducers.isEmpty()) {
+        output.slowMirror = copy.participant;
+        changeMirror(source);
         discardCopy(output);
         requestCopy(output);
       }
@@ -115,7 +152,9 @@ final class OutputCopier {
     Attempt copy = new Attempt(output.id, output.task, mirror, output.reason);
     copy.storedBytes = output.storedBytes;
     attachCopy(copy);
+    output.job.transfers.startTiming(copy, clock.getActiveMillis());
     output.participant.outgoingCopyCount++;
+    output.participant.mirroredBytes += output.storedBytes;
     MapResult.Builder result =
         MapResult.newBuilder()
             .setDigest(output.task.getWinningDigest())
@@ -139,13 +178,26 @@ final class OutputCopier {
   }
 
   private @Nullable Participant findMirror(Participant source) {
-    if (source.mirror == null || !canMirror(source.mirror, source)) {
-      source.mirror =
-          BoundedScan.findRotating(
-              source.job.mirrorCandidates,
-              candidate -> canMirror(candidate, source) ? candidate : null);
+    if (source.mirror == null
+        || !canMirror(source.mirror, source)
+        || source.mirroredBytes >= MIRROR_BYTES_PER_REDUCER * source.job.reduces.tasks.size()) {
+      changeMirror(source);
     }
     return source.mirror;
+  }
+
+  /** Takes the next candidate in turn, and the current mirror only if there is no other. */
+  private void changeMirror(Participant source) {
+    Participant current = source.mirror;
+    source.mirroredBytes = 0;
+    source.mirror =
+        BoundedScan.findRotating(
+            source.job.mirrorCandidates,
+            candidate ->
+                canMirror(candidate, source) && !candidate.equals(current) ? candidate : null);
+    if (source.mirror == null && current != null && canMirror(current, source)) {
+      source.mirror = current;
+    }
   }
 
   private boolean canMirror(Participant candidate, Participant source) {

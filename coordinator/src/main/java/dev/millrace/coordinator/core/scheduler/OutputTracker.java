@@ -29,7 +29,7 @@ final class OutputTracker {
     this.outbox = outbox;
     this.clock = clock;
     this.attempts = attempts;
-    copier = new OutputCopier(outbox, workers, attempts);
+    copier = new OutputCopier(outbox, clock, workers, attempts);
   }
 
   /** Directs reducers to a successful attempt that has the winner's digest, and has it copied. */
@@ -57,6 +57,10 @@ final class OutputTracker {
     } else {
       attempts.sendCancel(output.worker, output.id);
     }
+  }
+
+  void checkTransfers(Job job) {
+    copier.checkTransfers(job);
   }
 
   void onCopyEnded(Task task, Worker worker, CopyEnded ended) {

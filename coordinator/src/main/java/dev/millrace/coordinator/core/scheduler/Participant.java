@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core.scheduler;
 
+import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -18,6 +19,9 @@ final class Participant {
 
   /** The worker that receives the next copies of {@link #outputs}; see {@link OutputCopier}. */
   @Nullable Participant mirror;
+
+  /** The bytes that it has sent to {@link #mirror} since that became its mirror. */
+  long mirroredBytes;
 
   final SequencedSet<Attempt> outputsToCopy = new LinkedHashSet<>();
   int outgoingCopyCount;
@@ -45,8 +49,11 @@ final class Participant {
   long backoffUntilMillis;
   boolean pathsNotShared;
 
-  /** This job has found the worker's shuffle slow. */
-  boolean slowShuffle;
+  /** The kinds of slowness that this job has found in the worker. */
+  final Set<Worker.Problem> findings = EnumSet.noneOf(Worker.Problem.class);
+
+  /** One of its outputs was overdue at two mirrors in turn. */
+  boolean slowTransfers;
 
   Participant(Job job, Worker worker) {
     this.job = job;

@@ -49,6 +49,7 @@ final class Placement {
   private final boolean allowRemote;
   private final boolean allowSuspects;
   private final boolean allowProbe;
+  private final boolean allowExcess;
   private final boolean allowAvoided;
   private final boolean allowCold;
 
@@ -72,6 +73,7 @@ final class Placement {
         stage.pending.size() > PROBE_BACKLOG_WAVES * workers.getSlotCount()
             && backlogMillis > PROBE_BACKLOG_MILLIS;
     allowCold = blockedMillis > MIN_HEALTHY_WORKER_WAIT_MILLIS || backlogMillis > COLD_START_MILLIS;
+    allowExcess = hasExcessReducers();
     allowRemote = isRemoteReadFaster();
   }
 
@@ -90,7 +92,7 @@ final class Placement {
         }
       }
     }
-    if (match == null && (allowSuspects || allowProbe)) {
+    if (match == null && (allowSuspects || allowProbe || allowExcess)) {
       match = BoundedScan.findRotating(workers.idleSuspects, this::matchWorker);
     }
     Match spare =
@@ -153,6 +155,21 @@ final class Placement {
     return !tasks.isEmpty()
         && tasks.size() <= workers.getSlotCount() / 4
         && Collections.disjoint(workers.hosts.healthyWorkers.getHosts(), tasks.getFirst().hosts);
+  }
+
+  /**
+   * Returns whether the healthy slots cannot hold the first wave of reducers. A slow disk or link
+   * may not hinder a reducer, and if it does, the backup starts no later than a second wave.
+   */
+  private boolean hasExcessReducers() {
+    long healthySlotCount =
+        (long) workers.getSlotCount()
+            * workers.getHealthyCount()
+            / Math.max(1, workers.getHealthyCount() + workers.getSuspectCount());
+    return stage.kind == TaskKind.REDUCE
+        && job.hasBackupsEnabled()
+        && stage.winners.getWinnerCount() == 0
+        && stage.tasks.size() > healthySlotCount;
   }
 
   /** Compares the cost of a remote read with the past and the expected wait for a local slot. */
@@ -236,7 +253,11 @@ final class Placement {
     boolean probed =
         allowProbe
             && (worker.problem == Worker.Problem.SLOW || worker.problem == Worker.Problem.FAULTY);
-    return worker.problem == null || allowSuspects || probed || worker.equals(job.anchor);
+    return worker.problem == null
+        || allowSuspects
+        || probed
+        || (allowExcess && worker.problem.isSlowness() && !worker.isVerySlow())
+        || worker.equals(job.anchor);
   }
 
   /** Prefers a repeated attempt, then the task whose other hosts have the longest queues. */

@@ -112,10 +112,7 @@ public final class Scheduler {
     }
     for (Participant participant : job.participants.values()) {
       participant.worker.participants.remove(participant);
-      if (participant.slowShuffle) {
-        // No task probes a link, so the finding would otherwise idle the worker until it expires.
-        workers.clearProblem(participant.worker, Worker.Problem.SLOW_SHUFFLE);
-      }
+      workers.endFindings(participant);
       connectionIds.add(participant.worker.connectionId);
     }
     outbox.broadcastMessage(
@@ -209,6 +206,7 @@ public final class Scheduler {
         if (job.reducersWaitingSinceMillis >= 0) {
           queue.markChanged(job); // The rank of waiting reducers depends on the time.
         }
+        outputs.checkTransfers(job);
         retries.checkPathsShared(job);
       }
     }

@@ -18,7 +18,6 @@ import java.util.Set;
  */
 final class Speculator {
   private static final double SLOW_FACTOR = 3;
-  private static final double RELOCATION_SLOW_FACTOR = 6;
   private static final double PERSISTENT_SLOW_FACTOR = 1.8;
   private static final double RECOVERED_FACTOR = 1.5;
 
@@ -155,7 +154,9 @@ final class Speculator {
   /** Replaces the outputs of very slow workers before reducers have to wait for them. */
   void relocateOutputsOfSlowWorkers() {
     for (Worker worker : workers.getWorkersWithProblem()) {
-      if (worker.problem == Worker.Problem.SLOW && worker.slowdown >= RELOCATION_SLOW_FACTOR) {
+      if (worker.isVerySlow()
+          || (worker.problem == Worker.Problem.SLOW_SHUFFLE
+              && worker.participants.stream().anyMatch(holder -> holder.slowTransfers))) {
         replaceOutputs(worker);
       }
     }
@@ -268,8 +269,13 @@ final class Speculator {
   }
 
   private void clearSlowness(Attempt attempt, double slowdown) {
-    attempt.worker.slowdown = Math.max(slowdown, 1);
-    workers.clearProblem(attempt.worker, getProblem(attempt));
+    Worker worker = attempt.worker;
+    Worker.Problem problem = getProblem(attempt);
+    // Another job's tasks may not use the resource that is slow.
+    if (attempt.participant.findings.remove(problem) || !worker.hasFinding(problem)) {
+      worker.slowdown = Math.max(slowdown, 1);
+      workers.clearProblem(worker, problem);
+    }
   }
 
   private void requestBackup(Task task) {

@@ -33,6 +33,8 @@ final class Worker {
     }
   }
 
+  private static final double VERY_SLOW_FACTOR = 6;
+
   final long connectionId;
   final String id;
   final long incarnation;
@@ -68,6 +70,10 @@ final class Worker {
 
   @Nullable Problem problem;
   long problemExpiryMillis;
+
+  /** Until when another job's finding that it is slow counts as a repetition. */
+  long recentlySlowUntilMillis;
+
   long lastHeardMillis;
   long lastHeardEpochMillis;
   long freeDiskBytes;
@@ -107,6 +113,16 @@ final class Worker {
 
   boolean isSuspect() {
     return connected && (silent || problem != null);
+  }
+
+  boolean isVerySlow() {
+    return problem == Problem.SLOW && slowdown >= VERY_SLOW_FACTOR;
+  }
+
+  /** Returns whether it is avoided because an active job has found {@code slowness}. */
+  boolean hasFinding(Problem slowness) {
+    return problem == slowness
+        && participants.stream().anyMatch(participant -> participant.findings.contains(slowness));
   }
 
   boolean hasFreeSlot() {

@@ -144,11 +144,28 @@ final class WorkerPool {
   /** Reports a kind of slowness, and returns whether the worker is avoided now. */
   boolean reportSlowness(Participant participant, Worker.Problem problem) {
     Worker worker = participant.worker;
-    participant.slowShuffle |= problem == Worker.Problem.SLOW_SHUFFLE;
+    participant.findings.add(problem);
     if (worker.problem == problem || (worker.problem == null && healthy.size() > 1)) {
       reportProblem(worker, problem);
     }
     return worker.isSuspect();
+  }
+
+  /** Ends the findings of a job that has ended, unless they repeat those of an earlier job. */
+  void endFindings(Participant participant) {
+    Worker worker = participant.worker;
+    if (participant.findings.contains(Worker.Problem.SLOW_SHUFFLE)) {
+      // No task probes a link, so the finding would otherwise idle the worker until it expires.
+      clearProblem(worker, Worker.Problem.SLOW_SHUFFLE);
+    }
+    if (participant.findings.contains(Worker.Problem.SLOW)) {
+      // One job may have seen only JIT compilation, and short jobs never probe a suspect.
+      if (worker.recentlySlowUntilMillis <= clock.getActiveMillis()
+          && !worker.hasFinding(Worker.Problem.SLOW)) {
+        clearProblem(worker, Worker.Problem.SLOW);
+      }
+      worker.recentlySlowUntilMillis = clock.getActiveMillis() + PROBLEM_DURATION_MILLIS;
+    }
   }
 
   /** Clears {@code problem} if it is the one that the worker has. */

@@ -133,7 +133,8 @@ class FaultExperiment {
     job.segmentBytes = 45_000;
   }
 
-  private static void scheduleFaults(ModelCluster cluster, Faults faults, long windowMillis, SplittableRandom random) {
+  private static void scheduleFaults(
+      ModelCluster cluster, Faults faults, long windowMillis, SplittableRandom random) {
     List<ModelWorker> victims = new ArrayList<>(cluster.workers);
     Collections.shuffle(victims, random);
     for (int count = 0; count < WORKER_COUNT / 20; count++) {
@@ -143,7 +144,8 @@ class FaultExperiment {
               () -> worker.cpuSlowdown = SLOWDOWN,
               () -> worker.diskSlowdown = SLOWDOWN,
               () -> worker.linkSlowdown = SLOWDOWN);
-      cluster.scheduleAction(random.nextLong(windowMillis), kinds.get(random.nextInt(kinds.size())));
+      cluster.scheduleAction(
+          random.nextLong(windowMillis), kinds.get(random.nextInt(kinds.size())));
     }
     if (faults == Faults.SLOW_AND_KILLED || faults == Faults.SLOW_AND_FROZEN) {
       for (ModelWorker worker : victims.subList(0, WORKER_COUNT / 10)) {

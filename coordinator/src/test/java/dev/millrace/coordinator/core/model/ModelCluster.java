@@ -65,7 +65,7 @@ public final class ModelCluster {
   ToDoubleFunction<ModelWorker> inboundRate = worker -> linkBytesPerMilli / worker.linkSlowdown;
   ToDoubleFunction<ModelWorker> outboundRate =
       worker -> linkBytesPerMilli / Math.max(worker.linkSlowdown, worker.diskSlowdown / 2);
-  ToDoubleFunction<ModelWorker> copyWriteRate = _ -> Double.POSITIVE_INFINITY;
+  public ToDoubleFunction<ModelWorker> copyWriteRate = _ -> Double.POSITIVE_INFINITY;
 
   public boolean logStalled;
   public boolean coordinatorPaused;

@@ -164,7 +164,7 @@ public final class ModelWorker {
   /** Returns one request's share of the outbound bandwidth in this step. */
   double claimOutboundShare() {
     outboundCount++;
-    return cluster.outboundRate.applyAsDouble(this)        / Math.max(1, previousOutboundCount);
+    return cluster.outboundRate.applyAsDouble(this) / Math.max(1, previousOutboundCount);
   }
 
   void advanceTime(int stepMillis) {
