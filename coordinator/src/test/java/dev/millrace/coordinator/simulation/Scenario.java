@@ -5,6 +5,7 @@ package dev.millrace.coordinator.simulation;
  *
  * @param randomFaults whether faults are drawn from the seed
  * @param stepFault strikes the coordinator that performs storage step number {@code stepIndex}
+ * @param largeJobs whether jobs have many waves of long maps with large outputs
  */
 record Scenario(
     long seed,
@@ -12,12 +13,18 @@ record Scenario(
     int hostCount,
     boolean randomFaults,
     StepFault stepFault,
-    int stepIndex) {
+    int stepIndex,
+    boolean largeJobs) {
   enum StepFault {
     NONE,
     CRASH,
     PAUSE,
     POWER_LOSS
+  }
+
+  /** Multiplies the number of maps, and so the time that one slow worker needs for them. */
+  int getMapFactor() {
+    return largeJobs ? 10 : 1;
   }
 
   /** Most seeds give at most 6 workers; each 1,000th gives 100, and each 50,000th gives 2,000. */
@@ -26,12 +33,17 @@ record Scenario(
     if (seed % 1_000 == 0) {
       workerCount = seed % 50_000 == 0 ? 2_000 : 100;
     }
-    return new Scenario(seed, workerCount, workerCount, true, StepFault.NONE, -1);
+    return new Scenario(seed, workerCount, workerCount, true, StepFault.NONE, -1, false);
   }
 
   /** Puts enough workers on each of 1 to 4 hosts that some are spare. */
   static Scenario withSharedHosts(long seed) {
     int hostCount = 1 + Math.floorMod(seed, 4);
-    return new Scenario(seed, 7 * hostCount, hostCount, true, StepFault.NONE, -1);
+    return new Scenario(seed, 7 * hostCount, hostCount, true, StepFault.NONE, -1, false);
+  }
+
+  /** Has enough copies of a size that the scheduler times, spreads and redirects. */
+  static Scenario withLargeJobs(long seed) {
+    return new Scenario(seed, 8, 8, true, StepFault.NONE, -1, true);
   }
 }

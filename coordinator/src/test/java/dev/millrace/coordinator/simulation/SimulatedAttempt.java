@@ -177,7 +177,7 @@ final class SimulatedAttempt {
           .getMapBuilder()
           .setDigest(data)
           .setInputBytes(1)
-          .setStoredBytes(SEGMENT_BYTES * job.reducerCount)
+          .setStoredBytes(SEGMENT_BYTES * job.reducerCount + job.extraOutputBytes)
           .getProducedBuilder()
           .setRecordCount(job.reducerCount);
       if (job.skipsRecords) {

@@ -19,17 +19,20 @@ final class SimulatedJob {
   final boolean alwaysFailing;
   final boolean skipsRecords;
   final JobRequest request;
+  final long extraOutputBytes;
   final JobChecker checker = new JobChecker(this);
   private final EventLoop loop;
   private final double failureRate;
   private final int[] failureCounts;
 
-  SimulatedJob(Simulation simulation, String id, int workerCount) {
+  SimulatedJob(Simulation simulation, String id, Scenario scenario) {
+    int workerCount = scenario.workerCount();
     this.id = id;
     loop = simulation.loop;
-    mapCount = 1 + loop.random.nextInt(4 + 2 * workerCount);
+    mapCount = 1 + loop.random.nextInt(4 + 2 * scenario.getMapFactor() * workerCount);
     reducerCount = loop.random.nextInt(5 + workerCount / 10);
-    taskMillis = loop.drawMillis(20, 1_500);
+    taskMillis = loop.drawMillis(scenario.largeJobs() ? 1_000 : 20, 1_500);
+    extraOutputBytes = scenario.largeJobs() ? 1 << 20 : 0;
     nondeterministic = loop.drawBoolean(0.25);
     alwaysFailing = loop.drawBoolean(0.05);
     skipsRecords = loop.drawBoolean(0.2);

@@ -27,6 +27,7 @@ final class Simulation {
   /** How often the run reached the situations that it is meant to test. */
   final Map<String, Long> eventCounts = new HashMap<>();
 
+  private final long livenessTimeoutMillis;
   private final Map<String, SimulatedWorker> workersById = new HashMap<>();
   private final Map<String, SimulatedJob> jobsById = new LinkedHashMap<>();
   private final Map<JobKey, JobSubmitted> submissions = new HashMap<>();
@@ -34,6 +35,7 @@ final class Simulation {
 
   /** Prepares a run that traces to {@code traceSink}, unless that is null. */
   Simulation(Scenario scenario, Consumer<String> traceSink) {
+    livenessTimeoutMillis = LIVENESS_TIMEOUT_MILLIS * scenario.getMapFactor();
     loop = new EventLoop(scenario.seed(), traceSink);
     faults = new FaultInjector(this, scenario);
     files.createUserFile(SimulatedJob.OUTPUT_PARENT, null);
@@ -49,7 +51,7 @@ final class Simulation {
     }
     int jobCount = scenario.randomFaults() ? 1 + loop.random.nextInt(4) : 1;
     for (int index = 0; index < jobCount; index++) {
-      SimulatedJob job = new SimulatedJob(this, "job" + index, scenario.workerCount());
+      SimulatedJob job = new SimulatedJob(this, "job" + index, scenario);
       jobsById.put(job.id, job);
       clients.add(new SimulatedClient(this, job));
     }
@@ -135,7 +137,7 @@ final class Simulation {
   }
 
   private boolean runUntil(BooleanSupplier condition) {
-    long deadlineMillis = loop.getMillis() + LIVENESS_TIMEOUT_MILLIS;
+    long deadlineMillis = loop.getMillis() + livenessTimeoutMillis;
     while (!condition.getAsBoolean() && loop.getMillis() < deadlineMillis) {
       loop.runFor(250);
     }

@@ -46,12 +46,13 @@ class SimulationTest {
   void invariantsHoldWithAFaultAtEveryStorageStep(Scenario.StepFault fault) {
     long seed = 1;
     Simulation faultFree =
-        new Simulation(new Scenario(seed, 2, 2, false, Scenario.StepFault.NONE, -1), null);
+        new Simulation(new Scenario(seed, 2, 2, false, Scenario.StepFault.NONE, -1, false), null);
     faultFree.run();
     assertThat(faultFree.eventCounts).containsKeys("jobs COMMITTED", "compactions");
     IntStream.range(0, faultFree.faults.getStorageStepCount())
         .parallel()
-        .forEach(stepIndex -> runScenario(new Scenario(seed, 2, 2, false, fault, stepIndex)));
+        .forEach(
+            stepIndex -> runScenario(new Scenario(seed, 2, 2, false, fault, stepIndex, false)));
   }
 
   @Test
@@ -59,6 +60,13 @@ class SimulationTest {
     LongStream.range(0, Long.getLong("simulation.seedCount", 300))
         .parallel()
         .forEach(seed -> runScenario(Scenario.withSharedHosts(seed)));
+  }
+
+  @Test
+  void invariantsHoldWithLargeMapOutputs() {
+    LongStream.range(0, Long.getLong("simulation.seedCount", 200))
+        .parallel()
+        .forEach(seed -> runScenario(Scenario.withLargeJobs(seed)));
   }
 
   @Test
