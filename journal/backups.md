@@ -63,4 +63,4 @@ twice the map-side disk writes.
 
 Tried and dropped: giving the reducers that would form a second wave to workers that are only known to
 serve slowly. The full shuffle's median with slow workers went from 1.22x to 1.24x, because a slow link is
-slow in both directions.
+slow in both directions. It was [adopted later](full-shuffle-stragglers.md), also for slow disks, once copies had removed most reruns.

@@ -108,6 +108,14 @@ Linux shared CPU time by session on those machines, and each executor has its ow
 rollup from 12.5 to 8.7 and 7.8 s, but restoring it gave 7.6 and 8.6 s: the gain was compilation. Lowering it again gave 7.5 and
 7.0 s. It was not kept, because tasks would also yield to every other program.
 
+## Findings that outlived their evidence
+
+- On 50 four-slot machines the first job, still compiling, found one or two healthy workers slow. The following 4 s jobs never probed
+  them, so 200 reducers needed a second wave for 60 s, and a job took 5.8 s instead of 4.1. A finding of one job now ends with that
+  job. The price is that a really slow worker has to be found twice. This was tested in the model only.
+- The limit of 15% exempted every host that already had a suspect, so disk faults once set 90 of 150 workers aside. Only the
+  worker's own host is exempt from the count now, which bounds that case at 52.
+
 ## Two mistakes
 
 - The first version of favored nodes called `DFSClient.create` directly. That skips the stream that encrypts, so output in an

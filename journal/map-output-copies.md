@@ -12,11 +12,11 @@ about 3 s, so no tuning of the rules could reach it. Each of these maps runs for
 
 A copy keeps its attempt's ID and bytes. Segments verify themselves, so the copy needs no checksum of its own, and P1 rests on nothing new.
 It is dropped when its output is withdrawn, and never becomes a winner. Spreading a worker's copies over many workers would cost
-each reducer one request for each, so they go to one mirror.
+each reducer one request for each, so they go to one mirror. Large copies are [spread](full-shuffle-stragglers.md).
 
 ## Its own gain, in the model
 
-`FaultExperiment`, the rollup, 20 seeds; median and worst, to the healthy median. The full shuffle is not copied.
+`FaultExperiment`, the rollup, 20 seeds; median and worst, to the healthy median. The [full shuffle](full-shuffle-stragglers.md) was measured later.
 
 | | Before | The new rule for slow sources alone (`-DfailCopies`) | With copies |
 |---|---|---|---|
