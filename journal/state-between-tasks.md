@@ -99,4 +99,5 @@ changed one byte of a side file and kept both, and the job committed 120 instead
 | **Verify after an attempt the files that it may have read** | Chosen. A Java job reports its reads. A streaming or Python task may read any file, so it pays for all of them |
 
 The check reads through a descriptor that it opened before the attempt, because another slot's failure makes the worker replace the
-file. A write by the job now spends an attempt instead of failing the job, since another process may have been the writer.
+file. A write that changes the modification time used to fail the job, although another process may have been the writer. Spending an
+attempt for it still failed 8 of the check's 53 jobs, because its deterministic jobs allow one attempt, so it now counts like a killed executor.

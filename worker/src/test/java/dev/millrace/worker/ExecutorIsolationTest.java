@@ -149,7 +149,7 @@ final class ExecutorIsolationTest {
     worker.addArtifact(writer, "side", new byte[] {'a', '\n'});
     assertFailure(
         worker.runMap(worker.defineJob(writer), 0, "a"),
-        FailureCause.USER_CODE,
+        FailureCause.ARTIFACT_MODIFIED,
         "modified its file side");
   }
 

@@ -37,7 +37,8 @@ class RetryTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"STORAGE_UNAVAILABLE", "WORKER_FAULT", "EXECUTOR_KILLED"})
+  @EnumSource(
+      names = {"STORAGE_UNAVAILABLE", "WORKER_FAULT", "EXECUTOR_KILLED", "ARTIFACT_MODIFIED"})
   void anInfrastructureFailureSpendsNothing(FailureCause cause) {
     job.request.setMaxAttempts(1);
     failAttempts(cause, (_, id) -> id.getTaskIndex() == 3 && id.getNumber() < 6);

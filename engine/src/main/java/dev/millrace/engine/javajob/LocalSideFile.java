@@ -59,8 +59,8 @@ record LocalSideFile(Path path) implements SideFile {
       if (line.contains("\"") && QUOTED_FIELD.matcher(line.toString()).find()) {
         throw createFormatError(line, "has a field in quotes");
       }
-      if (key.trim().getByteCount() != key.getByteCount()) {
-        throw createFormatError(line, "has white space around its key");
+      if (key.startsWith(" ") || key.endsWith(" ")) {
+        throw createFormatError(line, "has a space around its key");
       }
       Text value =
           TextAccess.wrapBytes(

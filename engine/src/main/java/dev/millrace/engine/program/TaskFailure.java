@@ -21,6 +21,8 @@ public final class TaskFailure extends RuntimeException {
     STORAGE_UNAVAILABLE,
     /** A full or corrupt local disk. */
     WORKER_FAULT,
+    /** The task or another process wrote to one of the job's files. */
+    ARTIFACT_MODIFIED,
     PATH_NOT_SHARED,
     CANCELLED
   }

@@ -211,7 +211,9 @@ class JobFeaturesTest {
   @Test
   void lookupTableWithAPaddedKeyFails() {
     assertThatThrownBy(createLookupTester("1 \tone")::runJob)
-        .hasMessageContainingAll("names.tsv", "white space around its key");
+        .hasMessageContainingAll("names.tsv", "a space around its key");
+    assertThat(createLookupTester("1\tone\n2\u0001\ttwo").runJob().getRows())
+        .containsExactly("one\ta");
   }
 
   @Test

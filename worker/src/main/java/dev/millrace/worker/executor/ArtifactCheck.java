@@ -53,7 +53,7 @@ final class ArtifactCheck implements AutoCloseable {
       if (!ArtifactCache.isUnmodified(artifact, job.paths) && Files.exists(getFile(artifact))) {
         return Optional.of(
             new TaskFailure(
-                TaskFailure.Kind.USER_CODE,
+                TaskFailure.Kind.ARTIFACT_MODIFIED,
                 "The job modified its file "
                     + artifact.getName()
                     + ", which tasks share; modify a copy"));

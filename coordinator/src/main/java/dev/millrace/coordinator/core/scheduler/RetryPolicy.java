@@ -15,8 +15,10 @@ final class RetryPolicy {
   private static final int MAX_BACKOFF_DOUBLINGS = 10;
   private static final int SUSPECT_STORAGE_FAILURES = 3;
 
-  /** A signal from outside is not the task's fault, unless it follows the task around. */
-  private static final int FREE_EXECUTOR_KILLS = 8;
+  /**
+   * A signal or a write to a job's file is not the task's fault, unless it follows the task around.
+   */
+  private static final int FREE_AMBIGUOUS_FAILURES = 8;
 
   // The same holds for worker faults, which must also outlast a temporary lack of disk space.
   private static final int FREE_WORKER_FAULTS = 50;
@@ -56,8 +58,8 @@ final class RetryPolicy {
     switch (failure.getCause()) {
       case USER_CODE, EXECUTOR_EXIT, MEMORY_LIMIT, SCRATCH_LIMIT, NO_PROGRESS, UNRECOGNIZED ->
           spendAttempt(attempt, message);
-      case EXECUTOR_KILLED -> {
-        if (++attempt.task.killedExecutorCount > FREE_EXECUTOR_KILLS) {
+      case EXECUTOR_KILLED, ARTIFACT_MODIFIED -> {
+        if (++attempt.task.ambiguousFailureCount > FREE_AMBIGUOUS_FAILURES) {
           spendAttempt(attempt, message);
         } else {
           attempt.task.avoidWorker(attempt.worker);

@@ -53,7 +53,7 @@ final class Task {
   /** It prefers the job's anchor worker; see {@link FetchFailureJudge}. */
   boolean anchored;
 
-  int killedExecutorCount;
+  int ambiguousFailureCount;
   int workerFaultCount;
   long firstWorkerFaultMillis;
 
