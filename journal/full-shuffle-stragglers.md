@@ -82,4 +82,7 @@ The timelines show each mechanism at work. Seed 1 reran the slow link's maps at 
 with the slow disk ran the last reducer. Seeds 2 and 3 end with the backup of a reducer whose CPU slowed late.
 
 **What is left.** Healthy runs still switch one to four sources to their copies, because some source is last in any shuffle that is bound by links.
-Those workers then count as suspect. The cost of that was not measured.
+Those workers then count as suspect, so the copies that they hold are dropped, and during the shuffle none is made again. That probably
+explains seed 5 more than the load does: three healthy sources were switched, a link slowed at 37.1 s, and four of its maps, one from
+the middle of the job, had no copy and reran at 42.7 s. The model shows few such verdicts. Keeping and using a copy on a mirror
+whose only fault is slow serving was not tried.
