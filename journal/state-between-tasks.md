@@ -100,4 +100,5 @@ changed one byte of a side file and kept both, and the job committed 120 instead
 
 The check reads through a descriptor that it opened before the attempt, because another slot's failure makes the worker replace the
 file. A write that changes the modification time used to fail the job, although another process may have been the writer. Spending an
-attempt for it still failed 8 of the check's 53 jobs, because its deterministic jobs allow one attempt, so it now counts like a killed executor.
+attempt for it still failed 8 of the check's 53 jobs, because its deterministic jobs allow one attempt, so it now counts like a killed executor. The first version of that never repaired the file: the
+check after an attempt replaced the worker fault from the check before it. The independent check found this with one surviving worker.

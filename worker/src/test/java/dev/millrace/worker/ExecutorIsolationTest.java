@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.millrace.engine.program.JobSettings;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.AttemptPhase;
@@ -144,13 +145,25 @@ final class ExecutorIsolationTest {
   }
 
   @Test
-  void failsAnAttemptThatWritesToAShippedFile() throws Exception {
-    DefineJob.Builder writer = worker.createStreamingJob("cat; chmod u+w side; echo b > side");
-    worker.addArtifact(writer, "side", new byte[] {'a', '\n'});
+  void failsAnAttemptThatWritesToAShippedFileAndReinstallsIt() throws Exception {
+    DefineJob.Builder builder =
+        worker.createStreamingJob("if grep write; then chmod u+w side; echo b > side; fi");
+    worker.addArtifact(builder, "side", new byte[] {'a', '\n'});
+    DefineJob writer = worker.defineJob(builder.setMapCount(2));
     assertFailure(
-        worker.runMap(worker.defineJob(writer), 0, "a"),
+        worker.runMap(writer, 0, "write"),
         FailureCause.ARTIFACT_MODIFIED,
         "modified its file side");
+    assertThat(worker.runMap(writer, 1, "read").hasResult()).isTrue();
+  }
+
+  @Test
+  void reinstallsAFileThatWasWrittenToBetweenAttempts() throws Exception {
+    Path jar = worker.getPaths(job).getArtifactDirectory().resolve(JobSettings.JAR_ARTIFACT_NAME);
+    worker.runMap(job, 0, "a");
+    Files.setLastModifiedTime(jar, FileTime.fromMillis(0));
+    assertFailure(worker.runMap(job, 1, "a"), FailureCause.WORKER_FAULT, "deleted or modified");
+    assertThat(worker.runMap(job, 2, "a").hasResult()).isTrue();
   }
 
   @ParameterizedTest

@@ -128,7 +128,8 @@ final class JobTable {
     if (record == null || ended.getElapsedMillis() >= SHORT_ATTEMPT_MILLIS) {
       startDeferredDiskWork();
     }
-    if (ended.getFailure().getCause() == FailureCause.WORKER_FAULT) {
+    FailureCause cause = ended.getFailure().getCause();
+    if (cause == FailureCause.WORKER_FAULT || cause == FailureCause.ARTIFACT_MODIFIED) {
       job.isPrepared = false; // The fault may have damaged the job's files.
     }
     job.activeAttemptCount--;

@@ -29,13 +29,13 @@ final class ArtifactCheck implements AutoCloseable {
   /** Reports damage as a worker fault, after which the worker installs the artifacts again. */
   void openArtifacts() {
     for (Artifact artifact : job.definition.getProgram().getArtifactsList()) {
+      if (!ArtifactCache.isUnmodified(artifact, job.paths)) {
+        throw createWorkerFault(artifact);
+      }
       try {
         // Unlike a channel, this stream survives the interrupt that cancels an attempt.
         inputs.put(artifact, new FileInputStream(getFile(artifact).toFile()));
       } catch (FileNotFoundException _) {
-        throw createWorkerFault(artifact);
-      }
-      if (!ArtifactCache.isUnmodified(artifact, job.paths)) {
         throw createWorkerFault(artifact);
       }
     }
