@@ -5,7 +5,7 @@
 The project's own tests share their authors' assumptions. This check was written by a model that wrote none of the
 engine and did not read its source. It used the manual, `bin/millrace` and the HTTP API, with new jobs and new fault
 schedules. The first two passes ran on one machine. The third was written anew, after the map-side table, the sort and the
-segment code had been rewritten, and also ran on six separate machines. The fifth was written anew again.
+segment code had been rewritten, and also ran on six separate machines. The fifth and the sixth were each written anew again.
 
 ## Method of the first two passes
 
@@ -228,9 +228,49 @@ The check's own errors and limits:
 - In the 276 s run, its 3 s HTTP timeout made a cancellation go unanswered for 200 s. Requests that change state now get 30 s.
 - At c8b2054, two of its faults raced on one directory, which ended one host's fault schedule early.
 
+## Sixth pass: commits b686ef8 and 318202b
+
+A new Python oracle, new jobs and new schedules. A seed gives 46 cases of the fifth pass's kinds, and also `Partitioner`, CSV, JSON,
+four styles of lookup file, and 39 expressions that iterate hash tables keyed by enums, records of enums or identity. Those are
+compared between runs, and with insertion order where the manual promises it. The promises and their checks are the fifth pass's,
+without tokens, lost staged files and clock steps. Further workloads were slow maps with small outputs, full shuffles with one reducer
+for each slot, and random stamps with several waves of reducers. Deterministic Java jobs had `--max-attempts 1`.
+
+| Deployment | Faults |
+|---|---|
+| All | Workers killed, paused, slowed tenfold, or restarted with an old or empty disk; executors killed; any of a job's files on a worker damaged, including its jar; the leader killed or paused |
+| One machine | Also whole hosts killed, paused, slowed or erased, a single survivor, both coordinators killed, HDFS daemons killed or paused |
+| Six machines | Also 8 to 15% packet loss, links of 4 and 5 Mbit/s, a disk at 30 operations a second, four partitions, paused machines, power loss on one and on all, a destroyed machine |
+
+| Machines | Run | Jobs | Faults | Correct output | Failed as expected | Cancelled | Failed wrongly | Wrong output |
+|---|---|---|---|---|---|---|---|---|
+| 6 | `hdfs:`, 150 active workers, one client, up to 1,748 x 300 tasks | 28 | 107 | 28 | | | | 0 |
+| 6 | `hdfs:`, 150 workers with default settings, so most are spare | 54 | 73 | 47 | 4 | 3 | | 0 |
+| 1 | `file:`, a new seed: cases, sequential runs, scenarios | 99 | | 87 | 12 | | | 0 |
+| 1 | `file:`, 12 workers, two seeds | 114 | 66 | 100 | 7 | 7 | | 0 |
+| 1 | `file:`, 30 and 70 workers with spares | 54 | 50 | 46 | 1 | 7 | | 0 |
+| 1 | `hdfs:`, 4 workers | 10 | 22 | 7 | 1 | 1 | 1 (finding 13) | 0 |
+| 1 | At 318202b, with the fix of finding 13: that `hdfs:` run, the cases, and the runs with 12 and 30 workers | 202 | 72 | 174 | 17 | 11 | | 0 |
+
+At b686ef8, P4 was checked in 19 jobs, and a rerun changed the stamps in 12. The slowest job took 157 s, across a power loss on all servers.
+Eleven earlier runs with 548 jobs, from 99a5847 on, gave findings 10 and 12; a separate script gave 11. They also reproduced two known faults, which
+27fd6bb no longer had: the order of tables keyed by enums, and wrong totals from quoted lookup keys.
+The schedules that failed were repeated with their seeds. 318202b changes only the worker, and did not run on separate machines.
+
+The check's own errors and limits:
+
+- The verifier rejected each of 12 altered histories. It accepts an altered table order if that case ran only once and has no
+  documented order, so the separate machines' history was verified together with sequential runs of the same seed.
+- It cannot see gateways or copies. In 23 jobs, 128 or more workers ran maps, and the slow maps meet the documented rule for copies.
+  Sampled connections neither confirmed nor excluded the use of gateways; a first reading of them as "not used" was wrong.
+- Its first schedules never changed a stamp, so they did not test S1. The workload with waves of reducers was added for that.
+- The S2, S3, preemption, pinned input and ID scenarios ran only on one machine. Faults that the destroyed machine injected in its
+  last seconds are not counted.
+
 ## Findings
 
 Of 1 to 7, all but 5 and 6 came from the scenarios, and each fix was checked again at c8b926b. 8 and 9 needed a real power loss.
+10, 11 and 13 needed damage to a worker's copy of a job's own files.
 
 | | Finding | State |
 |---|---|---|
@@ -243,5 +283,9 @@ Of 1 to 7, all but 5 and 6 came from the scenarios, and each fix was checked aga
 | 7 | After the first fix of 1, a seeded `static final Random` still committed a total that depends on scheduling | Fixed: the job is refused |
 | 8 | `local-hdfs` did not sync the NameNode's first image. After a power loss six minutes later it had 0 bytes, the NameNode could not start, and all committed output and the log were unreachable | Fixed in d288506; the same schedule and seed then passed |
 | 9 | `local-hdfs` did not sync blocks on close. After a power loss, 37 of 88 blocks of input, uploaded without `hsync`, had no intact replica, and the NameNode stayed in safe mode. All 170 blocks of job output were intact | Fixed in d288506 with `dfs.datanode.synconclose`. The fifth pass's early power loss confirmed the fix |
+| 10 | An outside write to one worker's copy of the jar, during an attempt, failed the job and blamed it. After the first fix it spent an attempt, which still failed 11 of 66 jobs | Fixed in b686ef8: a task's first eight such attempts are free |
+| 11 | One changed byte in a worker's copy of a side file, with its length and modification time kept, committed a total of 120 instead of 60 | Fixed by aecc488: the worker verifies the files after each attempt |
+| 12 | A new check for spaces around lookup keys refused a key that ends with U+0001 | Fixed in b686ef8 |
+| 13 | After the write of finding 10, every later attempt of the job on that worker failed too. If it was the only worker, the job failed, also with default options | Fixed in 318202b: the worker installs the file again |
 
 The fixes of 1 and 7 covered only some types. [Fresh static state for each task](state-between-tasks.md) later replaced both.
