@@ -1,6 +1,6 @@
 # The baseline
 
-The tag `baseline` is commit `7119cbd`, the first on which `bin/millrace demo` works. It has the final
+The baseline is commit `7119cbd`, the first on which `bin/millrace demo` works. It has the final
 architecture with a straightforward data path. Later versions are measured against it; the side-by-side
 figures are in [docs/performance.md](../docs/performance.md).
 

@@ -109,7 +109,7 @@ too noisy to establish it end to end.
 
 ## Order of work
 
-JMH, loaded, ms for one 125 MB split or for one reducer. The first column is the `baseline` tag's data path.
+JMH, loaded, ms for one 125 MB split or for one reducer. The first column is the baseline's data path.
 
 | Stage | Baseline | After | Change |
 |---|---|---|---|

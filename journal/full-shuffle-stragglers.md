@@ -81,6 +81,9 @@ for each version, not alternated, in seconds. Fault times scale with each series
 The timelines show each mechanism at work. Seed 1 reran the slow link's maps at 33.1 s, against 38.2 s with the prototype. In seed 4 the worker
 with the slow disk ran the last reducer. Seeds 2 and 3 end with the backup of a reducer whose CPU slowed late.
 
+With 100 workers on an idle machine, 318202b took a mean of 45.2 s slowed against a healthy median of 41.2 s, and 47.8 s at worst (1.16x). Before, on
+another VM, those were 46.2, 40 and 49.6 s (1.24x). The two were not alternated, and the difference is about the spread of either series.
+
 **What is left.** Healthy runs still switch one to four sources to their copies, because some source is last in any shuffle that is bound by links.
 Those workers then count as suspect, so the copies that they hold are dropped, and during the shuffle none is made again. That probably
 explains seed 5 more than the load does: three healthy sources were switched, a link slowed at 37.1 s, and four of its maps, one from
