@@ -44,5 +44,5 @@ Step 4 may cost the other seeds about a second.
 a machine with one worker has no spares.
 
 **Later series.** At 318202b, with new VMs, new input and `rounds=3200`, these seeds took 34.2 to 35.8 s and five new ones 33.6 to 36.8 s, against
-30.5 s healthy. Seed 2 no longer stood out, presumably because no unread block had its replicas on those three machines; that is luck, not a gain. Of a
+30.5 s healthy. (`rounds=2900` took only 28.4 to 29.1 s there, below the target's 30 s, and was raised before any fault run.) Seed 2 no longer stood out, presumably because no unread block had its replicas on those three machines; that is luck, not a gain. Of a
 machine's start-up, the daemons take 20 CPU s and the executors 11, so starting spare executors on demand would save only about 2 s of the 12.

@@ -11,3 +11,12 @@
   to `innerHTML`. Escaping is not left to discipline.
 - The token is sent as a header from local storage. A cookie would need protection against forged requests, and would
   reach every other port on localhost. The cost is one more sign-in after a failover to another URL.
+
+## The estimated end
+
+The first estimate was up to 13 times too long while tasks were compiling, and 3 times too long with an assumed cost of reducers. It also
+counted queued maps as slots and finished fetches as still to do, and ignored a skewed partition. Those three are corrected, and no end is shown
+until it rests on measured tasks, so a job that shuffles much shows none during its maps. The changes were not measured separately.
+
+Hiding the estimate at first also hid that a job without slots would miss its deadline, so that flag uses the unmeasured estimate too.
+One late sample was still wrong: 10.8 s shown with 1.9 s left.
