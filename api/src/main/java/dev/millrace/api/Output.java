@@ -20,7 +20,7 @@ public interface Output {
     write(String.valueOf(value));
   }
 
-  /** Writes a value of any type that {@link Job} lists, not only the job's value type. */
+  /** Writes a value of any type that {@link Mapper} lists, not only the job's value type. */
   void write(Object value);
 
   /** Writes one row of several columns, as if they were the components of a record. */

@@ -1,6 +1,6 @@
 package dev.millrace.api;
 
-/** Implemented by a {@link Job} that chooses each key's output file instead of hashing the key. */
+/** Implemented by a job that chooses each key's output file instead of hashing the key. */
 public interface Partitioner<K> {
   /**
    * Returns a partition from 0 to {@code partitionCount - 1}. It must depend only on the key's

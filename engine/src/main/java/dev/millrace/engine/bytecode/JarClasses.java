@@ -28,7 +28,11 @@ public final class JarClasses {
   private static final int MAX_CLASS_BYTES = 16 << 20;
 
   private static final Set<String> JOB_INTERFACES =
-      Set.of("dev/millrace/api/Job", "dev/millrace/api/SumJob", "dev/millrace/api/MapOnlyJob");
+      Set.of(
+          "dev/millrace/api/Mapper",
+          "dev/millrace/api/Job",
+          "dev/millrace/api/SumJob",
+          "dev/millrace/api/MapOnlyJob");
 
   private final Map<String, ClassModel> classes = new TreeMap<>();
 

@@ -169,7 +169,7 @@ public final class CodecGenerator {
         code.invokevirtual(describeClass(Enum.class), "ordinal", describeMethod(int.class));
         invokeEncoder(code.i2l(), "writeLong", long.class);
       }
-      case VOID, RECORD -> throw new AssertionError(column);
+      default -> throw new IllegalArgumentException(column.name() + " cannot be encoded");
     }
   }
 
@@ -197,6 +197,7 @@ public final class CodecGenerator {
         type.components().forEach(component -> readObject(code, component));
         invokeHandle(code, constructor);
       }
+      default -> throw new IllegalArgumentException(type.name() + " cannot be decoded");
     }
     Class<?> unboxed = getUnboxedClass(type.javaClass());
     if (unboxed != type.javaClass() && type.kind() != Kind.VOID) {

@@ -65,7 +65,7 @@ public final class ColumnFormatter {
         case INT, LONG, BOOLEAN, ENUM -> decoder.readLong();
         case DOUBLE -> decoder.readDouble();
         case DECIMAL -> readDecimal();
-        case VOID, RECORD -> throw new AssertionError(columns[index]);
+        default -> throw new AssertionError(columns[index]);
       }
     }
     return decoder.getPosition() - offset;
@@ -84,7 +84,7 @@ public final class ColumnFormatter {
       case DECIMAL -> row.appendToken(readDecimal().toPlainString());
       case ENUM ->
           row.appendToken(((Enum<?>) enumConstants[index][(int) decoder.readLong()]).name());
-      case VOID, RECORD -> throw new AssertionError(columns[index]);
+      default -> throw new AssertionError(columns[index]);
     }
   }
 

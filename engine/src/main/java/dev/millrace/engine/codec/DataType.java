@@ -4,10 +4,11 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A key or value type, with all type variables resolved.
+ * An input, key or value type, with all type variables resolved.
  *
  * @param name the path that messages use, such as {@code key.campaignId}
- * @param components a record's components in declaration order; empty for other kinds
+ * @param components a record's components in declaration order, or the element type of an Optional
+ *     or a List; empty for other kinds
  */
 public record DataType(Kind kind, Class<?> javaClass, String name, List<DataType> components) {
   /** The supported types. A primitive and its wrapper are one kind. */
@@ -17,15 +18,30 @@ public record DataType(Kind kind, Class<?> javaClass, String name, List<DataType
     BYTES,
     INT,
     LONG,
+    FLOAT,
     DOUBLE,
     BOOLEAN,
     DECIMAL,
+    INSTANT,
+    DATE,
     ENUM,
+    OPTIONAL,
+    LIST,
     VOID,
     RECORD
   }
 
-  /** Returns the scalar types that this type is encoded and written as, in order. */
+  /** Returns the last part of {@link #name}: for a record's component, its declared name. */
+  public String getSimpleName() {
+    return name.substring(name.lastIndexOf('.') + 1);
+  }
+
+  /** Returns the element type of an Optional or a List. It has the same {@link #name}. */
+  public DataType getElementType() {
+    return components.getFirst();
+  }
+
+  /** Returns the types, other than records, that this type is encoded and written as, in order. */
   public List<DataType> getColumns() {
     if (kind != Kind.RECORD && kind != Kind.VOID) {
       return List.of(this);

@@ -8,10 +8,13 @@ import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Resolves Java types to {@link DataType}s, throwing IllegalArgumentException for unsupported ones.
@@ -28,6 +31,10 @@ public final class TypeResolver {
           entry(Integer.class, Kind.INT),
           entry(long.class, Kind.LONG),
           entry(Long.class, Kind.LONG),
+          entry(float.class, Kind.FLOAT),
+          entry(Float.class, Kind.FLOAT),
+          entry(Instant.class, Kind.INSTANT),
+          entry(LocalDate.class, Kind.DATE),
           entry(double.class, Kind.DOUBLE),
           entry(Double.class, Kind.DOUBLE),
           entry(boolean.class, Kind.BOOLEAN),
@@ -73,11 +80,20 @@ public final class TypeResolver {
    */
   public static DataType resolveTypeArgument(
       Class<?> subclass, Class<?> base, int index, String name) {
+    return resolveType(findTypeArgument(subclass, base, index), name, 0);
+  }
+
+  /** Returns the erasure of the type argument that {@link #resolveTypeArgument} resolves. */
+  public static Class<?> findArgumentClass(Class<?> subclass, Class<?> base, int index) {
+    return findTypeArgument(subclass, base, index).getRawClass();
+  }
+
+  private static BoundType findTypeArgument(Class<?> subclass, Class<?> base, int index) {
     BoundType current = new BoundType(subclass, Map.of());
     while (current.getRawClass() != base) {
       current = findSupertype(current, base);
     }
-    return resolveType(current.bindMember(base.getTypeParameters()[index]), name, 0);
+    return current.bindMember(base.getTypeParameters()[index]);
   }
 
   private static BoundType findSupertype(BoundType subtype, Class<?> base) {
@@ -96,13 +112,19 @@ public final class TypeResolver {
     if (scalarKind != null) {
       return new DataType(scalarKind, javaClass, name, List.of());
     }
+    if (javaClass == Optional.class || javaClass == List.class) {
+      DataType element =
+          resolveType(type.bindMember(javaClass.getTypeParameters()[0]), name, depth);
+      return new DataType(
+          javaClass == List.class ? Kind.LIST : Kind.OPTIONAL, javaClass, name, List.of(element));
+    }
     if (!javaClass.isRecord()) {
       throw new IllegalArgumentException(
           name
               + " has the unsupported type "
               + type.type().getTypeName()
-              + "; use String, Text, Integer, Long, Double, Boolean, BigDecimal, byte[], an enum,"
-              + " or a record of these");
+              + "; use String, Text, Integer, Long, Float, Double, Boolean, BigDecimal, Instant,"
+              + " LocalDate, byte[], an enum, or an Optional, a List or a record of these");
     }
     if (depth == MAX_DEPTH) {
       throw new IllegalArgumentException(

@@ -1,6 +1,6 @@
 package dev.millrace.engine.javajob;
 
-import dev.millrace.api.Job;
+import dev.millrace.api.Reducer;
 import dev.millrace.engine.program.RecordBatch;
 import dev.millrace.engine.program.RecordSink;
 import dev.millrace.engine.program.SortedRecords;
@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 
 /** Combines each key of a split's output. This is a {@link ClassCopy} template. */
 final class CombineLoop implements Runnable, Consumer<Object> {
-  private final Job<Object, Object> job;
+  private final Reducer<Object, Object> job;
   private final JobCode code;
   private final TaskContext context;
   private final TaskGuard guard;
@@ -21,7 +21,7 @@ final class CombineLoop implements Runnable, Consumer<Object> {
   private int partition;
 
   CombineLoop(JobInstance instance, SortedRecords input, RecordSink sink) {
-    this.job = instance.job;
+    this.job = instance.getReducer();
     this.code = instance.code;
     this.context = instance.context;
     this.guard = instance.guard;

@@ -1,27 +1,33 @@
 package dev.millrace.engine.javajob;
 
 import dev.millrace.api.GroupBy;
-import dev.millrace.api.Job;
+import dev.millrace.api.Line;
 import dev.millrace.api.MapOnlyJob;
+import dev.millrace.api.Mapper;
 import dev.millrace.api.Output;
 import dev.millrace.api.Partitioner;
+import dev.millrace.api.Reducer;
 import dev.millrace.api.SumJob;
 import dev.millrace.engine.codec.DataType;
 import dev.millrace.engine.codec.TypeResolver;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a job's class declares.
  *
+ * @param inputType the record that the mapper takes, or null if it takes a {@link Line}
  * @param groupColumnCount the number of leading key columns that form a reduce group
  * @param sumWidth the number of value columns of a sum job, or 0
  */
 public record JobClass(
     Constructor<?> constructor,
+    @Nullable DataType inputType,
     DataType keyType,
     DataType valueType,
     int groupColumnCount,
@@ -34,11 +40,13 @@ public record JobClass(
    * @throws IllegalArgumentException with a message for the user, if it is not a valid job
    */
   public static JobClass inspect(Class<?> type) {
-    if (!Job.class.isAssignableFrom(type) || Modifier.isAbstract(type.getModifiers())) {
-      throw new IllegalArgumentException("it is not a concrete class that implements Job");
+    if (!Mapper.class.isAssignableFrom(type) || Modifier.isAbstract(type.getModifiers())) {
+      throw new IllegalArgumentException(
+          "it is not a concrete class that implements Job or Mapper");
     }
-    DataType keyType = TypeResolver.resolveTypeArgument(type, Job.class, 0, "key");
-    DataType valueType = TypeResolver.resolveTypeArgument(type, Job.class, 1, "value");
+    DataType keyType = TypeResolver.resolveTypeArgument(type, Mapper.class, 1, "key");
+    DataType valueType = TypeResolver.resolveTypeArgument(type, Mapper.class, 2, "value");
+    checkReducerTypes(type, keyType, valueType);
     boolean hasCombiner = overridesMethod(type, "combine", Consumer.class);
     checkPartitioner(type);
     int sumWidth = 0;
@@ -51,6 +59,7 @@ public record JobClass(
     }
     return new JobClass(
         findConstructor(type),
+        resolveInputType(type),
         keyType,
         valueType,
         countGroupColumns(type, keyType),
@@ -63,11 +72,36 @@ public record JobClass(
   }
 
   public boolean isMapOnly() {
-    return MapOnlyJob.class.isAssignableFrom(getJavaClass());
+    return MapOnlyJob.class.isAssignableFrom(getJavaClass())
+        || !Reducer.class.isAssignableFrom(getJavaClass());
   }
 
   boolean hasSecondarySort() {
     return groupColumnCount < keyType.getColumns().size();
+  }
+
+  private static @Nullable DataType resolveInputType(Class<?> type) {
+    Class<?> inputClass = TypeResolver.findArgumentClass(type, Mapper.class, 0);
+    if (inputClass == Line.class) {
+      return null;
+    }
+    if (!inputClass.isRecord()) {
+      throw new IllegalArgumentException(
+          "a Mapper's input must be Line or a record, but is " + inputClass.getName());
+    }
+    return TypeResolver.resolveTypeArgument(type, Mapper.class, 0, "input");
+  }
+
+  private static void checkReducerTypes(Class<?> type, DataType keyType, DataType valueType) {
+    if (!Reducer.class.isAssignableFrom(type)) {
+      if (Arrays.stream(type.getMethods()).anyMatch(method -> method.getName().equals("reduce"))) {
+        throw new IllegalArgumentException("it declares reduce but does not implement Reducer");
+      }
+    } else if (!TypeResolver.resolveTypeArgument(type, Reducer.class, 0, "key").equals(keyType)
+        || !TypeResolver.resolveTypeArgument(type, Reducer.class, 1, "value").equals(valueType)) {
+      throw new IllegalArgumentException(
+          "the key and value types of its Reducer differ from those of its Mapper");
+    }
   }
 
   private static Constructor<?> findConstructor(Class<?> type) {
@@ -81,12 +115,15 @@ public record JobClass(
   }
 
   private static boolean overridesMethod(Class<?> type, String name, Class<?> outputClass) {
+    if (!Reducer.class.isAssignableFrom(type)) {
+      return false;
+    }
     try {
       Class<?> owner =
           type.getMethod(name, Object.class, Iterable.class, outputClass).getDeclaringClass();
-      return owner != Job.class && owner != SumJob.class;
+      return owner != Reducer.class && owner != SumJob.class;
     } catch (NoSuchMethodException exception) {
-      throw new LinkageError("Job does not declare " + name, exception);
+      throw new LinkageError("Reducer does not declare " + name, exception);
     }
   }
 

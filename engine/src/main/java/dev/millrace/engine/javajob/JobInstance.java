@@ -1,8 +1,10 @@
 package dev.millrace.engine.javajob;
 
 import dev.millrace.api.Counter;
-import dev.millrace.api.Job;
 import dev.millrace.api.JobContext;
+import dev.millrace.api.Mapper;
+import dev.millrace.api.Output;
+import dev.millrace.api.Reducer;
 import dev.millrace.api.SideFile;
 import dev.millrace.api.Text;
 import dev.millrace.engine.program.TaskContext;
@@ -17,7 +19,7 @@ final class JobInstance implements JobContext {
   final TaskContext context;
   final TaskGuard guard;
   final Counters counters;
-  final Job<Object, Object> job;
+  final Mapper<Object, Object, Object> job;
   private final Phase phase;
   private final Map<String, String> parameters;
   private final SideFiles sideFiles;
@@ -37,12 +39,28 @@ final class JobInstance implements JobContext {
     this.guard = new TaskGuard(context);
     this.counters = new Counters(guard);
     try {
-      this.job = (Job<Object, Object>) code.jobClass.constructor().newInstance();
+      this.job = (Mapper<Object, Object, Object>) code.jobClass.constructor().newInstance();
     } catch (InvocationTargetException exception) {
       throw guard.toFailure(
           "The job's constructor failed", Objects.requireNonNull(exception.getCause()));
     } catch (ReflectiveOperationException | Error thrown) {
       throw guard.toFailure("The job's class failed to initialize", thrown);
+    }
+  }
+
+  /** Returns the job, or for a mapper without a reducer one that writes each value as a row. */
+  @SuppressWarnings("unchecked") // JobClass has compared the reducer's types with the mapper's.
+  Reducer<Object, Object> getReducer() {
+    return job instanceof Reducer<?, ?> ? (Reducer<Object, Object>) job : JobInstance::writeValues;
+  }
+
+  private static void writeValues(Object key, Iterable<Object> values, Output output) {
+    for (Object value : values) {
+      if (value == null) {
+        output.write();
+      } else {
+        output.write(value);
+      }
     }
   }
 

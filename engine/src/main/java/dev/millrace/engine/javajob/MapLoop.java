@@ -2,8 +2,8 @@ package dev.millrace.engine.javajob;
 
 import dev.millrace.api.Counter;
 import dev.millrace.api.Emitter;
-import dev.millrace.api.Job;
 import dev.millrace.api.Line;
+import dev.millrace.api.Mapper;
 import dev.millrace.api.internal.UnbalancedQuoteException;
 import dev.millrace.engine.codec.Codec;
 import dev.millrace.engine.line.LineBlock;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Maps each line of a split and encodes what the job emits. This is a {@link ClassCopy} template.
  */
 final class MapLoop implements Runnable, Emitter<Object, Object> {
-  private final Job<Object, Object> job;
+  private final Mapper<Object, Object, Object> job;
   private final TaskContext context;
   private final TaskGuard guard;
   private final Counters counters;

@@ -1,8 +1,8 @@
 package dev.millrace.engine.javajob;
 
 import dev.millrace.api.Counter;
-import dev.millrace.api.Job;
 import dev.millrace.api.Output;
+import dev.millrace.api.Reducer;
 import dev.millrace.api.Text;
 import dev.millrace.api.TextAccess;
 import dev.millrace.engine.codec.Codec;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reduces each group of a partition and formats its rows. This is a {@link ClassCopy} template. */
 final class ReduceLoop implements Runnable, Output {
-  private final Job<Object, Object> job;
+  private final Reducer<Object, Object> job;
   private final TaskContext context;
   private final TaskGuard guard;
   private final Counters counters;
@@ -36,7 +36,7 @@ final class ReduceLoop implements Runnable, Output {
 
   ReduceLoop(JobInstance instance, SortedRecords input, RowSink sink) {
     JobCode code = instance.code;
-    this.job = instance.job;
+    this.job = instance.getReducer();
     this.context = instance.context;
     this.guard = instance.guard;
     this.counters = instance.counters;

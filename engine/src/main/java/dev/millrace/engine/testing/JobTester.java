@@ -2,8 +2,9 @@ package dev.millrace.engine.testing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.millrace.api.Job;
 import dev.millrace.api.MapOnlyJob;
+import dev.millrace.api.Mapper;
+import dev.millrace.api.Reducer;
 import dev.millrace.engine.input.SplitReader;
 import dev.millrace.engine.javajob.JavaProgramLoader;
 import dev.millrace.engine.javajob.RegionalDefaults;
@@ -44,9 +45,12 @@ public final class JobTester {
   private int reducerCount;
   private long maxBadRecords;
 
-  public JobTester(Class<? extends Job<?, ?>> jobClass) {
+  public JobTester(Class<? extends Mapper<?, ?, ?>> jobClass) {
     this.jobClass = jobClass;
-    this.reducerCount = MapOnlyJob.class.isAssignableFrom(jobClass) ? 0 : 1;
+    this.reducerCount =
+        MapOnlyJob.class.isAssignableFrom(jobClass) || !Reducer.class.isAssignableFrom(jobClass)
+            ? 0
+            : 1;
   }
 
   /** Adds an input file that holds {@code lines} and sorts after those of earlier calls. */

@@ -13,8 +13,8 @@ import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HexFormat;
-import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
@@ -45,7 +45,7 @@ class CodecTest {
 
   private record Recursive(long value, Recursive next) {}
 
-  private record Unsupported(long id, List<String> tags) {}
+  private record Unsupported(long id, Set<String> tags) {}
 
   private abstract static class Base<T> implements SumJob<Pair<T, Long>, Long> {}
 
@@ -256,7 +256,7 @@ class CodecTest {
     assertThatThrownBy(() -> createCodec(Recursive.class, Encoding.KEY))
         .hasMessageContaining("recursive");
     assertThatThrownBy(() -> createCodec(Unsupported.class, Encoding.KEY))
-        .hasMessageContaining("key.tags has the unsupported type java.util.List<java.lang.String>");
+        .hasMessageContaining("key.tags has the unsupported type java.util.Set<java.lang.String>");
   }
 
   @Test
