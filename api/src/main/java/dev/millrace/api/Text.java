@@ -8,9 +8,12 @@ import dev.millrace.api.internal.DelimitedFields;
 import dev.millrace.api.internal.JsonObject;
 import dev.millrace.api.internal.JsonStrings;
 import dev.millrace.api.internal.Numbers;
+import dev.millrace.api.internal.Timestamps;
 import dev.millrace.api.internal.Utf8;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -179,6 +182,24 @@ public final class Text implements Comparable<Text> {
   /** Parses a decimal number with an optional exponent, exactly. */
   public BigDecimal parseBigDecimal() {
     return Numbers.parseBigDecimal(bytes, start, end);
+  }
+
+  /**
+   * Parses a timestamp in any usual spelling that has one meaning: ISO 8601 with a {@code T} or a
+   * space, {@code 2027/01/07 9:30}, {@code 07.01.2027 09:30}, or an English month name as in {@code
+   * 07/Jan/2027:09:30:00 +0100} and {@code Jan 7, 2027 9:30 AM}. Without an offset the time is UTC,
+   * and without a time it is midnight.
+   *
+   * @throws java.time.format.DateTimeParseException for other text, including ambiguous forms such
+   *     as {@code 1/7/2027}, a number and the zone {@code CST}
+   */
+  public Instant parseInstant() {
+    return Timestamps.parseInstant(bytes, start, end);
+  }
+
+  /** Like {@link #parseInstant}, for a date without a time of day or at midnight UTC. */
+  public LocalDate parseDate() {
+    return Timestamps.parseDate(bytes, start, end);
   }
 
   /** Returns equal text that shares no buffer with this view. */

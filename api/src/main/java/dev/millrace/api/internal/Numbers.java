@@ -11,6 +11,9 @@ public final class Numbers {
   /** Every integer with this many digits, and every power of ten up to it, is an exact double. */
   private static final int MAX_EXACT_DIGITS = 15;
 
+  /** Every integer with this many digits fits in a long. */
+  private static final int MAX_LONG_DIGITS = 18;
+
   private static final double[] POWERS_OF_TEN = {
     1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9, 1e10, 1e11, 1e12, 1e13, 1e14, 1e15
   };
@@ -18,6 +21,22 @@ public final class Numbers {
   private Numbers() {}
 
   public static long parseLong(byte[] bytes, int start, int end) {
+    long value = parseWordOfDigits(bytes, start, end);
+    return value >= 0 ? value : parseSignedLong(bytes, start, end);
+  }
+
+  /** Returns the value of 1 to 16 digits, or -1 for any other text. */
+  static long parseDigits(byte[] bytes, int start, int end) {
+    if (end - start <= Long.BYTES) {
+      return parseWordOfDigits(bytes, start, end);
+    }
+    long high = parseWordOfDigits(bytes, start, end - Long.BYTES);
+    long low = parseWordOfDigits(bytes, end - Long.BYTES, end);
+    return (high | low) < 0 ? -1 : high * 100_000_000 + low;
+  }
+
+  /** Returns the value of 1 to 8 digits, or -1 for any other text. */
+  private static long parseWordOfDigits(byte[] bytes, int start, int end) {
     int length = end - start;
     if (length > 0 && length <= Long.BYTES) {
       // The shift drops the bytes after the number and supplies leading zeros.
@@ -29,7 +48,7 @@ public final class Numbers {
         return (quads * 10_000 + (quads >>> 32)) & 0xFFFFFFFFL;
       }
     }
-    return parseSignedLong(bytes, start, end);
+    return -1;
   }
 
   private static long parseSignedLong(byte[] bytes, int start, int end) {
@@ -94,6 +113,29 @@ public final class Numbers {
   }
 
   public static BigDecimal parseBigDecimal(byte[] bytes, int start, int end) {
+    if (end - start > MAX_LONG_DIGITS) {
+      return parseGeneralDecimal(bytes, start, end);
+    }
+    long unscaled = 0;
+    int pointIndex = -1;
+    int digitsStart = skipSign(bytes, start, end);
+    for (int index = digitsStart; index < end; index++) {
+      if (isDigit(bytes[index])) {
+        unscaled = unscaled * 10 + (bytes[index] - '0');
+      } else if (bytes[index] == '.' && pointIndex < 0) {
+        pointIndex = index;
+      } else {
+        return parseGeneralDecimal(bytes, start, end);
+      }
+    }
+    if (end - digitsStart == (pointIndex < 0 ? 0 : 1)) {
+      throw createError("a decimal", bytes, start, end);
+    }
+    return BigDecimal.valueOf(
+        bytes[start] == '-' ? -unscaled : unscaled, pointIndex < 0 ? 0 : end - pointIndex - 1);
+  }
+
+  private static BigDecimal parseGeneralDecimal(byte[] bytes, int start, int end) {
     if (!isDecimal(bytes, start, end)) {
       throw createError("a decimal", bytes, start, end);
     }
