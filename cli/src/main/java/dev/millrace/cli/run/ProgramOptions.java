@@ -8,6 +8,7 @@ import dev.millrace.cli.submit.JobDefinition;
 import dev.millrace.cli.submit.PreparedProgram;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
+import dev.millrace.engine.format.InputFormat;
 import dev.millrace.engine.output.OutputCompression;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.python.PythonProgram;
@@ -46,6 +47,12 @@ public final class ProgramOptions {
       paramLabel = "FILE",
       description = "A script or side file to ship to the workers.")
   private List<Path> sideFiles = new ArrayList<>();
+
+  @Option(
+      names = "--input-format",
+      paramLabel = "FORMAT",
+      description = "text, tsv, csv, json or parquet. Default: by suffix and magic number.")
+  private @Nullable InputFormat inputFormat;
 
   @Option(names = "--header", description = "The first line of each input file holds column names.")
   private boolean hasHeader;
@@ -137,6 +144,9 @@ public final class ProgramOptions {
   }
 
   private PreparedProgram createProgram(String name, JobSettings settings, ShippedFiles files) {
+    if (inputFormat != null) {
+      settings = inputFormat.addToSettings(settings);
+    }
     return new PreparedProgram(
         name,
         outputCompression.addToSettings(settings.withHeader(hasHeader)).values(),

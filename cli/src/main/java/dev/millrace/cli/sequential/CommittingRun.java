@@ -2,7 +2,7 @@ package dev.millrace.cli.sequential;
 
 import dev.millrace.cli.support.OutputPaths;
 import dev.millrace.cli.support.Watchdog;
-import dev.millrace.engine.input.SplitReader;
+import dev.millrace.engine.format.SplitInput;
 import dev.millrace.engine.output.BadRecordWriter;
 import dev.millrace.engine.output.OutputCompression;
 import dev.millrace.engine.output.OutputWriter;
@@ -62,7 +62,7 @@ final class CommittingRun {
   private void mapSplit(SequentialRunner runner, int splitIndex) throws IOException {
     StoragePath badRecordFile =
         getBadRecordDirectory().resolve(StagingLayout.formatPartName(splitIndex));
-    try (SplitReader input = job.openSplit(splitIndex);
+    try (SplitInput input = job.openSplit(splitIndex);
         var badRecords = new BadRecordWriter(storage, badRecordFile)) {
       if (reducerCount > 0) {
         runner.mapSplit(splitIndex, input, badRecords);

@@ -5,12 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.cli.support.Formats;
+import dev.millrace.engine.format.SplitInput;
 import dev.millrace.engine.input.LineCursor;
-import dev.millrace.engine.input.SplitReader;
 import dev.millrace.engine.program.BadRecordSink;
 import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.InputSource;
 import dev.millrace.engine.program.RowSink;
+import dev.millrace.engine.table.Projection;
+import dev.millrace.engine.table.RowBatch;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -42,8 +44,8 @@ final class SampleRun {
     int reducerCount = Objects.requireNonNullElse(job.definition.reducerCount(), 1);
     try (SequentialRunner runner = job.createRunner(reducerCount)) {
       for (int index = 0; index < job.splits.size() && sample.remainingRecordCount > 0; index++) {
-        try (SplitReader split = job.openSplit(index)) {
-          InputSource input = () -> sample.readChunk(split);
+        try (SplitInput split = job.openSplit(index)) {
+          InputSource input = sample.limitInput(split);
           if (reducerCount > 0) {
             runner.mapSplit(index, input, PRINT_BAD_RECORD);
           } else {
@@ -62,7 +64,27 @@ final class SampleRun {
     }
   }
 
-  private @Nullable InputChunk readChunk(InputSource split) {
+  private InputSource limitInput(InputSource split) {
+    return new InputSource() {
+      @Override
+      public @Nullable InputChunk readChunk() {
+        return readLimitedChunk(split);
+      }
+
+      @Override
+      public @Nullable RowBatch readBatch(Projection projection) {
+        RowBatch batch = remainingRecordCount > 0 ? split.readBatch(projection) : null;
+        if (batch == null) {
+          return null;
+        }
+        int rowCount = (int) Math.min(remainingRecordCount, batch.getRowCount());
+        remainingRecordCount -= rowCount;
+        return new BatchPrefix(batch, rowCount);
+      }
+    };
+  }
+
+  private @Nullable InputChunk readLimitedChunk(InputSource split) {
     InputChunk chunk = remainingRecordCount > 0 ? split.readChunk() : null;
     if (chunk == null) {
       return null;

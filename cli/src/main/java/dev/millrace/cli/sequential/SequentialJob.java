@@ -6,7 +6,7 @@ import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.cli.support.Formats;
 import dev.millrace.cli.support.TemporaryDirectory;
-import dev.millrace.engine.input.SplitReader;
+import dev.millrace.engine.format.SplitInput;
 import dev.millrace.engine.loader.ProgramLoader;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.JobSettings;
@@ -77,8 +77,8 @@ final class SequentialJob implements AutoCloseable {
         definition.reducerCount(), SplitPlanner.computeDefaultReducerCount(manifest.files()));
   }
 
-  SplitReader openSplit(int splitIndex) {
-    return new SplitReader(storage, splits.get(splitIndex), settings.hasHeader());
+  SplitInput openSplit(int splitIndex) {
+    return new SplitInput(storage, splits.get(splitIndex), settings);
   }
 
   Path getScratchDirectory() {

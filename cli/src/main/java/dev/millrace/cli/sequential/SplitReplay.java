@@ -3,7 +3,7 @@ package dev.millrace.cli.sequential;
 import dev.millrace.cli.submit.DataOptions;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
-import dev.millrace.engine.input.SplitReader;
+import dev.millrace.engine.format.SplitInput;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.python.PythonProgram;
 import dev.millrace.storage.Compression;
@@ -23,7 +23,7 @@ final class SplitReplay {
     int splitIndex = findSplitIndex(job, location);
     int reducerCount = job.getReducerCount();
     try (SequentialRunner runner = job.createRunner(reducerCount);
-        SplitReader input = job.openSplit(splitIndex)) {
+        SplitInput input = job.openSplit(splitIndex)) {
       if (reducerCount > 0) {
         runner.mapSplit(splitIndex, input, SampleRun.PRINT_BAD_RECORD);
       } else {
@@ -40,7 +40,7 @@ final class SplitReplay {
     if (!(job.loadProgram() instanceof PythonProgram python)) {
       return JavaDebugger.debugSplit(job, location);
     }
-    try (SplitReader input = job.openSplit(splitIndex)) {
+    try (SplitInput input = job.openSplit(splitIndex)) {
       var context =
           new TaskContext(
               splitIndex,

@@ -5,14 +5,13 @@ import dev.millrace.storage.Compression;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputSplit;
 import dev.millrace.storage.Storage;
-import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the lines that one range of one file owns, and separates the file's header from them. */
-final class RangeReader implements Closeable {
+final class RangeReader implements RangeSource<InputChunk> {
   private static final int HEADER_CHUNK_BYTES = 4096;
 
   private final InputSplit.Range range;
@@ -68,8 +67,8 @@ final class RangeReader implements Closeable {
     chunker = new LineChunker(content, file.path().toString(), startOffset, endOffset, limits);
   }
 
-  /** Returns the next chunk, or null at the end of the range. */
-  @Nullable InputChunk readChunk() throws IOException {
+  @Override
+  public @Nullable InputChunk readNext() throws IOException {
     InputChunk chunk = headerPending ? readHeader() : null;
     if (chunk == null) {
       chunk = chunker.readChunk();
@@ -81,8 +80,8 @@ final class RangeReader implements Closeable {
     chunker.recycleChunk(chunk);
   }
 
-  /** Returns how many of the range's stored bytes have been read. */
-  long getProcessedBytes() {
+  @Override
+  public long getProcessedBytes() {
     return Math.clamp(stored.getOffset() - range.offset(), 0, range.length());
   }
 

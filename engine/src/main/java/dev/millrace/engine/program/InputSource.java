@@ -1,12 +1,23 @@
 package dev.millrace.engine.program;
 
+import dev.millrace.engine.table.Projection;
+import dev.millrace.engine.table.RowBatch;
 import org.jspecify.annotations.Nullable;
 
-/** The lines that one split owns, in order. */
+/** The records that one split owns, in order. A program reads either chunks or batches. */
 public interface InputSource {
   /** Returns the next chunk, or null at the end of the split. */
   @Nullable InputChunk readChunk();
 
   /** Declares that nothing refers to the latest chunk, so that its array may be overwritten. */
   default void recycle(InputChunk chunk) {}
+
+  /**
+   * Returns the next rows, or null at the end of the split.
+   *
+   * @param projection the same in every call
+   */
+  default @Nullable RowBatch readBatch(Projection projection) {
+    throw new UnsupportedOperationException("this source has only lines");
+  }
 }

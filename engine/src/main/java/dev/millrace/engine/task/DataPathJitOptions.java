@@ -32,6 +32,7 @@ public final class DataPathJitOptions {
           "dev.millrace.engine.input.LineChunker::*",
           "dev.millrace.engine.input.RangeReader::*",
           "dev.millrace.engine.input.SplitReader::*",
+          "dev.millrace.engine.input.RangeSequence::*",
           "dev.millrace.engine.javajob.MapLoop*::mapBlock",
           "dev.millrace.engine.javajob.*::run",
           "dev.millrace.engine.scratch.*::*");
@@ -48,6 +49,7 @@ public final class DataPathJitOptions {
           "com.sun.crypto.provider.*::*",
           "dev.millrace.storage.*::*",
           "dev.millrace.engine.input.SplitReader::*",
+          "dev.millrace.engine.input.RangeSequence::*",
           "dev.millrace.engine.input.RangeReader::*",
           "dev.millrace.engine.input.LineChunker::*",
           "dev.millrace.engine.scratch.*::*",

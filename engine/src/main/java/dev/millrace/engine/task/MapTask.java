@@ -1,6 +1,6 @@
 package dev.millrace.engine.task;
 
-import dev.millrace.engine.input.SplitReader;
+import dev.millrace.engine.format.SplitInput;
 import dev.millrace.engine.merge.SpillSet;
 import dev.millrace.engine.output.BadRecordWriter;
 import dev.millrace.engine.output.OutputWriter;
@@ -33,7 +33,7 @@ public final class MapTask implements Task {
   private final StoragePath badRecordFile;
   private final BadRecordWriter badRecords;
   private final BackgroundCheck inputCheck = new BackgroundCheck();
-  private final SplitReader input;
+  private final SplitInput input;
   private final TaskContext context;
 
   /** Creates an attempt that writes {@code outputFile}, and deletes it again if it fails. */
@@ -50,9 +50,7 @@ public final class MapTask implements Task {
     this.outputFile = outputFile;
     badRecordFile = Attempts.appendSuffix(definition.stagedFile(), ".bad");
     badRecords = new BadRecordWriter(resources.storage(), badRecordFile);
-    input =
-        new SplitReader(
-            resources.storage(), split, definition.settings().hasHeader(), inputCheck::start);
+    input = new SplitInput(resources.storage(), split, definition.settings(), inputCheck::start);
     context =
         new TaskContext(
             definition.taskIndex(),

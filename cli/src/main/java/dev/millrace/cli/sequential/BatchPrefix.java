@@ -1,0 +1,32 @@
+package dev.millrace.cli.sequential;
+
+import dev.millrace.engine.table.Column;
+import dev.millrace.engine.table.RowBatch;
+
+/** The first {@code rowCount} rows of a batch. */
+record BatchPrefix(RowBatch batch, int rowCount) implements RowBatch {
+  @Override
+  public int getRowCount() {
+    return rowCount;
+  }
+
+  @Override
+  public Column getRecordColumn() {
+    return batch.getRecordColumn();
+  }
+
+  @Override
+  public String getUri() {
+    return batch.getUri();
+  }
+
+  @Override
+  public long getOffset(int row) {
+    return batch.getOffset(row);
+  }
+
+  @Override
+  public byte[] formatRecord(int row) {
+    return batch.formatRecord(row);
+  }
+}

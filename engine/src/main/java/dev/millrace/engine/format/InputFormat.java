@@ -1,0 +1,71 @@
+package dev.millrace.engine.format;
+
+import dev.millrace.engine.program.JobSettings;
+import dev.millrace.storage.Compression;
+import dev.millrace.storage.InputFile;
+import dev.millrace.storage.Storage;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+
+/** The format of an input file. Splits are byte ranges in every format. */
+public enum InputFormat {
+  /** Lines whose separator, if they have one, is not declared. */
+  TEXT(),
+  TSV(".tsv", ".tab"),
+  CSV(".csv"),
+  JSON(".json", ".jsonl", ".ndjson"),
+  PARQUET(".parquet", ".parq", ".pq");
+
+  private static final String SETTING_KEY = "input.format";
+  private static final byte[] PARQUET_MAGIC = {'P', 'A', 'R', '1'};
+
+  @SuppressWarnings("ImmutableEnumChecker") // The result of List.of.
+  private final List<String> suffixes;
+
+  InputFormat(String... suffixes) {
+    this.suffixes = List.of(suffixes);
+  }
+
+  /** Returns the format that the job declares for all of its files. */
+  public static Optional<InputFormat> fromSettings(JobSettings settings) {
+    return settings.getValue(SETTING_KEY).map(InputFormat::valueOf);
+  }
+
+  public JobSettings addToSettings(JobSettings settings) {
+    return settings.withValue(SETTING_KEY, name());
+  }
+
+  /** Returns the format that a name's suffix denotes, in either case, before any compression's. */
+  public static Optional<InputFormat> fromFileName(String fileName) {
+    int end =
+        Compression.fromFileName(fileName) == Compression.NONE
+            ? fileName.length()
+            : fileName.lastIndexOf('.');
+    String name = fileName.substring(0, end).toLowerCase(Locale.ROOT);
+    return Arrays.stream(values())
+        .filter(format -> format.suffixes.stream().anyMatch(name::endsWith))
+        .findFirst();
+  }
+
+  /** Returns the declared format, else that of the file's suffix, else that of its first bytes. */
+  static InputFormat resolveFormat(Storage storage, InputFile file, JobSettings settings)
+      throws IOException {
+    Optional<InputFormat> format =
+        fromSettings(settings).or(() -> fromFileName(file.path().getName()));
+    if (format.isPresent()) {
+      return format.get();
+    }
+    try (InputStream input = storage.openUnchangedFile(file, 0)) {
+      // In Parquet, a control character follows: the first field of a Thrift structure.
+      byte[] prefix = input.readNBytes(PARQUET_MAGIC.length + 1);
+      boolean isParquet =
+          Arrays.mismatch(prefix, PARQUET_MAGIC) == PARQUET_MAGIC.length
+              && prefix[PARQUET_MAGIC.length] == 0x15;
+      return isParquet ? PARQUET : TEXT;
+    }
+  }
+}

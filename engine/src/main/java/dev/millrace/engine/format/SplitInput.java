@@ -1,0 +1,83 @@
+package dev.millrace.engine.format;
+
+import dev.millrace.engine.input.RangeSequence;
+import dev.millrace.engine.input.RangeSource;
+import dev.millrace.engine.input.SplitReader;
+import dev.millrace.engine.program.InputChunk;
+import dev.millrace.engine.program.InputSource;
+import dev.millrace.engine.program.JobSettings;
+import dev.millrace.engine.table.Projection;
+import dev.millrace.engine.table.RowBatch;
+import dev.millrace.engine.table.SchemaException;
+import dev.millrace.storage.InputSplit;
+import dev.millrace.storage.Storage;
+import java.io.IOException;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a split as lines or as rows, whichever the program asks for. */
+public final class SplitInput implements InputSource, AutoCloseable {
+  private final Storage storage;
+  private final InputSplit split;
+  private final JobSettings settings;
+  private final Executor lastCheckExecutor;
+  private final SplitReader lines;
+  private volatile @Nullable RangeSequence<RowBatch> batches;
+
+  public SplitInput(Storage storage, InputSplit split, JobSettings settings) {
+    this(storage, split, settings, Runnable::run);
+  }
+
+  /** See {@link RangeSequence} for {@code lastCheckExecutor}. */
+  public SplitInput(
+      Storage storage, InputSplit split, JobSettings settings, Executor lastCheckExecutor) {
+    this.storage = storage;
+    this.split = split;
+    this.settings = settings;
+    this.lastCheckExecutor = lastCheckExecutor;
+    lines = new SplitReader(storage, split, settings.hasHeader(), lastCheckExecutor);
+  }
+
+  @Override
+  public @Nullable InputChunk readChunk() {
+    return lines.readChunk();
+  }
+
+  @Override
+  public void recycle(InputChunk chunk) {
+    lines.recycle(chunk);
+  }
+
+  @Override
+  public @Nullable RowBatch readBatch(Projection projection) {
+    RangeSequence<RowBatch> sequence = batches;
+    if (sequence == null) {
+      sequence =
+          new RangeSequence<>(
+              storage, split, lastCheckExecutor, range -> openRange(range, projection));
+      batches = sequence;
+    }
+    return sequence.readNext();
+  }
+
+  /** See {@link RangeSequence#getProcessedBytes}. */
+  public long getProcessedBytes() {
+    RangeSequence<RowBatch> sequence = batches;
+    return sequence == null ? lines.getProcessedBytes() : sequence.getProcessedBytes();
+  }
+
+  @Override
+  public void close() {
+    try (RangeSequence<RowBatch> _ = batches) {
+      lines.close();
+    }
+  }
+
+  private RangeSource<RowBatch> openRange(InputSplit.Range range, Projection projection)
+      throws IOException {
+    InputFormat format = InputFormat.resolveFormat(storage, range.file(), settings);
+    throw new SchemaException(
+        range.file().path().toString(),
+        "no reader supplies the columns " + projection.fields() + " from the format " + format);
+  }
+}

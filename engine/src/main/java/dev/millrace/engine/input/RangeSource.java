@@ -1,0 +1,19 @@
+package dev.millrace.engine.input;
+
+import java.io.Closeable;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the records that one range of one file owns. It opens the file with a method of {@code
+ * Storage} that compares it with the manifest.
+ *
+ * @param <T> a chunk of lines or a batch of rows
+ */
+public interface RangeSource<T> extends Closeable {
+  /** Returns the next records, or null at the end of the range. */
+  @Nullable T readNext() throws IOException;
+
+  /** Returns how much of the range is done, in stored bytes: its length at the end. */
+  long getProcessedBytes();
+}

@@ -1,0 +1,100 @@
+package dev.millrace.engine.table;
+
+import dev.millrace.api.Text;
+import dev.millrace.storage.StoragePath;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+
+/**
+ * The names of a file's columns, or of a group's, which match regardless of case and underscores.
+ */
+public final class ColumnNames {
+  private static final int MAX_LISTED_NAME_COUNT = 50;
+
+  private final StoragePath file;
+  private final List<String> names;
+  private final List<String> normalizedNames;
+  private final boolean isTopLevel;
+
+  /** Creates the stored column of a field. */
+  public interface ColumnFactory {
+    Column createColumn(Field field, int columnIndex) throws SchemaException;
+  }
+
+  /**
+   * Indexes {@code names}.
+   *
+   * @param isTopLevel whether the file's {@code COLUMN=VALUE} directories supply further columns
+   */
+  public ColumnNames(StoragePath file, List<String> names, boolean isTopLevel) {
+    this.file = file;
+    this.names = List.copyOf(names);
+    this.normalizedNames = names.stream().map(ColumnNames::normalizeName).toList();
+    this.isTopLevel = isTopLevel;
+  }
+
+  /** Returns the form in which names are compared. */
+  public static String normalizeName(String name) {
+    return name.replace("_", "").toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns the column that the innermost matching directory above {@code file} supplies. */
+  public static Optional<Column> findDirectoryColumn(StoragePath file, Field field) {
+    String normalizedName = normalizeName(field.name());
+    String[] segments = file.toString().split("/", -1);
+    for (int index = segments.length - 2; index >= 0; index--) {
+      String[] parts = segments[index].split("=", 2);
+      if (parts.length == 2 && normalizeName(HiveNames.unescape(parts[0])).equals(normalizedName)) {
+        String value = HiveNames.parseValue(parts[1]);
+        return Optional.of(new ConstantColumn(field.name(), value == null ? null : Text.of(value)));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Returns a column for each field: a stored one, else a directory's, else nulls if it is
+   * optional.
+   *
+   * @throws SchemaException if a column is missing or ambiguous
+   */
+  public List<Column> bindColumns(List<Field> fields, ColumnFactory factory)
+      throws SchemaException {
+    List<Column> columns = new ArrayList<>();
+    for (Field field : fields) {
+      int index = findIndex(field);
+      columns.add(index >= 0 ? factory.createColumn(field, index) : createAbsentColumn(field));
+    }
+    return columns;
+  }
+
+  private int findIndex(Field field) throws SchemaException {
+    String normalizedName = normalizeName(field.name());
+    int first = normalizedNames.indexOf(normalizedName);
+    int last = normalizedNames.lastIndexOf(normalizedName);
+    if (first != last) {
+      throw new SchemaException(
+          file.toString(),
+          "the column %s is ambiguous: both \"%s\" and \"%s\" match it"
+              .formatted(field.name(), names.get(first), names.get(last)));
+    }
+    return first;
+  }
+
+  private Column createAbsentColumn(Field field) throws SchemaException {
+    Optional<Column> column = isTopLevel ? findDirectoryColumn(file, field) : Optional.empty();
+    if (column.isEmpty() && !field.isOptional()) {
+      int listedCount = Math.min(names.size(), MAX_LISTED_NAME_COUNT);
+      throw new SchemaException(
+          file.toString(),
+          "it has no column %s; its columns are %s%s"
+              .formatted(
+                  field.name(),
+                  String.join(", ", names.subList(0, listedCount)),
+                  listedCount < names.size() ? ", ..." : ""));
+    }
+    return column.orElseGet(() -> new ConstantColumn(field.name(), null));
+  }
+}

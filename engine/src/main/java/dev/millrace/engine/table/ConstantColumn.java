@@ -1,0 +1,27 @@
+package dev.millrace.engine.table;
+
+import dev.millrace.api.Text;
+import org.jspecify.annotations.Nullable;
+
+/** A column that a file does not store: a partition directory's value, or null. */
+final class ConstantColumn extends TextColumn {
+  private final @Nullable Text value;
+
+  ConstantColumn(String name, @Nullable Text value) {
+    super(name);
+    this.value = value;
+  }
+
+  @Override
+  public boolean isNull(int row) {
+    return value == null;
+  }
+
+  @Override
+  public Text getText(int row) {
+    if (value == null) {
+      throw createNullError();
+    }
+    return value;
+  }
+}
