@@ -12,6 +12,7 @@ public final class JitOptions {
         // C2 does not inline a method that it has already compiled to large code. A job's records
         // and views would then be allocated or not, depending on the order of compilation.
         "-XX:CompileCommand=inline,*.map(Ldev/millrace/api/Line;Ldev/millrace/api/Emitter;)V",
+        "-XX:CompileCommand=inline,dev.millrace.engine.codec.GeneratedFactory*::*",
         "-XX:CompileCommand=inline,dev.millrace.engine.javajob.MapLoop*::emit",
         "-XX:CompileCommand=inline,dev.millrace.engine.codec.GeneratedCodec*::*",
         "-XX:CompileCommand=inline,dev.millrace.engine.line.IndexedLine::*Field",

@@ -4,9 +4,11 @@ import dev.millrace.engine.bytecode.CsvCalls;
 import dev.millrace.engine.codec.Codec;
 import dev.millrace.engine.codec.CodecGenerator;
 import dev.millrace.engine.codec.ColumnFormatter;
+import dev.millrace.engine.codec.DataType;
 import dev.millrace.engine.codec.Encoding;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The classes that are loaded, generated and copied for one job class. Holds no data of any job.
@@ -16,6 +18,9 @@ final class JobCode {
 
   /** Whether a line or a view of it may be used after the map call that received it. */
   final boolean mayRetainViews;
+
+  /** Null if the job maps lines. */
+  final @Nullable InputBinding inputBinding;
 
   final String csvDelimiters;
   final Codec keyCodec;
@@ -30,6 +35,9 @@ final class JobCode {
   JobCode(JobClass jobClass, boolean mayRetainViews) {
     this.jobClass = jobClass;
     this.mayRetainViews = mayRetainViews;
+    DataType inputType = jobClass.inputType();
+    this.inputBinding =
+        inputType == null ? null : InputBinding.bindRecord(inputType, mayRetainViews);
     this.csvDelimiters = CsvCalls.findDelimiters(jobClass.getJavaClass());
     this.keyCodec = CodecGenerator.generateCodec(jobClass.keyType(), Encoding.KEY);
     this.valueCodec = CodecGenerator.generateCodec(jobClass.valueType(), Encoding.VALUE);

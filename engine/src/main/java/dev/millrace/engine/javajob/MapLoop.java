@@ -13,16 +13,23 @@ import dev.millrace.engine.program.RecordBatch;
 import dev.millrace.engine.program.RecordSink;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.engine.table.Column;
+import dev.millrace.engine.table.Projection;
+import dev.millrace.engine.table.RecordFactory;
+import dev.millrace.engine.table.RowBatch;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Maps each line of a split and encodes what the job emits. This is a {@link ClassCopy} template.
+ * Maps each line or row of a split and encodes what the job emits. This is a {@link ClassCopy}
+ * template.
  */
 final class MapLoop implements Runnable, Emitter<Object, Object> {
   private final Mapper<Object, Object, Object> job;
   private final TaskContext context;
   private final TaskGuard guard;
   private final Counters counters;
+  private final InputSource input;
+  private final @Nullable InputBinding inputBinding;
   private final LineScanner scanner;
   private final RecordSink sink;
   private final Codec keyCodec;
@@ -41,6 +48,8 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
     this.context = instance.context;
     this.guard = instance.guard;
     this.counters = instance.counters;
+    this.input = input;
+    this.inputBinding = instance.code.inputBinding;
     this.scanner =
         new LineScanner(input, !instance.code.mayRetainViews, instance.code.csvDelimiters);
     this.sink = sink;
@@ -54,10 +63,21 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
 
   @Override
   public void run() {
-    for (LineBlock block = scanner.readBlock(); block != null; block = scanner.readBlock()) {
-      context.checkCancelled();
-      mapBlock(block);
-      context.reportProgress();
+    if (inputBinding == null) {
+      for (LineBlock block = scanner.readBlock(); block != null; block = scanner.readBlock()) {
+        context.checkCancelled();
+        mapBlock(block);
+        context.reportProgress();
+      }
+    } else {
+      Projection projection = inputBinding.projection();
+      for (RowBatch rows = input.readBatch(projection);
+          rows != null;
+          rows = input.readBatch(projection)) {
+        context.checkCancelled();
+        mapBlock(rows, inputBinding.factory());
+        context.reportProgress();
+      }
     }
     context.addInputRecords(inputRecordCount);
     scanner.reportCsvEvidence(context);
@@ -100,6 +120,47 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
       }
     }
     return lineIndex;
+  }
+
+  private void mapBlock(RowBatch rows, RecordFactory factory) {
+    int row = 0;
+    while (row < rows.getRowCount()) {
+      row = fillBatch(rows, factory, row);
+      guard.throwIfFailed();
+      if (batch.isFull()) {
+        batch.flushTo(sink);
+      }
+    }
+  }
+
+  /** Maps rows until the batch is full or {@code rows} ends; returns the next row's index. */
+  private int fillBatch(RowBatch rows, RecordFactory factory, int row) {
+    Column records = rows.getRecordColumn();
+    for (int rowCount = rows.getRowCount(); row < rowCount && !batch.isFull(); row++) {
+      int committedCount = batch.getRecordCount();
+      inputRecordCount++;
+      counters.startRecord();
+      try {
+        job.map(factory.createObject(records, row), this);
+      } catch (Throwable thrown) {
+        skipOrFail(rows, row, thrown);
+        batch.truncate(committedCount);
+        counters.discardRecord();
+      }
+    }
+    return row;
+  }
+
+  private void skipOrFail(RowBatch rows, int row, Throwable thrown) {
+    guard.throwIfEngineFault(thrown);
+    byte[] record = rows.formatRecord(row);
+    long offset = rows.getOffset(row);
+    if (!(thrown instanceof Exception)
+        || !context.trySkipRecord(
+            rows.getUri(), offset, record, UserErrors.describeReason(thrown))) {
+      throw UserErrors.createBadRecordFailure(
+          rows.getUri(), offset, record, thrown, context.getBadRecordCount());
+    }
   }
 
   private void skipOrFail(LineBlock block, int lineIndex, Throwable thrown) {

@@ -5,10 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.millrace.api.MapOnlyJob;
 import dev.millrace.api.Mapper;
 import dev.millrace.api.Reducer;
-import dev.millrace.engine.input.SplitReader;
+import dev.millrace.engine.format.InputFormat;
+import dev.millrace.engine.format.SplitInput;
 import dev.millrace.engine.javajob.JavaProgramLoader;
 import dev.millrace.engine.javajob.RegionalDefaults;
 import dev.millrace.engine.program.JobProgram;
+import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputManifest;
@@ -41,7 +43,7 @@ public final class JobTester {
   private final Map<String, byte[]> inputFiles = new TreeMap<>();
   private final Map<String, byte[]> sideFiles = new TreeMap<>();
   private final Map<String, String> parameters = new TreeMap<>();
-  private boolean hasHeader;
+  private JobSettings settings = new JobSettings(Map.of());
   private int reducerCount;
   private long maxBadRecords;
 
@@ -80,7 +82,13 @@ public final class JobTester {
 
   /** Treats the first line of each input file as column names. */
   public JobTester enableHeader() {
-    hasHeader = true;
+    settings = settings.withHeader(true);
+    return this;
+  }
+
+  /** Declares the format of all input files. By default, suffixes and magic numbers decide. */
+  public JobTester setInputFormat(InputFormat format) {
+    settings = format.addToSettings(settings);
     return this;
   }
 
@@ -126,7 +134,7 @@ public final class JobTester {
       var run = new InMemoryRun(program, reducerCount, maxBadRecords, directory);
       for (InputFile file : InputManifest.pinInputs(storage, inputPaths).files()) {
         var split = new InputSplit(List.of(new InputSplit.Range(file, 0, file.length())));
-        try (var reader = new SplitReader(storage, split, hasHeader)) {
+        try (var reader = new SplitInput(storage, split, settings)) {
           run.mapSplit(reader);
         }
       }

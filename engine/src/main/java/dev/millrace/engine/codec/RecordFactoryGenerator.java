@@ -1,0 +1,225 @@
+package dev.millrace.engine.codec;
+
+import static java.lang.constant.ConstantDescs.BSM_CLASS_DATA_AT;
+import static java.lang.constant.ConstantDescs.DEFAULT_NAME;
+import static java.lang.constant.ConstantDescs.INIT_NAME;
+import static java.lang.constant.ConstantDescs.MTD_void;
+
+import dev.millrace.api.Text;
+import dev.millrace.engine.table.Column;
+import dev.millrace.engine.table.Field;
+import dev.millrace.engine.table.RecordFactory;
+import java.lang.classfile.ClassBuilder;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.TypeKind;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.DynamicConstantDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Generates the {@link RecordFactory} of a job's input record as straight-line bytecode. Each
+ * column has its own call site, so the JIT inlines its getter and can remove the record.
+ */
+public final class RecordFactoryGenerator {
+  // The local variable slots of the parameters of createObject.
+  private static final int COLUMN_SLOT = 1;
+  private static final int ROW_SLOT = 2;
+
+  private final List<Object> constants = new ArrayList<>();
+
+  private RecordFactoryGenerator() {}
+
+  /**
+   * Returns the field that a factory of {@code type} reads.
+   *
+   * @throws IllegalArgumentException if no column can hold the type
+   */
+  public static Field describeField(DataType type) {
+    Field.Kind kind =
+        switch (type.kind()) {
+          case TEXT, STRING, ENUM -> Field.Kind.TEXT;
+          case BYTES -> Field.Kind.BYTES;
+          case INT -> Field.Kind.INT;
+          case LONG -> Field.Kind.LONG;
+          case FLOAT -> Field.Kind.FLOAT;
+          case DOUBLE -> Field.Kind.DOUBLE;
+          case BOOLEAN -> Field.Kind.BOOLEAN;
+          case DECIMAL -> Field.Kind.DECIMAL;
+          case INSTANT -> Field.Kind.INSTANT;
+          case DATE -> Field.Kind.DATE;
+          case LIST -> Field.Kind.LIST;
+          case RECORD -> Field.Kind.RECORD;
+          case OPTIONAL -> null;
+          case VOID -> throw new IllegalArgumentException(type.name() + " cannot be Void");
+        };
+    List<Field> children =
+        type.components().stream().map(RecordFactoryGenerator::describeField).toList();
+    if (kind != null) {
+      return new Field(type.getSimpleName(), kind, false, children);
+    }
+    Field element = children.getFirst();
+    if (element.isOptional()) {
+      throw new IllegalArgumentException(type.name() + " cannot be an Optional of an Optional");
+    }
+    return new Field(element.name(), element.kind(), true, element.children());
+  }
+
+  public static RecordFactory generateFactory(DataType type) {
+    var generator = new RecordFactoryGenerator();
+    byte[] classFile =
+        ClassFile.of()
+            .build(
+                ClassDesc.of(Codec.class.getPackageName(), "GeneratedFactory"),
+                builder -> generator.buildClass(builder, type));
+    try {
+      return MethodHandles.lookup()
+          .defineHiddenClassWithClassData(classFile, List.copyOf(generator.constants), true)
+          .lookupClass()
+          .asSubclass(RecordFactory.class)
+          .getConstructor()
+          .newInstance();
+    } catch (ReflectiveOperationException exception) {
+      throw new LinkageError("cannot define the factory of " + type.javaClass(), exception);
+    }
+  }
+
+  private void buildClass(ClassBuilder builder, DataType type) {
+    ClassDesc superclass = describeClass(RecordFactory.class);
+    builder.withSuperclass(superclass).withFlags(ClassFile.ACC_FINAL);
+    builder.withMethodBody(
+        INIT_NAME,
+        MTD_void,
+        ClassFile.ACC_PUBLIC,
+        code -> code.aload(0).invokespecial(superclass, INIT_NAME, MTD_void).return_());
+    builder.withMethodBody(
+        "createObject",
+        describeMethod(Object.class, Column.class, int.class),
+        ClassFile.ACC_PUBLIC,
+        code -> {
+          readObject(code, type, COLUMN_SLOT);
+          code.areturn();
+        });
+  }
+
+  /** Pushes the value of the column in {@code slot}: a primitive if {@code type} is one. */
+  private void readObject(CodeBuilder code, DataType type, int slot) {
+    switch (type.kind()) {
+      case TEXT -> invokeGetter(code, slot, "getText", Text.class);
+      case STRING ->
+          invokeGetter(code, slot, "getText", Text.class)
+              .invokevirtual(describeClass(Text.class), "toString", describeMethod(String.class));
+      case BYTES -> invokeGetter(code, slot, "getBytes", byte[].class);
+      case INT -> invokeGetter(code, slot, "getInt", int.class);
+      case LONG -> invokeGetter(code, slot, "getLong", long.class);
+      case FLOAT -> invokeGetter(code, slot, "getFloat", float.class);
+      case DOUBLE -> invokeGetter(code, slot, "getDouble", double.class);
+      case BOOLEAN -> invokeGetter(code, slot, "getBoolean", boolean.class);
+      case DECIMAL -> invokeGetter(code, slot, "getDecimal", BigDecimal.class);
+      case INSTANT -> invokeGetter(code, slot, "getInstant", Instant.class);
+      case DATE -> invokeGetter(code, slot, "getDate", LocalDate.class);
+      case ENUM -> readConstant(code, type, slot);
+      case OPTIONAL -> readOptional(code, type, slot);
+      case LIST -> readList(code, type, slot);
+      case RECORD -> readRecord(code, type, slot);
+      case VOID -> throw new AssertionError(type);
+    }
+    Class<?> unboxed = MethodType.methodType(type.javaClass()).unwrap().returnType();
+    if (unboxed != type.javaClass()) {
+      invokeStatic(code, type.javaClass(), "valueOf", type.javaClass(), unboxed);
+    }
+  }
+
+  private void readConstant(CodeBuilder code, DataType type, int slot) {
+    Map<Text, Object> constantsByName = new LinkedHashMap<>();
+    for (Object constant : type.javaClass().getEnumConstants()) {
+      constantsByName.put(Text.of(((Enum<?>) constant).name()), constant);
+    }
+    loadConstant(code.aload(slot).iload(ROW_SLOT), constantsByName, Map.class);
+    invokeStatic(
+        code,
+        RecordFactory.class,
+        "findConstant",
+        Object.class,
+        Column.class,
+        int.class,
+        Map.class);
+  }
+
+  private void readOptional(CodeBuilder code, DataType type, int slot) {
+    invokeGetter(code, slot, "isNull", boolean.class)
+        .ifThenElse(
+            absent -> invokeStatic(absent, Optional.class, "empty", Optional.class),
+            present -> {
+              readObject(present, type.getElementType(), slot);
+              invokeStatic(present, Optional.class, "of", Optional.class, Object.class);
+            });
+  }
+
+  private void readList(CodeBuilder code, DataType type, int slot) {
+    loadConstant(code, generateFactory(type.getElementType()), RecordFactory.class);
+    code.aload(slot)
+        .iload(ROW_SLOT)
+        .invokevirtual(
+            describeClass(RecordFactory.class),
+            "createList",
+            describeMethod(List.class, Column.class, int.class));
+  }
+
+  private void readRecord(CodeBuilder code, DataType type, int slot) {
+    invokeGetter(code, slot, "checkRecord", void.class);
+    MethodHandle constructor = RecordHandles.findConstructor(type);
+    loadConstant(code, constructor, MethodHandle.class);
+    int childSlot = code.allocateLocal(TypeKind.REFERENCE);
+    for (int index = 0; index < type.components().size(); index++) {
+      code.aload(slot)
+          .loadConstant(index)
+          .invokevirtual(
+              describeClass(Column.class), "getChild", describeMethod(Column.class, int.class))
+          .astore(childSlot);
+      readObject(code, type.components().get(index), childSlot);
+    }
+    code.invokevirtual(
+        describeClass(MethodHandle.class),
+        "invokeExact",
+        constructor.type().describeConstable().orElseThrow());
+  }
+
+  private static CodeBuilder invokeGetter(
+      CodeBuilder code, int slot, String name, Class<?> result) {
+    return code.aload(slot)
+        .iload(ROW_SLOT)
+        .invokevirtual(describeClass(Column.class), name, describeMethod(result, int.class));
+  }
+
+  private void loadConstant(CodeBuilder code, Object constant, Class<?> constantClass) {
+    code.ldc(
+        DynamicConstantDesc.ofNamed(
+            BSM_CLASS_DATA_AT, DEFAULT_NAME, describeClass(constantClass), constants.size()));
+    constants.add(constant);
+  }
+
+  private static void invokeStatic(
+      CodeBuilder code, Class<?> owner, String name, Class<?> result, Class<?>... parameters) {
+    code.invokestatic(describeClass(owner), name, describeMethod(result, parameters));
+  }
+
+  private static ClassDesc describeClass(Class<?> javaClass) {
+    return javaClass.describeConstable().orElseThrow();
+  }
+
+  private static MethodTypeDesc describeMethod(Class<?> result, Class<?>... parameters) {
+    return MethodType.methodType(result, parameters).describeConstable().orElseThrow();
+  }
+}
