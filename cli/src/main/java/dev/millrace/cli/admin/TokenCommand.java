@@ -18,7 +18,12 @@ import picocli.CommandLine.Parameters;
 /** {@code millrace token}. */
 @Command(name = "token", description = "Issue, list or revoke users' tokens. For administrators.")
 public final class TokenCommand {
-  @Command(name = "issue", description = "Print a new token. It cannot be shown again.")
+  @Command(
+      name = "issue",
+      description = {
+        "Print a new token. It cannot be shown again.",
+        "A cluster that does not isolate its users needs security.shared-identity=true for a second one."
+      })
   void issueToken(
       @Parameters(paramLabel = "USER", description = "The owner of the token's jobs.") String user,
       @Option(
@@ -28,10 +33,12 @@ public final class TokenCommand {
           @Nullable Integer maxPriority,
       @Option(names = "--admin", description = "Allow it to manage all jobs, workers and tokens.")
           boolean administrator,
+      @Option(names = "--monitoring", description = "Allow it only to read metrics and progress.")
+          boolean monitoring,
       @Mixin ConnectionOptions connection,
       @Mixin JsonOption json)
       throws IOException {
-    var request = new TokenRequest(user, administrator, maxPriority);
+    var request = new TokenRequest(user, administrator, monitoring, maxPriority);
     json.printResult(connection.createClient().issueToken(request), IssuedToken::token);
   }
 
@@ -53,12 +60,12 @@ public final class TokenCommand {
   }
 
   private static String formatTokens(List<TokenView> tokens) {
-    Table table = new Table().addRow("ID", "USER", "ADMIN", "MAX PRIORITY", "ISSUED");
+    Table table = new Table().addRow("ID", "USER", "ROLE", "MAX PRIORITY", "ISSUED");
     for (TokenView token : tokens) {
       table.addRow(
           token.id(),
           token.user(),
-          token.administrator() ? "yes" : "no",
+          token.administrator() ? "admin" : token.monitoring() ? "monitoring" : "user",
           token.maxPriority(),
           Formats.formatTime(token.issueEpochMillis()));
     }

@@ -23,9 +23,11 @@ final class AdministrationRoutes {
   private static final int TOKEN_ID_LENGTH = 12;
 
   private final CoordinatorService service;
+  private final SubmissionPolicy policy;
 
-  AdministrationRoutes(CoordinatorService service) {
+  AdministrationRoutes(CoordinatorService service, SubmissionPolicy policy) {
     this.service = service;
+    this.policy = policy;
   }
 
   List<Route> listRoutes() {
@@ -54,6 +56,9 @@ final class AdministrationRoutes {
 
   private Reply issueToken(ApiRequest request) throws IOException {
     Caller owner = decodeOwner(request.parseBody(TokenRequest.class));
+    if (!owner.monitoring()) {
+      policy.requireServedUser(owner);
+    }
     String token = AccessTokens.generateToken();
     String hash = AccessTokens.hashToken(token);
     TokenView issued =
@@ -63,7 +68,12 @@ final class AdministrationRoutes {
     LOG.info("User {} issued token {} to {}", request.caller().user(), issued.id(), owner);
     return Reply.ofJson(
         new IssuedToken(
-            issued.id(), issued.user(), issued.administrator(), issued.maxPriority(), token));
+            issued.id(),
+            issued.user(),
+            issued.administrator(),
+            issued.monitoring(),
+            issued.maxPriority(),
+            token));
   }
 
   private Reply revokeToken(ApiRequest request) {
@@ -78,6 +88,13 @@ final class AdministrationRoutes {
     if (!user.matches("[\\p{L}\\p{N}._@-]{1,64}")) {
       throw new ApiException(
           ErrorCode.INVALID, "user must be 1 to 64 letters, digits or characters of ._@-");
+    }
+    if (body.monitoring()) {
+      if (body.administrator() || body.maxPriority() != null) {
+        throw new ApiException(
+            ErrorCode.INVALID, "a monitoring token has neither administrator nor maxPriority");
+      }
+      return new Caller(user, false, 0, true);
     }
     int defaultPriority =
         body.administrator() ? ApiLimits.MAX_PRIORITY : ApiLimits.DEFAULT_USER_MAX_PRIORITY;

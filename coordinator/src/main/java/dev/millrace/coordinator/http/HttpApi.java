@@ -32,13 +32,16 @@ public final class HttpApi implements AutoCloseable {
   private final HttpServer server;
   private final String url;
   private final String adminToken;
+  private final SubmissionPolicy policy;
 
-  private HttpApi(HttpServer server, String advertisedHost, String adminToken) {
+  private HttpApi(
+      HttpServer server, String advertisedHost, String adminToken, SubmissionPolicy policy) {
     this.server = server;
     this.url =
         (server instanceof HttpsServer ? "https://" : "http://")
             + new HostPort(advertisedHost, server.getAddress().getPort());
     this.adminToken = adminToken;
+    this.policy = policy;
   }
 
   /** Opens the port. Connections wait in its backlog until {@link #serveRequests}. */
@@ -63,7 +66,8 @@ public final class HttpApi implements AutoCloseable {
           "cannot listen on " + new HostPort(host.getHostAddress(), port) + ": " + e.getMessage(),
           e);
     }
-    return new HttpApi(server, config.getAdvertisedHost(), adminToken);
+    return new HttpApi(
+        server, config.getAdvertisedHost(), adminToken, SubmissionPolicy.fromConfig(config));
   }
 
   public String getUrl() {
@@ -71,14 +75,14 @@ public final class HttpApi implements AutoCloseable {
   }
 
   public void serveRequests(CoordinatorService service) {
-    server.createContext("/", new Router(listRoutes(service), service, adminToken));
+    server.createContext("/", new Router(listRoutes(service, policy), service, adminToken));
     server.setExecutor(request -> Thread.ofVirtual().name("http").start(request));
     server.start();
   }
 
-  static List<Route> listRoutes(CoordinatorService service) {
-    List<Route> routes = new ArrayList<>(new JobRoutes(service).listRoutes());
-    routes.addAll(new AdministrationRoutes(service).listRoutes());
+  static List<Route> listRoutes(CoordinatorService service, SubmissionPolicy policy) {
+    List<Route> routes = new ArrayList<>(new JobRoutes(service, policy).listRoutes());
+    routes.addAll(new AdministrationRoutes(service, policy).listRoutes());
     routes.addAll(new MonitoringRoutes(service).listRoutes());
     routes.addAll(StaticRoutes.listRoutes());
     return routes;

@@ -8,16 +8,17 @@ import dev.millrace.coordinator.core.view.JobSummary;
 import dev.millrace.coordinator.core.view.PartitionView;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Removes from the views of other users' jobs all text that can hold records: errors, heaviest keys
- * and counters.
+ * Removes from the views of other users' jobs all text that can hold paths, parameters or records.
+ * The job's ID, name, owner, progress and sizes remain.
  */
 record JobRedactor(Caller caller) {
   static final String HIDDEN_TEXT = "(visible to the job's owner and administrators)";
 
   JobSummary redactSummary(JobSummary job) {
-    if (caller.canActAs(job.user()) || job.failure() == null) {
+    if (caller.canActAs(job.user())) {
       return job;
     }
     return new JobSummary(
@@ -29,15 +30,15 @@ record JobRedactor(Caller caller) {
         job.progress(),
         job.maps(),
         job.reduces(),
-        job.outputUri(),
+        HIDDEN_TEXT,
         job.submitEpochMillis(),
         job.endEpochMillis(),
         job.elapsedMillis(),
         job.deadlineEpochMillis(),
         job.estimatedEndEpochMillis(),
         job.atRisk(),
-        job.waitingFor(),
-        HIDDEN_TEXT);
+        hideText(job.waitingFor()),
+        hideText(job.failure()));
   }
 
   JobStatus redactStatus(JobStatus job) {
@@ -53,8 +54,8 @@ record JobRedactor(Caller caller) {
         job.phaseMillis(),
         job.milestoneMillis(),
         skewed == null ? null : hideKey(skewed),
-        job.badRecordsUri(),
-        job.warnings(),
+        hideText(job.badRecordsUri()),
+        job.warnings().isEmpty() ? List.of() : List.of(HIDDEN_TEXT),
         redactAttempts(job.summary(), job.recentFailures()));
   }
 
@@ -64,8 +65,8 @@ record JobRedactor(Caller caller) {
     }
     return new JobReport(
         redactStatus(report.status()),
-        report.inputFiles(),
-        report.skippedInputUris(),
+        List.of(),
+        List.of(),
         report.partitions().stream().map(JobRedactor::hideKey).toList(),
         report.reconciliation());
   }
@@ -74,6 +75,10 @@ record JobRedactor(Caller caller) {
     return caller.canActAs(job.user())
         ? attempts
         : attempts.stream().map(JobRedactor::hideMessage).toList();
+  }
+
+  private static @Nullable String hideText(@Nullable String text) {
+    return text == null ? null : HIDDEN_TEXT;
   }
 
   private static AttemptView hideMessage(AttemptView attempt) {
@@ -98,7 +103,7 @@ record JobRedactor(Caller caller) {
   private static PartitionView hideKey(PartitionView partition) {
     return new PartitionView(
         partition.index(),
-        partition.fileName(),
+        HIDDEN_TEXT,
         partition.outputBytes(),
         partition.outputRecords(),
         partition.crc32c(),

@@ -19,9 +19,11 @@ final class JobRoutes {
   private static final Logger LOG = LoggerFactory.getLogger(JobRoutes.class);
 
   private final CoordinatorService service;
+  private final SubmissionPolicy policy;
 
-  JobRoutes(CoordinatorService service) {
+  JobRoutes(CoordinatorService service, SubmissionPolicy policy) {
     this.service = service;
+    this.policy = policy;
   }
 
   List<Route> listRoutes() {
@@ -49,6 +51,7 @@ final class JobRoutes {
   }
 
   private Reply storeArtifact(ApiRequest request) {
+    policy.requireServedUser(request.caller());
     request.requireContentLength(ApiLimits.MAX_ARTIFACT_BYTES);
     service.storeArtifact(
         SubmissionDecoder.requireSha256(request.pathVariable()),
@@ -57,6 +60,7 @@ final class JobRoutes {
   }
 
   private Reply submitJob(ApiRequest request) throws IOException {
+    policy.requireServedUser(request.caller());
     long waitMillis = getWaitMillis(request);
     JobRequest job =
         SubmissionDecoder.decodeSubmission(

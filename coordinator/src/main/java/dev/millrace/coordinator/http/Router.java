@@ -27,8 +27,7 @@ import org.slf4j.LoggerFactory;
 final class Router implements HttpHandler {
   private static final Logger LOG = LoggerFactory.getLogger(Router.class);
   private static final Caller ANONYMOUS = new Caller("", false, 0);
-  private static final Caller FIRST_ADMINISTRATOR =
-      new Caller("admin", true, ApiLimits.MAX_PRIORITY);
+  static final Caller FIRST_ADMINISTRATOR = new Caller("admin", true, ApiLimits.MAX_PRIORITY);
   private static final String BEARER_PREFIX = "Bearer ";
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
@@ -78,6 +77,9 @@ final class Router implements HttpHandler {
       }
       if (route.method().equals(exchange.getRequestMethod())) {
         Caller caller = route.requiresToken() ? authenticateCaller(exchange) : ANONYMOUS;
+        if (caller.monitoring() && !route.method().equals("GET")) {
+          throw new ApiException(ErrorCode.FORBIDDEN, "a monitoring token can only read");
+        }
         String decoded = URLDecoder.decode(variable.get().replace("+", "%2B"), UTF_8);
         return route.handler().handleRequest(new ApiRequest(exchange, caller, decoded));
       }

@@ -5,7 +5,7 @@ info:
   description: >-
     The coordinator's HTTP API. Every request but issuing a token is idempotent. After a lost
     connection or status 503, repeat it, at the error's leaderUrl if there is one.
-    Only a job's owner and administrators receive its errors, heaviest keys and counters.
+    Only a job's owner and administrators receive its paths, errors, heaviest keys and counters.
 security:
   - bearerToken: []
 
@@ -304,6 +304,7 @@ components:
         user: {type: string}
         administrator: {type: boolean}
         maxPriority: {type: integer}
+        monitoring: {type: boolean}
     ClusterMetrics:
       type: object
       properties:
@@ -356,6 +357,7 @@ components:
         id: {type: string}
         user: {type: string}
         administrator: {type: boolean}
+        monitoring: {type: boolean}
         maxPriority: {type: integer}
         token: {type: string}
     JobReport:
@@ -477,6 +479,7 @@ components:
       properties:
         user: {type: string}
         administrator: {type: boolean}
+        monitoring: {type: boolean}
         maxPriority: {type: integer}
     TokenView:
       type: object
@@ -484,6 +487,7 @@ components:
         id: {type: string}
         user: {type: string}
         administrator: {type: boolean}
+        monitoring: {type: boolean}
         maxPriority: {type: integer}
         issueEpochMillis: {type: integer, format: int64}
     WorkerView:

@@ -43,6 +43,10 @@ final class ApiFixture implements AutoCloseable {
 
   /** Starts a coordinator. A second one with the same {@code directory} is a standby. */
   ApiFixture(Path directory) throws IOException {
+    this(directory, true);
+  }
+
+  ApiFixture(Path directory, boolean hasSharedIdentity) throws IOException {
     this.directory = directory;
     Path keyDirectory = directory.resolve("keys");
     ClusterKeys.generateSecretIfAbsent(keyDirectory);
@@ -56,6 +60,8 @@ final class ApiFixture implements AutoCloseable {
                 keyDirectory.toString(),
                 ConfigKeys.STATE_URI.name(),
                 "file://" + directory.resolve("state"),
+                ConfigKeys.SHARED_IDENTITY.name(),
+                Boolean.toString(hasSharedIdentity),
                 ConfigKeys.HTTP_PORT.name(),
                 "0",
                 ConfigKeys.CONTROL_PORT.name(),

@@ -20,6 +20,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
@@ -51,7 +52,7 @@ class HttpApiTest {
 
   @Test
   void requiresTokenOnEveryRouteThatHasData() throws Exception {
-    for (Route route : HttpApi.listRoutes(null)) {
+    for (Route route : HttpApi.listRoutes(null, null)) {
       String path = route.pathTemplate().replaceAll("\\{.*}", "x");
       boolean isPublic = path.matches("/|/ui/.*|/health/.*|/api/v1/openapi.yaml");
       for (String token : Arrays.asList(null, "millrace_wrong")) {
@@ -124,7 +125,9 @@ class HttpApiTest {
     IssuedToken issued = issueToken("ana", null);
     String token = issued.token();
 
-    assertThat(api.sendRequest(token, "POST", TOKENS, new TokenRequest("ana", true, 9)).status())
+    assertThat(
+            api.sendRequest(token, "POST", TOKENS, new TokenRequest("ana", true, false, 9))
+                .status())
         .isEqualTo(403);
     assertThat(api.sendRequest(token, "GET", TOKENS, null).status()).isEqualTo(403);
     assertThat(api.sendRequest(token, "DELETE", TOKENS + "/" + issued.id(), null).status())
@@ -133,6 +136,55 @@ class HttpApiTest {
             api.sendRequest(token, "PUT", "/api/v1/workers/w/drain", new DrainChange(true))
                 .status())
         .isEqualTo(403);
+  }
+
+  @Test
+  void servesSecondUserOnlyWithSharedIdentity(@TempDir Path ownDirectory) throws Exception {
+    var request = new TokenRequest("ana", false, false, null);
+    String token;
+    try (ApiFixture shared = new ApiFixture(ownDirectory, true).waitForLeader()) {
+      token = shared.sendAsAdmin("POST", TOKENS, request).parseBody(IssuedToken.class).token();
+    }
+    try (ApiFixture single = new ApiFixture(ownDirectory, false).waitForLeader()) {
+      String setting = "security.shared-identity=true";
+      Map<String, Object> job = single.createSubmission("job");
+      assertError(single.sendAsAdmin("POST", TOKENS, request), ErrorCode.FORBIDDEN, setting);
+      assertError(single.sendRequest(token, "POST", JOBS, job), ErrorCode.FORBIDDEN, setting);
+      assertThat(single.sendAsAdmin("POST", JOBS, job).status()).isEqualTo(200);
+      var monitoring = new TokenRequest("prometheus", false, true, null);
+      assertThat(single.sendAsAdmin("POST", TOKENS, monitoring).status()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void letsMonitoringTokenOnlyRead() throws Exception {
+    String token =
+        api.sendAsAdmin("POST", TOKENS, new TokenRequest("admin", false, true, null))
+            .parseBody(IssuedToken.class)
+            .token();
+    api.sendAsAdmin("POST", JOBS, api.createSubmission("watched"));
+
+    assertThat(api.sendRequest(token, "GET", "/metrics", null).status()).isEqualTo(200);
+    assertThat(api.sendRequest(token, "GET", JOBS + "/watched/logs", null).status()).isEqualTo(403);
+    assertError(
+        api.sendRequest(token, "POST", JOBS, api.createSubmission("refused")),
+        ErrorCode.FORBIDDEN,
+        "monitoring");
+    assertThat(setPriority(token, "watched", 0)).isEqualTo(403);
+  }
+
+  @Test
+  void hidesPathsFromOtherUsers() throws Exception {
+    String owner = issueToken("ana", null).token();
+    String other = issueToken("bob", null).token();
+    api.sendRequest(owner, "POST", JOBS, api.createSubmission("private"));
+
+    for (String path : List.of(JOBS, JOBS + "/private", JOBS + "/private/report")) {
+      assertThat(api.sendRequest(owner, "GET", path, null).body()).contains(directory.toString());
+      assertThat(api.sendRequest(other, "GET", path, null).body())
+          .contains("private")
+          .doesNotContain(directory.toString());
+    }
   }
 
   @Test
@@ -223,7 +275,7 @@ class HttpApiTest {
   }
 
   private static IssuedToken issueToken(String user, Integer maxPriority) throws Exception {
-    return api.sendAsAdmin("POST", TOKENS, new TokenRequest(user, false, maxPriority))
+    return api.sendAsAdmin("POST", TOKENS, new TokenRequest(user, false, false, maxPriority))
         .parseBody(IssuedToken.class);
   }
 

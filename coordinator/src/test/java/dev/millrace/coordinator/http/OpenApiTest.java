@@ -68,7 +68,7 @@ class OpenApiTest {
       }
     }
 
-    assertThat(HttpApi.listRoutes(null))
+    assertThat(HttpApi.listRoutes(null, null))
         .filteredOn(route -> !route.pathTemplate().matches("/|/ui/.*"))
         .map(route -> describeRoute(route.method(), route.pathTemplate(), route.requiresToken()))
         .containsExactlyInAnyOrderElementsOf(described);

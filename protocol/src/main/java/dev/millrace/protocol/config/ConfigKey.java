@@ -15,6 +15,20 @@ public record ConfigKey<T>(String name, @Nullable String defaultText, Function<S
     return new ConfigKey<>(name, defaultText, text -> text);
   }
 
+  static ConfigKey<Boolean> ofFlag(String name) {
+    return new ConfigKey<>(
+        name,
+        "false",
+        text ->
+            switch (text) {
+              case "true" -> true;
+              case "false" -> false;
+              default ->
+                  throw new IllegalArgumentException(
+                      "expected true or false, but got '" + text + "'");
+            });
+  }
+
   static ConfigKey<Path> ofPath(String name) {
     return new ConfigKey<>(name, null, UserPaths::parsePath);
   }

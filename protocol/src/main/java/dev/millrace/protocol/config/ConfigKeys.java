@@ -1,6 +1,7 @@
 package dev.millrace.protocol.config;
 
 import static dev.millrace.protocol.config.ConfigKey.ofBytes;
+import static dev.millrace.protocol.config.ConfigKey.ofFlag;
 import static dev.millrace.protocol.config.ConfigKey.ofInteger;
 import static dev.millrace.protocol.config.ConfigKey.ofPath;
 import static dev.millrace.protocol.config.ConfigKey.ofPort;
@@ -29,6 +30,10 @@ public final class ConfigKeys {
   /** The host at which others reach this node; see {@link NodeConfig#getAdvertisedHost}. */
   public static final ConfigKey<String> ADVERTISED_HOST =
       registerKey(ofText("advertised-host", null));
+
+  /** Lets several users submit although their jobs are not isolated from each other. */
+  public static final ConfigKey<Boolean> SHARED_IDENTITY =
+      registerKey(ofFlag("security.shared-identity"));
 
   public static final ConfigKey<String> COORDINATOR_ID =
       registerKey(ofText("coordinator.id", null));

@@ -48,6 +48,6 @@ public record ClusterSpec(
   }
 
   List<String> formatNodeOptions() {
-    return List.of("--set", "bind-host=" + host);
+    return List.of("--set", "bind-host=" + host, "--set", "security.shared-identity=true");
   }
 }

@@ -25,7 +25,8 @@ class CoordinatorSignalsIT {
       Processes.sendSignal("CONT", leader);
       Processes.sendSignal("KILL", findCoordinator(status, 1 - leaderIndex));
 
-      assertThat(cluster.queryJson("token", "issue", "ana").has("token")).isTrue();
+      assertThat(cluster.queryJson("token", "issue", "prometheus", "--monitoring").has("token"))
+          .isTrue();
       waitUntilLeading(cluster, leaderIndex);
     }
   }

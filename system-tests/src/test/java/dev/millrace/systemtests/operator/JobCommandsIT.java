@@ -19,7 +19,7 @@ class JobCommandsIT {
   @BeforeAll
   static void startCluster() {
     cluster = new StartedCluster(directory.resolve("cluster"));
-    cluster.startNodes("--workers", 1);
+    cluster.startNodes("--workers", 1, "--set", "security.shared-identity=true");
   }
 
   @AfterAll

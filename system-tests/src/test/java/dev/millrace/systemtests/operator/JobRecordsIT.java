@@ -20,7 +20,7 @@ class JobRecordsIT {
   @Test
   void showsRecordsOnlyToOwnerAndAdministrator() throws Exception {
     try (var cluster = new StartedCluster(directory.resolve("cluster"))) {
-      cluster.startNodes("--workers", 1);
+      cluster.startNodes("--workers", 1, "--set", "security.shared-identity=true");
       List<Object> owner = issueToken(cluster, "ana");
       List<Object> other = issueToken(cluster, "bob");
       runJob(
@@ -48,7 +48,8 @@ class JobRecordsIT {
         assertThat(hidden.stdout() + hidden.stderr())
             .as(line)
             .contains("ana")
-            .doesNotContain(SECRET);
+            .doesNotContain(
+                SECRET, directory.resolve("good").toString(), directory.resolve("bad").toString());
       }
     }
   }

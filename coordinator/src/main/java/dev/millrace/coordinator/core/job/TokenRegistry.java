@@ -39,6 +39,7 @@ final class TokenRegistry {
             .setUser(owner.user())
             .setAdministrator(owner.administrator())
             .setMaxPriority(owner.maxPriority())
+            .setMonitoring(owner.monitoring())
             .setIssueEpochMillis(nowMillis)
             .build();
     outbox.appendRecord(LogRecord.newBuilder().setTokenIssued(token));
@@ -65,7 +66,12 @@ final class TokenRegistry {
   Optional<Caller> findOwner(String secretSha256) {
     return Optional.ofNullable(state.findTokenByHash(secretSha256))
         .map(
-            token -> new Caller(token.getUser(), token.getAdministrator(), token.getMaxPriority()));
+            token ->
+                new Caller(
+                    token.getUser(),
+                    token.getAdministrator(),
+                    token.getMaxPriority(),
+                    token.getMonitoring()));
   }
 
   private static TokenView toView(TokenIssued token) {
@@ -73,6 +79,7 @@ final class TokenRegistry {
         token.getTokenId(),
         token.getUser(),
         token.getAdministrator(),
+        token.getMonitoring(),
         token.getMaxPriority(),
         token.getIssueEpochMillis());
   }

@@ -4,4 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The body of {@code POST /api/v1/tokens}. */
 public record TokenRequest(
-    @Nullable String user, boolean administrator, @Nullable Integer maxPriority) {}
+    @Nullable String user,
+    boolean administrator,
+    boolean monitoring,
+    @Nullable Integer maxPriority) {}

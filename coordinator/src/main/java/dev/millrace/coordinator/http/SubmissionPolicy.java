@@ -1,0 +1,27 @@
+package dev.millrace.coordinator.http;
+
+import dev.millrace.coordinator.core.event.Caller;
+import dev.millrace.coordinator.http.api.ErrorCode;
+import dev.millrace.protocol.config.ConfigKeys;
+import dev.millrace.protocol.config.NodeConfig;
+
+/**
+ * Decides whose jobs the cluster accepts. Jobs that share an identity can read each other's data,
+ * so by default only the operator's are accepted.
+ */
+record SubmissionPolicy(boolean servesSeveralUsers) {
+  static SubmissionPolicy fromConfig(NodeConfig config) {
+    return new SubmissionPolicy(config.get(ConfigKeys.SHARED_IDENTITY));
+  }
+
+  void requireServedUser(Caller caller) {
+    if (!servesSeveralUsers && !caller.user().equals(Router.FIRST_ADMINISTRATOR.user())) {
+      throw new ApiException(
+          ErrorCode.FORBIDDEN,
+          ("This cluster runs all jobs under one identity, so a job of user %s could read and"
+                  + " change every other job's data. To accept that, restart the coordinators with"
+                  + " %s=true; see docs/security.md")
+              .formatted(caller.user(), ConfigKeys.SHARED_IDENTITY.name()));
+    }
+  }
+}
