@@ -36,10 +36,10 @@ public interface Storage extends AutoCloseable {
   /** Opens an unbuffered stream from byte {@code offset} to the end of {@code file}. */
   InputStream openFile(StoragePath file, long offset) throws StorageException;
 
-  /** Like {@link #openFile}, after the check of {@link InputFile#verifyUnchanged}. */
-  default InputStream openUnchangedFile(InputFile file, long offset) throws StorageException {
+  /** Opens an input file after the check of {@link InputFile#verifyUnchanged}. */
+  default PinnedFile openPinnedFile(InputFile file) throws StorageException {
     file.verifyUnchanged(this);
-    return openFile(file.path(), offset);
+    return ranges -> new SequentialRangeStream(this, file.path(), ranges);
   }
 
   /** Returns the content of a small file. */
@@ -61,6 +61,9 @@ public interface Storage extends AutoCloseable {
 
   /** Applies to the files that any thread opens or creates from now on. */
   default void setHostPreferences(HostPreferences preferences) {}
+
+  /** Counts the reads of the pinned files that any thread opens from now on. */
+  default void setReadMeter(ReadMeter meter) {}
 
   /**
    * Creates {@code directory} unless it exists. It is durable after {@link #syncDirectory} on its

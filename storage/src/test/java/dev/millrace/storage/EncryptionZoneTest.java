@@ -51,7 +51,8 @@ class EncryptionZoneTest {
         assertThat(input.readAllBytes()).asString(UTF_8).isEqualTo("42\n");
       }
       InputFile pinned = InputManifest.pinInputs(storage, List.of(file)).files().getFirst();
-      try (InputStream input = storage.openUnchangedFile(pinned, 9)) {
+      try (InputStream input =
+          storage.openPinnedFile(pinned).openRanges(List.of(new FileRange(9, 3)))) {
         assertThat(input.readAllBytes()).asString(UTF_8).isEqualTo("42\n");
       }
       assertThat(storage.readFile(file.withPath("/.reserved/raw" + file.path())))

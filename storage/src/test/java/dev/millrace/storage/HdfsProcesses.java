@@ -69,6 +69,12 @@ final class HdfsProcesses implements AutoCloseable {
     }
   }
 
+  /** Sends a signal, such as {@code STOP} or {@code CONT}. */
+  void signalDaemon(String name, String signal) throws Exception {
+    String processId = Long.toString(processes.get(name).pid());
+    assertThat(new ProcessBuilder("kill", "-" + signal, processId).start().waitFor()).isZero();
+  }
+
   void killDaemon(String name) {
     processes.remove(name).destroyForcibly().onExit().join();
   }

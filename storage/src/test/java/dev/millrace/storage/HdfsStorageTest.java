@@ -3,9 +3,11 @@ package dev.millrace.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.millrace.storage.routing.RoutingStorage;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -64,6 +66,31 @@ class HdfsStorageTest extends StorageContract {
     assertThat(SplitPlanner.planSplits(manifest.files(), 1 << 20))
         .hasSize(3)
         .allSatisfy(split -> assertThat(manifest.findHosts(split)).containsExactly("127.0.0.1"));
+  }
+
+  /** Also fails if a new Hadoop version breaks the block reader, so that reads use the fallback. */
+  @Test
+  void readsAroundAPausedDataNode(@TempDir Path configuration) throws Exception {
+    String content = "0123456789".repeat(500_000);
+    InputFile file =
+        InputManifest.pinInputs(storage, List.of(writeFile("large", content))).files().getFirst();
+    HdfsProcesses.writeSiteFile(
+        configuration,
+        Map.of("dfs.client.read.shortcircuit", "false", "dfs.client.socket-timeout", "600000"));
+    var meter = new ReadMeter();
+    hdfs.signalDaemon("datanode0", "STOP");
+    try (Storage client = new RoutingStorage(Map.of("HADOOP_CONF_DIR", configuration.toString()))) {
+      client.setReadMeter(meter);
+      try (InputStream input =
+          client.openPinnedFile(file).openRanges(List.of(new FileRange(0, file.length())))) {
+        assertThat(new String(input.readAllBytes(), UTF_8).equals(content)).isTrue();
+      }
+    } finally {
+      hdfs.signalDaemon("datanode0", "CONT");
+    }
+    assertThat(meter.listTotals())
+        .extracting(ReadMeter.HostTotal::host, ReadMeter.HostTotal::byteCount)
+        .containsExactly(tuple("127.0.0.1", file.length()));
   }
 
   @Test

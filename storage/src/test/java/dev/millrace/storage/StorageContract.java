@@ -30,7 +30,10 @@ abstract class StorageContract {
     InputFile pinned = InputManifest.pinInputs(storage, List.of(file)).files().getFirst();
     for (int offset : new int[] {0, 1, 511, 513, 1 << 20, content.length - 1, content.length}) {
       try (InputStream input = storage.openFile(file, offset);
-          InputStream checked = storage.openUnchangedFile(pinned, offset)) {
+          InputStream checked =
+              storage
+                  .openPinnedFile(pinned)
+                  .openRanges(List.of(new FileRange(offset, content.length - offset)))) {
         assertThat(input.readAllBytes())
             .isEqualTo(checked.readAllBytes())
             .isEqualTo(Arrays.copyOfRange(content, offset, content.length));
@@ -38,6 +41,17 @@ abstract class StorageContract {
     }
     try (InputStream input = storage.openFile(file, content.length + 1L)) {
       assertThat(input.read()).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void concatenatesRangesInTheGivenOrder() throws IOException {
+    StoragePath file = writeFile("digits", "0123456789");
+    InputFile pinned = InputManifest.pinInputs(storage, List.of(file)).files().getFirst();
+    List<FileRange> ranges =
+        List.of(new FileRange(7, 3), new FileRange(4, 0), new FileRange(1, 2), new FileRange(3, 1));
+    try (InputStream input = storage.openPinnedFile(pinned).openRanges(ranges)) {
+      assertThat(input).hasContent("789123");
     }
   }
 
@@ -54,7 +68,7 @@ abstract class StorageContract {
             new InputFile(file, status.fileId(), 1, timeNanos - 1_000_000),
             new InputFile(root, status.fileId(), 1, timeNanos),
             new InputFile(root.resolve("missing"), status.fileId(), 1, timeNanos))) {
-      assertThatThrownBy(() -> storage.openUnchangedFile(pinned, 0))
+      assertThatThrownBy(() -> storage.openPinnedFile(pinned))
           .isInstanceOf(InputChangedException.class);
     }
   }

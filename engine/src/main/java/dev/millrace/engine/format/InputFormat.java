@@ -2,6 +2,7 @@ package dev.millrace.engine.format;
 
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.storage.Compression;
+import dev.millrace.storage.FileRange;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.Storage;
 import java.io.IOException;
@@ -59,9 +60,10 @@ public enum InputFormat {
     if (format.isPresent()) {
       return format.get();
     }
-    try (InputStream input = storage.openUnchangedFile(file, 0)) {
+    var prefixRange = new FileRange(0, Math.min(file.length(), PARQUET_MAGIC.length + 1));
+    try (InputStream input = storage.openPinnedFile(file).openRanges(List.of(prefixRange))) {
       // In Parquet, a control character follows: the first field of a Thrift structure.
-      byte[] prefix = input.readNBytes(PARQUET_MAGIC.length + 1);
+      byte[] prefix = input.readAllBytes();
       boolean isParquet =
           Arrays.mismatch(prefix, PARQUET_MAGIC) == PARQUET_MAGIC.length
               && prefix[PARQUET_MAGIC.length] == 0x15;

@@ -26,18 +26,25 @@ final class RangeReader implements RangeSource<InputChunk> {
   static RangeReader open(
       Storage storage, InputSplit.Range range, boolean hasHeader, LineChunker.Limits limits)
       throws IOException {
+    long rangeEndOffset = range.offset() + range.length();
     if (!hasHeader || range.offset() == 0) {
-      return new RangeReader(storage, range, range.offset(), hasHeader, limits);
+      return new RangeReader(storage, range, range.offset(), rangeEndOffset, hasHeader, limits);
     }
     var wholeFile = new InputSplit.Range(range.file(), 0, range.file().length());
     var headerLimits = new LineChunker.Limits(HEADER_CHUNK_BYTES, limits.maxLineBytes());
-    var headerReader = new RangeReader(storage, wholeFile, 0, true, headerLimits);
+    var headerReader = new RangeReader(storage, wholeFile, 0, 0, true, headerLimits);
     try (headerReader) {
       headerReader.readHeader();
     }
     long startOffset = Math.max(range.offset(), headerReader.headerEndOffset);
     var reader =
-        new RangeReader(storage, range, Math.min(startOffset, wholeFile.length()), false, limits);
+        new RangeReader(
+            storage,
+            range,
+            Math.min(startOffset, wholeFile.length()),
+            rangeEndOffset,
+            false,
+            limits);
     reader.header = headerReader.header;
     return reader;
   }
@@ -46,6 +53,7 @@ final class RangeReader implements RangeSource<InputChunk> {
       Storage storage,
       InputSplit.Range range,
       long startOffset,
+      long expectedEndOffset,
       boolean headerPending,
       LineChunker.Limits limits)
       throws IOException {
@@ -56,7 +64,8 @@ final class RangeReader implements RangeSource<InputChunk> {
     if (compressed && range.length() != file.length()) {
       throw new InvalidInputException(file.path().toString(), "a compressed file cannot be split");
     }
-    stored = new StoredBytes(storage, file, LineChunker.getStreamOffset(startOffset));
+    stored =
+        new StoredBytes(storage, file, LineChunker.getStreamOffset(startOffset), expectedEndOffset);
     try {
       content = compressed ? new DecompressedBytes(file, stored) : stored;
     } catch (IOException e) {

@@ -1,22 +1,34 @@
 package dev.millrace.engine.input;
 
 import dev.millrace.storage.BulkInputStream;
+import dev.millrace.storage.FileRange;
 import dev.millrace.storage.InputFile;
+import dev.millrace.storage.PinnedFile;
 import dev.millrace.storage.Storage;
-import dev.millrace.storage.StorageUnavailableException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 
 /** The stored bytes of an input file. The stream ends at the pinned length and never earlier. */
 final class StoredBytes extends BulkInputStream {
-  private final InputFile file;
-  private final InputStream stream;
-  private long offset;
+  /** How far past the expected end storage reads ahead. It doubles whenever it is used up. */
+  private static final int INITIAL_OVERRUN_BYTES = 16 << 10;
 
-  StoredBytes(Storage storage, InputFile file, long offset) throws IOException {
-    this.file = file;
+  private final PinnedFile file;
+  private final long fileLength;
+  private InputStream stream;
+  private long offset;
+  private long overrunBytes = INITIAL_OVERRUN_BYTES;
+
+  /**
+   * @param expectedEndOffset where the caller expects to stop; it may read further
+   */
+  StoredBytes(Storage storage, InputFile input, long offset, long expectedEndOffset)
+      throws IOException {
+    file = storage.openPinnedFile(input);
+    fileLength = input.length();
     this.offset = offset;
-    stream = storage.openUnchangedFile(file, offset);
+    stream = openRange(expectedEndOffset);
   }
 
   /** Returns the file offset of the next byte. */
@@ -29,13 +41,14 @@ final class StoredBytes extends BulkInputStream {
     if (length == 0) {
       return 0;
     }
-    if (offset >= file.length()) {
+    if (offset >= fileLength) {
       return -1;
     }
-    int count = stream.read(bytes, start, (int) Math.min(length, file.length() - offset));
-    if (count < 0) {
-      throw new StorageUnavailableException(
-          "%s ended after %d of %d bytes".formatted(file.path(), offset, file.length()), null);
+    int count;
+    while ((count = stream.read(bytes, start, length)) < 0) {
+      stream.close();
+      overrunBytes *= 2;
+      stream = openRange(offset);
     }
     offset += count;
     return count;
@@ -44,5 +57,10 @@ final class StoredBytes extends BulkInputStream {
   @Override
   public void close() throws IOException {
     stream.close();
+  }
+
+  private InputStream openRange(long expectedEndOffset) throws IOException {
+    long endOffset = Math.min(fileLength, Math.max(offset, expectedEndOffset) + overrunBytes);
+    return file.openRanges(List.of(new FileRange(offset, Math.max(0, endOffset - offset))));
   }
 }

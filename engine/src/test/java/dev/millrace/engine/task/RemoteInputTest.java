@@ -10,6 +10,7 @@ import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputSplit;
+import dev.millrace.storage.PinnedFile;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StoragePath;
 import java.io.ByteArrayInputStream;
@@ -64,7 +65,7 @@ class RemoteInputTest {
     InvocationHandler handler =
         (_, method, arguments) -> {
           if (arguments[0].equals(INPUT)) {
-            return new ByteArrayInputStream(new byte[] {'a', '\n'});
+            return (PinnedFile) _ -> new ByteArrayInputStream(new byte[] {'a', '\n'});
           }
           if (arguments[0].equals(INPUT.path())) {
             Thread.sleep(300);

@@ -10,6 +10,8 @@ import dev.millrace.storage.InputFile;
 import dev.millrace.storage.LocatedStatus;
 import dev.millrace.storage.PathExistsException;
 import dev.millrace.storage.PathNotFoundException;
+import dev.millrace.storage.PinnedFile;
+import dev.millrace.storage.ReadMeter;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StorageOutput;
@@ -35,14 +37,13 @@ import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.RemoteIterator;
 import org.apache.hadoop.fs.permission.FsPermission;
-import org.apache.hadoop.hdfs.DFSInputStream;
+import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.HdfsConstants;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
-import org.apache.hadoop.hdfs.protocol.HdfsPathHandle;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
 
@@ -51,19 +52,15 @@ public final class HdfsStorage implements Storage {
   private static final int BUFFER_BYTES = 64 << 10;
   private static final int DEFAULT_DATANODE_PORT = 9866;
 
-  /** A located status lists all blocks, which for a longer file costs more than a second call. */
-  private static final long MAX_LOCATED_FILE_BYTES = 2L << 30;
-
   private final DistributedFileSystem fileSystem;
   private final Configuration site;
-  private final ReplicaOrderingClient reader;
+  private final HdfsInputFiles inputFiles;
   private volatile HostPreferences preferences = HostPreferences.NONE;
+  private volatile ReadMeter meter = new ReadMeter();
 
   private HdfsStorage(DistributedFileSystem fileSystem, Configuration site) throws IOException {
     this.fileSystem = fileSystem;
-    reader =
-        new ReplicaOrderingClient(
-            fileSystem.getUri(), fileSystem.getConf(), () -> preferences.avoidedReadHosts());
+    inputFiles = new HdfsInputFiles(this, fileSystem.getClient(), fileSystem.getConf());
     this.site = site;
   }
 
@@ -141,30 +138,20 @@ public final class HdfsStorage implements Storage {
 
   @Override
   public InputStream openFile(StoragePath file, long offset) throws StorageException {
-    return callHadoop(file, () -> createInput(file, reader.open(validatePath(file)), offset));
+    return callHadoop(
+        file,
+        () -> {
+          DFSClient client = fileSystem.getClient();
+          HdfsDataInputStream stream =
+              client.createWrappedInputStream(client.open(validatePath(file)));
+          stream.seek(Math.min(offset, stream.getVisibleLength()));
+          return new HdfsInput(file, stream);
+        });
   }
 
-  /** Needs only one NameNode call if this host has the block. */
   @Override
-  public InputStream openUnchangedFile(InputFile file, long offset) throws StorageException {
-    if (file.length() > MAX_LOCATED_FILE_BYTES) {
-      return Storage.super.openUnchangedFile(file, offset);
-    }
-    var handle =
-        new HdfsPathHandle(
-            validatePath(file.path()),
-            Optional.of(Long.valueOf(file.fileId())),
-            Optional.of(TimeUnit.NANOSECONDS.toMillis(file.modificationTimeNanos())));
-    Optional<InputStream> input =
-        callHadoop(
-            file.path(),
-            () -> {
-              DFSInputStream stream = reader.openIfUnchanged(handle, file.length());
-              return Optional.ofNullable(
-                  stream == null ? null : createInput(file.path(), stream, offset));
-            });
-    // The separate check names the change.
-    return input.isPresent() ? input.get() : Storage.super.openUnchangedFile(file, offset);
+  public PinnedFile openPinnedFile(InputFile file) throws StorageException {
+    return inputFiles.openPinnedFile(file, preferences.avoidedReadHosts(), meter);
   }
 
   @Override
@@ -268,19 +255,17 @@ public final class HdfsStorage implements Storage {
   }
 
   @Override
+  public void setReadMeter(ReadMeter meter) {
+    this.meter = meter;
+  }
+
+  @Override
   public void close() {
-    try (reader) {
+    try (inputFiles) {
       fileSystem.close();
     } catch (IOException _) {
       // Only abandoned files were still open.
     }
-  }
-
-  private InputStream createInput(StoragePath file, DFSInputStream stored, long offset)
-      throws IOException {
-    HdfsDataInputStream stream = reader.createWrappedInputStream(stored);
-    stream.seek(Math.min(offset, stream.getVisibleLength()));
-    return new HdfsInput(file, stream);
   }
 
   private List<LocatedStatus> readLocatedListing(StoragePath path) throws IOException {

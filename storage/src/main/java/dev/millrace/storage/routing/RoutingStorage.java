@@ -4,6 +4,8 @@ import dev.millrace.storage.FileStatus;
 import dev.millrace.storage.HostPreferences;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.LocatedStatus;
+import dev.millrace.storage.PinnedFile;
+import dev.millrace.storage.ReadMeter;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StorageOutput;
@@ -22,6 +24,7 @@ public final class RoutingStorage implements Storage {
   private final Map<String, Storage> hdfsByAuthority = new HashMap<>();
   private final Map<String, String> environment;
   private HostPreferences preferences = HostPreferences.NONE;
+  private ReadMeter meter = new ReadMeter();
 
   public RoutingStorage() {
     this(System.getenv());
@@ -58,8 +61,8 @@ public final class RoutingStorage implements Storage {
   }
 
   @Override
-  public InputStream openUnchangedFile(InputFile file, long offset) throws StorageException {
-    return selectStorage(file.path()).openUnchangedFile(file, offset);
+  public PinnedFile openPinnedFile(InputFile file) throws StorageException {
+    return selectStorage(file.path()).openPinnedFile(file);
   }
 
   @Override
@@ -71,6 +74,12 @@ public final class RoutingStorage implements Storage {
   public synchronized void setHostPreferences(HostPreferences preferences) {
     this.preferences = preferences;
     hdfsByAuthority.values().forEach(storage -> storage.setHostPreferences(preferences));
+  }
+
+  @Override
+  public synchronized void setReadMeter(ReadMeter meter) {
+    this.meter = meter;
+    hdfsByAuthority.values().forEach(storage -> storage.setReadMeter(meter));
   }
 
   @Override
@@ -127,6 +136,7 @@ public final class RoutingStorage implements Storage {
     if (storage == null) {
       storage = HdfsStorage.connect(path, environment);
       storage.setHostPreferences(preferences);
+      storage.setReadMeter(meter);
       hdfsByAuthority.put(path.authority(), storage);
     }
     return storage;

@@ -222,6 +222,13 @@ final class Slot {
   }
 
   private void handleAttemptReport(LocalAttempt current, ExecutorReport report) {
+    if (report.getTransfersCount() > 0) {
+      current.progress =
+          current.progress.toBuilder()
+              .clearTransfers()
+              .addAllTransfers(report.getTransfersList())
+              .build();
+    }
     switch (report.getBodyCase()) {
       case PROGRESS -> current.progress = report.getProgress();
       case FETCH_FAILED -> {
@@ -296,6 +303,7 @@ final class Slot {
     }
     ended
         .setAttempt(current.getId())
+        .addAllTransfers(current.progress.getTransfersList())
         .setElapsedMillis(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - current.assignedNanos));
     listener.onAttemptEnded(current, ended.build());
   }

@@ -20,12 +20,15 @@ import dev.millrace.protocol.message.ExecutorReport;
 import dev.millrace.protocol.message.FetchFailed;
 import dev.millrace.protocol.message.RunAttempt;
 import dev.millrace.protocol.message.TaskKind;
+import dev.millrace.protocol.message.TransferTotal;
 import dev.millrace.storage.InputSplit;
+import dev.millrace.storage.ReadMeter;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.worker.process.BoundedOutput;
 import dev.millrace.worker.shuffle.ShuffleLimits;
 import dev.millrace.worker.shuffle.client.ConnectionPool;
 import dev.millrace.worker.shuffle.client.PartitionFetcher;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class RunningAttempt implements PartitionFetcher.Listener {
   final ExecutorJob job;
   final RunAttempt command;
+  final ReadMeter readMeter = new ReadMeter();
   private final Consumer<ExecutorReport> reports;
   private final BoundedOutput taskOutput;
   private volatile @Nullable Task task;
@@ -125,7 +129,8 @@ final class RunningAttempt implements PartitionFetcher.Listener {
   }
 
   void reportProgress(@Nullable TaskProgress progress) {
-    AttemptProgress.Builder message = AttemptProgress.newBuilder().setAttempt(getId());
+    AttemptProgress.Builder message =
+        AttemptProgress.newBuilder().setAttempt(getId()).addAllTransfers(listTransfers());
     PartitionFetcher currentFetcher = fetcher;
     if (currentFetcher != null) {
       currentFetcher.addProgress(message);
@@ -151,7 +156,7 @@ final class RunningAttempt implements PartitionFetcher.Listener {
   synchronized void reportOutcome(ExecutorReport.Builder outcome) {
     if (!ended) {
       reportOutput(taskOutput.takeAll());
-      sendReport(outcome);
+      sendReport(outcome.addAllTransfers(listTransfers()));
       ended = true;
     }
   }
@@ -182,6 +187,10 @@ final class RunningAttempt implements PartitionFetcher.Listener {
       }
     }
     cancelTask();
+  }
+
+  private List<TransferTotal> listTransfers() {
+    return TaskMessages.toTransfers(readMeter);
   }
 
   private TaskResult runCancellably(Task created) {

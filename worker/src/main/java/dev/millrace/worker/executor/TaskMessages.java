@@ -11,8 +11,11 @@ import dev.millrace.protocol.message.MapResult;
 import dev.millrace.protocol.message.ReduceResult;
 import dev.millrace.protocol.message.ShuffleTotals;
 import dev.millrace.protocol.message.StagedFile;
+import dev.millrace.protocol.message.TransferKind;
+import dev.millrace.protocol.message.TransferTotal;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputSplit;
+import dev.millrace.storage.ReadMeter;
 import dev.millrace.storage.StoragePath;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -37,6 +40,20 @@ final class TaskMessages {
       converted.add(new InputSplit.Range(file, range.getOffset(), range.getLength()));
     }
     return new InputSplit(converted);
+  }
+
+  static List<TransferTotal> toTransfers(ReadMeter meter) {
+    return meter.listTotals().stream()
+        .filter(total -> !total.host().isEmpty())
+        .map(
+            total ->
+                TransferTotal.newBuilder()
+                    .setKind(TransferKind.BLOCK_READ)
+                    .setPeerHost(total.host())
+                    .setByteCount(total.byteCount())
+                    .setWaitNanos(total.waitNanos())
+                    .build())
+        .toList();
   }
 
   static AttemptFailure toFailure(Throwable failure) {

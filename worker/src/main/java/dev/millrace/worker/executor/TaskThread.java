@@ -194,6 +194,7 @@ final class TaskThread {
     StartAttempt start = attempt.command.getStart();
     storage.setHostPreferences(
         new HostPreferences(start.getReplicaHostsList(), start.getAvoidedHostsList()));
+    storage.setReadMeter(attempt.readMeter);
     TaskResources resources =
         new TaskResources(storage, memory, scratchDirectory, settings.getScratchLimitBytes());
     TaskResult result = attempt.runTask(program, resources, connections);

@@ -1,0 +1,59 @@
+package dev.millrace.storage.replica;
+
+import dev.millrace.storage.FileRange;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The part of an extent that one request asks for, and its chunks so far. Not thread-safe. */
+final class ReadUnit {
+  final FileRange range;
+
+  /** The requests that still count. There are several only after one was overdue. */
+  final List<ReadRequest> requests = new ArrayList<>();
+
+  /** The replicas that have not failed on this unit. */
+  final List<Replica> replicas;
+
+  /** In file order. The consumer replaces those that it has taken by null. */
+  private final List<byte @Nullable []> chunks = new ArrayList<>();
+
+  @Nullable IOException latestFailure;
+
+  ReadUnit(FileRange range, List<Replica> replicas) {
+    this.range = range;
+    this.replicas = new ArrayList<>(replicas);
+  }
+
+  int getChunkCount() {
+    return Math.toIntExact(Math.ceilDiv(range.length(), ReplicaReader.CHUNK_BYTES));
+  }
+
+  int getReceivedChunkCount() {
+    return chunks.size();
+  }
+
+  boolean isComplete() {
+    return chunks.size() == getChunkCount();
+  }
+
+  int getChunkLength(int chunkIndex) {
+    return (int) Math.min(ReplicaReader.CHUNK_BYTES, getRangeFrom(chunkIndex).length());
+  }
+
+  FileRange getRangeFrom(int chunkIndex) {
+    long skippedBytes = (long) chunkIndex * ReplicaReader.CHUNK_BYTES;
+    return new FileRange(range.offset() + skippedBytes, range.length() - skippedBytes);
+  }
+
+  /** Returns false, and does not keep {@code chunk}, if another request has delivered it. */
+  boolean addChunk(int chunkIndex, byte[] chunk) {
+    return chunkIndex == chunks.size() && chunks.add(chunk);
+  }
+
+  /** Returns null if the chunk has not arrived, or was taken before. */
+  byte @Nullable [] takeChunk(int chunkIndex) {
+    return chunkIndex < chunks.size() ? chunks.set(chunkIndex, null) : null;
+  }
+}

@@ -1,0 +1,89 @@
+package dev.millrace.storage.replica;
+
+import dev.millrace.storage.ReadMeter;
+import dev.millrace.storage.StoragePath;
+import java.io.InputStream;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** Opens read-ahead streams, and holds the threads, buffers and history that they share. */
+public final class ReplicaReader implements AutoCloseable {
+  /** The step in which requests deliver bytes. It fits in the L2 cache. */
+  static final int CHUNK_BYTES = 256 << 10;
+
+  /** Eight units of 4 MiB, each of which a disk reads in several times its seek time. */
+  private static final int MAX_WINDOW_BYTES = 32 << 20;
+
+  private static final int WINDOW_UNIT_COUNT = 8;
+  private static final int HEAP_TO_WINDOW_RATIO = 24;
+
+  final ReadHistory history = new ReadHistory();
+  final int windowBytes;
+  final int unitBytes;
+  private final BlockingQueue<byte[]> freeChunks;
+  private final ExecutorService threads =
+      Executors.newCachedThreadPool(ReplicaReader::createThread);
+
+  /** Creates a reader whose window suits this process's heap. */
+  public ReplicaReader() {
+    this((int) Math.min(MAX_WINDOW_BYTES, Runtime.getRuntime().maxMemory() / HEAP_TO_WINDOW_RATIO));
+  }
+
+  /** Creates a reader whose streams each read {@code windowBytes} ahead. */
+  ReplicaReader(int windowBytes) {
+    unitBytes = Math.max(1, windowBytes / WINDOW_UNIT_COUNT / CHUNK_BYTES) * CHUNK_BYTES;
+    this.windowBytes = unitBytes * WINDOW_UNIT_COUNT;
+    freeChunks = new ArrayBlockingQueue<>(this.windowBytes / CHUNK_BYTES + WINDOW_UNIT_COUNT);
+  }
+
+  /** Starts to read {@code extents} of the file {@code path}, and returns their concatenation. */
+  public InputStream openExtents(StoragePath path, List<Extent> extents, ReadMeter meter) {
+    var stream = new ReadAheadStream(this, path, extents, meter);
+    stream.startRequests();
+    return stream;
+  }
+
+  @Override
+  public void close() {
+    threads.shutdown();
+  }
+
+  void runInBackground(Runnable action) {
+    threads.execute(action);
+  }
+
+  /** A small chunk is not pooled, so many short ranges hold no more memory than their length. */
+  byte[] allocateChunk(int length) {
+    if (length <= CHUNK_BYTES / 2) {
+      return new byte[length];
+    }
+    byte[] chunk = freeChunks.poll();
+    return chunk == null ? new byte[CHUNK_BYTES] : chunk;
+  }
+
+  void releaseChunk(byte[] chunk) {
+    if (chunk.length == CHUNK_BYTES) {
+      freeChunks.offer(chunk);
+    }
+  }
+
+  /** The thread inherits nothing from its creator, which may be running a job's code. */
+  private static Thread createThread(Runnable body) {
+    ThreadGroup rootGroup = Thread.currentThread().getThreadGroup();
+    while (rootGroup.getParent() != null) {
+      rootGroup = rootGroup.getParent();
+    }
+    Thread thread =
+        Thread.ofPlatform()
+            .group(rootGroup)
+            .name("replica-read")
+            .daemon()
+            .inheritInheritableThreadLocals(false)
+            .unstarted(body);
+    thread.setContextClassLoader(ReplicaReader.class.getClassLoader());
+    return thread;
+  }
+}
