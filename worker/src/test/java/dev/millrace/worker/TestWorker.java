@@ -202,7 +202,7 @@ final class TestWorker implements AutoCloseable {
     assertThat(ended.hasResult()).as("%s", ended).isTrue();
     StoragePath file =
         StoragePath.parse(job.getAttemptDirectoryUri())
-            .resolve(ended.getResult().getOutput().getName());
+            .resolve(ended.getResult().getOutputs(0).getName());
     try (InputStream input = new RoutingStorage().openFile(file, 0)) {
       return new String(input.readAllBytes(), UTF_8);
     }

@@ -60,6 +60,9 @@ record MillraceEngine(
                 hasBackups,
                 null,
                 null,
+                null,
+                null,
+                null,
                 null));
     while (!status.summary().state().isTerminal()) {
       status = client.awaitJob(jobId, WAIT_MILLIS);

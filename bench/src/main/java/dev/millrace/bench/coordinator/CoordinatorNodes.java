@@ -91,6 +91,9 @@ final class CoordinatorNodes implements AutoCloseable {
             null,
             null,
             null,
+            null,
+            null,
+            null,
             null));
   }
 

@@ -102,7 +102,7 @@ final class SimulatedAttempt {
                       .mapToLong(index -> MapFingerprint.computeTerm(index, DIGEST))
                       .sum());
       result
-          .setOutput(StagedFile.newBuilder().setName(name))
+          .addOutputs(StagedFile.newBuilder().setName(name))
           .setReduce(
               ReduceResult.newBuilder()
                   .setMapFingerprint(fingerprint)

@@ -143,6 +143,9 @@ final class Testbed implements AutoCloseable {
             spec.hasBackups(),
             null,
             null,
+            null,
+            null,
+            null,
             null));
     return new SubmittedJob(id, spec);
   }

@@ -1,6 +1,7 @@
 package dev.millrace.cli.jobs;
 
-import dev.millrace.coordinator.core.view.PartitionView;
+import dev.millrace.coordinator.core.view.JobReport.OutputFileView;
+import dev.millrace.storage.OutputListing;
 import dev.millrace.storage.PathNotFoundException;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
@@ -19,36 +20,34 @@ import java.util.zip.CheckedInputStream;
 /** Compares a directory with the file names, lengths and checksums of a job's report. */
 record OutputVerifier(Storage storage, StoragePath directory) {
   /** Returns one message for each missing, changed or unexpected file. */
-  List<String> findProblems(List<PartitionView> expectedFiles) throws StorageException {
+  List<String> findProblems(List<OutputFileView> expectedFiles) throws StorageException {
     if (!storage.exists(directory)) {
       return List.of("the directory does not exist");
     }
-    Set<String> unexpectedNames = new TreeSet<>();
-    storage.listDirectory(directory).forEach(entry -> unexpectedNames.add(entry.path().getName()));
-    expectedFiles.forEach(file -> unexpectedNames.remove(file.fileName()));
+    Set<String> unexpectedNames =
+        new TreeSet<>(OutputListing.listOutput(storage, directory).files().keySet());
+    expectedFiles.forEach(file -> unexpectedNames.remove(file.path()));
     return Stream.concat(
             expectedFiles.parallelStream()
                 .flatMap(
-                    file ->
-                        findProblem(file).map(problem -> file.fileName() + " " + problem).stream()),
+                    file -> findProblem(file).map(problem -> file.path() + " " + problem).stream()),
             unexpectedNames.stream().map(name -> name + " is not part of the output"))
         .toList();
   }
 
-  private Optional<String> findProblem(PartitionView expected) {
+  private Optional<String> findProblem(OutputFileView expected) {
     var checksum = new CRC32C();
     long length;
     try (var input =
-        new CheckedInputStream(
-            storage.openFile(directory.resolve(expected.fileName()), 0), checksum)) {
+        new CheckedInputStream(storage.openFile(directory.resolve(expected.path()), 0), checksum)) {
       length = input.transferTo(OutputStream.nullOutputStream());
     } catch (PathNotFoundException e) {
       return Optional.of("is missing");
     } catch (IOException e) {
       return Optional.of("cannot be read: " + e.getMessage());
     }
-    if (length != expected.outputBytes()) {
-      return Optional.of("has " + length + " bytes, expected " + expected.outputBytes());
+    if (length != expected.length()) {
+      return Optional.of("has " + length + " bytes, expected " + expected.length());
     }
     String crc32c = HexFormat.of().toHexDigits((int) checksum.getValue());
     return crc32c.equals(expected.crc32c())

@@ -4,7 +4,6 @@ import dev.millrace.cli.submit.JobFormatter;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.cli.support.Table;
 import dev.millrace.coordinator.core.view.JobReport;
-import dev.millrace.coordinator.core.view.PartitionView;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 
@@ -24,8 +23,8 @@ public final class ReportCommand extends JobCommand {
     report.inputFiles().forEach(file -> inputs.addRow(file.uri(), file.length()));
     report.skippedInputUris().forEach(uri -> inputs.addRow(uri, "skipped"));
     Table outputs = new Table().addRow("OUTPUT FILE", "RECORDS", "BYTES", "CRC32C");
-    for (PartitionView file : report.partitions()) {
-      outputs.addRow(file.fileName(), file.outputRecords(), file.outputBytes(), file.crc32c());
+    for (JobReport.OutputFileView file : report.outputFiles()) {
+      outputs.addRow(file.path(), file.recordCount(), file.length(), file.crc32c());
     }
     JobReport.Reconciliation totals = report.reconciliation();
     Table reconciliation =

@@ -39,16 +39,22 @@ public final class VerifyCommand extends JobCommand {
       throw new CommandException(
           ExitCode.FAILED, "job " + jobId + " is " + job.state() + " and has no output to verify");
     }
+    if (report.partitions().size()
+        < (job.reduces().total() > 0 ? job.reduces() : job.maps()).total()) {
+      throw new CommandException(
+          ExitCode.FAILED,
+          "the report of job " + jobId + " no longer lists all of its output files");
+    }
     String outputUri = copy == null ? job.outputUri() : DataOptions.resolveUri("--output", copy);
     List<String> problems;
     try (Storage storage = new RoutingStorage()) {
       problems =
           new OutputVerifier(storage, StoragePath.parse(outputUri))
-              .findProblems(report.partitions());
+              .findProblems(report.outputFiles());
     }
     var result =
         new Verification(
-            jobId, outputUri, problems.isEmpty(), report.partitions().size(), problems);
+            jobId, outputUri, problems.isEmpty(), report.outputFiles().size(), problems);
     json.printResult(result, VerifyCommand::formatResult);
     return (result.intact() ? ExitCode.SUCCESS : ExitCode.FAILED).getValue();
   }

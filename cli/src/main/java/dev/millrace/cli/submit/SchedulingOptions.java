@@ -111,7 +111,10 @@ public final class SchedulingOptions {
         backups == Toggle.ON,
         deadline == null ? null : deadline.toEpochMilli(),
         job.maxBadRecords(),
-        taskTimeout == null ? null : taskTimeout.toMillis());
+        taskTimeout == null ? null : taskTimeout.toMillis(),
+        null,
+        null,
+        null);
   }
 
   private String getName(JobDefinition job) {

@@ -2,7 +2,7 @@ package dev.millrace.cli.jobs;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.millrace.coordinator.core.view.PartitionView;
+import dev.millrace.coordinator.core.view.JobReport;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.routing.RoutingStorage;
@@ -24,21 +24,12 @@ class OutputVerifierTest {
     Files.writeString(directory.resolve("part-00001"), "123456780");
     Files.writeString(directory.resolve("part-00002"), "1234");
     Files.writeString(directory.resolve("_SUCCESS"), "");
-    List<PartitionView> expectedFiles =
+    List<JobReport.OutputFileView> expectedFiles =
         IntStream.range(0, 4)
             .mapToObj(
                 index ->
-                    new PartitionView(
-                        index,
-                        "part-0000" + index,
-                        CONTENT.length(),
-                        1,
-                        CONTENT_CRC32C,
-                        0,
-                        0,
-                        0,
-                        "",
-                        0))
+                    new JobReport.OutputFileView(
+                        "part-0000" + index, CONTENT.length(), 1, CONTENT_CRC32C))
             .toList();
 
     try (Storage storage = new RoutingStorage()) {

@@ -14,7 +14,7 @@ import java.util.random.RandomGenerator;
  */
 public final class StorageOperationRunner {
   private final Storage storage;
-  private final JobPlanner planner;
+  private final SubmissionChecker planner;
   private final RandomGenerator random;
 
   public StorageOperationRunner(
@@ -23,7 +23,7 @@ public final class StorageOperationRunner {
       ArtifactStore artifacts,
       RandomGenerator random) {
     this.storage = storage;
-    this.planner = new JobPlanner(storage, stateDirectory, artifacts);
+    this.planner = new SubmissionChecker(storage, stateDirectory, artifacts);
     this.random = random;
   }
 

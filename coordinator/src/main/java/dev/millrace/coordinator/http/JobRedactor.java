@@ -56,7 +56,8 @@ record JobRedactor(Caller caller) {
         skewed == null ? null : hideKey(skewed),
         hideText(job.badRecordsUri()),
         job.warnings().isEmpty() ? List.of() : List.of(HIDDEN_TEXT),
-        redactAttempts(job.summary(), job.recentFailures()));
+        redactAttempts(job.summary(), job.recentFailures()),
+        null);
   }
 
   JobReport redactReport(JobReport report) {
@@ -68,6 +69,7 @@ record JobRedactor(Caller caller) {
         List.of(),
         List.of(),
         report.partitions().stream().map(JobRedactor::hideKey).toList(),
+        List.of(),
         report.reconciliation());
   }
 

@@ -10,6 +10,7 @@ import dev.millrace.coordinator.http.api.JobSubmission;
 import dev.millrace.coordinator.http.api.JobSubmission.ArtifactReference;
 import dev.millrace.protocol.message.Artifact;
 import dev.millrace.protocol.message.JobRequest;
+import dev.millrace.protocol.message.OverwriteMode;
 import dev.millrace.protocol.message.Program;
 import dev.millrace.protocol.security.Digests;
 import org.jspecify.annotations.Nullable;
@@ -31,7 +32,15 @@ final class SubmissionDecoder {
             .setProgram(decodeProgram(requireField("program", job.program())))
             .setOutputUri(requireAbsoluteUri("outputUri", job.outputUri()))
             .setPriority(requireNonNullElse(job.priority(), ApiLimits.DEFAULT_PRIORITY))
-            .setBackupsEnabled(requireNonNullElse(job.backups(), true));
+            .setBackupsEnabled(requireNonNullElse(job.backups(), true))
+            .setRequestId(requireNonNullElse(job.requestId(), ""))
+            .setOverwrite(
+                switch (requireNonNullElse(job.overwrite(), JobSubmission.Overwrite.NONE)) {
+                  case NONE -> OverwriteMode.OVERWRITE_NONE;
+                  case PRESERVING_PARTITIONS -> OverwriteMode.OVERWRITE_PRESERVING_PARTITIONS;
+                  case ALL -> OverwriteMode.OVERWRITE_ALL;
+                })
+            .setAllowEmptyInput(requireNonNullElse(job.allowEmptyInput(), false));
     for (String uri : requireField("inputUris", job.inputUris())) {
       request.addInputUris(requireAbsoluteUri("an element of inputUris", uri));
     }

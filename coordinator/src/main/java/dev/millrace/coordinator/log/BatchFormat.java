@@ -1,6 +1,7 @@
 package dev.millrace.coordinator.log;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.millrace.protocol.LogRecords;
 import dev.millrace.protocol.log.LogBatch;
 import dev.millrace.storage.StoragePath;
 import java.nio.ByteBuffer;
@@ -9,7 +10,7 @@ import java.util.zip.CRC32C;
 /** The framing of a log file: magic number, format version, the payload's CRC32C, payload. */
 final class BatchFormat {
   private static final int MAGIC = 0x4d4c4f47; // "MLOG"
-  private static final int VERSION = 1;
+
   private static final int HEADER_BYTES = 3 * Integer.BYTES;
 
   private BatchFormat() {}
@@ -18,7 +19,7 @@ final class BatchFormat {
     byte[] payload = batch.toByteArray();
     return ByteBuffer.allocate(HEADER_BYTES + payload.length)
         .putInt(MAGIC)
-        .putInt(VERSION)
+        .putInt(LogRecords.FORMAT_VERSION)
         .putInt(computeChecksum(ByteBuffer.wrap(payload)))
         .put(payload)
         .array();
@@ -30,9 +31,13 @@ final class BatchFormat {
       throw new LogCorruptException(file, "has no valid header");
     }
     int version = buffer.getInt();
-    if (version != VERSION) {
+    if (version < 1 || version > LogRecords.FORMAT_VERSION) {
       throw new LogCorruptException(
-          file, "has format version " + version + ", but this release reads version " + VERSION);
+          file,
+          "has format version "
+              + version
+              + ", but this release reads versions 1 to "
+              + LogRecords.FORMAT_VERSION);
     }
     if (buffer.getInt() != computeChecksum(buffer.slice())) {
       throw new LogCorruptException(file, "does not match its checksum");

@@ -48,7 +48,8 @@ final class LogFlusher {
               .allMatch(
                   record ->
                       record.hasWinnerChosen()
-                          && !record.getWinnerChosen().getResult().hasOutput());
+                          && record.getWinnerChosen().getResult().hasMap()
+                          && record.getWinnerChosen().getResult().getOutputsCount() == 0);
       scheduleBatch(MonotonicClock.getMillis() + (deferrable ? MAP_WINNER_DELAY_MILLIS : 0));
     }
   }

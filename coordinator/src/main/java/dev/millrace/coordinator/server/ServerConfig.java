@@ -30,7 +30,8 @@ record ServerConfig(StoragePath stateDirectory, int takeoverTimeoutMillis, CoreC
             Math.clamp(
                 Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_TASK, 1, Integer.MAX_VALUE),
             defaults.maxReducerCount(),
-            config.find(ConfigKeys.MAX_HISTORY_JOBS).orElse(defaults.maxHistoryJobs())));
+            config.find(ConfigKeys.MAX_HISTORY_JOBS).orElse(defaults.maxHistoryJobs()),
+            Runtime.getRuntime().maxMemory()));
   }
 
   /** Returns the longest interval between the batches of a healthy leader. */

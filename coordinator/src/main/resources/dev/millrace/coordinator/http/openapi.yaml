@@ -367,6 +367,7 @@ components:
         inputFiles: {type: array, items: {$ref: "#/components/schemas/InputFileView"}}
         skippedInputUris: {type: array, items: {type: string}}
         partitions: {type: array, items: {$ref: "#/components/schemas/PartitionView"}}
+        outputFiles: {type: array, items: {$ref: "#/components/schemas/OutputFileView"}}
         reconciliation: {$ref: "#/components/schemas/Reconciliation"}
     JobState:
       type: string
@@ -384,6 +385,7 @@ components:
         badRecordsUri: {type: [string, "null"]}
         warnings: {type: array, items: {type: string}}
         recentFailures: {type: array, items: {$ref: "#/components/schemas/AttemptView"}}
+        requestId: {type: [string, "null"]}
     JobSubmission:
       type: object
       required: [id, program, inputUris, outputUri]
@@ -402,6 +404,9 @@ components:
         deadlineEpochMillis: {type: integer, format: int64}
         maxBadRecords: {type: integer, format: int64}
         noProgressTimeoutMillis: {type: integer, format: int64}
+        requestId: {type: string}
+        overwrite: {$ref: "#/components/schemas/Overwrite"}
+        allowEmptyInput: {type: boolean}
     JobSummary:
       type: object
       properties:
@@ -422,6 +427,16 @@ components:
         atRisk: {type: boolean}
         waitingFor: {type: [string, "null"]}
         failure: {type: [string, "null"]}
+    OutputFileView:
+      type: object
+      properties:
+        path: {type: string}
+        length: {type: integer, format: int64}
+        recordCount: {type: integer, format: int64}
+        crc32c: {type: string}
+    Overwrite:
+      type: string
+      enum: [NONE, PRESERVING_PARTITIONS, ALL]
     PartitionView:
       type: object
       properties:

@@ -194,12 +194,12 @@ final class SimulatedAttempt {
       long stamp = loop.random.nextInt();
       result
           .putCounters("stamps", stamp)
-          .setOutput(
+          .addOutputs(
               stageFile("part", new JobChecker.Part(id.getTaskIndex(), data, stamp).encode()));
       simulation.faults.onOutputStaged(
           job,
           id.getTaskIndex(),
-          simulation.getAttemptDirectory(id.getJob()).resolve(result.getOutput().getName()));
+          simulation.getAttemptDirectory(id.getJob()).resolve(result.getOutputs(0).getName()));
     }
     return result.build();
   }

@@ -146,7 +146,7 @@ final class SimulatedLeader {
             .checker
             .onOutcomeDurable(
                 simulation.files.findNode(StoragePath.parse(job.getPlan().getStagingUri())));
-      } else if (record.getWinnerChosen().getResult().hasOutput()) {
+      } else if (record.getWinnerChosen().getResult().getOutputsCount() > 0) {
         AttemptId attempt = record.getWinnerChosen().getAttempt();
         simulation
             .getJob(attempt.getJob())

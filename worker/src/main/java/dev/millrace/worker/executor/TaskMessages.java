@@ -91,7 +91,7 @@ final class TaskMessages {
             .putAllCounters(result.counters())
             .putAllPhaseNanos(result.phaseNanos());
     if (result.output() != null) {
-      message.setOutput(toStagedFile(result.output()));
+      message.addOutputs(toStagedFile(result.output()));
     }
     return switch (result.summary()) {
       case TaskResult.MapSummary map -> message.setMap(toMapResult(map));

@@ -5,6 +5,7 @@ import dev.millrace.protocol.message.InputRange;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.protocol.message.StagedFile;
+import dev.millrace.storage.StagingLayout;
 import java.util.List;
 
 /**
@@ -60,5 +61,12 @@ public sealed interface StorageOperation {
    * A winner's file. It is in the attempt directory, or was moved into the directory of a round
    * from {@code firstRound} on. The same part name in an earlier round is a revoked attempt's file.
    */
-  record WinnerFile(int taskIndex, StagedFile file, int firstRound) {}
+  record WinnerFile(int taskIndex, StagedFile file, int firstRound) {
+    /** Returns the file's path relative to the published directory. */
+    public String getPath() {
+      return file.getPath().isEmpty()
+          ? StagingLayout.formatPartName(taskIndex, file.getName())
+          : file.getPath();
+    }
+  }
 }

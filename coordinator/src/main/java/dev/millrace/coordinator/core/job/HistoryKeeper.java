@@ -13,6 +13,8 @@ import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.log.JobEvicted;
 import dev.millrace.protocol.log.LogRecord;
+import dev.millrace.protocol.log.PartitionSummary;
+import dev.millrace.protocol.log.ReportTrimmed;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -21,11 +23,14 @@ import java.util.SequencedMap;
 
 /** Keeps what only this leader knows of ended jobs, and bounds the history. */
 final class HistoryKeeper {
-  private static final int MAX_HISTORY_REPORT_ROWS = 500_000;
+
   private static final int MAX_HISTORY_ATTEMPTS = 300_000;
 
   /** Large reports never evict the latest jobs, whose clients may still ask for the outcome. */
   private static final int MIN_HISTORY_JOBS = 20;
+
+  /** A shorter list of files saves too little to be dropped. */
+  private static final int MIN_TRIMMED_FILES = 1_000;
 
   private final CoreConfig config;
   private final JobHistory history;
@@ -57,9 +62,10 @@ final class HistoryKeeper {
   /** Evicts the oldest jobs above the limits, except those whose staging directory remains. */
   void evictJobs() {
     Map<String, JobEnded> jobs = history.getJobsById();
+    trimReports();
     while (true) {
       int limit =
-          history.getReportRowCount() > MAX_HISTORY_REPORT_ROWS
+          history.getHeapBytes() > config.getMaxHistoryBytes()
               ? Math.min(MIN_HISTORY_JOBS, config.maxHistoryJobs())
               : config.maxHistoryJobs();
       String jobId =
@@ -71,12 +77,39 @@ final class HistoryKeeper {
       if (jobId == null) {
         return;
       }
-      outbox.emitCommand(
-          new Command.DeleteTaskLogs(requireNonNull(jobs.get(jobId)).getSubmission().getJob()));
-      outbox.appendRecord(
-          LogRecord.newBuilder().setJobEvicted(JobEvicted.newBuilder().setJobId(jobId)));
-      finalActivities.remove(jobId);
-      removeTimeline(jobId);
+      evictJob(requireNonNull(jobs.get(jobId)));
+    }
+  }
+
+  void evictJob(JobEnded job) {
+    String jobId = job.getSubmission().getRequest().getJobId();
+    outbox.appendRecord(
+        LogRecord.newBuilder().setJobEvicted(JobEvicted.newBuilder().setJobId(jobId)));
+    outbox.runWhenDurable(
+        () -> outbox.emitCommand(new Command.DeleteTaskLogs(job.getSubmission().getJob())));
+    finalActivities.remove(jobId);
+    removeTimeline(jobId);
+  }
+
+  /** Drops the file lists of the oldest large reports, but never those of the latest job. */
+  private void trimReports() {
+    if (history.getHeapBytes() <= config.getMaxHistoryBytes()) {
+      return;
+    }
+    List<JobEnded> jobs = List.copyOf(history.getJobsById().values());
+    for (JobEnded job : jobs.subList(0, jobs.size() - 1)) {
+      if (history.getHeapBytes() > config.getMaxHistoryBytes()
+          && job.getInputFilesCount()
+                  + job.getPartitionsList().stream()
+                      .mapToInt(PartitionSummary::getOutputsCount)
+                      .sum()
+              >= MIN_TRIMMED_FILES) {
+        outbox.appendRecord(
+            LogRecord.newBuilder()
+                .setReportTrimmed(
+                    ReportTrimmed.newBuilder()
+                        .setJobId(job.getSubmission().getRequest().getJobId())));
+      }
     }
   }
 

@@ -12,6 +12,7 @@ import dev.millrace.coordinator.core.state.JobHistory;
 import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.OutputReservations;
+import dev.millrace.protocol.LogRecords;
 import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.protocol.log.JobSubmitted;
@@ -235,6 +236,7 @@ public final class JobAdmission {
             .setJob(candidate.key())
             .setRequest(candidate.request())
             .setPlan(plan)
+            .setLogVersion(LogRecords.FORMAT_VERSION)
             .setSubmitEpochMillis(candidate.submitEpochMillis())
             .setShuffleSecret(ByteString.copyFrom(shuffleSecret))
             .build());

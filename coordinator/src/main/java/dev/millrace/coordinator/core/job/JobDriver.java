@@ -13,9 +13,11 @@ import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.log.WinnerChosen;
 import dev.millrace.protocol.message.StagedFile;
 import dev.millrace.protocol.message.TaskKind;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,6 +92,20 @@ final class JobDriver implements JobListener {
   }
 
   @Override
+  public void onInternalError(RuntimeException cause) {
+    outbox.logWarning(
+        "Job "
+            + ledger.getId()
+            + " caused "
+            + cause
+            + Arrays.stream(cause.getStackTrace())
+                .map(frame -> "\n\tat " + frame)
+                .collect(Collectors.joining()));
+    onFailure(
+        "The coordinator failed to schedule the job, and its log has the stack trace: " + cause);
+  }
+
+  @Override
   public void onInputMismatch(int mapIndex) {
     storage.runQuery(
         new StorageOperation.VerifyInput(
@@ -143,10 +159,13 @@ final class JobDriver implements JobListener {
     List<StorageOperation.WinnerFile> parts =
         ledger
             .streamParts()
-            .map(
+            .flatMap(
                 part ->
-                    new StorageOperation.WinnerFile(
-                        part.summary().getIndex(), part.summary().getOutput(), part.commitRound()))
+                    part.summary().getOutputsList().stream()
+                        .map(
+                            file ->
+                                new StorageOperation.WinnerFile(
+                                    part.summary().getIndex(), file, part.commitRound())))
             .toList();
     List<StorageOperation.WinnerFile> badRecordFiles =
         ledger.getBadRecordCount() == 0

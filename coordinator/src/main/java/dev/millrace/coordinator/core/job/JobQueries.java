@@ -116,7 +116,8 @@ public final class JobQueries {
           driver.buildTotals(),
           activity,
           driver.ledger.findLargestPartition().orElse(null),
-          null);
+          null,
+          driver.ledger.getRequest());
     }
     JobEnded job = getEndedJob(jobId);
     PartitionSummary largest =
@@ -134,7 +135,8 @@ public final class JobQueries {
         job.getTotals(),
         registry.getActivity(jobId),
         largest,
-        badRecordsUri);
+        badRecordsUri,
+        job.getSubmission().getRequest());
   }
 
   /** The report of an active job includes winners that may not be durable yet. */
@@ -232,7 +234,8 @@ public final class JobQueries {
       JobTotals totals,
       JobActivity activity,
       @Nullable PartitionSummary largest,
-      @Nullable String badRecordsUri) {
+      @Nullable String badRecordsUri,
+      JobRequest request) {
     DataTotals data =
         new DataTotals(
             totals.getPlannedInputBytes(),
@@ -270,7 +273,8 @@ public final class JobQueries {
         skewed,
         badRecordsUri,
         List.copyOf(totals.getWarningsList()),
-        activity.recentFailures());
+        activity.recentFailures(),
+        request.getRequestId().isEmpty() ? null : request.getRequestId());
   }
 
   private static @Nullable Long getDeadline(JobRequest request) {

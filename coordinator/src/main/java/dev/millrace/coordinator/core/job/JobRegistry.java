@@ -141,7 +141,7 @@ public final class JobRegistry {
 
   private void endJob(JobDriver driver, @Nullable String failure) {
     JobLedger ledger = driver.ledger;
-    history.addJob(ledger.getId(), scheduler.removeJob(ledger.getKey()));
+
     JobSubmitted submission =
         ledger.getSubmission().toBuilder()
             .clearShuffleSecret()
@@ -159,6 +159,8 @@ public final class JobRegistry {
                     .setTotals(driver.buildTotals())
                     .addAllInputFiles(ledger.getInputFiles())
                     .addAllPartitions(JobReports.listPartitions(ledger))));
+    // After the record, which the messages that remove the job from workers must wait for.
+    history.addJob(ledger.getId(), scheduler.removeJob(ledger.getKey()));
     outbox.runWhenDurable(() -> reportEnd(ledger.getId(), failure));
     staging.deleteStaging(submission, driver.storage);
   }

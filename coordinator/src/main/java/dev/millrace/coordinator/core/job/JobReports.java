@@ -1,7 +1,9 @@
 package dev.millrace.coordinator.core.job;
 
+import dev.millrace.coordinator.core.event.StorageOperation.WinnerFile;
 import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.view.JobReport;
+import dev.millrace.coordinator.core.view.JobReport.OutputFileView;
 import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.coordinator.core.view.PartitionView;
 import dev.millrace.protocol.log.JobEnded;
@@ -29,22 +31,38 @@ final class JobReports {
             .toList(),
         List.copyOf(job.getSubmission().getPlan().getSkippedInputUrisList()),
         job.getPartitionsList().stream().map(JobReports::toView).toList(),
+        job.getPartitionsList().stream()
+            .flatMap(
+                partition ->
+                    partition.getOutputsList().stream()
+                        .map(file -> toFileView(partition.getIndex(), file)))
+            .toList(),
         Reconciler.buildView(job.getTotals()));
   }
 
   static PartitionView toView(PartitionSummary partition) {
-    StagedFile file = partition.getOutput();
+    List<StagedFile> files = partition.getOutputsList();
+    OutputFileView single =
+        files.size() == 1 ? toFileView(partition.getIndex(), files.getFirst()) : null;
     ReduceResult reduce = partition.getReduce();
     return new PartitionView(
         partition.getIndex(),
-        StagingLayout.formatPartName(partition.getIndex(), file.getName()),
-        file.getLength(),
-        file.getRecordCount(),
-        HexFormat.of().toHexDigits(file.getCrc32C()),
+        single == null ? StagingLayout.formatPartName(partition.getIndex()) : single.path(),
+        files.stream().mapToLong(StagedFile::getLength).sum(),
+        files.stream().mapToLong(StagedFile::getRecordCount).sum(),
+        single == null ? "" : single.crc32c(),
         reduce.getConsumed().getByteCount(),
         reduce.getConsumed().getRecordCount(),
         reduce.getKeyCount(),
         reduce.getHeaviestKey(),
         reduce.getHeaviestKeyRecords());
+  }
+
+  private static OutputFileView toFileView(int taskIndex, StagedFile file) {
+    return new OutputFileView(
+        new WinnerFile(taskIndex, file, 0).getPath(),
+        file.getLength(),
+        file.getRecordCount(),
+        HexFormat.of().toHexDigits(file.getCrc32C()));
   }
 }

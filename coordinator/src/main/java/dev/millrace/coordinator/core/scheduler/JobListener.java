@@ -8,6 +8,9 @@ public interface JobListener {
   /** The job cannot succeed. */
   void onFailure(String message);
 
+  /** Scheduling this job threw {@code cause}, which fails this job and no other. */
+  void onInternalError(RuntimeException cause);
+
   /** A worker found a map's {@code file:} input changed, or does not share the file system. */
   void onInputMismatch(int mapIndex);
 

@@ -47,12 +47,14 @@ public final class ClusterState {
       case ATTEMPT_SPENT ->
           getJob(record.getAttemptSpent().getAttempt().getJob())
               .putSpentAttempts(record.getAttemptSpent());
-      case COMMIT_DECIDED -> getJob(record.getCommitDecided().getJob()).decideCommit();
+      case COMMIT_DECIDED ->
+          getJob(record.getCommitDecided().getJob()).decideCommit(record.getCommitDecided());
       case JOB_ENDED -> endJob(record.getJobEnded());
       case STAGING_DELETED -> history.markStagingDeleted(record.getStagingDeleted().getJobId());
       case STAGING_TRACKED ->
           unownedStaging.put(record.getStagingTracked().getJob(), record.getStagingTracked());
       case STAGING_UNTRACKED -> unownedStaging.remove(record.getStagingUntracked().getJob());
+      case REPORT_TRIMMED -> history.trimReport(record.getReportTrimmed().getJobId());
       case JOB_EVICTED -> history.removeJob(record.getJobEvicted().getJobId());
       case TOKEN_ISSUED -> {
         TokenIssued token = record.getTokenIssued();

@@ -9,6 +9,7 @@ package dev.millrace.coordinator.core.state;
  * @param maxActiveTasks the limit on the tasks of those jobs together
  * @param maxReducerCount the limit on one job's reduce tasks
  * @param maxHistoryJobs the number of ended jobs that status queries can still find
+ * @param heapBytes the heap of the process, of which active and ended jobs may each retain a share
  */
 public record CoreConfig(
     int heartbeatIntervalMillis,
@@ -16,7 +17,18 @@ public record CoreConfig(
     int maxActiveJobs,
     int maxActiveTasks,
     int maxReducerCount,
-    int maxHistoryJobs) {
+    int maxHistoryJobs,
+    long heapBytes) {
   public static final CoreConfig DEFAULT =
-      new CoreConfig(200, 10_000, 1_000, 2_000_000, 100_000, 1_000);
+      new CoreConfig(200, 10_000, 1_000, 2_000_000, 100_000, 1_000, 4L << 30);
+
+  /** Returns the limit on the plans and task results of all active jobs. */
+  public long getMaxActiveBytes() {
+    return heapBytes / 3;
+  }
+
+  /** Returns the size above which the history drops the file lists of its oldest reports. */
+  public long getMaxHistoryBytes() {
+    return heapBytes / 16;
+  }
 }

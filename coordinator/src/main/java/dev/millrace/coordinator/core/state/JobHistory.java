@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class JobHistory {
   private final SequencedMap<String, JobEnded> jobsById = new LinkedHashMap<>();
   private final Set<String> jobIdsWithStaging = new HashSet<>();
-  private long reportRowCount;
+  private long heapBytes;
   private long addedCount;
 
   public SequencedMap<String, JobEnded> getJobsById() {
@@ -32,9 +32,9 @@ public final class JobHistory {
     return jobIdsWithStaging.contains(jobId);
   }
 
-  /** Returns the number of files that all reports list, which determines the history's size. */
-  public long getReportRowCount() {
-    return reportRowCount;
+  /** Returns an estimate of the heap that the history retains. */
+  public long getHeapBytes() {
+    return heapBytes;
   }
 
   /** Returns the number of jobs that this process has added, evicted ones included. */
@@ -47,7 +47,7 @@ public final class JobHistory {
     String jobId = job.getSubmission().getRequest().getJobId();
     jobsById.put(jobId, job);
     jobIdsWithStaging.add(jobId);
-    reportRowCount += countReportRows(job);
+    heapBytes += HeapEstimates.estimateEndedJobBytes(job);
   }
 
   void markStagingDeleted(String jobId) {
@@ -55,7 +55,21 @@ public final class JobHistory {
   }
 
   void removeJob(String jobId) {
-    reportRowCount -= countReportRows(requireNonNull(jobsById.remove(jobId)));
+    heapBytes -= HeapEstimates.estimateEndedJobBytes(requireNonNull(jobsById.remove(jobId)));
+    jobIdsWithStaging.remove(jobId);
+  }
+
+  void trimReport(String jobId) {
+    JobEnded whole = requireNonNull(jobsById.get(jobId));
+    JobEnded.Builder builder = whole.toBuilder().clearInputFiles().clearPartitions();
+    builder
+        .getTotalsBuilder()
+        .addWarnings(
+            "The report no longer lists the job's files, because the history of ended jobs reached its memory limit.");
+    JobEnded trimmed = builder.build();
+    jobsById.put(jobId, trimmed);
+    heapBytes +=
+        HeapEstimates.estimateEndedJobBytes(trimmed) - HeapEstimates.estimateEndedJobBytes(whole);
   }
 
   void writeSnapshot(Snapshot snapshot) {
@@ -68,12 +82,5 @@ public final class JobHistory {
                     .setStagingDeleted(StagingDeleted.newBuilder().setJobId(jobId)));
           }
         });
-  }
-
-  private static int countReportRows(JobEnded job) {
-    return job.getInputFilesCount()
-        + job.getPartitionsCount()
-        + job.getSubmission().getRequest().getInputUrisCount()
-        + job.getSubmission().getPlan().getSkippedInputUrisCount();
   }
 }

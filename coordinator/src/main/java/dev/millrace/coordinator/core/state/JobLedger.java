@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core.state;
 
+import dev.millrace.protocol.LogRecords;
 import dev.millrace.protocol.log.AttemptSpent;
 import dev.millrace.protocol.log.CommitDecided;
 import dev.millrace.protocol.log.InputFileSummary;
@@ -33,6 +34,7 @@ public final class JobLedger {
   public record Part(PartitionSummary summary, int commitRound) {}
 
   private static final int MAX_COUNTERS = 10_000;
+  private static final int MAX_OUTPUT_FILES = 1_000_000;
 
   private final JobSubmitted submission;
   private final WinnerTable maps;
@@ -47,7 +49,7 @@ public final class JobLedger {
   private long largestReduceBytes;
   private int priority;
   private int commitRound;
-  private boolean commitDecided;
+  private @Nullable CommitDecided decision;
 
   JobLedger(JobSubmitted submission) {
     this.submission = submission;
@@ -131,6 +133,11 @@ public final class JobLedger {
     if (totals.getCounterCount() > MAX_COUNTERS) {
       return "The job uses more than " + MAX_COUNTERS + " distinct counters";
     }
+    if (getOutputFileCount() > MAX_OUTPUT_FILES) {
+      return "The job writes more than "
+          + MAX_OUTPUT_FILES
+          + " files; use fewer reducers, or partition by columns with fewer values";
+    }
     if (csvCheck.getFailure() != null) {
       return csvCheck.getFailure();
     }
@@ -178,7 +185,29 @@ public final class JobLedger {
   }
 
   public boolean isCommitDecided() {
-    return commitDecided;
+    return decision != null;
+  }
+
+  /** Returns the identity of the directory that is to become the output, or "" if it is unknown. */
+  public String getOutputIdentity() {
+    return decision != null ? decision.getOutputIdentity() : getPlan().getOutputIdentity();
+  }
+
+  /** Returns whether an earlier release planned the job. Its map digests may differ from ours. */
+  public boolean isFromEarlierRelease() {
+    return submission.getLogVersion() < LogRecords.FORMAT_VERSION;
+  }
+
+  public long getOutputFileCount() {
+    return totals.getOutputFileCount();
+  }
+
+  /** Returns the heap that the job retains now. */
+  public long estimateHeapBytes() {
+    return HeapEstimates.estimateActiveJobBytes(getRequest(), getPlan())
+        + maps.getRecordBytes()
+        + reduces.getRecordBytes()
+        + HeapEstimates.OUTPUT_FILE_BYTES * getOutputFileCount();
   }
 
   public boolean hasNondeterministicMaps() {
@@ -245,8 +274,8 @@ public final class JobLedger {
     }
   }
 
-  void decideCommit() {
-    commitDecided = true;
+  void decideCommit(CommitDecided decision) {
+    this.decision = decision;
   }
 
   void writeSnapshot(Snapshot snapshot) {
@@ -258,9 +287,8 @@ public final class JobLedger {
                 PriorityChanged.newBuilder().setJob(getKey()).setPriority(priority)));
     maps.writeSnapshot(snapshot);
     reduces.writeSnapshot(snapshot);
-    if (commitDecided) {
-      snapshot.addRecord(
-          LogRecord.newBuilder().setCommitDecided(CommitDecided.newBuilder().setJob(getKey())));
+    if (decision != null) {
+      snapshot.addRecord(LogRecord.newBuilder().setCommitDecided(decision));
     }
   }
 
@@ -293,7 +321,7 @@ public final class JobLedger {
     return new Part(
         PartitionSummary.newBuilder()
             .setIndex(winner.getAttempt().getTaskIndex())
-            .setOutput(winner.getResult().getOutput())
+            .addAllOutputs(winner.getResult().getOutputsList())
             .setReduce(winner.getResult().getReduce())
             .build(),
         winner.getCommitRound());

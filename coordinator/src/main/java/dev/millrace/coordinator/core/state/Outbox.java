@@ -77,13 +77,23 @@ public final class Outbox {
   }
 
   public void sendMessage(long connectionId, CoordinatorMessage.Builder message) {
-    emitCommand(new Command.Send(connectionId, message.build()));
+    sendMessage(connectionId, message.build());
+  }
+
+  /** A successor resumes a job whose end is not durable, so its workers must keep its files. */
+  private void sendMessage(long connectionId, CoordinatorMessage message) {
+    Command send = new Command.Send(connectionId, message);
+    if (message.hasRemoveJob()) {
+      runWhenDurable(() -> emitCommand(send));
+    } else {
+      emitCommand(send);
+    }
   }
 
   /** Spreads a large broadcast over several ticks, so that assignments do not queue behind it. */
   public void broadcastMessage(Iterator<Long> connectionIds, CoordinatorMessage message) {
     for (int count = 0; count < BROADCAST_MESSAGES_PER_TICK && connectionIds.hasNext(); count++) {
-      emitCommand(new Command.Send(connectionIds.next(), message));
+      sendMessage(connectionIds.next(), message);
     }
     if (connectionIds.hasNext()) {
       clock.scheduleTimer(1, () -> broadcastMessage(connectionIds, message));

@@ -20,6 +20,7 @@ public final class WinnerTable {
 
   private final Map<Integer, AttemptSpent> spentAttempts = new TreeMap<>();
   private int winnerCount;
+  private long recordBytes;
 
   WinnerTable(int taskCount) {
     winners = new ByteString[taskCount];
@@ -59,14 +60,21 @@ public final class WinnerTable {
     spentAttempts.put(spent.getAttempt().getTaskIndex(), spent);
   }
 
+  /** Returns the total length of the winners' serialized records. */
+  long getRecordBytes() {
+    return recordBytes;
+  }
+
   void addWinner(WinnerChosen winner) {
-    winners[winner.getAttempt().getTaskIndex()] =
-        LogRecord.newBuilder().setWinnerChosen(winner).build().toByteString();
+    ByteString record = LogRecord.newBuilder().setWinnerChosen(winner).build().toByteString();
+    winners[winner.getAttempt().getTaskIndex()] = record;
+    recordBytes += record.size();
     winnerCount++;
   }
 
   WinnerChosen removeWinner(int taskIndex) {
     WinnerChosen winner = getWinner(taskIndex);
+    recordBytes -= requireNonNull(winners[taskIndex]).size();
     winners[taskIndex] = null;
     winnerCount--;
     return winner;

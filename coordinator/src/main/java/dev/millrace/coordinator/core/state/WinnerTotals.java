@@ -6,6 +6,7 @@ import dev.millrace.protocol.log.WinnerChosen;
 import dev.millrace.protocol.message.AttemptResult;
 import dev.millrace.protocol.message.MapResult;
 import dev.millrace.protocol.message.ShuffleTotals;
+import dev.millrace.protocol.message.StagedFile;
 import dev.millrace.protocol.message.TaskKind;
 import java.math.BigInteger;
 import java.util.Map;
@@ -47,6 +48,10 @@ final class WinnerTotals {
 
   long getBadRecordCount() {
     return totals.getBadRecords();
+  }
+
+  long getOutputFileCount() {
+    return totals.getOutputFileCount();
   }
 
   long getInputBytes() {
@@ -96,9 +101,12 @@ final class WinnerTotals {
     } else {
       accumulateShuffle(totals.getConsumedBuilder(), result.getReduce().getConsumed(), sign);
     }
-    totals
-        .setOutputBytes(totals.getOutputBytes() + sign * result.getOutput().getLength())
-        .setOutputRecords(totals.getOutputRecords() + sign * result.getOutput().getRecordCount());
+    for (StagedFile file : result.getOutputsList()) {
+      totals
+          .setOutputFileCount(totals.getOutputFileCount() + sign)
+          .setOutputBytes(totals.getOutputBytes() + sign * file.getLength())
+          .setOutputRecords(totals.getOutputRecords() + sign * file.getRecordCount());
+    }
     result.getCountersMap().forEach((name, value) -> accumulateSum(counters, name, value, sign));
     String prefix = isMap ? "map." : "reduce.";
     result

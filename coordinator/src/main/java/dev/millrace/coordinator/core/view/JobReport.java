@@ -8,9 +8,15 @@ public record JobReport(
     List<InputFileView> inputFiles,
     List<String> skippedInputUris,
     List<PartitionView> partitions,
+    List<OutputFileView> outputFiles,
     Reconciliation reconciliation) {
   /** A pinned input file. */
   public record InputFileView(String uri, long length) {}
+
+  /**
+   * An output file. {@code path} is relative to the output, and {@code crc32c} eight hex digits.
+   */
+  public record OutputFileView(String path, long length, long recordCount, String crc32c) {}
 
   /** The totals that must be equal before a job commits. Checksums are sixteen hex digits. */
   public record Reconciliation(

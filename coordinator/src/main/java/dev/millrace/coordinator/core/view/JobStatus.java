@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param milestoneMillis the time from submission to each step of the job, in order
  * @param skewedPartition the largest finished partition, if it is far above the mean
  * @param recentFailures the latest failed attempts
+ * @param requestId of the submission that started the job; any other submission has reattached
  */
 public record JobStatus(
     JobSummary summary,
@@ -23,4 +24,5 @@ public record JobStatus(
     @Nullable PartitionView skewedPartition,
     @Nullable String badRecordsUri,
     List<String> warnings,
-    List<AttemptView> recentFailures) {}
+    List<AttemptView> recentFailures,
+    @Nullable String requestId) {}

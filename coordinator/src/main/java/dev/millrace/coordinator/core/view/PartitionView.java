@@ -1,6 +1,11 @@
 package dev.millrace.coordinator.core.view;
 
-/** One output file and the shuffled records behind it. {@code crc32c} is eight hex digits. */
+/**
+ * One output task's rows and the shuffled records behind them.
+ *
+ * @param fileName the task's part name if it has several files or none
+ * @param crc32c eight hex digits, or empty if the task has several files or none
+ */
 public record PartitionView(
     int index,
     String fileName,

@@ -18,7 +18,18 @@ public record JobSubmission(
     @Nullable Boolean backups,
     @Nullable Long deadlineEpochMillis,
     @Nullable Long maxBadRecords,
-    @Nullable Long noProgressTimeoutMillis) {
+    @Nullable Long noProgressTimeoutMillis,
+    @Nullable String requestId,
+    @Nullable Overwrite overwrite,
+    @Nullable Boolean allowEmptyInput) {
+  /** Which existing output directory the job may replace. */
+  public enum Overwrite {
+    NONE,
+    /** Unless it has a partition that the new output lacks. */
+    PRESERVING_PARTITIONS,
+    ALL
+  }
+
   /** The engine's settings, the user's parameters, and files that were uploaded before. */
   public record Program(
       @Nullable Map<String, String> settings,

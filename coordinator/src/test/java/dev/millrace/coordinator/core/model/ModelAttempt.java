@@ -149,7 +149,7 @@ final class ModelAttempt {
                       .setByteCount(job.mapCount * job.getSegmentBytes(id.getTaskIndex()))));
     }
     if (!isMap() || job.reducerCount == 0) {
-      result.setOutput(
+      result.addOutputs(
           StagedFile.newBuilder()
               .setName(id.getTaskIndex() + "-" + id.getEpoch() + "-" + id.getNumber())
               .setCrc32C((int) fingerprint));

@@ -1,0 +1,76 @@
+package dev.millrace.storage;
+
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+
+/**
+ * The files of an output directory and of its partitions' directories.
+ *
+ * @param files by path relative to the output directory. A directory whose name is hidden counts as
+ *     a file, and is not listed.
+ */
+public record OutputListing(NavigableMap<String, LocatedStatus> files) {
+  /** Ends a cycle of symbolic links. */
+  private static final int MAX_DEPTH = 32;
+
+  /** Lists the tree below {@code directory}, one level at a time. */
+  public static OutputListing listOutput(Storage storage, StoragePath directory)
+      throws StorageException {
+    NavigableMap<String, LocatedStatus> files = new ConcurrentSkipListMap<>();
+    List<String> prefixes = List.of("");
+    for (int depth = 0; !prefixes.isEmpty(); depth++) {
+      List<String> level = prefixes;
+      boolean descend = depth < MAX_DEPTH;
+      Set<String> nextLevel = new ConcurrentSkipListSet<>();
+      ConcurrentCalls.runForEachIndex(
+          directory,
+          level.size(),
+          index -> {
+            for (LocatedStatus entry : storage.listLocated(directory.resolve(level.get(index)))) {
+              String name = entry.status().path().getName();
+              if (descend && entry.status().isDirectory() && !isHidden(name)) {
+                nextLevel.add(level.get(index) + name + "/");
+              } else {
+                files.put(level.get(index) + name, entry);
+              }
+            }
+          });
+      prefixes = List.copyOf(nextLevel);
+    }
+    return new OutputListing(files);
+  }
+
+  /** Returns the part files, without the markers and checksums that other tools add. */
+  public List<FileStatus> listParts() {
+    return files.values().stream()
+        .map(LocatedStatus::status)
+        .filter(OutputListing::isPart)
+        .toList();
+  }
+
+  /** Returns the relative paths of the subdirectories that hold part files. */
+  public NavigableSet<String> listPartitions() {
+    NavigableSet<String> partitions = new TreeSet<>();
+    files.forEach(
+        (path, entry) -> {
+          if (isPart(entry.status()) && path.contains("/")) {
+            partitions.add(path.substring(0, path.lastIndexOf('/')));
+          }
+        });
+    return partitions;
+  }
+
+  static boolean isPart(FileStatus file) {
+    return file.kind() == FileStatus.Kind.FILE && file.path().getName().startsWith("part-");
+  }
+
+  /** A partition column's name may start with an underscore. */
+  private static boolean isHidden(String name) {
+    return name.startsWith(".") || (name.startsWith("_") && !name.contains("="));
+  }
+}
