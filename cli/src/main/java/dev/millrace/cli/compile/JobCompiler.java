@@ -2,7 +2,8 @@ package dev.millrace.cli.compile;
 
 import dev.millrace.cli.support.TemporaryDirectory;
 import dev.millrace.engine.bytecode.JarClasses;
-import dev.millrace.engine.bytecode.StaticFieldAnalysis;
+import dev.millrace.engine.bytecode.JobWarnings;
+import dev.millrace.engine.bytecode.OwnClasses;
 import dev.millrace.engine.javajob.JobClass;
 import dev.millrace.engine.javajob.JobClassLoader;
 import dev.millrace.storage.IoErrors;
@@ -54,7 +55,7 @@ public final class JobCompiler {
     JarClasses classes = JarClasses.readJar(jar, name -> !name.startsWith("META-INF/"));
     String className = selectJobClass(classes, jobFile, requestedName);
     boolean isMapOnly;
-    try (var loader = new JobClassLoader(jar)) {
+    try (var loader = new JobClassLoader(List.of(jar))) {
       isMapOnly = JobClass.inspect(loader.loadClass(className)).isMapOnly();
     } catch (IllegalArgumentException exception) {
       throw new JobCompileException(
@@ -66,25 +67,9 @@ public final class JobCompiler {
       throw new JobCompileException(
           "cannot load " + className + " from " + jobFile + ": " + thrown, thrown);
     }
-    List<String> warnings = checkStaticFields(new StaticFieldAnalysis(classes, className));
+    List<String> warnings =
+        JobWarnings.findWarnings(classes, OwnClasses.forJar(jar, className), className);
     return new CompiledJob(Files.readAllBytes(jar), className, isMapOnly, warnings);
-  }
-
-  /** Returns a warning for each mutable static field, or throws if the job's methods assign one. */
-  private static List<String> checkStaticFields(StaticFieldAnalysis analysis)
-      throws JobCompileException {
-    List<String> modifications = analysis.describeModifications();
-    if (!modifications.isEmpty()) {
-      throw new JobCompileException(
-          String.join("\n", modifications) + "\n" + StaticFieldAnalysis.ADVICE);
-    }
-    return analysis.findMutableFields().stream()
-        .map(
-            field ->
-                field.describeField()
-                    + " may be mutable, and modifying it slows each task. "
-                    + StaticFieldAnalysis.ADVICE)
-        .toList();
   }
 
   private static String selectJobClass(

@@ -2,6 +2,7 @@ package dev.millrace.cli.compile;
 
 import dev.millrace.api.Job;
 import dev.millrace.cli.support.Distribution;
+import dev.millrace.engine.bytecode.OwnClasses;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -105,6 +106,7 @@ final class SourceCompiler {
         throw new JobCompileException(
             "cannot compile " + source + "\n" + diagnostics.toString().stripTrailing());
       }
+      collector.classFiles.put(OwnClasses.SOURCE_JAR_MARKER, new ByteArrayOutputStream());
       return writeJar(collector.classFiles);
     }
   }

@@ -157,6 +157,9 @@ class JarLoadingTest {
         "static final String[] STATE = {\"Aa\"}; | STATE[0].charAt(0) + (STATE[0] = \"BB\").length() | 67",
         "static class Node { Node next = this; long count; } static final Node STATE = new Node(); | ++STATE.count | 1",
         "enum Singleton { INSTANCE; long count; } | ++Singleton.INSTANCE.count | 1",
+        "static final Set<Map.Entry<Long, Long>> STATE = new TreeMap<>(Map.of(1L, 1L)).entrySet(); | STATE.iterator().next().setValue(2L) | 1",
+        "static final Map<Long, Long> STATE = new LinkedHashMap<>(4, 1, true); static { STATE.put(1L, 2L); STATE.put(2L, 1L); } | STATE.get(STATE.keySet().iterator().next()) | 2",
+        "static final Map<Thread.State, Long> STATE = new EnumMap<>(Map.of(Thread.State.NEW, 1L)); | STATE.put(Thread.State.NEW, 2L) | 1",
         "static class Library { static long count; } | ++Library.count | 1",
         "static final StringBuilder STATE = new StringBuilder(); | STATE.append(1).length() | 1",
         "static final Random STATE = new Random(42); | STATE.nextInt() | -1170105035",
@@ -217,22 +220,55 @@ class JarLoadingTest {
         .containsOnly(new Random(42).nextLong());
   }
 
-  @Test
-  void parsedSideFileMayBeReadButNotModified() throws Exception {
-    Files.writeString(directory.resolve("budgets"), "");
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {"budgets.get(\"a\") | 1", "budgets.put(\"a\", 4L) | 3"})
+  void sideFileIsParsedAgainOnlyAfterAChange(String expression, int parseCount) throws Exception {
+    Path parseLog = Files.writeString(directory.resolve("budgets"), "");
     String members =
         """
-        java.util.Map<String, Long> budgets;
+        Map<String, Long> budgets;
         public void setUp(JobContext context) {
-          budgets = context.loadSideFile("budgets", file -> new java.util.HashMap<>(java.util.Map.of("a", 5L)));
+          budgets = context.loadSideFile("budgets", file -> {
+            java.nio.file.Files.writeString(file.getPath(), "x", java.nio.file.StandardOpenOption.APPEND);
+            return new HashMap<>(Map.of("a", 5L));
+          });
         }
         """;
-    compileJar(members, "output.getCounter(\"budget\").add(budgets.get(\"a\"));");
-    assertThat(runJob(Map.of())).containsEntry("budget", 5L);
+    assertThat(evaluateInTasks(members, expression)).containsExactly(5L, 5L, 5L);
+    assertThat(parseLog).hasSize(parseCount);
+  }
 
-    compileJar(members, "budgets.put(\"a\", 4L);");
+  @Test
+  void staticCollectionIsNeverIterated() throws Exception {
+    String members =
+        """
+        static final List<Long> TABLE = Collections.unmodifiableList(new AbstractList<Long>() {
+          public Long get(int index) { if (index != 7) throw new Error(); return 7L; }
+          public int size() { return Integer.MAX_VALUE; }
+        });
+        """;
+    assertThat(evaluateInTasks(members, "TABLE.get(7)")).containsExactly(7L, 7L, 7L);
+  }
+
+  @Test
+  void jobCannotReadPrivateFieldsOfTheJdk() throws Exception {
+    assertThat(
+            evaluateInTasks(
+                "enum Kind { A } static final Object STATE = new HashMap<>(Map.of(Kind.A, 1));",
+                "HashMap.class.getDeclaredField(\"size\").trySetAccessible() ? 1 : 0"))
+        .containsOnly(0L);
+  }
+
+  @Test
+  void rewrittenSplitOfNullHasTheOriginalMessage() throws Exception {
+    compileJar(
+        "",
+        "String text = null; String[] fields = text.split(\",\", -1); output.emit(fields[0], 1L);");
     assertThatThrownBy(() -> runJob(Map.of()))
-        .hasMessageContaining("modified the parsed side file budgets");
+        .hasMessageContaining(
+            "Cannot invoke \"String.split(String, int)\" because \"text\" is null");
   }
 
   @ParameterizedTest
@@ -248,7 +284,7 @@ class JarLoadingTest {
         "Optional.of(';').map(line.getText()::splitCsv); # `\t,;|`"
       })
   void findsCsvDelimiters(String statement, String expected) throws Exception {
-    try (var jobLoader = new JobClassLoader(compileJar("", statement))) {
+    try (var jobLoader = new JobClassLoader(List.of(compileJar("", statement)))) {
       assertThat(CsvCalls.findDelimiters(jobLoader.loadClass("WordCount"))).isEqualTo(expected);
     }
   }

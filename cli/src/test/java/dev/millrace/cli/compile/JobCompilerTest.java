@@ -10,7 +10,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class JobCompilerTest {
   private static final String WORD_COUNT =
@@ -100,17 +100,22 @@ class JobCompilerTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "total++;",
-        "addOne();",
-        "Runnable action = () -> total++;",
-        "new Object() { public String toString() { addOne(); return null; } };"
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "static long total; | total++; | static field WordCount.total may be mutable",
+        "static final long START = System.nanoTime(); | ; | <clinit> calls java.lang.System.nanoTime",
+        "static void wait2() { Math.random(); } | wait2(); | WordCount.wait2 calls java.lang.Math.random",
+        "; | Runnable action = java.time.Instant::now; | WordCount.map calls java.time.Instant.now",
+        "; | new java.util.Random(); | calls java.util.Random.<init>",
+        "java.util.Map<byte[], Long> counts; | ; | field WordCount.counts has keys without",
+        "static class Rule {} | java.util.Set<Rule> rules = null; | variable rules in WordCount.map has keys"
       })
-  void refusesStaticFieldThatMapAssigns(String statement) {
-    String source = createSource("static long total; static void addOne() { total++; }", statement);
-    assertThatThrownBy(() -> compileSource(source))
-        .hasMessageContaining("static field WordCount.total is assigned in");
+  void warnsButAccepts(String members, String statement, String expected) throws Exception {
+    assertThat(compileSource(createSource(members, statement)).warnings())
+        .singleElement()
+        .asString()
+        .contains(expected);
   }
 
   @Test
@@ -122,7 +127,9 @@ class JobCompilerTest {
         static final java.util.Set<String> NAMES = java.util.Set.of("a");
         static final java.util.Set<String> SEEN = new java.util.HashSet<>();
         static int limit = 1;
-        public static void main(String[] arguments) { limit = 2; }
+        public static void main(String[] arguments) { limit = (int) System.nanoTime(); }
+        java.util.Random seeded = new java.util.Random(1);
+        java.util.Map<Kind, int[]> totals;
         """;
     assertThat(
             compileSource(createSource(members, "switch (Kind.A) { case A -> {} default -> {} }"))

@@ -83,7 +83,7 @@ public final class CsvCalls {
       model.methods().forEach(this::visitMethod);
     }
     // The search ends at a library that does not use the API.
-    if (StaticFieldAnalysis.isOwnClass(name, jobClass.getName())
+    if (OwnClasses.forPackagePrefix(jobClass.getName()).contains(name)
         || referencedClasses.stream().anyMatch(referenced -> referenced.startsWith(API_PREFIX))) {
       pendingClasses.addAll(referencedClasses);
     }

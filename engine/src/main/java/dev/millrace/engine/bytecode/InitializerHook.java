@@ -8,9 +8,7 @@ import static java.lang.constant.ConstantDescs.CD_void;
 import static java.lang.constant.ConstantDescs.CLASS_INIT_NAME;
 
 import java.lang.classfile.ClassFile;
-import java.lang.classfile.ClassHierarchyResolver;
 import java.lang.classfile.ClassModel;
-import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.MethodModel;
@@ -30,22 +28,17 @@ public final class InitializerHook {
   /**
    * Returns the changed class file, or nothing if the class has no initializer.
    *
-   * @param loader supplies the class files from which stack maps are computed
    * @throws IllegalArgumentException if the class is malformed or its initializer too large
    */
-  public static Optional<byte[]> instrumentClass(byte[] classFile, ClassLoader loader) {
-    ClassFile context =
-        ClassFile.of(
-            ClassFile.ClassHierarchyResolverOption.of(
-                ClassHierarchyResolver.ofResourceParsing(loader)));
-    ClassModel model = context.parse(classFile);
+  public static Optional<byte[]> instrumentClass(byte[] classFile) {
+    ClassModel model = ClassFile.of().parse(classFile);
     if (model.methods().stream().noneMatch(InitializerHook::isInitializer)) {
       return Optional.empty();
     }
     return Optional.of(
-        context.transformClass(
+        InstructionRewriter.applyTransform(
             model,
-            ClassTransform.transformingMethodBodies(
+            InstructionRewriter.createTransform(
                 InitializerHook::isInitializer, InitializerHook::insertCallback)));
   }
 

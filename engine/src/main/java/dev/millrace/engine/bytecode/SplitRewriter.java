@@ -12,6 +12,7 @@ import java.lang.classfile.ClassTransform;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.CodeElement;
 import java.lang.classfile.CodeModel;
+import java.lang.classfile.Label;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.instruction.ArrayLoadInstruction;
 import java.lang.classfile.instruction.ConstantInstruction;
@@ -70,7 +71,15 @@ public final class SplitRewriter {
         builder.with(elements.get(index));
         continue;
       }
-      (call.hasNegativeLimit() ? builder.pop2() : builder.pop())
+      (call.hasNegativeLimit() ? builder.pop2() : builder.pop()).dup();
+      // The original call throws for null, because the exception's message names the method.
+      Label nonNull = builder.newLabel();
+      builder.ifnonnull(nonNull);
+      elements.subList(index - (call.hasNegativeLimit() ? 2 : 1), index + 1).forEach(builder::with);
+      builder
+          .aconst_null()
+          .athrow()
+          .labelBinding(nonNull)
           .loadConstant((int) call.delimiter())
           .loadConstant(call.hasNegativeLimit() ? 1 : 0)
           .loadConstant(call.mask())

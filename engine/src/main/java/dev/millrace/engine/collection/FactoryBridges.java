@@ -19,7 +19,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
 
 /**
  * Replaces one class's JDK factories of sets and maps by {@link OrderedFactories}. Each factory
@@ -27,13 +26,11 @@ import java.util.function.Supplier;
  */
 final class FactoryBridges {
   static final ClassDesc FACTORIES = ClassDesc.of(OrderedFactories.class.getName());
-  private static final ClassDesc SUPPLIER = ClassDesc.of(Supplier.class.getName());
   private static final Map<String, Set<String>> METHOD_NAMES_BY_OWNER =
       Map.of(
           "java/util/Set", Set.of("of", "copyOf"),
           "java/util/Map", Set.of("of", "ofEntries", "copyOf"),
-          "java/util/stream/Collectors",
-              Set.of("toUnmodifiableSet", "toUnmodifiableMap", "toSet", "toMap", "groupingBy"));
+          "java/util/stream/Collectors", Set.of("toUnmodifiableSet", "toUnmodifiableMap"));
 
   private final ClassModel model;
 
@@ -51,13 +48,12 @@ final class FactoryBridges {
     return factories;
   }
 
-  /** Excludes the overloads for at most one element, and those that take a map's supplier. */
+  /** Excludes the overloads for at most one element. */
   boolean isFactory(MemberRefEntry member) {
     Set<String> names = METHOD_NAMES_BY_OWNER.get(member.owner().asInternalName());
     if (names == null
         || !names.contains(member.name().stringValue())
-        || model.majorVersion() < ClassFile.JAVA_8_VERSION
-        || getType(member).parameterList().contains(SUPPLIER)) {
+        || model.majorVersion() < ClassFile.JAVA_8_VERSION) {
       return false;
     }
     MethodTypeDesc type = getType(member);
@@ -118,7 +114,7 @@ final class FactoryBridges {
     return type.returnType().equals(CD_Map) ? 2 : 1;
   }
 
-  static MethodTypeDesc getType(MemberRefEntry method) {
+  private static MethodTypeDesc getType(MemberRefEntry method) {
     return MethodTypeDesc.ofDescriptor(method.type().stringValue());
   }
 }

@@ -4,9 +4,7 @@ import java.lang.reflect.Executable;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
-import java.util.List;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -22,7 +20,7 @@ public final class OrderedFactories {
 
   /** Takes ownership of {@code elements}. */
   public static <E> Set<E> createSet(E[] elements) {
-    return new OrderedSet<>(elements);
+    return new OrderedSet<>(elements, "element");
   }
 
   /** Takes ownership of both arrays. */
@@ -44,10 +42,11 @@ public final class OrderedFactories {
     return createMap((K[]) keys, (V[]) values);
   }
 
+  /** Removes duplicates in a HashSet, as the JDK does, so that equal sets iterate alike. */
   public static <E> Set<E> copyOf(Collection<E> source) {
     return source instanceof OrderedSet<E> set
         ? set
-        : new OrderedSet<>((E[]) new LinkedHashSet<>(source).toArray());
+        : createSet((E[]) new HashSet<>(source).toArray());
   }
 
   public static <K, V> Map<K, V> copyOf(Map<K, V> source) {
@@ -56,62 +55,31 @@ public final class OrderedFactories {
         : ofEntries(source.entrySet().toArray(new Map.Entry<?, ?>[0]));
   }
 
-  public static <T> Collector<T, ?, Set<T>> toSet() {
-    return Collectors.toCollection(LinkedHashSet::new);
-  }
-
-  public static <T, K, V> Collector<T, ?, Map<K, V>> toMap(
-      Function<T, K> keyMapper, Function<T, V> valueMapper) {
-    return Collector.<T, Map<K, V>>of(
-        LinkedHashMap::new,
-        (map, element) -> putUnique(map, keyMapper.apply(element), valueMapper.apply(element)),
-        (left, right) -> {
-          right.forEach((key, value) -> putUnique(left, key, value));
-          return left;
-        });
-  }
-
-  public static <T, K, V> Collector<T, ?, Map<K, V>> toMap(
-      Function<T, K> keyMapper, Function<T, V> valueMapper, BinaryOperator<V> merger) {
-    return Collectors.toMap(keyMapper, valueMapper, merger, LinkedHashMap::new);
-  }
-
-  public static <T, K> Collector<T, ?, Map<K, List<T>>> groupingBy(Function<T, K> classifier) {
-    return groupingBy(classifier, Collectors.toList());
-  }
-
-  public static <T, K, D> Collector<T, ?, Map<K, D>> groupingBy(
-      Function<T, K> classifier, Collector<T, ?, D> downstream) {
-    return Collectors.groupingBy(classifier, LinkedHashMap::new, downstream);
-  }
-
   public static <T> Collector<T, ?, Set<T>> toUnmodifiableSet() {
     return Collectors.collectingAndThen(
-        OrderedFactories.<T>toSet(), set -> createSet((T[]) set.toArray()));
+        Collectors.<T>toSet(), set -> createSet((T[]) set.toArray()));
   }
 
   public static <T, K, V> Collector<T, ?, Map<K, V>> toUnmodifiableMap(
       Function<T, K> keyMapper, Function<T, V> valueMapper) {
-    return Collectors.collectingAndThen(toMap(keyMapper, valueMapper), OrderedFactories::copyOf);
+    return Collectors.collectingAndThen(
+        Collectors.toMap(Objects.requireNonNull(keyMapper), Objects.requireNonNull(valueMapper)),
+        OrderedFactories::copyOf);
   }
 
   public static <T, K, V> Collector<T, ?, Map<K, V>> toUnmodifiableMap(
       Function<T, K> keyMapper, Function<T, V> valueMapper, BinaryOperator<V> merger) {
     return Collectors.collectingAndThen(
-        toMap(keyMapper, valueMapper, merger), OrderedFactories::copyOf);
+        Collectors.toMap(
+            Objects.requireNonNull(keyMapper),
+            Objects.requireNonNull(valueMapper),
+            Objects.requireNonNull(merger)),
+        OrderedFactories::copyOf);
   }
 
   /** Sorts a result of reflection, whose order depends on addresses in the JVM. */
   public static void sortMembers(Executable[] members) {
     Arrays.sort(
         members, Comparator.comparing(Executable::getName).thenComparing(Executable::toString));
-  }
-
-  private static <K, V> void putUnique(Map<K, V> map, K key, V value) {
-    V previous = map.putIfAbsent(key, Objects.requireNonNull(value));
-    if (previous != null) {
-      throw new IllegalStateException(
-          "duplicate key " + key + " for the values " + previous + " and " + value);
-    }
   }
 }

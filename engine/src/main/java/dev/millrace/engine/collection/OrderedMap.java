@@ -1,8 +1,8 @@
 package dev.millrace.engine.collection;
 
 import java.io.Serializable;
-import java.util.AbstractMap;
-import java.util.AbstractSet;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -12,7 +12,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable map without nulls that iterates in insertion order. */
-final class OrderedMap<K, V> extends AbstractMap<K, V> implements Serializable {
+final class OrderedMap<K, V> extends ImmutableMap<K, V> implements Serializable {
   private static final long serialVersionUID = 1;
 
   private final transient OrderedSet<K> keys;
@@ -20,7 +20,7 @@ final class OrderedMap<K, V> extends AbstractMap<K, V> implements Serializable {
 
   /** Takes ownership of both arrays. */
   OrderedMap(K[] keys, V[] values) {
-    this.keys = new OrderedSet<>(keys);
+    this.keys = new OrderedSet<>(keys, "key");
     this.values = values;
     for (V value : values) {
       Objects.requireNonNull(value);
@@ -39,13 +39,28 @@ final class OrderedMap<K, V> extends AbstractMap<K, V> implements Serializable {
   }
 
   @Override
+  public boolean containsValue(Object value) {
+    return values().contains(Objects.requireNonNull(value));
+  }
+
+  @Override
+  public int size() {
+    return values.length;
+  }
+
+  @Override
+  public Collection<V> values() {
+    return Collections.unmodifiableCollection(Arrays.asList(values));
+  }
+
+  @Override
   public Set<K> keySet() {
     return keys;
   }
 
   @Override
   public Set<Entry<K, V>> entrySet() {
-    return new AbstractSet<>() {
+    return new ImmutableSet<>() {
       @Override
       public Iterator<Entry<K, V>> iterator() {
         return new IndexIterator<>(

@@ -1,15 +1,15 @@
 package dev.millrace.engine.collection;
 
 import java.io.Serializable;
-import java.util.AbstractSet;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
+import java.util.Objects;
 import java.util.Spliterator;
 import java.util.Spliterators;
 
 /** An immutable set without nulls that iterates in insertion order. */
-final class OrderedSet<E> extends AbstractSet<E> implements Serializable {
+final class OrderedSet<E> extends ImmutableSet<E> implements Serializable {
   private static final long serialVersionUID = 1;
 
   private final transient E[] elements;
@@ -22,16 +22,20 @@ final class OrderedSet<E> extends AbstractSet<E> implements Serializable {
 
   private final transient int indexMask;
 
-  /** Takes ownership of {@code elements}, which must be distinct. */
-  OrderedSet(E[] elements) {
+  /**
+   * Takes ownership of {@code elements}, which must be distinct.
+   *
+   * @param elementNoun names an element in the message about a duplicate
+   */
+  OrderedSet(E[] elements, String elementNoun) {
     this.elements = elements;
     slots = new int[2 * elements.length + 1];
     indexMask = -1 >>> Integer.numberOfLeadingZeros(elements.length);
     for (int index = 0; index < elements.length; index++) {
-      int hash = elements[index].hashCode();
+      int hash = Objects.requireNonNull(elements[index]).hashCode();
       int slot = findSlot(elements[index], hash);
       if (slots[slot] != 0) {
-        throw new IllegalArgumentException("duplicate key or element: " + elements[index]);
+        throw new IllegalArgumentException("duplicate " + elementNoun + ": " + elements[index]);
       }
       slots[slot] = computeTag(hash) | (index + 1);
     }

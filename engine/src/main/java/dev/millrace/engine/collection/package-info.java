@@ -1,4 +1,7 @@
-/** Gives the sets and maps of a job the same iteration order in every JVM. */
+/**
+ * Gives a job's unmodifiable sets and maps, and its tables keyed by enums, the same iteration order
+ * in every JVM.
+ */
 @NullMarked
 package dev.millrace.engine.collection;
 

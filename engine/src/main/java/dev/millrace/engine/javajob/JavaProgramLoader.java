@@ -14,8 +14,8 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.zip.ZipException;
 
@@ -60,12 +60,8 @@ public final class JavaProgramLoader {
       Class<?> jobClass, Map<String, String> parameters, Path artifactDirectory) {
     try {
       return new ReloadingProgram(
-          () -> new ClassPathTrackingLoader(Objects.requireNonNull(jobClass.getClassLoader())),
-          jobClass.getName(),
-          true,
-          parameters,
-          artifactDirectory);
-    } catch (IOException | ClassNotFoundException exception) {
+          JobClassPath.forTest(jobClass), jobClass.getName(), true, parameters, artifactDirectory);
+    } catch (ClassNotFoundException exception) {
       throw new IllegalArgumentException(
           "cannot read the class file of " + jobClass.getName(), exception);
     }
@@ -102,7 +98,11 @@ public final class JavaProgramLoader {
     Path jar = artifactDirectory.resolve(JobSettings.JAR_ARTIFACT_NAME);
     if (Files.size(jar) > MAX_ANALYZED_JAR_BYTES) {
       return new ReloadingProgram(
-          () -> new JarTrackingLoader(jar), className, true, parameters, artifactDirectory);
+          JobClassPath.forJars(List.of(jar), className),
+          className,
+          true,
+          parameters,
+          artifactDirectory);
     }
     var key = Map.entry(className, ByteBuffer.wrap(Files.readAllBytes(jar)));
     JobCode code = cachedCode.get(key);
@@ -112,7 +112,7 @@ public final class JavaProgramLoader {
       boolean mayRetainViews = analysis.mayRetainViews(className);
       if (!analysis.isFreeOfStaticState()) {
         return new ReloadingProgram(
-            () -> new JarTrackingLoader(jar),
+            JobClassPath.forJars(List.of(jar), className),
             className,
             mayRetainViews,
             parameters,
@@ -121,10 +121,10 @@ public final class JavaProgramLoader {
       JobClassLoader loader =
           classes.getClasses().stream().anyMatch(this::needsRewriting)
               ? new RewritingClassLoader(jar, classes, rewritesSplit)
-              : new JobClassLoader(jar);
-      code = loadCode(loader, className, mayRetainViews);
+              : new JobClassLoader(List.of(jar));
       // The jar is deleted with its job, so the cached loader must never need it again.
       try (loader) {
+        code = loadCode(loader, className, false, mayRetainViews);
         for (String name : classes.getBinaryNames()) {
           loader.loadClass(name);
         }
@@ -134,7 +134,7 @@ public final class JavaProgramLoader {
     if (cachedCode.size() > MAX_CACHED_JOB_COUNT) {
       cachedCode.pollFirstEntry();
     }
-    return new JavaProgram(code, parameters, new SideFiles(artifactDirectory, className));
+    return new JavaProgram(code, parameters, new SideFiles(artifactDirectory));
   }
 
   private boolean needsRewriting(ClassModel model) {
@@ -142,15 +142,19 @@ public final class JavaProgramLoader {
         || (rewritesSplit && SplitRewriter.hasRewritableCall(model));
   }
 
-  /** Closes {@code loader} if it fails. */
-  static JobCode loadCode(JobClassLoader loader, String className, boolean mayRetainViews)
-      throws IOException, ClassNotFoundException {
+  /** Loads a job's class, and runs its static initializer if {@code initializes}. */
+  static JobCode loadCode(
+      JobClassLoader loader, String className, boolean initializes, boolean mayRetainViews)
+      throws ClassNotFoundException {
+    RegionalDefaults.FOR_JOBS.applyToJvm(); // Generating a codec initializes the job's enums.
+    Thread thread = Thread.currentThread();
+    ClassLoader engineLoader = thread.getContextClassLoader();
+    thread.setContextClassLoader(loader);
     try {
-      RegionalDefaults.FOR_JOBS.applyToJvm(); // Generating a codec initializes the job's enums.
-      return new JobCode(JobClass.inspect(loader.loadClass(className)), mayRetainViews);
-    } catch (ClassNotFoundException | RuntimeException | Error thrown) {
-      loader.close();
-      throw thrown;
+      return new JobCode(
+          JobClass.inspect(Class.forName(className, initializes, loader)), mayRetainViews);
+    } finally {
+      thread.setContextClassLoader(engineLoader);
     }
   }
 }

@@ -6,7 +6,9 @@ import java.lang.classfile.constantpool.MemberRefEntry;
 import java.lang.classfile.constantpool.PoolEntry;
 import java.security.Provider;
 import java.security.Security;
+import java.util.Map;
 import java.util.Optional;
+import java.util.WeakHashMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +27,7 @@ public final class JdkRegistries {
           | javax?/net/.*\\.set(Default.*|FollowRedirects|FileNameMap|SocketFactory|.*(Impl|Handler)Factory)
           | java/rmi/server/RMISocketFactory\\.set.*
           | java/security/Security\\.(add|insert|remove|set).*
-          | java/sql/DriverManager\\..*  # Its first use loads the drivers of one class loader.
+          | java/sql/DriverManager\\.(set|register|deregister).*
           | java/time/zone/ZoneRulesProvider\\.registerProvider
           | java/util/logging/Logger\\.(addHandler|removeHandler|setFilter)
           | java/util/logging/LogManager\\.(reset|.*Configuration)
@@ -36,47 +38,67 @@ public final class JdkRegistries {
           """,
           Pattern.COMMENTS);
 
-  private static @Nullable String possibleChange;
+  /** Weak, so that a process which runs many jobs can unload their classes. */
+  private static final Map<ClassLoader, String> CALLS_BY_LOADER = new WeakHashMap<>();
+
+  private static @Nullable String jobChange;
+  private static @Nullable String taskChange;
 
   private JdkRegistries() {}
 
-  /** Names a call with which a job may have changed this JVM for good. */
-  public static synchronized Optional<String> findPossibleChange() {
-    return Optional.ofNullable(possibleChange);
+  /** Names a call after which this JVM may run only tasks of the job that could make it. */
+  public static synchronized Optional<String> findChangeByJob() {
+    return Optional.ofNullable(jobChange);
   }
 
-  /** Inspects a class of a job before it is defined. */
-  static void inspectClass(byte[] classFile) {
+  /**
+   * Names a call after which this JVM should run no further task, because the call is in a job's
+   * own class or in a discarded library.
+   */
+  public static synchronized Optional<String> findChangeByTask() {
+    return Optional.ofNullable(taskChange);
+  }
+
+  /** Describes a call in {@code classFile} that can change a registry. */
+  static Optional<String> findMutatorCall(byte[] classFile) {
     ClassModel model = ClassFile.of().parse(classFile);
     for (PoolEntry entry : model.constantPool()) {
       if (entry instanceof MemberRefEntry member) {
         String name = member.owner().asInternalName() + "." + member.name().stringValue();
-        if (MUTATORS.matcher(name).matches()) {
-          recordPossibleChange(
+        if (name.startsWith("java") && MUTATORS.matcher(name).matches()) {
+          return Optional.of(
               (model.thisClass().asInternalName() + " can call " + name).replace('/', '.'));
         }
       }
     }
+    return Optional.empty();
   }
 
-  /** A provider of a closed loader cannot load its classes, and would shadow the next task's. */
-  static void removeSecurityProviders(ClassLoader loader) {
-    if (findPossibleChange().isPresent()) { // Listing the providers initializes all of them.
-      for (Provider provider : Security.getProviders()) {
-        if (loader.equals(provider.getClass().getClassLoader())) {
-          Security.removeProvider(provider.getName());
-        }
-      }
+  /** Records that {@code loader} defines a class with {@code call}. */
+  static synchronized void recordChange(String call, ClassLoader loader, boolean isOwnClass) {
+    CALLS_BY_LOADER.put(loader, call);
+    jobChange = call;
+    if (isOwnClass && taskChange == null) {
+      taskChange = call;
+      System.err.println(
+          "Note: " + call + ", so a cluster starts a new JVM for each task, which is slower.");
     }
   }
 
-  private static synchronized void recordPossibleChange(String description) {
-    if (possibleChange == null) {
-      possibleChange = description;
-      System.err.println(
-          "Note: "
-              + description
-              + ", so a cluster starts a new JVM for each task, which is slower.");
+  /** Removes the security providers of a closed loader, which would shadow the next task's. */
+  static void releaseLoader(ClassLoader loader) {
+    synchronized (JdkRegistries.class) {
+      String call = CALLS_BY_LOADER.remove(loader);
+      if (call != null) {
+        taskChange = call;
+      } else if (jobChange == null) {
+        return; // Listing the providers initializes all of them.
+      }
+    }
+    for (Provider provider : Security.getProviders()) {
+      if (loader.equals(provider.getClass().getClassLoader())) {
+        Security.removeProvider(provider.getName());
+      }
     }
   }
 }

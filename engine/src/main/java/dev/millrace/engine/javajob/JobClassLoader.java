@@ -2,25 +2,46 @@ package dev.millrace.engine.javajob;
 
 import dev.millrace.api.Job;
 import dev.millrace.api.TextAccess;
+import dev.millrace.engine.bytecode.LoaderBoundServices;
+import dev.millrace.engine.bytecode.OwnClasses;
+import dev.millrace.engine.bytecode.PartialSplit;
 import dev.millrace.engine.collection.EnumHashes;
 import dev.millrace.engine.collection.OrderedFactories;
 import java.net.MalformedURLException;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
+import java.util.List;
 
-/** Gives a job its jar, the API and the JDK, but neither the engine nor the engine's libraries. */
+/** Gives a job its jars, the API and the JDK, but neither the engine nor the engine's libraries. */
 public sealed class JobClassLoader extends URLClassLoader
-    permits RewritingClassLoader, TrackingClassLoader {
+    permits RewritingClassLoader, ClassPathLoader {
   /** Identifies the job's frames in a stack trace. */
   static final String NAME = "job";
 
-  public JobClassLoader(Path jar) throws MalformedURLException {
-    this(jar.toUri().toURL());
+  /** The engine's classes that rewritten code calls. */
+  private static final List<Class<?>> RUNTIME_CLASSES =
+      List.of(
+          EnumHashes.class, LoaderBoundServices.class, OrderedFactories.class, PartialSplit.class);
+
+  static {
+    registerAsParallelCapable();
   }
 
-  JobClassLoader(URL... jars) {
+  public JobClassLoader(List<Path> jars) throws MalformedURLException {
+    this(toUrls(jars));
+  }
+
+  JobClassLoader(URL[] jars) {
     super(NAME, jars, ClassLoader.getPlatformClassLoader());
+  }
+
+  static URL[] toUrls(List<Path> jars) throws MalformedURLException {
+    var urls = new URL[jars.size()];
+    for (int index = 0; index < urls.length; index++) {
+      urls[index] = jars.get(index).toUri().toURL();
+    }
+    return urls;
   }
 
   @Override
@@ -33,21 +54,19 @@ public sealed class JobClassLoader extends URLClassLoader
 
   @Override
   protected Class<?> findClass(String name) throws ClassNotFoundException {
-    String packageName = name.substring(0, Math.max(0, name.lastIndexOf('.')));
-    if (packageName.equals(Job.class.getPackageName())
+    if (OwnClasses.getPackageName(name).equals(Job.class.getPackageName())
         && !name.equals(TextAccess.class.getName())) {
       return Job.class.getClassLoader().loadClass(name);
     }
-    if (name.equals(OrderedFactories.class.getName())) {
-      return OrderedFactories.class;
+    for (Class<?> runtimeClass : RUNTIME_CLASSES) {
+      if (name.equals(runtimeClass.getName())) {
+        return runtimeClass;
+      }
     }
-    if (name.equals(EnumHashes.class.getName())) {
-      return EnumHashes.class;
-    }
-    return findJobClass(name, packageName);
+    return findJobClass(name);
   }
 
-  Class<?> findJobClass(String name, String packageName) throws ClassNotFoundException {
+  Class<?> findJobClass(String name) throws ClassNotFoundException {
     return super.findClass(name);
   }
 }

@@ -86,7 +86,7 @@ final class JobInstance implements JobContext {
     guard.throwIfFailed();
     // User code may have caught the interrupt of a cancellation and returned early.
     context.checkCancelled();
-    sideFiles.checkUnmodified();
+    sideFiles.discardChangedFiles();
     counters.addTo(context);
   }
 

@@ -2,44 +2,41 @@ package dev.millrace.engine.javajob;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import dev.millrace.engine.collection.JdkFields;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.Collection;
 import java.util.Collections;
-import java.util.ConcurrentModificationException;
-import java.util.Date;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
-import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
-import java.util.Spliterator;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A hash of everything that is reachable from one object. Instances of a jar's classes are read by
- * reflection. The JDK's fields are inaccessible, so its containers are read through their methods,
- * and any other mutable JDK object makes the snapshot incomplete.
+ * A hash of everything that is reachable from one object. It reads fields, and never calls code of
+ * the job. An object whose fields may not hold all of its state makes the snapshot incomplete.
  */
 final class ObjectSnapshot {
-  /** The accessible instance fields of a class, and whether they are all of its state. */
-  private record Layout(List<Field> fields, boolean isComplete) {}
+  /** The fields in which the collections of {@code java.util} cache views of themselves. */
+  private static final Set<String> VIEW_FIELDS =
+      Set.of("keySet", "values", "entrySet", "navigableKeySet", "descendingMap");
 
-  private final Map<Class<?>, Layout> layouts = new HashMap<>();
+  /** Maps whose entries are read through forEach, which is faster than visiting their nodes. */
+  private static final Set<Class<?>> ITERATED_MAPS =
+      Set.of(HashMap.class, LinkedHashMap.class, TreeMap.class);
 
-  /**
-   * A hash table's iteration order depends on its capacity, which remains after its elements have
-   * been removed again. Only a fail-fast iterator reveals such a modification.
-   */
-  private final List<Iterator<?>> hashTableIterators = new ArrayList<>();
+  private static final Set<String> NODE_FIELDS = Set.of("table", "head", "tail", "root");
+
+  /** The instance fields that hold a class's state, or nothing if some are inaccessible. */
+  private final Map<Class<?>, Optional<List<Field>>> fieldsByClass = new HashMap<>();
 
   private final long hash;
   private boolean isComplete = true;
@@ -48,52 +45,36 @@ final class ObjectSnapshot {
     hash = new Traversal().hashGraph(root);
   }
 
-  boolean isComplete() {
-    return isComplete;
+  /** Returns true only if {@code root} and all that it reaches are as in this snapshot. */
+  boolean isUnchanged(@Nullable Object root) {
+    return isComplete && new Traversal().hashGraph(root) == hash && isComplete;
   }
 
-  /** Returns the classes of the reachable objects that may be mutable. */
-  Set<Class<?>> getClasses() {
-    return layouts.keySet();
-  }
-
-  /** Returns true only if nothing has changed since {@code earlier}, which is consumed. */
-  boolean isUnchangedSince(ObjectSnapshot earlier) {
-    return isComplete
-        && earlier.isComplete
-        && hash == earlier.hash
-        && earlier.hashTableIterators.stream().noneMatch(ObjectSnapshot::isInvalidated);
-  }
-
-  private static boolean isInvalidated(Iterator<?> iterator) {
-    try {
-      iterator.next();
-      return false;
-    } catch (NoSuchElementException _) {
-      return false;
-    } catch (ConcurrentModificationException _) {
-      return true;
-    }
-  }
-
-  private static Layout computeLayout(Class<?> type) {
+  private static Optional<List<Field>> findStateFields(Class<?> type) {
     List<Field> fields = new ArrayList<>();
-    boolean isComplete = true;
     for (Class<?> owner = type;
         owner != null && owner != Enum.class;
         owner = owner.getSuperclass()) {
+      // Elsewhere the JDK hides state from reflection, as in ThreadLocal and ClassLoader.
+      boolean isCollectionPackage = owner.getPackageName().equals("java.util");
       for (Field field : owner.getDeclaredFields()) {
-        if (Modifier.isStatic(field.getModifiers())) {
+        boolean isCache =
+            isCollectionPackage
+                && Modifier.isTransient(field.getModifiers())
+                && !field.getType().isArray()
+                && VIEW_FIELDS.contains(field.getName());
+        boolean isIterated = ITERATED_MAPS.contains(type) && NODE_FIELDS.contains(field.getName());
+        if (Modifier.isStatic(field.getModifiers()) || isCache || isIterated) {
           continue;
         }
-        if (field.trySetAccessible()) {
-          fields.add(field);
-        } else {
-          isComplete = false;
+        if ((owner.getModule().isNamed() && !isCollectionPackage)
+            || !JdkFields.trySetAccessible(field)) {
+          return Optional.empty();
         }
+        fields.add(field);
       }
     }
-    return new Layout(fields, isComplete);
+    return Optional.of(fields);
   }
 
   private final class Traversal {
@@ -108,7 +89,7 @@ final class ObjectSnapshot {
           addContent(pending.remove());
         }
       } catch (IllegalAccessException | RuntimeException | LinkageError _) {
-        // A field's type is missing from the jar, or a collection cannot be iterated.
+        // A field's type is missing from the jar, or another thread has modified a map.
         isComplete = false;
       }
       return stream.getAsLong();
@@ -135,7 +116,7 @@ final class ObjectSnapshot {
 
     private void addContent(Object instance) throws IllegalAccessException {
       switch (instance) {
-        case Object[] array -> addElements(Arrays.asList(array));
+        case Object[] array -> Arrays.asList(array).forEach(this::addValue);
         case boolean[] array -> stream.putBooleanArray(array);
         case byte[] array -> stream.putByteArray(array);
         case char[] array -> stream.putCharArray(array);
@@ -144,46 +125,27 @@ final class ObjectSnapshot {
         case long[] array -> stream.putLongArray(array);
         case float[] array -> stream.putFloatArray(array);
         case double[] array -> stream.putDoubleArray(array);
-        default -> {
-          Layout layout =
-              layouts.computeIfAbsent(instance.getClass(), ObjectSnapshot::computeLayout);
-          for (Field field : layout.fields()) {
-            addValue(field.get(instance));
-          }
-          if (!layout.isComplete()) {
-            addJdkContent(instance);
-          }
-        }
+        default -> addFields(instance);
       }
     }
 
-    private void addJdkContent(Object instance) {
-      switch (instance) {
-        case Collection<?> collection -> addCollection(collection);
-        case Map<?, ?> map -> {
-          addCollection(map.keySet());
-          addElements(map.values());
-        }
-        case Map.Entry<?, ?> entry -> addElements(Arrays.asList(entry.getKey(), entry.getValue()));
-        case Optional<?> optional -> addValue(optional.orElse(null));
-        case BitSet bits -> stream.putLongArray(bits.toLongArray());
-        case Date date -> addValue(date.toInstant().toString());
-        default -> isComplete = false;
+    private void addFields(Object instance) throws IllegalAccessException {
+      Optional<List<Field>> fields =
+          fieldsByClass.computeIfAbsent(instance.getClass(), ObjectSnapshot::findStateFields);
+      if (fields.isEmpty()) {
+        isComplete = false;
+        return;
       }
-    }
-
-    private void addCollection(Collection<?> collection) {
-      Spliterator<?> elements = collection.spliterator();
-      if (!elements.hasCharacteristics(Spliterator.ORDERED)) {
-        isComplete &= !elements.hasCharacteristics(Spliterator.CONCURRENT); // Not fail-fast.
-        hashTableIterators.add(collection.iterator());
+      for (Field field : fields.get()) {
+        addValue(field.get(instance));
       }
-      addElements(collection);
-    }
-
-    private void addElements(Collection<?> collection) {
-      stream.putInt(collection.size());
-      collection.forEach(this::addValue);
+      if (instance instanceof Map<?, ?> map && ITERATED_MAPS.contains(map.getClass())) {
+        map.forEach(
+            (key, value) -> {
+              addValue(key);
+              addValue(value);
+            });
+      }
     }
   }
 }

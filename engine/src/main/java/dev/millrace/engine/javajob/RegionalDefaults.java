@@ -2,6 +2,8 @@ package dev.millrace.engine.javajob;
 
 import java.time.ZoneOffset;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Properties;
 import java.util.TimeZone;
 
 /** A JVM's default locales and time zone. */
@@ -11,6 +13,13 @@ public record RegionalDefaults(
   static final RegionalDefaults FOR_JOBS =
       new RegionalDefaults(
           Locale.ROOT, Locale.ROOT, Locale.ROOT, TimeZone.getTimeZone(ZoneOffset.UTC));
+
+  /** Returns a copy of the system properties that agrees with {@link #FOR_JOBS}. */
+  static Properties createJobProperties() {
+    var properties = (Properties) System.getProperties().clone();
+    properties.putAll(Map.of("user.timezone", "UTC", "user.language", "", "user.country", ""));
+    return properties;
+  }
 
   public static RegionalDefaults readFromJvm() {
     return new RegionalDefaults(

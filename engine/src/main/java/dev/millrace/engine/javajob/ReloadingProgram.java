@@ -2,13 +2,10 @@ package dev.millrace.engine.javajob;
 
 import dev.millrace.engine.program.InputSource;
 import dev.millrace.engine.program.JobProgram;
-import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.RecordSink;
 import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.program.TaskContext;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
@@ -17,44 +14,49 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A Java job that may have static state. Each job instance finds that state as newly loaded classes
- * would have it: the classes are kept only while their static fields and the JVM's defaults are
- * provably unchanged. One thread at a time may use it.
+ * A Java job that may have static state. Each job instance finds the static fields of the job's own
+ * classes as newly loaded classes have them: those classes are kept only while the fields are
+ * provably unchanged. Libraries are loaded once. One thread at a time may use it.
  */
 final class ReloadingProgram implements JobProgram {
-  interface LoaderFactory {
-    TrackingClassLoader createLoader() throws IOException;
-  }
-
-  private record LoadedClasses(
-      TrackingClassLoader loader, JavaProgram program, Properties systemProperties) {}
-
+  private final JobClassPath classPath;
   private final String className;
   private final boolean mayRetainViews;
   private final Map<String, String> parameters;
-  private final LoaderFactory loaderFactory;
   private final SideFiles sideFiles;
-  private final Properties initialProperties = (Properties) System.getProperties().clone();
+  private final Properties initialProperties = RegionalDefaults.createJobProperties();
   private final boolean hasCombiner;
   private final int sumWidth;
-  private @Nullable LoadedClasses loaded;
+  private LibraryClassLoader libraries;
+  private Properties jobProperties = (Properties) initialProperties.clone();
+  private @Nullable JavaProgram loadedProgram;
+  private boolean hasUsedLibraries;
   private boolean hasReloaded;
 
+  /** Takes ownership of {@code classPath}. */
   ReloadingProgram(
-      LoaderFactory loaderFactory,
+      JobClassPath classPath,
       String className,
       boolean mayRetainViews,
       Map<String, String> parameters,
       Path artifactDirectory)
-      throws IOException, ClassNotFoundException {
+      throws ClassNotFoundException {
+    this.classPath = classPath;
     this.className = className;
     this.mayRetainViews = mayRetainViews;
     this.parameters = parameters;
-    this.loaderFactory = loaderFactory;
-    sideFiles = new SideFiles(artifactDirectory, className);
-    loaded = loadClasses();
-    hasCombiner = loaded.program().hasCombiner();
-    sumWidth = loaded.program().getSumWidth();
+    sideFiles = new SideFiles(artifactDirectory);
+    libraries = new LibraryClassLoader(classPath);
+    JavaProgram program;
+    try {
+      program = loadProgram();
+    } catch (ClassNotFoundException | RuntimeException | Error thrown) {
+      close();
+      throw thrown;
+    }
+    loadedProgram = program;
+    hasCombiner = program.hasCombiner();
+    sumWidth = program.getSumWidth();
   }
 
   @Override
@@ -89,7 +91,7 @@ final class ReloadingProgram implements JobProgram {
 
   @Override
   public String describeKey(byte[] key) {
-    return getClasses().program().describeKey(key);
+    return getProgram().describeKey(key);
   }
 
   @Override
@@ -99,42 +101,46 @@ final class ReloadingProgram implements JobProgram {
 
   @Override
   public boolean pollFileRead(String name) {
-    boolean hasReadJar =
-        name.equals(JobSettings.JAR_ARTIFACT_NAME)
-            && (loaded == null || loaded.loader().hasRead.getAndSet(false));
+    boolean hasReadJar = classPath.pollJarRead(name);
     return sideFiles.pollFileRead(name) || hasReadJar;
   }
 
   @Override
   public void close() {
-    discardClasses();
+    libraries.close();
+    classPath.close();
   }
 
   private void runInstance(Consumer<JavaProgram> call) {
-    LoadedClasses classes = getClasses();
+    JavaProgram program = getProgram();
     Properties engineProperties = System.getProperties();
-    System.setProperties(classes.systemProperties());
-    // A failure or a cancellation may have interrupted an initializer, which the JVM never repeats.
-    boolean isReusable = false;
+    System.setProperties(jobProperties);
     try {
-      call.accept(classes.program());
-      Optional<String> change = findPossibleChange(classes);
-      change.ifPresent(this::reportFirstChange);
-      isReusable = change.isEmpty();
+      call.accept(program);
+      discardChangedClasses();
+    } catch (RuntimeException | Error thrown) {
+      // It may have interrupted an initializer, which the JVM never repeats.
+      discardAllClasses();
+      throw thrown;
     } finally {
       System.setProperties(engineProperties);
-      if (!isReusable) {
-        discardClasses();
-      }
     }
   }
 
-  private Optional<String> findPossibleChange(LoadedClasses classes) {
-    // Resetting these is not enough: an initializer that set them has to run for each task.
-    return RegionalDefaults.readFromJvm().equals(RegionalDefaults.FOR_JOBS)
-            && System.getProperties().equals(initialProperties)
-        ? classes.loader().staticState.findPossibleChange()
-        : Optional.of("a system property, the default locale or the default time zone");
+  private void discardChangedClasses() {
+    jobProperties = System.getProperties();
+    // Resetting these is not enough: an initializer that set or read them has to run again.
+    if (!RegionalDefaults.readFromJvm().equals(RegionalDefaults.FOR_JOBS)
+        || (classPath.setsProperties && !jobProperties.equals(initialProperties))) {
+      reportFirstChange("a system property, the default locale or the default time zone");
+      discardAllClasses();
+      return;
+    }
+    Optional<String> change = libraries.getTaskLoader().staticState.findPossibleChange();
+    if (change.isPresent()) {
+      reportFirstChange(change.get());
+      discardOwnClasses();
+    }
   }
 
   private void reportFirstChange(String description) {
@@ -147,35 +153,53 @@ final class ReloadingProgram implements JobProgram {
     }
   }
 
-  private LoadedClasses getClasses() {
-    if (loaded == null) {
-      loaded = JavaProgramLoader.translateFailures(className, this::loadClasses);
+  private JavaProgram getProgram() {
+    if (loadedProgram == null) {
+      loadedProgram = JavaProgramLoader.translateFailures(className, this::reloadProgram);
     }
-    return loaded;
+    return loadedProgram;
   }
 
-  private LoadedClasses loadClasses() throws IOException, ClassNotFoundException {
-    TrackingClassLoader loader = loaderFactory.createLoader();
-    var jobProperties = (Properties) initialProperties.clone();
+  private JavaProgram reloadProgram() throws ClassNotFoundException {
+    if (hasUsedLibraries) {
+      try {
+        return loadProgram();
+      } catch (LinkageError _) {
+        // A library may refuse to let an initializer register the same name for a second time.
+        discardAllClasses();
+      }
+    }
+    return loadProgram();
+  }
+
+  private JavaProgram loadProgram() throws ClassNotFoundException {
     Properties engineProperties = System.getProperties();
-    System.setProperties(jobProperties); // Loading runs the initializers of the job's enums.
+    System.setProperties(jobProperties); // Loading runs initializers.
     try {
-      JobCode code = JavaProgramLoader.loadCode(loader, className, mayRetainViews);
-      return new LoadedClasses(loader, new JavaProgram(code, parameters, sideFiles), jobProperties);
+      JobCode code =
+          JavaProgramLoader.loadCode(
+              libraries.getTaskLoader(), className, hasUsedLibraries, mayRetainViews);
+      return new JavaProgram(code, parameters, sideFiles);
     } finally {
       System.setProperties(engineProperties);
     }
   }
 
-  private void discardClasses() {
-    if (loaded == null) {
-      return;
+  private void discardOwnClasses() {
+    loadedProgram = null;
+    sideFiles.retainLookupTables();
+    hasUsedLibraries = true;
+    if (!libraries.tryReplaceTaskLoader()) {
+      discardAllClasses();
     }
-    try (TrackingClassLoader _ = loaded.loader()) {
-      loaded = null;
-      sideFiles.retainLookupTables();
-    } catch (IOException exception) {
-      throw new UncheckedIOException("cannot close the job's jar", exception);
-    }
+  }
+
+  private void discardAllClasses() {
+    loadedProgram = null;
+    sideFiles.retainLookupTables();
+    hasUsedLibraries = false;
+    libraries.close();
+    libraries = new LibraryClassLoader(classPath);
+    jobProperties = (Properties) initialProperties.clone();
   }
 }

@@ -2,7 +2,6 @@ package dev.millrace.engine.javajob;
 
 import dev.millrace.api.Job;
 import dev.millrace.engine.bytecode.JarClasses;
-import dev.millrace.engine.bytecode.PartialSplit;
 import dev.millrace.engine.bytecode.SplitRewriter;
 import dev.millrace.engine.collection.OrderRewriter;
 import java.lang.classfile.ClassFile;
@@ -11,6 +10,7 @@ import java.lang.classfile.ClassModel;
 import java.lang.classfile.ClassTransform;
 import java.net.MalformedURLException;
 import java.nio.file.Path;
+import java.util.List;
 
 /**
  * Defines a job's classes as {@link OrderRewriter} and, optionally, {@link SplitRewriter} rewrite
@@ -25,25 +25,26 @@ final class RewritingClassLoader extends JobClassLoader {
 
   RewritingClassLoader(Path jar, JarClasses classes, boolean rewritesSplit)
       throws MalformedURLException {
-    super(jar);
+    super(List.of(jar));
     this.classes = classes;
     this.rewritesSplit = rewritesSplit;
   }
 
   @Override
-  Class<?> findJobClass(String name, String packageName) throws ClassNotFoundException {
-    if (name.equals(PartialSplit.class.getName())) {
-      return PartialSplit.class;
-    }
+  Class<?> findJobClass(String name) throws ClassNotFoundException {
     ClassModel model = classes.findClass(name.replace('.', '/'));
     if (model == null) {
       throw new ClassNotFoundException(name);
     }
-    byte[] classFile =
-        OrderRewriter.rewriteClass(
-            rewritesSplit
-                ? SplitRewriter.rewriteClass(model, hierarchy)
-                : ClassFile.of().transformClass(model, ClassTransform.ACCEPT_ALL));
-    return defineClass(name, classFile, 0, classFile.length);
+    try {
+      byte[] classFile =
+          OrderRewriter.rewriteClass(
+              rewritesSplit
+                  ? SplitRewriter.rewriteClass(model, hierarchy)
+                  : ClassFile.of().transformClass(model, ClassTransform.ACCEPT_ALL));
+      return defineClass(name, classFile, 0, classFile.length);
+    } catch (IllegalArgumentException _) {
+      return super.findJobClass(name); // A rewritten method would exceed the JVM's size limit.
+    }
   }
 }

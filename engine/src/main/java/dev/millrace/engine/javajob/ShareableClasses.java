@@ -9,13 +9,15 @@ import java.net.InetAddress;
 import java.net.URI;
 import java.nio.charset.Charset;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Base64;
-import java.util.Comparator;
 import java.util.Currency;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import org.jspecify.annotations.Nullable;
 
 /** The loaded classes whose instances a snapshot need not inspect. */
 final class ShareableClasses {
@@ -39,11 +41,17 @@ final class ShareableClasses {
           UUID.class,
           VarHandle.class);
 
+  /** A logger belongs to its library, which would return the same object to a reloaded class. */
+  private static final Set<String> LOGGER_INTERFACES =
+      Set.of(
+          "org.apache.commons.logging.Log", "org.apache.logging.log4j.Logger", "org.slf4j.Logger");
+
   private static final ClassValue<Boolean> HAS_NO_TASK_STATE =
       new ClassValue<>() {
         @Override
         protected Boolean computeValue(Class<?> type) {
-          return type == Text.class || (type.getModule().isNamed() && isShareableJdkClass(type));
+          return type == Text.class
+              || (type.getModule().isNamed() ? isShareableJdkClass(type) : isLibraryLogger(type));
         }
       };
 
@@ -55,10 +63,16 @@ final class ShareableClasses {
   }
 
   private static boolean isShareableJdkClass(Class<?> type) {
-    // Comparator.comparing hides its functions, but a comparator's contract fixes their results.
     return ImmutableTypes.isImmutableJdkClass(type.getName().replace('.', '/'))
         || type.getPackageName().startsWith("java.time")
-        || (type.getPackageName().equals("java.util") && Comparator.class.isAssignableFrom(type))
         || SHAREABLE_TYPES.stream().anyMatch(shareable -> shareable.isAssignableFrom(type));
+  }
+
+  private static boolean isLibraryLogger(@Nullable Class<?> type) {
+    return type != null
+        && type.getClassLoader() instanceof LibraryClassLoader
+        && (LOGGER_INTERFACES.contains(type.getName())
+            || isLibraryLogger(type.getSuperclass())
+            || Arrays.stream(type.getInterfaces()).anyMatch(ShareableClasses::isLibraryLogger));
   }
 }

@@ -2,16 +2,12 @@ package dev.millrace.engine.javajob;
 
 import dev.millrace.api.SideFile;
 import dev.millrace.api.Text;
-import dev.millrace.engine.bytecode.StaticFieldAnalysis;
 import dev.millrace.engine.program.JobSettings;
-import dev.millrace.engine.program.TaskFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +20,6 @@ final class SideFiles {
   private record ParsedFile(Object value, @Nullable ObjectSnapshot snapshot) {}
 
   private final Path directory;
-  private final String jobClassName;
 
   /** Keyed by the file's name and the parser's class. */
   private final Map<Map.Entry<String, Class<?>>, ParsedFile> parsedFiles = new HashMap<>();
@@ -32,9 +27,8 @@ final class SideFiles {
   /** The files that were read since they were last polled. Loading a job reads its jar. */
   private final Set<String> readNames = new HashSet<>(Set.of(JobSettings.JAR_ARTIFACT_NAME));
 
-  SideFiles(Path directory, String jobClassName) {
+  SideFiles(Path directory) {
     this.directory = directory;
-    this.jobClassName = jobClassName;
   }
 
   boolean containsFile(String name) {
@@ -59,30 +53,12 @@ final class SideFiles {
     return value;
   }
 
-  /**
-   * Discards each parsed file that may have changed, so that the next task parses it again. Fails
-   * the task if it certainly changed one, unless the change may be in a library's cache.
-   */
-  synchronized void checkUnmodified() {
-    for (Map.Entry<String, Class<?>> key : List.copyOf(parsedFiles.keySet())) {
-      ParsedFile parsed = Objects.requireNonNull(parsedFiles.get(key));
-      if (parsed.snapshot() == null) {
-        continue;
-      }
-      var current = new ObjectSnapshot(parsed.value());
-      if (current.isUnchangedSince(parsed.snapshot())) {
-        parsedFiles.put(key, new ParsedFile(parsed.value(), current));
-        continue;
-      }
-      parsedFiles.remove(key);
-      if (current.isComplete() && current.getClasses().stream().noneMatch(this::isLibraryClass)) {
-        throw new TaskFailure(
-            TaskFailure.Kind.INVALID_JOB,
-            "The job modified the parsed side file "
-                + key.getKey()
-                + ", which tasks share; modify a copy");
-      }
-    }
+  /** Discards each parsed file that may have changed, so that the next task parses it again. */
+  synchronized void discardChangedFiles() {
+    parsedFiles
+        .values()
+        .removeIf(
+            parsed -> parsed.snapshot() != null && !parsed.snapshot().isUnchanged(parsed.value()));
   }
 
   synchronized boolean pollFileRead(String name) {
@@ -97,10 +73,5 @@ final class SideFiles {
   private static boolean isStateless(Class<?> parserClass) {
     return parserClass.getSuperclass() == Object.class
         && parserClass.getDeclaredFields().length == 0;
-  }
-
-  private boolean isLibraryClass(Class<?> type) {
-    return type.getClassLoader() instanceof JobClassLoader
-        && !StaticFieldAnalysis.isOwnClass(type.getNestHost().getName(), jobClassName);
   }
 }

@@ -43,8 +43,7 @@ final class StaticState {
       Field field = entry.getKey();
       String className = field.getDeclaringClass().getName();
       try {
-        var current = new ObjectSnapshot(field.get(null));
-        if (!current.isUnchangedSince(entry.setValue(current))) {
+        if (!entry.getValue().isUnchanged(field.get(null))) {
           return Optional.of("static field " + className + "." + field.getName());
         }
       } catch (IllegalAccessException | LinkageError _) {
@@ -61,7 +60,9 @@ final class StaticState {
         boolean isConstant =
             Modifier.isFinal(field.getModifiers())
                 && (!hasInitializer || field.getType().isPrimitive());
-        if (Modifier.isStatic(field.getModifiers()) && !isConstant) {
+        // The Eclipse compiler fills its tables for enum switches on first use.
+        boolean isSwitchTable = field.isSynthetic() && field.getName().startsWith("$SWITCH_TABLE$");
+        if (Modifier.isStatic(field.getModifiers()) && !isConstant && !isSwitchTable) {
           field.setAccessible(true);
           Object value = hasInitializer ? field.get(null) : getDefaultValue(field.getType());
           snapshots.put(field, new ObjectSnapshot(value));

@@ -62,9 +62,10 @@ final class UserErrors {
 
   private static void appendFrames(StringBuilder message, Throwable thrown) {
     int frameCount = 0;
-    for (StackTraceElement frame : thrown.getStackTrace()) {
-      if (JobClassLoader.NAME.equals(frame.getClassLoaderName())
-          && frameCount++ < MAX_FRAME_COUNT) {
+    StackTraceElement[] frames = thrown.getStackTrace();
+    for (int index = 0; index < frames.length; index++) {
+      StackTraceElement frame = frames[index];
+      if (isJobFrame(frame) && !isBridge(frames, index) && frameCount++ < MAX_FRAME_COUNT) {
         message
             .append("\n  at ")
             .append(
@@ -75,5 +76,17 @@ final class UserErrors {
                     frame.getLineNumber()));
       }
     }
+  }
+
+  private static boolean isJobFrame(StackTraceElement frame) {
+    return JobClassLoader.NAME.equals(frame.getClassLoaderName());
+  }
+
+  /** The engine calls a generic method through a bridge with the same name. */
+  private static boolean isBridge(StackTraceElement[] frames, int index) {
+    return index > 0
+        && frames[index].getClassName().equals(frames[index - 1].getClassName())
+        && frames[index].getMethodName().equals(frames[index - 1].getMethodName())
+        && (index + 1 == frames.length || !isJobFrame(frames[index + 1]));
   }
 }

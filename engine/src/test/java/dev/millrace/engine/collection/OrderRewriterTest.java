@@ -16,8 +16,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -62,78 +62,43 @@ class OrderRewriterTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"sets, '[3, 1, 4, 2]'", "maps, '{3=6, 1=2, 4=8, 2=4}'"})
-  void everyFactoryKeepsInsertionOrder(String line, String expected) {
+  @CsvSource({
+    "sets, 2, '[3, 1, 4, 2]', '[1, 2, 3, 4]'",
+    "maps, 3, '{3=6, 1=2, 4=8, 2=4}', '{1=2, 2=4, 3=6, 4=8}'"
+  })
+  void everyFactoryHasOneOrder(
+      String line, int argumentOrderCount, String argumentOrder, String hashOrder) {
     assertThat(new JobTester(PrintsCollections.class).addLines(line).runJob().getRows())
-        .hasSize(5)
-        .containsOnly(expected);
+        .isEqualTo(
+            IntStream.range(0, 5)
+                .mapToObj(index -> index < argumentOrderCount ? argumentOrder : hashOrder)
+                .toList());
   }
 
-  static class PatternSet extends HashSet<Pattern> {
-    PatternSet(List<Pattern> patterns) {
-      super(patterns);
-    }
-  }
-
-  static class PrintsIdentityKeys implements MapOnlyJob<String, Void> {
-    private final Map<Pattern, Integer> field = new HashMap<>();
-
+  static class PrintsTables implements MapOnlyJob<String, Void> {
     @Override
     public void map(Line line, Emitter<String, Void> output) {
-      List<Pattern> keys = Stream.of(line.toString().split(", ")).map(Pattern::compile).toList();
-      Set<String> stableSet = new HashSet<>();
-      // The branch puts an uninitialized table into a stack map.
-      Set<Pattern> local = new HashSet<>(stableSet.isEmpty() ? keys : List.of());
-      Map<Pattern, Integer> presized = HashMap.newHashMap(keys.size());
-      keys.forEach(key -> field.put(key, presized.merge(key, 1, Integer::sum)));
-      Stream.of(
-              field.keySet(),
-              local,
-              presized.keySet(),
-              new PatternSet(keys),
+      describeTables(line.toString()).forEach(row -> output.emit(row, null));
+    }
+
+    static List<String> describeTables(String line) {
+      List<String> keys = List.of(line.split(","));
+      return Stream.of(
+              new HashSet<>(keys),
+              HashMap.newHashMap(1),
               keys.stream().collect(Collectors.toCollection(HashSet::new)),
               keys.stream().collect(Collectors.toSet()),
-              keys.parallelStream().collect(Collectors.toMap(key -> key, _ -> 1)).keySet(),
-              keys.stream().collect(Collectors.toMap(key -> key, _ -> 1, Integer::sum)).keySet(),
-              keys.stream().collect(Collectors.groupingBy(key -> key)).keySet(),
-              keys.stream()
-                  .collect(Collectors.groupingBy(key -> key, Collectors.counting()))
-                  .keySet())
-          .forEach(result -> output.emit(result.toString(), null));
+              keys.stream().collect(Collectors.toMap(key -> key, _ -> 1)),
+              keys.stream().collect(Collectors.groupingBy(key -> key)))
+          .map(table -> table.getClass().getName() + table)
+          .toList();
     }
   }
 
   @Test
-  void tablesWithIdentityHashedKeysKeepInsertionOrder() {
-    String keys = "q, w, e, r, t, y, u, i, o, p, a, s";
-    assertThat(new JobTester(PrintsIdentityKeys.class).addLines(keys).runJob().getRows())
-        .hasSize(10)
-        .containsOnly("[" + keys + "]");
-  }
-
-  static class PrintsTableClasses implements MapOnlyJob<String, Void> {
-    private record Cell(int row, int column) {}
-
-    private final Map<Long, Pattern> field = new HashMap<>();
-
-    @Override
-    public void map(Line line, Emitter<String, Void> output) {
-      Set<String> local = HashSet.newHashSet(1);
-      Stream.of(field, local, createCellSet())
-          .forEach(table -> output.emit(table.getClass().getSimpleName(), null));
-    }
-
-    private static Set<Cell> createCellSet() {
-      Set<Cell> cells = new HashSet<>();
-      cells.add(new Cell(0, 0));
-      return cells;
-    }
-  }
-
-  @Test
-  void onlyTablesDeclaredWithStableKeysStayUnlinked() {
-    assertThat(new JobTester(PrintsTableClasses.class).addLines("x").runJob().getRows())
-        .containsExactly("HashMap", "HashSet", "LinkedHashSet");
+  void hashTablesAreThoseOfTheJdk() {
+    assertThat(new JobTester(PrintsTables.class).addLines("q,w,e,r").runJob().getRows())
+        .isEqualTo(PrintsTables.describeTables("q,w,e,r"));
   }
 
   static class PrintsMethods implements MapOnlyJob<String, Void> {

@@ -7,11 +7,19 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,7 +39,7 @@ class OrderedFactoriesTest {
         .hasSameHashCodeAs(expected)
         .hasToString(expected.toString());
     assertThat(OrderedFactories.copyOf(expected.keySet()))
-        .hasToString(expected.keySet().toString());
+        .hasToString(new HashSet<>(expected.keySet()).toString());
     assertThat(OrderedFactories.copyOf(actual)).isSameAs(actual);
     for (int index = 0; index < 2000; index++) {
       long key = createCollidingKey(index);
@@ -55,6 +63,54 @@ class OrderedFactoriesTest {
     assertThatThrownBy(() -> set.remove("a")).isInstanceOf(UnsupportedOperationException.class);
     assertThatThrownBy(OrderedFactories.copyOf(Map.of("a", 1))::clear)
         .isInstanceOf(UnsupportedOperationException.class);
+  }
+
+  @Test
+  void everyMethodHasTheOutcomeThatTheJdkHas() {
+    Map<String, String> map = OrderedFactories.copyOf(Map.of("a", "a", "b", "b", "c", "c"));
+    Map<String, String> jdkMap = Map.of("a", "a", "b", "b", "c", "c");
+    assertSameOutcomes(Map.class, map, jdkMap);
+    assertSameOutcomes(Set.class, OrderedFactories.copyOf(map.values()), Set.of("a", "b", "c"));
+    assertThatThrownBy(() -> map.entrySet().iterator().next().setValue("d"))
+        .isInstanceOf(UnsupportedOperationException.class);
+    for (Collection<?> view : List.of(map.keySet(), map.values(), map.entrySet())) {
+      assertThatThrownBy(view::clear).isInstanceOf(UnsupportedOperationException.class);
+    }
+  }
+
+  /** Calls each method of {@code type} with a present, an absent and a null element. */
+  private static void assertSameOutcomes(Class<?> type, Object actual, Object expected) {
+    for (Method method : type.getMethods()) {
+      for (String element : Arrays.asList("a", "absent", null)) {
+        if (!Modifier.isStatic(method.getModifiers())) {
+          assertThat(invokeMethod(method, actual, element))
+              .as("%s with %s", method, element)
+              .isEqualTo(invokeMethod(method, expected, element));
+        }
+      }
+    }
+  }
+
+  private static Object invokeMethod(Method method, Object receiver, String element) {
+    Map<Class<?>, Object> argumentsByType =
+        Map.of(
+            Collection.class, List.of(),
+            Map.class, Map.of(),
+            Predicate.class, (Predicate<?>) _ -> false,
+            Function.class, Function.identity(),
+            BiFunction.class, (BiFunction<?, ?, ?>) (_, _) -> null);
+    Object[] arguments =
+        Arrays.stream(method.getParameterTypes())
+            .map(parameter -> parameter == Object.class ? element : argumentsByType.get(parameter))
+            .toArray();
+    try {
+      Object result = method.invoke(receiver, arguments);
+      return result instanceof Boolean || result instanceof Integer || result instanceof String
+          ? result
+          : result != null;
+    } catch (ReflectiveOperationException exception) {
+      return exception.getCause().getClass();
+    }
   }
 
   @Test

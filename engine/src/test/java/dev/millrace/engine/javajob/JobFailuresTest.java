@@ -24,7 +24,6 @@ import dev.millrace.engine.testing.JobResult;
 import dev.millrace.engine.testing.JobTester;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -331,20 +330,6 @@ class JobFailuresTest {
   void lateOutputIsNotLostSilently() {
     assertThatThrownBy(new JobTester(EmitsInTearDown.class).addLines("a")::runJob)
         .hasMessageContaining("after its last call");
-  }
-
-  static class ModifiesSideFile extends Concatenation {
-    @Override
-    public void setUp(JobContext context) {
-      context.loadSideFile("list", file -> new ArrayList<>(file.readLines())).clear();
-    }
-  }
-
-  @Test
-  void modifyingASharedSideFileFails() {
-    assertThatThrownBy(
-            new JobTester(ModifiesSideFile.class).addSideFile("list", "x").addLines("a b")::runJob)
-        .hasMessageContaining("modified the parsed side file list");
   }
 
   static class RoundRobin extends Concatenation implements Partitioner<String> {

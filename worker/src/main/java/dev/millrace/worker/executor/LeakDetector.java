@@ -1,10 +1,14 @@
 package dev.millrace.worker.executor;
 
+import dev.millrace.engine.javajob.JdkRegistries;
 import dev.millrace.protocol.config.ByteSizes;
+import dev.millrace.protocol.message.JobKey;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Finds what jobs have left in this JVM. Each result is a reason to replace the executor. */
 final class LeakDetector {
@@ -13,10 +17,18 @@ final class LeakDetector {
 
   private final ThreadGroup taskThreads;
   private int endedJobCount;
+  private @Nullable JobKey previousJob;
 
   /** Creates a detector. Threads that user code starts inherit the group {@code taskThreads}. */
   LeakDetector(ThreadGroup taskThreads) {
     this.taskThreads = taskThreads;
+  }
+
+  /** Called before each attempt. A job that can have changed the JVM shares it with no other. */
+  Optional<String> findConflict(ExecutorJob job) {
+    boolean isSameJob = Objects.equals(job.definition.getJob(), previousJob);
+    previousJob = job.definition.getJob();
+    return isSameJob ? Optional.empty() : JdkRegistries.findChangeByJob();
   }
 
   /** Cheap enough to call after each attempt. Also catches idle threads of a leaked pool. */

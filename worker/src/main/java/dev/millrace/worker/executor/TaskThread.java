@@ -98,6 +98,7 @@ final class TaskThread {
           connections.closeIdleConnections(ShuffleLimits.CLIENT_IDLE_TIMEOUT);
           leakDetector
               .findLeakedThread()
+              .or(JdkRegistries::findChangeByJob)
               .or(leakDetector::countEndedJob)
               .ifPresent(this::waitForReplacement);
           heapTrimmer.collectIfGrown();
@@ -141,6 +142,7 @@ final class TaskThread {
   }
 
   private void runAttempt(RunningAttempt attempt) {
+    leakDetector.findConflict(attempt.job).ifPresent(this::waitForReplacement);
     hasRunSinceCleanup = true;
     thread.setName(AttemptNames.formatName(attempt.getId()));
     PrintStream stream =
@@ -177,7 +179,7 @@ final class TaskThread {
     if (outcome.hasFailure()) {
       children.killAll();
     }
-    JdkRegistries.findPossibleChange().ifPresent(outcome::setReplacementReason);
+    JdkRegistries.findChangeByTask().ifPresent(outcome::setReplacementReason);
     leakDetector.findExcessThreads().ifPresent(outcome::setReplacementReason);
     attempt.reportOutcome(outcome);
   }
@@ -205,7 +207,7 @@ final class TaskThread {
   private Optional<String> findLeakedClasses() {
     // The engine's buffers are released only if the heap is too full with them.
     return leakDetector
-        .findLeakedMemory(heapTrimmer.collectGarbage())
+        .findLeakedMemory(heapTrimmer.collectIfGrown())
         .flatMap(_ -> releaseBuffersAndFindLeak())
         .or(leakDetector::findLeakedMetaspace);
   }

@@ -1,5 +1,6 @@
 package dev.millrace.worker.process;
 
+import dev.millrace.engine.collection.JdkFields;
 import dev.millrace.engine.javajob.JitOptions;
 import dev.millrace.engine.task.DataPathJitOptions;
 import java.nio.file.Files;
@@ -17,7 +18,8 @@ public final class ExecutorJvmOptions {
           "-Duser.timezone=UTC",
           "-Duser.language=",
           "-Duser.country=",
-          "-XX:-OmitStackTraceInFastThrow");
+          "-XX:-OmitStackTraceInFastThrow",
+          JdkFields.JVM_OPTION);
 
   private static final List<String> FAILURE_HANDLING =
       List.of(

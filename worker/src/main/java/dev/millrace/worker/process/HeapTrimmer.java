@@ -13,11 +13,9 @@ public final class HeapTrimmer {
     this.slackBytes = slackBytes;
   }
 
-  /** Runs a full collection if the heap has doubled since the last one. */
-  public void collectIfGrown() {
-    if (getUsedBytes() > 2 * liveBytes + slackBytes) {
-      collectGarbage();
-    }
+  /** Runs a full collection, and returns the live size, if the heap has doubled; else returns 0. */
+  public long collectIfGrown() {
+    return getUsedBytes() > 2 * liveBytes + slackBytes ? collectGarbage() : 0;
   }
 
   /** Runs a full collection, and returns the size of the live data. */

@@ -1,0 +1,75 @@
+package dev.millrace.engine.bytecode;
+
+import static java.lang.constant.ConstantDescs.CD_MethodHandles;
+import static java.lang.constant.ConstantDescs.CD_MethodHandles_Lookup;
+import static java.lang.constant.ConstantDescs.CD_String;
+import static java.lang.constant.ConstantDescs.CD_void;
+
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.constantpool.MemberRefEntry;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.reflect.AccessFlag;
+import java.util.Set;
+
+/** Routes the JDK calls that serve only one class loader through {@link LoaderBoundServices}. */
+public final class LoaderBoundCalls {
+  private static final ClassDesc SERVICES = ClassDesc.of(LoaderBoundServices.class.getName());
+  private static final Set<String> NATIVE_LOADER_CLASSES =
+      Set.of("java/lang/System", "java/lang/Runtime");
+  private static final Set<String> DRIVER_LOOKUPS =
+      Set.of("getConnection", "getDriver", "getDrivers", "drivers");
+
+  private LoaderBoundCalls() {}
+
+  /** Returns whether a class declares a native method or loads a native library. */
+  public static boolean usesJni(ClassModel model) {
+    return model.methods().stream().anyMatch(method -> method.flags().has(AccessFlag.NATIVE))
+        || InstructionRewriter.refersTo(model, LoaderBoundCalls::loadsNativeLibrary);
+  }
+
+  /** Returns the rewritten class file, or {@code classFile} itself if it needs no change. */
+  public static byte[] rewriteClass(byte[] classFile) {
+    ClassModel model = ClassFile.of().parse(classFile);
+    return InstructionRewriter.refersTo(
+            model, member -> loadsNativeLibrary(member) || looksUpDriver(member))
+        ? InstructionRewriter.applyTransform(
+            model,
+            InstructionRewriter.createTransform(_ -> true, LoaderBoundCalls::rewriteInstruction))
+        : classFile;
+  }
+
+  private static void rewriteInstruction(CodeBuilder code, CodeElement element) {
+    switch (element) {
+      case InvokeInstruction call when loadsNativeLibrary(call.method()) -> {
+        code.loadConstant(call.name().stringValue())
+            .invokestatic(CD_MethodHandles, "lookup", MethodTypeDesc.of(CD_MethodHandles_Lookup))
+            .invokestatic(
+                SERVICES,
+                "loadNativeLibrary",
+                MethodTypeDesc.of(CD_void, CD_String, CD_String, CD_MethodHandles_Lookup));
+        if (call.opcode() == Opcode.INVOKEVIRTUAL) {
+          code.pop(); // The Runtime instance.
+        }
+      }
+      case InvokeInstruction call when looksUpDriver(call.method()) ->
+          code.invokestatic(SERVICES, "loadJdbcDrivers", MethodTypeDesc.of(CD_void)).with(call);
+      default -> code.with(element);
+    }
+  }
+
+  private static boolean loadsNativeLibrary(MemberRefEntry member) {
+    return (member.name().equalsString("load") || member.name().equalsString("loadLibrary"))
+        && NATIVE_LOADER_CLASSES.contains(member.owner().asInternalName());
+  }
+
+  private static boolean looksUpDriver(MemberRefEntry member) {
+    return member.owner().name().equalsString("java/sql/DriverManager")
+        && DRIVER_LOOKUPS.contains(member.name().stringValue());
+  }
+}

@@ -1,0 +1,87 @@
+package dev.millrace.engine.bytecode;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.sql.Driver;
+import java.util.Collections;
+import java.util.Map;
+import java.util.ServiceConfigurationError;
+import java.util.ServiceLoader;
+import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives each class loader of a job what the JDK gives only to the first one in a JVM: the JDBC
+ * drivers of its class path, and a native library at a fixed path. Rewritten classes call it.
+ */
+public final class LoaderBoundServices {
+  private static final Pattern ALREADY_LOADED =
+      Pattern.compile("Native Library (.+) already loaded in another classloader");
+
+  /** The names of the services and native libraries that each loader has loaded. */
+  private static final Map<ClassLoader, Set<String>> LOADED_NAMES =
+      Collections.synchronizedMap(new WeakHashMap<>());
+
+  private LoaderBoundServices() {}
+
+  /** Initializes the context class loader's drivers, as the first use of DriverManager does. */
+  public static void loadJdbcDrivers() {
+    Set<String> loadedNames = getLoadedNames(Thread.currentThread().getContextClassLoader());
+    if (!loadedNames.contains(Driver.class.getName())) {
+      try {
+        ServiceLoader.load(Driver.class).forEach(_ -> {});
+      } catch (ServiceConfigurationError _) {
+        // DriverManager also ignores a driver that fails to load.
+      }
+      loadedNames.add(Driver.class.getName());
+    }
+  }
+
+  /**
+   * Loads a native library for the loader of {@code caller}; a copy, if another loader has the
+   * file.
+   *
+   * @param methodName the method of {@link System} that takes {@code argument}
+   */
+  public static void loadNativeLibrary(
+      String argument, String methodName, MethodHandles.Lookup caller) throws Throwable {
+    Set<String> loadedNames = getLoadedNames(caller.lookupClass().getClassLoader());
+    if (loadedNames.contains(argument)) {
+      return;
+    }
+    try {
+      callSystem(caller, methodName, argument);
+    } catch (UnsatisfiedLinkError error) {
+      Matcher conflict = ALREADY_LOADED.matcher(String.valueOf(error.getMessage()));
+      if (!conflict.matches()) {
+        throw error;
+      }
+      Path copy = Files.createTempFile("millrace-native", null);
+      try {
+        Files.copy(Path.of(conflict.group(1)), copy, StandardCopyOption.REPLACE_EXISTING);
+        callSystem(caller, "load", copy.toAbsolutePath().toString());
+        loadedNames.add(argument);
+      } finally {
+        Files.delete(copy);
+      }
+    }
+  }
+
+  private static void callSystem(MethodHandles.Lookup caller, String methodName, String argument)
+      throws Throwable {
+    caller
+        .findStatic(System.class, methodName, MethodType.methodType(void.class, String.class))
+        .invoke(argument);
+  }
+
+  private static Set<String> getLoadedNames(@Nullable ClassLoader loader) {
+    return LOADED_NAMES.computeIfAbsent(loader, _ -> ConcurrentHashMap.newKeySet());
+  }
+}

@@ -1,0 +1,205 @@
+package dev.millrace.engine.javajob;
+
+import dev.millrace.engine.bytecode.InitializerHook;
+import dev.millrace.engine.bytecode.InstructionRewriter;
+import dev.millrace.engine.bytecode.JarClasses;
+import dev.millrace.engine.bytecode.LoaderBoundCalls;
+import dev.millrace.engine.bytecode.OwnClasses;
+import dev.millrace.engine.collection.OrderRewriter;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.classfile.ClassModel;
+import java.net.JarURLConnection;
+import java.net.URI;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Path;
+import java.security.CodeSigner;
+import java.security.CodeSource;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.jar.Manifest;
+import org.jspecify.annotations.Nullable;
+
+/** The class files and resources of one job, which all its class loaders share. Thread-safe. */
+final class JobClassPath {
+  /** How a class reports its static state. */
+  enum Tracking {
+    INITIALIZER_HOOK,
+    NO_INITIALIZER,
+    NONE
+  }
+
+  /**
+   * A class as it is to be defined.
+   *
+   * @param registryChange a call in the class that {@link JdkRegistries} has to know of
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Definition(
+      byte[] classFile,
+      CodeSource source,
+      @Nullable Manifest manifest,
+      Tracking tracking,
+      Optional<String> registryChange) {}
+
+  final URL[] jars;
+  final OwnClasses ownClasses;
+
+  /** Whether the job's own classes can change system properties. */
+  final boolean setsProperties;
+
+  /** The JVM binds native methods only to a library that the same class loader has loaded. */
+  private final boolean needsOneLoader;
+
+  private final ClassLoader resources;
+  private final Map<String, Definition> trackedDefinitions = new ConcurrentHashMap<>();
+  private final Map<String, Optional<Manifest>> manifestsByLocation = new ConcurrentHashMap<>();
+  private final List<String> jarNames;
+
+  /** The jars that may have been read since they were last polled. */
+  private final Set<String> readJarNames = ConcurrentHashMap.newKeySet();
+
+  private JobClassPath(
+      URL[] jars,
+      List<String> jarNames,
+      ClassLoader resources,
+      OwnClasses ownClasses,
+      boolean needsOneLoader,
+      boolean setsProperties) {
+    this.jars = jars;
+    this.jarNames = jarNames;
+    this.resources = resources;
+    this.ownClasses = ownClasses;
+    this.needsOneLoader = needsOneLoader;
+    this.setsProperties = setsProperties;
+  }
+
+  /** Opens {@code jars}, of which the first holds the job. */
+  static JobClassPath forJars(List<Path> jars, String jobClassName) throws IOException {
+    var ownClasses = OwnClasses.forJar(jars.getFirst(), jobClassName);
+    Collection<ClassModel> models =
+        JarClasses.readJar(jars.getFirst(), ownClasses::contains).getClasses();
+    URL[] urls = JobClassLoader.toUrls(jars);
+    return new JobClassPath(
+        urls,
+        jars.stream().map(jar -> jar.getFileName().toString()).toList(),
+        new URLClassLoader(urls, ClassLoader.getPlatformClassLoader()),
+        ownClasses,
+        models.stream().anyMatch(LoaderBoundCalls::usesJni),
+        models.stream().anyMatch(JobClassPath::canSetProperties));
+  }
+
+  /** Reads a unit test's class path. It cannot be listed, so one loader defines all classes. */
+  static JobClassPath forTest(Class<?> jobClass) {
+    return new JobClassPath(
+        new URL[0],
+        List.of(),
+        Objects.requireNonNull(jobClass.getClassLoader()),
+        OwnClasses.forPackagePrefix(jobClass.getName()),
+        true,
+        true);
+  }
+
+  /** Returns whether {@link TaskClassLoader} defines the class, and not the library loader. */
+  boolean isReloaded(String className) {
+    return needsOneLoader || ownClasses.contains(className);
+  }
+
+  Definition readDefinition(String className) throws ClassNotFoundException {
+    Definition definition = trackedDefinitions.get(className);
+    if (definition == null) {
+      try {
+        definition = createDefinition(className);
+      } catch (IOException exception) {
+        throw new ClassNotFoundException(className, exception);
+      }
+      if (isReloaded(className)) {
+        trackedDefinitions.put(className, definition);
+      }
+    }
+    return definition;
+  }
+
+  /** Returns a loader that is used only for resources, and records that they may be read. */
+  ClassLoader accessResources() {
+    readJarNames.addAll(jarNames);
+    return resources;
+  }
+
+  /** Returns whether the jar may have been read since the previous call with {@code jarName}. */
+  boolean pollJarRead(String jarName) {
+    return readJarNames.remove(jarName);
+  }
+
+  void close() {
+    if (jars.length > 0 && resources instanceof URLClassLoader jarResources) {
+      try {
+        jarResources.close();
+      } catch (IOException exception) {
+        throw new UncheckedIOException("cannot close the job's jars", exception);
+      }
+    }
+  }
+
+  private Definition createDefinition(String className) throws IOException, ClassNotFoundException {
+    String path = className.replace('.', '/') + ".class";
+    URL url = accessResources().getResource(path);
+    byte[] classFile;
+    try (InputStream input = resources.getResourceAsStream(path)) {
+      if (url == null || input == null) {
+        throw new ClassNotFoundException(className);
+      }
+      classFile = input.readAllBytes();
+    }
+    URL location;
+    Manifest manifest = null;
+    if (url.openConnection() instanceof JarURLConnection jar) {
+      location = jar.getJarFileURL();
+      manifest = readManifest(jar).orElse(null);
+    } else {
+      String ascent = "./" + "../".repeat(path.length() - path.replace("/", "").length());
+      location = URI.create(url.toString()).resolve(ascent).toURL();
+    }
+    Tracking tracking = Tracking.NONE;
+    Optional<String> registryChange = Optional.empty();
+    try {
+      registryChange = JdkRegistries.findMutatorCall(classFile);
+      classFile = LoaderBoundCalls.rewriteClass(classFile);
+      classFile = OrderRewriter.rewriteClass(classFile);
+      if (isReloaded(className)) {
+        Optional<byte[]> instrumented = InitializerHook.instrumentClass(classFile);
+        classFile = instrumented.orElse(classFile);
+        tracking = instrumented.isPresent() ? Tracking.INITIALIZER_HOOK : Tracking.NO_INITIALIZER;
+      }
+    } catch (IllegalArgumentException _) {
+      // A method is too large to rewrite, or the JVM will reject the class with its own message.
+    }
+    var source = new CodeSource(location, (CodeSigner[]) null);
+    return new Definition(classFile, source, manifest, tracking, registryChange);
+  }
+
+  private Optional<Manifest> readManifest(JarURLConnection jar) throws IOException {
+    String location = jar.getJarFileURL().toString();
+    Optional<Manifest> manifest = manifestsByLocation.get(location);
+    if (manifest == null) {
+      manifest = Optional.ofNullable(jar.getManifest());
+      manifestsByLocation.put(location, manifest);
+    }
+    return manifest;
+  }
+
+  private static boolean canSetProperties(ClassModel model) {
+    return InstructionRewriter.refersTo(
+        model,
+        member ->
+            member.owner().name().equalsString("java/lang/System")
+                && member.name().stringValue().matches("(set|clear)Property|[gs]etProperties"));
+  }
+}
