@@ -13,21 +13,27 @@ import java.util.random.RandomGenerator;
  * is.
  */
 public final class StorageOperationRunner {
-  private final Storage storage;
-  private final SubmissionChecker planner;
+  private final Storage stateStorage;
+  private final StoragePath stateDirectory;
+  private final ArtifactStore artifacts;
   private final RandomGenerator random;
 
   public StorageOperationRunner(
-      Storage storage,
+      Storage stateStorage,
       StoragePath stateDirectory,
       ArtifactStore artifacts,
       RandomGenerator random) {
-    this.storage = storage;
-    this.planner = new SubmissionChecker(storage, stateDirectory, artifacts);
+    this.stateStorage = stateStorage;
+    this.stateDirectory = stateDirectory;
+    this.artifacts = artifacts;
     this.random = random;
   }
 
-  public StorageResult runOperation(StorageOperation operation) {
+  /**
+   * Reaches the job's input and output through {@code storage}, which has its submitter's rights.
+   */
+  public StorageResult runOperation(StorageOperation operation, Storage storage) {
+    var planner = new SubmissionChecker(storage, stateStorage, stateDirectory, artifacts);
     try {
       return switch (operation) {
         case StorageOperation.PlanJob plan -> planner.planJob(plan);

@@ -22,11 +22,14 @@ final class SubmissionChecker {
   private static final int MAX_REPORTED_SKIPPED_PATHS = 1_000;
 
   private final Storage storage;
+  private final Storage stateStorage;
   private final StoragePath stateDirectory;
   private final ArtifactStore artifacts;
 
-  SubmissionChecker(Storage storage, StoragePath stateDirectory, ArtifactStore artifacts) {
+  SubmissionChecker(
+      Storage storage, Storage stateStorage, StoragePath stateDirectory, ArtifactStore artifacts) {
     this.storage = storage;
+    this.stateStorage = stateStorage;
     this.stateDirectory = stateDirectory;
     this.artifacts = artifacts;
   }
@@ -38,7 +41,9 @@ final class SubmissionChecker {
       if (storage.exists(output)) {
         return new StorageResult.OutputExists();
       }
-      if (output.startsWith(storage.resolveCanonicalPath(stateDirectory))) {
+      // On HDFS this also refuses a job that could read the log under the coordinator's name.
+      Storage resolver = stateDirectory.isLocal() ? stateStorage : storage;
+      if (output.startsWith(resolver.resolveCanonicalPath(stateDirectory))) {
         return new StorageResult.Failed(
             "Output " + output + " is inside the coordinator's state directory");
       }

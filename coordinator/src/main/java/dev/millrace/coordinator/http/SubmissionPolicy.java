@@ -11,7 +11,8 @@ import dev.millrace.protocol.config.NodeConfig;
  */
 record SubmissionPolicy(boolean servesSeveralUsers) {
   static SubmissionPolicy fromConfig(NodeConfig config) {
-    return new SubmissionPolicy(config.get(ConfigKeys.SHARED_IDENTITY));
+    return new SubmissionPolicy(
+        config.get(ConfigKeys.ISOLATE_USERS) || config.get(ConfigKeys.SHARED_IDENTITY));
   }
 
   void requireServedUser(Caller caller) {
@@ -19,8 +20,9 @@ record SubmissionPolicy(boolean servesSeveralUsers) {
       throw new ApiException(
           ErrorCode.FORBIDDEN,
           ("This cluster runs all jobs under one identity, so a job of user %s could read and"
-                  + " change every other job's data. To accept that, restart the coordinators with"
-                  + " %s=true; see docs/security.md")
+                  + " change every other job's data. Either isolate users (docs/security.md), or"
+                  + " accept that by restarting the coordinators with"
+                  + " %s=true")
               .formatted(caller.user(), ConfigKeys.SHARED_IDENTITY.name()));
     }
   }

@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.server;
 
+import dev.millrace.protocol.config.ConfigKeys;
 import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.Ping;
 import dev.millrace.protocol.message.Refused;
@@ -18,9 +19,11 @@ final class ControlHandler implements MessageServer.Handler<WorkerMessage, Coord
   private static final Duration RECEIVE_TIMEOUT = Duration.ofSeconds(60);
 
   private final Role role;
+  private final boolean isolatesUsers;
 
-  ControlHandler(Role role) {
+  ControlHandler(Role role, boolean isolatesUsers) {
     this.role = role;
+    this.isolatesUsers = isolatesUsers;
   }
 
   @Override
@@ -33,6 +36,11 @@ final class ControlHandler implements MessageServer.Handler<WorkerMessage, Coord
       if (!first.hasHeartbeat()) {
         role.recordWorkerContact();
         serveWorker(role.awaitLeader(), connection, first);
+        reply.setRefused(
+            Refused.newBuilder()
+                .setReason(
+                    "The coordinator has %s=%s, and every worker needs the same value"
+                        .formatted(ConfigKeys.ISOLATE_USERS.name(), isolatesUsers)));
       } else if (role.awaitLeader().isMakingProgress()) {
         reply.setPing(Ping.getDefaultInstance());
       } else {
@@ -49,7 +57,7 @@ final class ControlHandler implements MessageServer.Handler<WorkerMessage, Coord
     }
   }
 
-  /** Ends only with an exception. */
+  /** Returns only if the worker differs from this coordinator in isolating users. */
   private void serveWorker(
       Leader leader,
       MessageConnection<WorkerMessage, CoordinatorMessage> connection,
@@ -60,8 +68,12 @@ final class ControlHandler implements MessageServer.Handler<WorkerMessage, Coord
     try {
       for (WorkerMessage message = first; ; message = connection.receive()) {
         role.recordWorkerContact();
-        if (message.hasArtifactRequest()) {
+        if (message.hasRegister() && message.getRegister().getIsolatesUsers() != isolatesUsers) {
+          return;
+        } else if (message.hasArtifactRequest()) {
           leader.getArtifactServer().serveChunk(message.getArtifactRequest(), connection::send);
+        } else if (message.hasCredentialRequest()) {
+          leader.serveCredentials(message.getCredentialRequest(), connection::send);
         } else if (message.hasTaskLog()) {
           leader.getTaskLogs().appendLog(message.getTaskLog());
         } else {

@@ -25,6 +25,7 @@ public final class CoordinatorServer implements AutoCloseable {
 
   private final ServerConfig config;
   private final Storage storage = new RoutingStorage();
+  private final JobStorages jobStorages;
   private final Role role;
   private final Standby standby;
   private final MessageServer controlServer;
@@ -35,6 +36,7 @@ public final class CoordinatorServer implements AutoCloseable {
   private CoordinatorServer(NodeConfig nodeConfig, ClusterKeys keys, String httpUrl)
       throws IOException {
     config = ServerConfig.from(nodeConfig);
+    jobStorages = new JobStorages(nodeConfig, storage);
     role = new Role(config);
     standby =
         new Standby(
@@ -43,7 +45,11 @@ public final class CoordinatorServer implements AutoCloseable {
     HostPort bindAddress =
         new HostPort(nodeConfig.get(ConfigKeys.BIND_HOST), nodeConfig.get(ConfigKeys.CONTROL_PORT));
     controlServer =
-        MessageServer.start(bindAddress, keys, WorkerMessage.parser(), new ControlHandler(role));
+        MessageServer.start(
+            bindAddress,
+            keys,
+            WorkerMessage.parser(),
+            new ControlHandler(role, jobStorages.isolatesUsers()));
     String address = new HostPort(advertisedHost, controlServer.getPort()).toString();
     identity =
         LeaderInfo.newBuilder()
@@ -92,6 +98,7 @@ public final class CoordinatorServer implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+    jobStorages.close();
     storage.close();
   }
 
@@ -101,7 +108,8 @@ public final class CoordinatorServer implements AutoCloseable {
       try {
         backoff.sleepUnlessCancelled(starting ? 0 : config.getLogHeartbeatMillis() / 2);
         try (Leader leader =
-            new Leader(config, storage, standby.awaitElection(identity, starting, backoff))) {
+            new Leader(
+                config, storage, jobStorages, standby.awaitElection(identity, starting, backoff))) {
           LOG.info("Coordinator {} is the leader", identity.getCoordinatorId());
           role.becomeLeader(leader, identity.getHttpUrl());
           leader.runEventLoop(role::isIsolated);

@@ -15,6 +15,7 @@ import dev.millrace.coordinator.core.event.StorageOperation;
 import dev.millrace.coordinator.core.event.StorageResult;
 import dev.millrace.coordinator.log.LeadershipLostException;
 import dev.millrace.protocol.message.CoordinatorMessage;
+import dev.millrace.protocol.message.CredentialRequest;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.WorkerMessage;
 import dev.millrace.protocol.transport.MessageConnection;
@@ -37,6 +38,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,6 +52,7 @@ final class Leader implements AutoCloseable {
   private static final long ARTIFACT_CLEANUP_INTERVAL_MILLIS = 10 * 60_000;
 
   private final ServerConfig config;
+  private final JobStorages jobStorages;
   private final StateMachine machine;
   private final LogFlusher log;
   private final ArtifactStore artifacts;
@@ -71,7 +74,8 @@ final class Leader implements AutoCloseable {
   private volatile long lastStepMillis = MonotonicClock.getMillis();
   private volatile boolean ended;
 
-  Leader(ServerConfig config, Storage storage, Standby.Election election) {
+  Leader(ServerConfig config, Storage storage, JobStorages jobStorages, Standby.Election election) {
+    this.jobStorages = jobStorages;
     this.config = config;
     machine = election.machine();
     log =
@@ -164,6 +168,21 @@ final class Leader implements AutoCloseable {
     events.add(new Event.MessageReceived(connectionId, message));
   }
 
+  /** Passes the reply to {@code sender} on a storage thread, unless the job has ended. */
+  void serveCredentials(CredentialRequest request, Consumer<CoordinatorMessage> sender) {
+    runInBackground(
+        () -> {
+          try {
+            call(new Request.FindActiveJob(request.getJobId(), request.getJob()))
+                .map(job -> jobStorages.issueCredentials(job).setJob(request.getJob()))
+                .map(reply -> CoordinatorMessage.newBuilder().setJobCredentials(reply).build())
+                .ifPresent(sender);
+          } catch (NotLeaderException | RequestRejectedException _) {
+            // The worker asks again.
+          }
+        });
+  }
+
   void removeConnection(long connectionId) {
     connections.removeConnection(connectionId);
     events.add(new Event.ConnectionClosed(connectionId));
@@ -232,18 +251,18 @@ final class Leader implements AutoCloseable {
               .ifPresent(
                   reply ->
                       reply.completeExceptionally(new RequestRejectedException(reason, message)));
-      case Command.RunStorageOperation(long id, StorageOperation operation) ->
+      case Command.RunStorageOperation(long id, String user, StorageOperation operation) ->
           runInBackground(
-              () -> events.add(new Event.StorageCompleted(id, runOperation(operation))));
+              () -> events.add(new Event.StorageCompleted(id, runOperation(user, operation))));
       case Command.DeleteTaskLogs(JobKey job) -> taskLogs.deleteLogs(job);
       case Command.LogDiagnostic(boolean warning, String message) ->
           (warning ? LOG.atWarn() : LOG.atInfo()).log("{}", message);
     }
   }
 
-  private StorageResult runOperation(StorageOperation operation) {
+  private StorageResult runOperation(String user, StorageOperation operation) {
     try {
-      return operations.runOperation(operation);
+      return operations.runOperation(operation, jobStorages.getStorage(user));
     } catch (RuntimeException | LinkageError e) {
       LOG.error("{} failed unexpectedly", operation.getClass().getSimpleName(), e);
       // Only planning is known to have had no effect.

@@ -35,6 +35,7 @@ final class SimulatedLeader {
   private final EventLoop loop;
   private final StateMachine machine;
   private final GroupCommitLog log;
+  private final Storage storage;
   private final StorageOperationRunner operations;
   private final long clockOffsetMillis;
   private final long nonce;
@@ -63,6 +64,7 @@ final class SimulatedLeader {
         new GroupCommitLog(
             writer, 1 << loop.random.nextInt(1, 7), process::startThread, this::onRecordsConfirmed);
     StoragePath state = SimulatedCoordinator.STATE_DIRECTORY;
+    this.storage = storage;
     operations =
         new StorageOperationRunner(
             storage,
@@ -190,11 +192,11 @@ final class SimulatedLeader {
           Optional.ofNullable(connections.get(id)).ifPresent(Connection::closeFromLeader);
       case Command.Reply reply -> replyHandlers.remove(reply.requestId()).accept(reply);
       case Command.Reject reject -> replyHandlers.remove(reject.requestId()).accept(reject);
-      case Command.RunStorageOperation(long id, StorageOperation operation) ->
+      case Command.RunStorageOperation(long id, _, StorageOperation operation) ->
           process.startThread(
               () -> {
                 Event completed =
-                    new Event.StorageCompleted(id, operations.runOperation(operation));
+                    new Event.StorageCompleted(id, operations.runOperation(operation, storage));
                 process.scheduleAction(0, () -> applyEvent(completed));
               });
       case Command.DeleteTaskLogs _, Command.LogDiagnostic _ -> {}

@@ -31,6 +31,14 @@ public final class ConfigKeys {
   public static final ConfigKey<String> ADVERTISED_HOST =
       registerKey(ofText("advertised-host", null));
 
+  /** Runs each job with its submitter's OS account and storage rights. Equal on all nodes. */
+  public static final ConfigKey<Boolean> ISOLATE_USERS =
+      registerKey(ofFlag("security.isolate-users"));
+
+  /** The lowest ID of an OS account that a job may run as. */
+  public static final ConfigKey<Integer> MIN_USER_ID =
+      registerKey(ofInteger("security.min-user-id", "1000", 1, 999_999_999));
+
   /** Lets several users submit although their jobs are not isolated from each other. */
   public static final ConfigKey<Boolean> SHARED_IDENTITY =
       registerKey(ofFlag("security.shared-identity"));

@@ -69,13 +69,23 @@ final class HadoopConfigurations {
     return site;
   }
 
+  /** For the identity of this process. */
   static Configuration createClientConfiguration(Configuration site) {
+    return createConfiguration(
+        site, site.get("dfs.client.read.shortcircuit") == null ? SHORT_CIRCUIT_DEFAULTS : Map.of());
+  }
+
+  /** For a job's submitter, who must not be able to open the DataNode's block files. */
+  static Configuration createUserConfiguration(Configuration site) {
+    return createConfiguration(site, Map.of());
+  }
+
+  private static Configuration createConfiguration(
+      Configuration site, Map<String, String> readerDefaults) {
     // Loading HdfsConfiguration later would make a plain Configuration parse its XML files again.
     Configuration configuration = new HdfsConfiguration();
     DEFAULTS.forEach(configuration::set);
-    if (site.get("dfs.client.read.shortcircuit") == null) {
-      SHORT_CIRCUIT_DEFAULTS.forEach(configuration::set);
-    }
+    readerDefaults.forEach(configuration::set);
     site.forEach(setting -> configuration.set(setting.getKey(), setting.getValue()));
     return configuration;
   }

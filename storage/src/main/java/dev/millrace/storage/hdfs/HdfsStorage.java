@@ -74,23 +74,33 @@ public final class HdfsStorage implements Storage {
         () -> {
           Configuration site = HadoopConfigurations.loadSiteConfiguration(environment);
           Configuration configuration = HadoopConfigurations.createClientConfiguration(site);
-          URI uri =
-              path.authority().isEmpty()
-                  ? FileSystem.getDefaultUri(configuration)
-                  : URI.create("hdfs://" + path.authority());
-          if (!StoragePath.HDFS_SCHEME.equals(uri.getScheme()) || uri.getHost() == null) {
-            throw new StorageException(
-                path
-                    + " names no valid NameNode; write hdfs://HOST:PORT/path, or set HADOOP_CONF_DIR"
-                    + " for the client and all nodes");
-          }
-          // An observer NameNode must not answer from before another process's write.
-          configuration.set("dfs.client.failover.observer.auto-msync-period." + uri.getHost(), "0");
           HadoopConfigurations.logIn(configuration, environment);
-          DistributedFileSystem fileSystem = new DistributedFileSystem();
-          fileSystem.initialize(uri, configuration);
-          return new HdfsStorage(fileSystem, site);
+          return connect(path, site, configuration);
         });
+  }
+
+  /** Creates a client with the calling thread's Hadoop identity. */
+  static HdfsStorage connect(StoragePath path, Configuration site, Configuration configuration)
+      throws IOException {
+    URI uri =
+        path.authority().isEmpty()
+            ? FileSystem.getDefaultUri(configuration)
+            : URI.create("hdfs://" + path.authority());
+    if (!StoragePath.HDFS_SCHEME.equals(uri.getScheme()) || uri.getHost() == null) {
+      throw new StorageException(
+          path
+              + " names no valid NameNode; write hdfs://HOST:PORT/path, or set HADOOP_CONF_DIR"
+              + " for the client and all nodes");
+    }
+    // An observer NameNode must not answer from before another process's write.
+    configuration.set("dfs.client.failover.observer.auto-msync-period." + uri.getHost(), "0");
+    DistributedFileSystem fileSystem = new DistributedFileSystem();
+    fileSystem.initialize(uri, configuration);
+    return new HdfsStorage(fileSystem, site);
+  }
+
+  DistributedFileSystem getFileSystem() {
+    return fileSystem;
   }
 
   @Override

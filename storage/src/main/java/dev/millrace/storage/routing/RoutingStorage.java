@@ -12,6 +12,7 @@ import dev.millrace.storage.StorageOutput;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.file.FileStorage;
 import dev.millrace.storage.hdfs.HdfsStorage;
+import dev.millrace.storage.hdfs.HdfsUser;
 import java.io.InputStream;
 import java.util.HashMap;
 import java.util.List;
@@ -20,9 +21,14 @@ import java.util.Optional;
 
 /** Passes each call to the storage system that its path names. A process needs one instance. */
 public final class RoutingStorage implements Storage {
-  private final Storage local = new FileStorage();
+  /** Creates the client for the authority of a path. */
+  interface HdfsConnector {
+    Storage connect(StoragePath path) throws StorageException;
+  }
+
+  private final Storage local;
   private final Map<String, Storage> hdfsByAuthority = new HashMap<>();
-  private final Map<String, String> environment;
+  private final HdfsConnector connector;
   private HostPreferences preferences = HostPreferences.NONE;
   private ReadMeter meter = new ReadMeter();
 
@@ -32,7 +38,19 @@ public final class RoutingStorage implements Storage {
 
   /** Takes {@code HADOOP_CONF_DIR} and the Kerberos variables from {@code environment}. */
   public RoutingStorage(Map<String, String> environment) {
-    this.environment = environment;
+    this(new FileStorage(), path -> HdfsStorage.connect(path, environment));
+  }
+
+  RoutingStorage(Storage local, HdfsConnector connector) {
+    this.local = local;
+    this.connector = connector;
+  }
+
+  /** Reaches HDFS as {@code user}, with the tokens of {@link UserStorages#issueCredentials}. */
+  public static Storage createForTask(String user, byte[] tokens) {
+    // Hadoop's classes are loaded only for an hdfs: path.
+    return new RoutingStorage(
+        new FileStorage(), path -> HdfsUser.ofTokens(user, System.getenv(), tokens).connect(path));
   }
 
   @Override
@@ -134,7 +152,7 @@ public final class RoutingStorage implements Storage {
   private synchronized Storage connectHdfs(StoragePath path) throws StorageException {
     Storage storage = hdfsByAuthority.get(path.authority());
     if (storage == null) {
-      storage = HdfsStorage.connect(path, environment);
+      storage = connector.connect(path);
       storage.setHostPreferences(preferences);
       storage.setReadMeter(meter);
       hdfsByAuthority.put(path.authority(), storage);

@@ -250,7 +250,7 @@ public final class WorkerDaemon implements AutoCloseable {
         case REMOVE_JOB -> ifJobIsDefined(message.getRemoveJob().getJob(), attempts::removeJob);
         case ARTIFACT_CHUNK -> downloader.acceptChunk(message.getArtifactChunk());
         case PING -> setHeartbeatInterval(message.getPing().getHeartbeatIntervalMillis());
-        case REFUSED, BODY_NOT_SET -> {}
+        case JOB_CREDENTIALS, REFUSED, BODY_NOT_SET -> {}
       }
     }
   }

@@ -17,8 +17,12 @@ public sealed interface Command {
   /** Refuses a request; {@code message} is shown to the user. */
   record Reject(long requestId, RejectionReason reason, String message) implements Command {}
 
-  /** Runs once, beside the state machine. The core retries, and runs one at a time for a job. */
-  record RunStorageOperation(long operationId, StorageOperation operation) implements Command {}
+  /**
+   * Runs once, beside the state machine, on behalf of {@code user}. The core retries, and runs one
+   * at a time for a job.
+   */
+  record RunStorageOperation(long operationId, String user, StorageOperation operation)
+      implements Command {}
 
   /** The job has left the history, so its task logs can be deleted. */
   record DeleteTaskLogs(JobKey job) implements Command {}

@@ -46,6 +46,9 @@ public sealed interface Request<T> {
    */
   record GetJobKey(Caller caller, String jobId) implements Request<JobKey> {}
 
+  /** Finds the submission of a queued or running job, for a worker that needs its credentials. */
+  record FindActiveJob(String jobId, JobKey key) implements Request<Optional<JobRequest>> {}
+
   /** Lists the SHA-256 of every artifact that an active job needs. */
   record ListLiveArtifacts() implements Request<Set<String>> {}
 

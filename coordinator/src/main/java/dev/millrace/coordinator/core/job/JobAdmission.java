@@ -143,6 +143,7 @@ public final class JobAdmission {
   private void runStep(
       Candidate candidate, StorageOperation operation, Consumer<StorageResult> onSuccess) {
     dispatcher.startOperation(
+        candidate.request().getUser(),
         operation,
         result -> {
           try {
@@ -152,7 +153,7 @@ public final class JobAdmission {
             removeCandidate(candidate);
             candidate.requestIds().forEach(id -> queries.sendRejection(e.toCommand(id)));
             if (operation instanceof StorageOperation.CreateStaging(JobKey key, JobPlan plan)) {
-              registry.staging.sweepStaging(key, plan);
+              registry.staging.sweepStaging(key, candidate.request().getUser(), plan);
             }
           }
         });
@@ -191,6 +192,7 @@ public final class JobAdmission {
     candidatePlans.put(candidate.request().getJobId(), plan);
     registry.staging.trackStaging(
         candidate.key(),
+        candidate.request().getUser(),
         plan,
         () ->
             runStep(

@@ -130,7 +130,7 @@ public final class JobRegistry {
     JobDriver driver =
         new JobDriver(
             ledger,
-            new StorageSequence(dispatcher, outbox, clock),
+            new StorageSequence(ledger.getRequest().getUser(), dispatcher, outbox, clock),
             scheduler,
             outbox,
             clock,

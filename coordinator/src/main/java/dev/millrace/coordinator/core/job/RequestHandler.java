@@ -9,6 +9,7 @@ import dev.millrace.coordinator.core.event.RequestRejectedException;
 import dev.millrace.coordinator.core.scheduler.ClusterActivity;
 import dev.millrace.coordinator.core.scheduler.Scheduler;
 import dev.millrace.coordinator.core.state.ClusterState;
+import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.coordinator.core.view.ClusterMetrics;
@@ -20,8 +21,10 @@ import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.log.JobSubmitted;
 import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.log.PriorityChanged;
+import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.JobRequest;
 import java.util.List;
+import java.util.Optional;
 
 /** Routes client requests. A change is answered once it is durable, a query at once. */
 public final class RequestHandler {
@@ -89,6 +92,12 @@ public final class RequestHandler {
         RequestValidator.checkOwner(caller, submission.getRequest());
         outbox.sendReply(id, submission.getJob());
       }
+      case Request.FindActiveJob(String jobId, JobKey key) ->
+          outbox.sendReply(
+              id,
+              Optional.ofNullable(state.findActiveJob(jobId))
+                  .filter(job -> job.getKey().equals(key))
+                  .map(JobLedger::getRequest));
       case Request.ListLiveArtifacts() -> sendReplyWhenDurable(id, admission.listLiveArtifacts());
       case Request.ListWorkers() -> outbox.sendReply(id, scheduler.listWorkers());
       case Request.DrainWorker drain -> sendReplyWhenDurable(id, drainWorker(drain));

@@ -13,6 +13,7 @@ import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.log.StagingDeleted;
 import dev.millrace.protocol.log.UnownedStaging;
 import dev.millrace.protocol.message.JobKey;
+import dev.millrace.protocol.message.JobRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -70,7 +71,8 @@ final class StagingCleaner {
         result -> {
           if (result instanceof StorageResult.Failed(String message)) {
             outbox.logWarning("Cannot delete " + plan.getStagingUri() + " yet: " + message);
-            trackStaging(job, plan, () -> sweepStaging(job, plan));
+            String user = submission.getRequest().getUser();
+            trackStaging(job, user, plan, () -> sweepStaging(job, user, plan));
           }
           outbox.appendRecord(
               LogRecord.newBuilder()
@@ -98,14 +100,14 @@ final class StagingCleaner {
    * Logs the staging path of {@code plan}, and runs {@code onDurable} once a successor would know
    * it.
    */
-  void trackStaging(JobKey job, JobPlan plan, Runnable onDurable) {
-    outbox.appendRecord(LogRecord.newBuilder().setStagingTracked(describeStaging(job, plan)));
+  void trackStaging(JobKey job, String user, JobPlan plan, Runnable onDurable) {
+    outbox.appendRecord(LogRecord.newBuilder().setStagingTracked(describeStaging(job, user, plan)));
     outbox.runWhenDurable(onDurable);
   }
 
   /** Starts sweeping a tracked path. */
-  void sweepStaging(JobKey job, JobPlan plan) {
-    deleteRepeatedly(describeStaging(job, plan), MIN_INTERVAL_MILLIS);
+  void sweepStaging(JobKey job, String user, JobPlan plan) {
+    deleteRepeatedly(describeStaging(job, user, plan), MIN_INTERVAL_MILLIS);
   }
 
   /** Resumes the sweeps and deletions that predecessors left unfinished. */
@@ -114,8 +116,11 @@ final class StagingCleaner {
         .forEach(staging -> deleteRepeatedly(staging, MIN_INTERVAL_MILLIS));
     JobHistory history = state.getHistory();
     for (JobEnded ended : history.getJobsById().values()) {
-      if (history.hasStaging(ended.getSubmission().getRequest().getJobId())) {
-        deleteStaging(ended.getSubmission(), new StorageSequence(dispatcher, outbox, clock));
+      JobRequest request = ended.getSubmission().getRequest();
+      if (history.hasStaging(request.getJobId())) {
+        deleteStaging(
+            ended.getSubmission(),
+            new StorageSequence(request.getUser(), dispatcher, outbox, clock));
       }
     }
   }
@@ -128,7 +133,7 @@ final class StagingCleaner {
   }
 
   private void deleteRepeatedly(UnownedStaging staging, long intervalMillis) {
-    new StorageSequence(dispatcher, outbox, clock)
+    new StorageSequence(staging.getUser(), dispatcher, outbox, clock)
         .runOperation(
             new StorageOperation.DeleteStaging(staging.getJob(), staging.getUri()),
             _ -> {
@@ -142,7 +147,11 @@ final class StagingCleaner {
             });
   }
 
-  private static UnownedStaging describeStaging(JobKey job, JobPlan plan) {
-    return UnownedStaging.newBuilder().setJob(job).setUri(plan.getStagingUri()).build();
+  private static UnownedStaging describeStaging(JobKey job, String user, JobPlan plan) {
+    return UnownedStaging.newBuilder()
+        .setJob(job)
+        .setUser(user)
+        .setUri(plan.getStagingUri())
+        .build();
   }
 }

@@ -18,10 +18,10 @@ public final class StorageDispatcher {
     this.outbox = outbox;
   }
 
-  void startOperation(StorageOperation operation, Consumer<StorageResult> callback) {
+  void startOperation(String user, StorageOperation operation, Consumer<StorageResult> callback) {
     long operationId = operationCount++;
     callbacks.put(operationId, callback);
-    outbox.emitCommand(new Command.RunStorageOperation(operationId, operation));
+    outbox.emitCommand(new Command.RunStorageOperation(operationId, user, operation));
   }
 
   public void onCompleted(long operationId, StorageResult result) {

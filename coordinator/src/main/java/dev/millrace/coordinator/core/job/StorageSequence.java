@@ -15,6 +15,7 @@ final class StorageSequence {
   private static final long MIN_RETRY_DELAY_MILLIS = 50;
   private static final long MAX_RETRY_DELAY_MILLIS = 2_000;
 
+  private final String user;
   private final StorageDispatcher dispatcher;
   private final Outbox outbox;
   private final LogicalClock clock;
@@ -23,7 +24,8 @@ final class StorageSequence {
   private @Nullable Runnable blockedStart;
   private @Nullable String outage;
 
-  StorageSequence(StorageDispatcher dispatcher, Outbox outbox, LogicalClock clock) {
+  StorageSequence(String user, StorageDispatcher dispatcher, Outbox outbox, LogicalClock clock) {
+    this.user = user;
     this.dispatcher = dispatcher;
     this.outbox = outbox;
     this.clock = clock;
@@ -37,7 +39,7 @@ final class StorageSequence {
 
   /** Runs a read-only operation once, beside the sequence. */
   void runQuery(StorageOperation operation, Consumer<StorageResult> callback) {
-    dispatcher.startOperation(operation, callback);
+    dispatcher.startOperation(user, operation, callback);
   }
 
   /** Returns the error for which the current operation is being repeated. */
@@ -60,6 +62,7 @@ final class StorageSequence {
     inFlight = true;
     blockedStart = null;
     dispatcher.startOperation(
+        user,
         operation,
         result -> {
           inFlight = false;

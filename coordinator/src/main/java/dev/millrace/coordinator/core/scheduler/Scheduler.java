@@ -170,7 +170,12 @@ public final class Scheduler {
       case COPY_ENDED -> onCopyEnded(worker, message.getCopyEnded());
       case LOCATION_REQUEST -> onLocationRequest(worker, message.getLocationRequest());
       // A repeated registration is stale, and the server handles artifacts and task logs.
-      case REGISTER, INVENTORY_PART, ARTIFACT_REQUEST, TASK_LOG, BODY_NOT_SET -> {}
+      case REGISTER,
+          INVENTORY_PART,
+          ARTIFACT_REQUEST,
+          CREDENTIAL_REQUEST,
+          TASK_LOG,
+          BODY_NOT_SET -> {}
     }
   }
 

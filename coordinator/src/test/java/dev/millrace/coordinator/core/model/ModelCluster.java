@@ -295,7 +295,7 @@ public final class ModelCluster {
               .ifPresent(ModelWorker::closeConnection);
       case Command.Reply reply -> assertThat(answers.put(reply.requestId(), reply)).isNull();
       case Command.Reject reject -> assertThat(answers.put(reject.requestId(), reject)).isNull();
-      case Command.RunStorageOperation(long operationId, StorageOperation operation) ->
+      case Command.RunStorageOperation(long operationId, _, StorageOperation operation) ->
           events.add(new Event.StorageCompleted(operationId, runStorageOperation(operation)));
       case Command.DeleteTaskLogs _, Command.LogDiagnostic _ -> {}
     }

@@ -1,0 +1,68 @@
+package dev.millrace.coordinator.server;
+
+import com.google.protobuf.ByteString;
+import dev.millrace.protocol.config.ConfigKeys;
+import dev.millrace.protocol.config.NodeConfig;
+import dev.millrace.protocol.message.AttemptFailure;
+import dev.millrace.protocol.message.FailureCause;
+import dev.millrace.protocol.message.JobCredentials;
+import dev.millrace.protocol.message.JobRequest;
+import dev.millrace.storage.Storage;
+import dev.millrace.storage.StorageException;
+import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.StorageUnavailableException;
+import dev.millrace.storage.hdfs.TaskCredentials;
+import dev.millrace.storage.routing.UserStorages;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Decides with whose rights a job reaches its input and output. Thread-safe. */
+final class JobStorages implements AutoCloseable {
+  private final Storage ownStorage;
+  private final boolean isolatesUsers;
+  private final UserStorages users;
+
+  JobStorages(NodeConfig config, Storage ownStorage) {
+    this.ownStorage = ownStorage;
+    isolatesUsers = config.get(ConfigKeys.ISOLATE_USERS);
+    users =
+        new UserStorages(
+            config.get(ConfigKeys.MIN_USER_ID), !config.get(ConfigKeys.SHARED_IDENTITY));
+  }
+
+  boolean isolatesUsers() {
+    return isolatesUsers;
+  }
+
+  /** {@code user} is empty only for a staging directory that release 0.1 created. */
+  Storage getStorage(String user) {
+    return isolatesUsers && !user.isEmpty() ? users.getStorage(user) : ownStorage;
+  }
+
+  JobCredentials.Builder issueCredentials(JobRequest job) {
+    List<StoragePath> paths =
+        Stream.concat(job.getInputUrisList().stream(), Stream.of(job.getOutputUri()))
+            .map(StoragePath::parse)
+            .toList();
+    try {
+      TaskCredentials credentials = users.issueCredentials(job.getUser(), paths);
+      return JobCredentials.newBuilder()
+          .setStorageTokens(ByteString.copyFrom(credentials.tokens()))
+          .setRefreshMillis(credentials.refreshMillis());
+    } catch (StorageException e) {
+      return JobCredentials.newBuilder()
+          .setFailure(
+              AttemptFailure.newBuilder()
+                  .setCause(
+                      e instanceof StorageUnavailableException
+                          ? FailureCause.STORAGE_UNAVAILABLE
+                          : FailureCause.INVALID_JOB)
+                  .setMessage("Cannot obtain a delegation token: " + e.getMessage()));
+    }
+  }
+
+  @Override
+  public void close() {
+    users.close();
+  }
+}

@@ -1,0 +1,58 @@
+package dev.millrace.storage.routing;
+
+import dev.millrace.storage.Storage;
+import dev.millrace.storage.StorageException;
+import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.file.FileStorage;
+import dev.millrace.storage.hdfs.HdfsUser;
+import dev.millrace.storage.hdfs.TaskCredentials;
+import dev.millrace.storage.identity.FileImpersonation;
+import java.util.Collection;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Lets a privileged process reach storage with each user's rights. Thread-safe. */
+public final class UserStorages implements AutoCloseable {
+  private record User(HdfsUser hdfs, Storage storage) {}
+
+  private final int minUserId;
+  private final boolean requiresKerberos;
+  private final Map<String, User> usersByName = new ConcurrentHashMap<>();
+
+  public UserStorages(int minUserId, boolean requiresKerberos) {
+    this.minUserId = minUserId;
+    this.requiresKerberos = requiresKerberos;
+  }
+
+  public Storage getStorage(String user) {
+    return getUser(user).storage();
+  }
+
+  /** Returns what the tasks of {@code user} need to reach the storage systems of {@code paths}. */
+  public TaskCredentials issueCredentials(String user, Collection<StoragePath> paths)
+      throws StorageException {
+    Map<String, StoragePath> pathsByAuthority = new TreeMap<>();
+    for (StoragePath path : paths) {
+      if (!path.isLocal()) {
+        pathsByAuthority.put(path.authority(), path);
+      }
+    }
+    return getUser(user).hdfs().issueCredentials(pathsByAuthority.values());
+  }
+
+  @Override
+  public void close() {
+    usersByName.values().forEach(user -> user.storage().close());
+  }
+
+  private User getUser(String name) {
+    return usersByName.computeIfAbsent(
+        name,
+        _ -> {
+          HdfsUser hdfs = HdfsUser.ofProxy(name, System.getenv(), requiresKerberos);
+          Storage local = new FileImpersonation(name, minUserId).applyTo(new FileStorage());
+          return new User(hdfs, new RoutingStorage(local, hdfs::connect));
+        });
+  }
+}
