@@ -35,6 +35,12 @@ final class Comparison {
           "When to submit the first job, such as 2030-01-01T12:00:00Z, to align it with faults.")
   Instant startTime = Instant.EPOCH;
 
+  @Option(
+      names = "--period",
+      description =
+          "Seconds between the starts of jobs, to align them with faults and 'bench/node evict'.")
+  int periodSeconds;
+
   private record Run(double seconds, ResourceMeter.Usage usage) {}
 
   /** Returns one row for each engine. A ratio is an engine's median over the first engine's. */
@@ -49,9 +55,14 @@ final class Comparison {
     for (Engine engine : engines) {
       engine.waitUntilReady();
     }
-    Thread.sleep(Duration.between(Instant.now(), startTime));
+    Instant nextStartTime = startTime;
     for (int round = 0; round < warmupCount + runCount; round++) {
       for (Engine engine : engines) {
+        if (periodSeconds > 0 && Instant.now().isAfter(nextStartTime)) {
+          throw new IllegalStateException("the job due at " + nextStartTime + " would start late");
+        }
+        Thread.sleep(Duration.between(Instant.now(), nextStartTime));
+        nextStartTime = nextStartTime.plusSeconds(periodSeconds);
         StoragePath output = outputParent.resolve("output-" + UUID.randomUUID());
         try {
           var meter = new ResourceMeter(engine);

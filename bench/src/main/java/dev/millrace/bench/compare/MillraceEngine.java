@@ -27,6 +27,9 @@ record MillraceEngine(
     implements Engine {
   private static final long WAIT_MILLIS = 10_000;
 
+  /** Above the default, so that other jobs on the cluster are lower-priority load. */
+  private static final int PRIORITY = 5;
+
   @Override
   public String getName() {
     return hasBackups ? "millrace" : "millrace, backups off";
@@ -55,7 +58,7 @@ record MillraceEngine(
                 output.toString(),
                 reducerCount,
                 splitBytes,
-                null,
+                PRIORITY,
                 null,
                 hasBackups,
                 null,

@@ -1,7 +1,6 @@
 package dev.millrace.storage.replica;
 
 import dev.millrace.storage.BulkInputStream;
-import dev.millrace.storage.FileRange;
 import dev.millrace.storage.ReadMeter;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -19,9 +19,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps a window of units in flight, with at most one request to each server.
  *
- * <p>A unit goes to whichever replica of its best tier is idle, so a less loaded disk serves more
- * units. While all of a unit's requests are overdue, another replica reads its remainder too. A
- * request that falls behind another is abandoned, and its server is avoided for a while.
+ * <p>The nearest replicas race for the first bytes of a block, so the disk with the shortest queue
+ * wins. It serves the rest alone, because its kernel reads ahead: units spread over all replicas
+ * would be read from several disks each. While all of a unit's requests are overdue, another
+ * replica reads its remainder too. A request that falls behind another is abandoned, and its server
+ * is avoided for a while.
  */
 final class ReadAheadStream extends BulkInputStream {
   private static final int MAX_LAG_CHUNK_COUNT = 3;
@@ -33,7 +35,7 @@ final class ReadAheadStream extends BulkInputStream {
   private final ReadMeter meter;
 
   // Guarded by this.
-  private final Deque<Extent> remainingExtents;
+  private final Deque<ExtentCursor> remainingExtents = new ArrayDeque<>();
   private final Deque<ReadUnit> window = new ArrayDeque<>();
   private final Map<String, ReadRequest> requestsByServer = new HashMap<>();
   private long windowBytes;
@@ -49,8 +51,10 @@ final class ReadAheadStream extends BulkInputStream {
     this.reader = reader;
     this.path = path;
     this.meter = meter;
-    remainingExtents = new ArrayDeque<>(extents);
-    remainingExtents.removeIf(extent -> extent.range().length() == 0);
+    extents.stream()
+        .map(ExtentCursor::new)
+        .filter(ExtentCursor::hasNextUnit)
+        .forEach(remainingExtents::add);
   }
 
   @Override
@@ -90,17 +94,25 @@ final class ReadAheadStream extends BulkInputStream {
     long nowNanos = System.nanoTime();
     for (ReadUnit unit : window) {
       if (!unit.isComplete()
+          && (unit.isFirstOfExtent || unit.extent.currentReplica != null)
           && unit.requests.stream().allMatch(request -> isOverdue(request, nowNanos))) {
-        Replica replica = chooseReplica(unit, nowNanos);
-        if (replica != null) {
-          var request = new ReadRequest(unit, replica, nowNanos);
-          unit.requests.add(request);
-          requestsByServer.put(replica.server(), request);
-          meter.startRequest(replica.host());
-          reader.runInBackground(() -> runRequest(request));
+        for (Replica replica : listCandidates(unit, nowNanos)) {
+          if (!requestsByServer.containsKey(replica.server())) {
+            startRequest(new ReadRequest(unit, replica, nowNanos));
+            if (!unit.isProbe) {
+              break;
+            }
+          }
         }
       }
     }
+  }
+
+  private void startRequest(ReadRequest request) {
+    request.unit.requests.add(request);
+    requestsByServer.put(request.replica.server(), request);
+    meter.startRequest(request.replica.host());
+    reader.runInBackground(() -> runRequest(request));
   }
 
   private synchronized boolean takeNextChunk() throws IOException {
@@ -148,14 +160,11 @@ final class ReadAheadStream extends BulkInputStream {
     while (!remainingExtents.isEmpty()
         && windowBytes + reader.unitBytes <= reader.windowBytes
         && window.size() < MAX_WINDOW_UNIT_COUNT) {
-      Extent extent = remainingExtents.removeFirst();
-      FileRange range = extent.range();
-      long length = Math.min(reader.unitBytes, range.length());
-      window.add(new ReadUnit(new FileRange(range.offset(), length), extent.replicas()));
-      windowBytes += length;
-      if (length < range.length()) {
-        var rest = new FileRange(range.offset() + length, range.length() - length);
-        remainingExtents.addFirst(new Extent(rest, extent.replicas()));
+      ReadUnit unit = remainingExtents.getFirst().createNextUnit(reader.unitBytes);
+      window.add(unit);
+      windowBytes += unit.range.length();
+      if (!unit.extent.hasNextUnit()) {
+        remainingExtents.removeFirst();
       }
     }
   }
@@ -164,30 +173,40 @@ final class ReadAheadStream extends BulkInputStream {
     return reader.history.isOverdue(request.byteCount, nowNanos - request.startNanos);
   }
 
-  /** Returns an idle replica of the best tier that is not yet reading the unit, or null. */
-  private @Nullable Replica chooseReplica(ReadUnit unit, long nowNanos) {
-    Replica.Tier bestTier = Replica.Tier.FALLBACK;
-    Replica chosen = null;
+  /**
+   * Returns the extent's current replica while it is healthy, and otherwise the best tier of those
+   * that are not yet reading the unit.
+   */
+  private List<Replica> listCandidates(ReadUnit unit, long nowNanos) {
+    List<Replica> candidates = new ArrayList<>();
+    Replica.Tier bestTier = unit.requests.isEmpty() ? Replica.Tier.FALLBACK : Replica.Tier.AVOIDED;
     for (Replica replica : unit.replicas) {
       if (unit.requests.stream().anyMatch(request -> request.replica.equals(replica))) {
         continue;
       }
-      ReadRequest running = requestsByServer.get(replica.server());
-      Replica.Tier tier =
-          replica.tier() != Replica.Tier.FALLBACK
-                  && (reader.history.isAvoided(replica.server(), nowNanos)
-                      || (running != null && isOverdue(running, nowNanos)))
-              ? Replica.Tier.AVOIDED
-              : replica.tier();
+      Replica.Tier tier = getCurrentTier(replica, nowNanos);
+      if (replica.equals(unit.extent.currentReplica) && tier.compareTo(Replica.Tier.AVOIDED) < 0) {
+        return List.of(replica);
+      }
       if (tier.compareTo(bestTier) < 0) {
         bestTier = tier;
-        chosen = null;
+        candidates.clear();
       }
-      if (tier == bestTier && chosen == null && running == null) {
-        chosen = replica;
+      if (tier == bestTier) {
+        candidates.add(replica);
       }
     }
-    return bestTier == Replica.Tier.FALLBACK && !unit.requests.isEmpty() ? null : chosen;
+    return candidates;
+  }
+
+  private Replica.Tier getCurrentTier(Replica replica, long nowNanos) {
+    ReadRequest running = requestsByServer.get(replica.server());
+    boolean isSlow =
+        reader.history.isAvoided(replica.server(), nowNanos)
+            || (running != null && isOverdue(running, nowNanos));
+    return isSlow && replica.tier() != Replica.Tier.FALLBACK
+        ? Replica.Tier.AVOIDED
+        : replica.tier();
   }
 
   private void runRequest(ReadRequest request) {
@@ -228,6 +247,7 @@ final class ReadAheadStream extends BulkInputStream {
     long nowNanos = System.nanoTime();
     if (unit.isComplete()) {
       reader.history.recordFinishedRequest(request.byteCount, nowNanos - request.startNanos);
+      unit.extent.currentReplica = request.replica;
       removeRequest(request);
     }
     for (ReadRequest other : List.copyOf(unit.requests)) {

@@ -8,9 +8,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The part of an extent that one request asks for, and its chunks so far. Not thread-safe. */
 final class ReadUnit {
+  final ExtentCursor extent;
   final FileRange range;
+  final boolean isFirstOfExtent;
 
-  /** The requests that still count. There are several only after one was overdue. */
+  /** Whether all replicas of the best tier race for this unit. */
+  final boolean isProbe;
+
+  /** The requests that still count. Several race for a probe, or after one was overdue. */
   final List<ReadRequest> requests = new ArrayList<>();
 
   /** The replicas that have not failed on this unit. */
@@ -21,7 +26,15 @@ final class ReadUnit {
 
   @Nullable IOException latestFailure;
 
-  ReadUnit(FileRange range, List<Replica> replicas) {
+  ReadUnit(
+      ExtentCursor extent,
+      FileRange range,
+      List<Replica> replicas,
+      boolean isFirstOfExtent,
+      boolean isProbe) {
+    this.extent = extent;
+    this.isFirstOfExtent = isFirstOfExtent;
+    this.isProbe = isProbe;
     this.range = range;
     this.replicas = new ArrayList<>(replicas);
   }

@@ -56,19 +56,18 @@ class ReadAheadStreamTest {
   }
 
   @Test
-  void spreadsARemoteBlockOverItsReplicasButNotOverAnAvoidedOne() throws IOException {
+  void readsABlockFromTheFirstReplicaToAnswerButNotFromAnAvoidedOne() throws IOException {
     assertReadsContent(
         createHealthyReplica("avoided", Tier.AVOIDED),
-        createHealthyReplica("a", Tier.REMOTE),
-        createHealthyReplica("b", Tier.REMOTE));
-    assertThat(getByteCount("a")).isPositive();
-    assertThat(getByteCount("b")).isPositive();
-    assertThat(getByteCount("avoided")).isZero();
+        createReplica("busy", Tier.REMOTE, (_, _) -> testEnded.join()),
+        createHealthyReplica("idle", Tier.REMOTE));
+    assertThat(getByteCount("idle")).isEqualTo(CONTENT.length);
+    assertThat(meter.listTotals()).extracting(ReadMeter.HostTotal::host).doesNotContain("avoided");
   }
 
   @Test
   void leavesTwoReplicasThatStopInMidBlock() throws IOException {
-    long stopOffset = (5 << 20) + ReplicaReader.CHUNK_BYTES;
+    long stopOffset = ExtentCursor.PROBE_BYTES + (5 << 20) + ReplicaReader.CHUNK_BYTES;
     ReadHook stop =
         (offset, _) -> {
           if (offset >= stopOffset) {
@@ -105,7 +104,8 @@ class ReadAheadStreamTest {
         };
     assertReadsContent(
         createHealthyReplica("fallback", Tier.FALLBACK), createReplica("a", Tier.LOCAL, corrupt));
-    assertThat(getByteCount("fallback")).isEqualTo(CONTENT.length - (3 << 20));
+    assertThat(getByteCount("fallback"))
+        .isEqualTo(CONTENT.length - ExtentCursor.PROBE_BYTES - (3 << 20));
   }
 
   @Test
@@ -128,11 +128,11 @@ class ReadAheadStreamTest {
     Replica replica =
         createReplica("a", Tier.LOCAL, (_, bytes) -> readBytes.addAndGet(bytes.length));
     try (InputStream _ = openContent(replica)) {
-      while (readBytes.get() < WINDOW_BYTES) {
+      while (readBytes.get() < WINDOW_BYTES * 3 / 4) {
         Thread.sleep(10);
       }
       Thread.sleep(100);
-      assertThat(readBytes).hasValue(WINDOW_BYTES);
+      assertThat(readBytes).hasValueLessThanOrEqualTo(WINDOW_BYTES);
     }
   }
 
