@@ -157,6 +157,52 @@ final class ExecutorIsolationTest {
     assertThat(worker.runMap(writer, 1, "read").hasResult()).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"rm $(readlink side)", "cp -p side new; mv new $(readlink side)"})
+  void failsAStreamingAttemptDuringWhichAShippedFileWasAbsent(String command) throws Exception {
+    DefineJob.Builder builder = worker.createStreamingJob("if grep delete; then " + command + "; fi");
+    worker.addArtifact(builder, "side", new byte[] {'a', '\n'});
+    DefineJob reader = worker.defineJob(builder.setMapCount(2));
+    assertFailure(
+        worker.runMap(reader, 0, "delete"), FailureCause.ARTIFACT_MODIFIED, "side was deleted");
+    assertThat(worker.runMap(reader, 1, "read").hasResult()).isTrue();
+  }
+
+  @Test
+  void javaAttemptWhoseSideFileWasDeletedCanBeRetried() throws Exception {
+    DefineJob.Builder builder = worker.createJavaJob(2);
+    worker.addArtifact(builder, "side", "key\t1".getBytes(UTF_8));
+    DefineJob reader = worker.defineJob(builder);
+    assertFailure(
+        worker.runMap(reader, 0, "delete side file"),
+        FailureCause.ARTIFACT_MODIFIED,
+        "side was deleted");
+    assertThat(worker.runMap(reader, 1, "load side file").hasResult()).isTrue();
+  }
+
+  @Test
+  void runningVirtualThreadsDoNotReachTheNextAttempt() throws Exception {
+    long pid = getExecutorPid(worker.runMap(job, 0, "leak virtual threads"));
+    assertThat(getExecutorPid(worker.runMap(job, 1, "a"))).isNotEqualTo(pid);
+  }
+
+  @Test
+  void reducerWhoseVirtualThreadsCannotRunTimesOut() throws Exception {
+    DefineJob leaker = worker.defineJob(worker.createJavaJob(2).setNoProgressTimeoutMillis(2000));
+    worker.runMap(leaker, 0, "leak sleeping virtual threads");
+    assertFailure(
+        coordinator.takeEnd(worker.startReduce(leaker)), FailureCause.NO_PROGRESS, "no progress");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"leak sleeping virtual threads", "leak native memory", "leak pool task"})
+  void leakDoesNotReachTheNextJob(String input) throws Exception {
+    long pid = getExecutorPid(worker.runMap(job, 0, input + "\npause"));
+    worker.removeJob(job);
+    DefineJob otherJob = worker.defineJob(worker.createJavaJob(1));
+    assertThat(getExecutorPid(worker.runMap(otherJob, 0, "a"))).isNotEqualTo(pid);
+  }
+
   @Test
   void reinstallsAFileThatWasWrittenToBetweenAttempts() throws Exception {
     Path jar = worker.getPaths(job).getArtifactDirectory().resolve(JobSettings.JAR_ARTIFACT_NAME);

@@ -56,6 +56,17 @@ final class TestWorker implements AutoCloseable {
           static final ThreadLocal<Buffer> CURRENT = ThreadLocal.withInitial(() -> new Buffer(new byte[120][100_000]));
         }
 
+        static class VirtualThreads {
+          static void spinAfter(long delayMillis) {
+            for (int index = 0; index < 2; index++) {
+              Thread.startVirtualThread(() -> {
+                java.util.concurrent.locks.LockSupport.parkNanos(delayMillis * 1_000_000);
+                while (true) {}
+              });
+            }
+          }
+        }
+
         static class Unused {}
 
         JobContext context;
@@ -74,6 +85,19 @@ final class TestWorker implements AutoCloseable {
             case "set property" -> { if (System.setProperty("job", "set") != null) throw new Exception("already set"); }
             case "create temporary file" -> java.io.File.createTempFile("leaked", "").deleteOnExit();
             case "change registry" -> Registries.setOnce();
+            case "leak virtual threads" -> VirtualThreads.spinAfter(0);
+            case "leak sleeping virtual threads" -> VirtualThreads.spinAfter(1000);
+            case "leak pool task" -> java.util.concurrent.ForkJoinPool.commonPool().execute(() -> new java.util.concurrent.Semaphore(0).acquireUninterruptibly());
+            case "leak native memory" -> {
+              var field = Class.forName("sun.misc.Unsafe").getDeclaredField("theUnsafe");
+              field.setAccessible(true);
+              var unsafe = (sun.misc.Unsafe) field.get(null);
+              unsafe.setMemory(unsafe.allocateMemory(400 << 20), 400 << 20, (byte) 1);
+            }
+            case "delete side file" -> {
+              java.nio.file.Files.delete(context.loadSideFile("side", file -> file.getPath()));
+              context.loadLookupTable("side");
+            }
             case "fail" -> throw new Exception("scripted");
             case "load side file" -> context.loadLookupTable("side");
             case "load class" -> Class.forName("ScriptedJob$Unused");
@@ -251,7 +275,7 @@ final class TestWorker implements AutoCloseable {
       Path source = Files.writeString(directory.resolve("ScriptedJob.java"), JOB_SOURCE);
       assertThat(
               ToolProvider.getSystemJavaCompiler()
-                  .run(null, null, null, "-proc:none", source.toString()))
+                  .run(null, null, null, "-proc:none", "-XDignore.symbol.file", source.toString()))
           .isZero();
       ByteArrayOutputStream bytes = new ByteArrayOutputStream();
       try (JarOutputStream jar = new JarOutputStream(bytes);

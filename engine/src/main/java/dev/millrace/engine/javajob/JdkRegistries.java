@@ -1,5 +1,7 @@
 package dev.millrace.engine.javajob;
 
+import java.lang.classfile.constantpool.Utf8Entry;
+import java.util.Set;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassModel;
 import java.lang.classfile.constantpool.MemberRefEntry;
@@ -38,6 +40,17 @@ public final class JdkRegistries {
           """,
           Pattern.COMMENTS);
 
+  /** Virtual threads cannot be listed. Libraries that support older JDKs call these by name. */
+  private static final Set<String> VIRTUAL_THREAD_FACTORIES =
+      Set.of("ofVirtual", "startVirtualThread", "newVirtualThreadPerTaskExecutor");
+
+  /**
+   * A call that can change the JVM for good.
+   *
+   * @param affectsOwnJob whether the change is also visible to the job's later tasks
+   */
+  record Change(String call, boolean affectsOwnJob) {}
+
   /** Weak, so that a process which runs many jobs can unload their classes. */
   private static final Map<ClassLoader, String> CALLS_BY_LOADER = new WeakHashMap<>();
 
@@ -59,25 +72,33 @@ public final class JdkRegistries {
     return Optional.ofNullable(taskChange);
   }
 
-  /** Describes a call in {@code classFile} that can change a registry. */
-  static Optional<String> findMutatorCall(byte[] classFile) {
+  /** Finds a call in {@code classFile} that can change a registry or start a virtual thread. */
+  static Optional<Change> findChange(byte[] classFile) {
     ClassModel model = ClassFile.of().parse(classFile);
+    String caller = model.thisClass().asInternalName().replace('/', '.') + " can call ";
+    Optional<Change> change = Optional.empty();
     for (PoolEntry entry : model.constantPool()) {
       if (entry instanceof MemberRefEntry member) {
         String name = member.owner().asInternalName() + "." + member.name().stringValue();
         if (name.startsWith("java") && MUTATORS.matcher(name).matches()) {
-          return Optional.of(
-              (model.thisClass().asInternalName() + " can call " + name).replace('/', '.'));
+          return Optional.of(new Change(caller + name.replace('/', '.'), true));
         }
+      } else if (entry instanceof Utf8Entry text
+          && VIRTUAL_THREAD_FACTORIES.contains(text.stringValue())) {
+        change = Optional.of(new Change(caller + text.stringValue(), false));
       }
     }
-    return Optional.empty();
+    return change;
   }
 
-  /** Records that {@code loader} defines a class with {@code call}. */
-  static synchronized void recordChange(String call, ClassLoader loader, boolean isOwnClass) {
-    CALLS_BY_LOADER.put(loader, call);
+  /** Records that {@code loader} defines a class that can make {@code change}. */
+  static synchronized void recordChange(Change change, ClassLoader loader, boolean isOwnClass) {
+    String call = change.call();
     jobChange = call;
+    if (!change.affectsOwnJob()) {
+      return;
+    }
+    CALLS_BY_LOADER.put(loader, call);
     if (isOwnClass && taskChange == null) {
       taskChange = call;
       System.err.println(

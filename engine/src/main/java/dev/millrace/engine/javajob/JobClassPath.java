@@ -47,7 +47,7 @@ final class JobClassPath {
       CodeSource source,
       @Nullable Manifest manifest,
       Tracking tracking,
-      Optional<String> registryChange) {}
+      Optional<JdkRegistries.Change> registryChange) {}
 
   final URL[] jars;
   final OwnClasses ownClasses;
@@ -168,9 +168,9 @@ final class JobClassPath {
       location = URI.create(url.toString()).resolve(ascent).toURL();
     }
     Tracking tracking = Tracking.NONE;
-    Optional<String> registryChange = Optional.empty();
+    Optional<JdkRegistries.Change> registryChange = Optional.empty();
     try {
-      registryChange = JdkRegistries.findMutatorCall(classFile);
+      registryChange = JdkRegistries.findChange(classFile);
       classFile = LoaderBoundCalls.rewriteClass(classFile);
       classFile = OrderRewriter.rewriteClass(classFile);
       if (isReloaded(className)) {

@@ -50,12 +50,18 @@ public final class ArtifactCache {
     this.directory = directory;
   }
 
-  /** Creates or atomically replaces the job's copy of {@code artifact}. */
+  /**
+   * Creates or atomically replaces the job's copy of {@code artifact}. An intact copy stays, because
+   * a replacement fails the attempts that are running.
+   */
   public void installArtifact(Artifact artifact, JobPaths job, Source source) throws IOException {
     String name = artifact.getName();
     if (!isValid(artifact)) {
       throw new IllegalArgumentException(
           "the artifact '" + name + "' has an invalid name or SHA-256");
+    }
+    if (isIntact(artifact, job)) {
+      return;
     }
     Path cachedFile = directory.resolve(artifact.getSha256());
     Path temporaryFile = job.getPartialArtifactFile(artifact);
@@ -110,6 +116,17 @@ public final class ArtifactCache {
     try {
       return copyVerified(
           artifact, (_, output) -> input.transferTo(output), OutputStream.nullOutputStream());
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
+  private static boolean isIntact(Artifact artifact, JobPaths job) {
+    Path file = job.getArtifactDirectory().resolve(artifact.getName());
+    try (InputStream input = Files.newInputStream(file)) {
+      return isUnmodified(artifact, job)
+          && (!artifact.getExecutable() || Files.isExecutable(file))
+          && hasContent(artifact, input);
     } catch (IOException e) {
       return false;
     }

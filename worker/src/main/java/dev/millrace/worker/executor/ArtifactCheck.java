@@ -1,5 +1,8 @@
 package dev.millrace.worker.executor;
 
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.HashMap;
+import java.io.IOException;
 import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.protocol.message.Artifact;
 import dev.millrace.protocol.transport.Closeables;
@@ -21,6 +24,7 @@ import java.util.function.Predicate;
 final class ArtifactCheck implements AutoCloseable {
   private final ExecutorJob job;
   private final Map<Artifact, InputStream> inputs = new LinkedHashMap<>();
+  private final Map<Artifact, Optional<Object>> fileKeys = new HashMap<>();
 
   ArtifactCheck(ExecutorJob job) {
     this.job = job;
@@ -29,6 +33,7 @@ final class ArtifactCheck implements AutoCloseable {
   /** Reports damage as a worker fault, after which the worker installs the artifacts again. */
   void openArtifacts() {
     for (Artifact artifact : job.definition.getProgram().getArtifactsList()) {
+      fileKeys.put(artifact, findFileKey(artifact));
       if (!ArtifactCache.isUnmodified(artifact, job.paths)) {
         throw createWorkerFault(artifact);
       }
@@ -49,8 +54,15 @@ final class ArtifactCheck implements AutoCloseable {
   Optional<TaskFailure> findDamage(Predicate<String> wasRead) {
     for (Map.Entry<Artifact, InputStream> entry : inputs.entrySet()) {
       Artifact artifact = entry.getKey();
+      // The worker may have replaced a deleted file already. The open file's inode is not reused.
+      if (!findFileKey(artifact).equals(fileKeys.get(artifact))) {
+        return Optional.of(
+            new TaskFailure(
+                TaskFailure.Kind.ARTIFACT_MODIFIED,
+                "The job's file " + artifact.getName() + " was deleted or replaced during the task"));
+      }
       // File permissions do not prevent a write by root.
-      if (!ArtifactCache.isUnmodified(artifact, job.paths) && Files.exists(getFile(artifact))) {
+      if (!ArtifactCache.isUnmodified(artifact, job.paths)) {
         return Optional.of(
             new TaskFailure(
                 TaskFailure.Kind.ARTIFACT_MODIFIED,
@@ -74,6 +86,15 @@ final class ArtifactCheck implements AutoCloseable {
   private TaskFailure createWorkerFault(Artifact artifact) {
     return new TaskFailure(
         TaskFailure.Kind.WORKER_FAULT, getFile(artifact) + " was deleted or modified");
+  }
+
+  private Optional<Object> findFileKey(Artifact artifact) {
+    try {
+      return Optional.ofNullable(
+          Files.readAttributes(getFile(artifact), BasicFileAttributes.class).fileKey());
+    } catch (IOException _) {
+      return Optional.empty();
+    }
   }
 
   private Path getFile(Artifact artifact) {

@@ -21,8 +21,10 @@ final class AttemptMonitor {
 
   private final Thread taskThread;
   private final ResourceLimits limits;
+  private final HeapExhaustionDetector heap = new HeapExhaustionDetector();
   private volatile @Nullable RunningAttempt currentAttempt;
   private volatile @Nullable Thread parkedThread;
+  private @Nullable Thread schedulerProbe;
 
   AttemptMonitor(Thread taskThread, ResourceLimits limits) {
     this.taskThread = taskThread;
@@ -66,11 +68,14 @@ final class AttemptMonitor {
       TaskProgress progress = attempt.getTaskProgress();
       attempt.reportProgress(progress);
       if (progress != null
-          && (progress.isFetching() || progress.activityCount() != activityCount)) {
+          && ((progress.isFetching() && canRunVirtualThreads()) || progress.activityCount() != activityCount)) {
         activityCount = progress.activityCount();
         stalledMillis = 0;
       } else if (timeoutMillis > 0 && stalledMillis >= timeoutMillis) {
         abortAttempt(attempt, ThreadStacks.describeStall(taskThread, stalledMillis));
+      }
+      if (heap.isExhausted()) {
+        abortAttempt(attempt, limits.describeHeapExhaustion());
       }
       if (tick >= nextCheckTick) {
         nextCheckTick = tick + checkResources(attempt);
@@ -83,6 +88,15 @@ final class AttemptMonitor {
       waitForTick();
       stalledMillis += TICK_MILLIS;
     }
+    return true;
+  }
+
+  /** Fetches and their timeouts run on virtual threads, whose carriers user code can occupy. */
+  private boolean canRunVirtualThreads() {
+    if (schedulerProbe != null && schedulerProbe.isAlive()) {
+      return false;
+    }
+    schedulerProbe = Thread.startVirtualThread(() -> {});
     return true;
   }
 

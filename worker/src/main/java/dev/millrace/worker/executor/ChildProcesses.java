@@ -20,11 +20,7 @@ final class ChildProcesses {
 
   /** Notes whether a process was started, from the thread that the JDK keeps for a minute after. */
   void detectUse() {
-    ThreadGroup root = Thread.currentThread().getThreadGroup();
-    while (root.getParent() != null) {
-      root = root.getParent();
-    }
-    for (Thread thread : ThreadStacks.listThreads(root)) {
+    for (Thread thread : ThreadStacks.listAllThreads()) {
       if (thread.getName().startsWith("process reaper")) {
         isUsed = true;
       }

@@ -1,5 +1,9 @@
 package dev.millrace.worker.executor;
 
+import java.util.concurrent.locks.LockSupport;
+import dev.millrace.worker.process.ProcFiles;
+import java.util.concurrent.TimeUnit;
+import jdk.management.VirtualThreadSchedulerMXBean;
 import dev.millrace.engine.javajob.JdkRegistries;
 import dev.millrace.protocol.config.ByteSizes;
 import dev.millrace.protocol.message.JobKey;
@@ -15,6 +19,12 @@ final class LeakDetector {
   private static final int MAX_THREAD_COUNT = 48;
   private static final int MAX_JOB_COUNT = 500;
 
+  /** The JVM's own code, class metadata and stacks need about a third of this. */
+  private static final long MAX_NATIVE_BYTES = 256L << 20;
+
+  /** Gives the engine's own virtual threads time to end. */
+  private static final int VIRTUAL_THREAD_POLL_COUNT = 100;
+
   private final ThreadGroup taskThreads;
   private int endedJobCount;
   private @Nullable JobKey previousJob;
@@ -28,27 +38,69 @@ final class LeakDetector {
   Optional<String> findConflict(ExecutorJob job) {
     boolean isSameJob = Objects.equals(job.definition.getJob(), previousJob);
     previousJob = job.definition.getJob();
-    return isSameJob ? Optional.empty() : JdkRegistries.findChangeByJob();
+    return isSameJob ? Optional.empty() : JdkRegistries.findChangeByJob().or(this::findLeakedNativeMemory);
   }
 
-  /** Cheap enough to call after each attempt. Also catches idle threads of a leaked pool. */
-  Optional<String> findExcessThreads() {
+  /** Cheap enough to call after each attempt. */
+  Optional<String> findLeakOfAttempt() {
+    return JdkRegistries.findChangeByTask()
+        .or(this::findExcessThreads)
+        .or(this::findRunningVirtualThread);
+  }
+
+  /** Called when a job has ended. */
+  Optional<String> findLeakOfJob() {
+    return JdkRegistries.findChangeByJob()
+        .or(this::findLeakedThread)
+        .or(this::findLeakedNativeMemory)
+        .or(this::countEndedJob);
+  }
+
+  /** Also catches idle threads of a leaked pool. */
+  private Optional<String> findExcessThreads() {
     int threadCount = taskThreads.activeCount();
     return threadCount > MAX_THREAD_COUNT
         ? Optional.of("tasks left " + threadCount + " threads running")
         : Optional.empty();
   }
 
-  /** Looks for a thread of user code. Storage clients legitimately keep daemon threads. */
-  Optional<String> findLeakedThread() {
-    for (Thread thread : ThreadStacks.listThreads(taskThreads)) {
+  /** A virtual thread that never blocks keeps one of the few carriers, which the engine needs. */
+  private Optional<String> findRunningVirtualThread() {
+    if (JdkRegistries.findChangeByJob().isEmpty()) {
+      return Optional.empty();
+    }
+    var scheduler = ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
+    for (int poll = 0; poll < VIRTUAL_THREAD_POLL_COUNT; poll++) {
+      if (scheduler.getMountedVirtualThreadCount() + scheduler.getQueuedVirtualThreadCount() == 0) {
+        return Optional.empty();
+      }
+      LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
+    }
+    return Optional.of("a task left a virtual thread running");
+  }
+
+  /**
+   * Looks for a thread of user code, also in the JDK's shared pools. Storage clients legitimately
+   * keep daemon threads.
+   */
+  private Optional<String> findLeakedThread() {
+    for (Thread thread : ThreadStacks.listAllThreads()) {
       if (!thread.equals(Thread.currentThread())
-          && (!thread.isDaemon()
+          && ((!thread.isDaemon() && taskThreads.parentOf(thread.getThreadGroup()))
               || Arrays.stream(thread.getStackTrace()).anyMatch(ThreadStacks::isUserFrame))) {
         return Optional.of("a job left a thread running");
       }
     }
     return Optional.empty();
+  }
+
+  private Optional<String> findLeakedNativeMemory() {
+    long nativeBytes =
+        ProcFiles.readAnonymousBytes(ProcessHandle.current().pid())
+            - Runtime.getRuntime().totalMemory();
+    return nativeBytes > MAX_NATIVE_BYTES
+        ? Optional.of("jobs left " + ByteSizes.formatBytes(nativeBytes) + " of native memory")
+        : Optional.empty();
   }
 
   Optional<String> findLeakedMetaspace() {
@@ -64,7 +116,7 @@ final class LeakDetector {
    * Counts an ended job. The JVM keeps a few kilobytes for each job class that it has unloaded, and
    * only its exit frees them ({@code journal/leaks.md}).
    */
-  Optional<String> countEndedJob() {
+  private Optional<String> countEndedJob() {
     return ++endedJobCount >= MAX_JOB_COUNT
         ? Optional.of("it has run " + endedJobCount + " jobs")
         : Optional.empty();

@@ -96,11 +96,7 @@ final class TaskThread {
           programs.closeProgram(job);
           children.killAll();
           connections.closeIdleConnections(ShuffleLimits.CLIENT_IDLE_TIMEOUT);
-          leakDetector
-              .findLeakedThread()
-              .or(JdkRegistries::findChangeByJob)
-              .or(leakDetector::countEndedJob)
-              .ifPresent(this::waitForReplacement);
+          leakDetector.findLeakOfJob().ifPresent(this::waitForReplacement);
           heapTrimmer.collectIfGrown();
         });
   }
@@ -179,8 +175,7 @@ final class TaskThread {
     if (outcome.hasFailure()) {
       children.killAll();
     }
-    JdkRegistries.findChangeByTask().ifPresent(outcome::setReplacementReason);
-    leakDetector.findExcessThreads().ifPresent(outcome::setReplacementReason);
+    leakDetector.findLeakOfAttempt().ifPresent(outcome::setReplacementReason);
     attempt.reportOutcome(outcome);
   }
 

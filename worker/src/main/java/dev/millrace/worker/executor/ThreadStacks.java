@@ -12,7 +12,16 @@ final class ThreadStacks {
 
   private ThreadStacks() {}
 
-  static List<Thread> listThreads(ThreadGroup group) {
+  /** Lists the JVM's platform threads. */
+  static List<Thread> listAllThreads() {
+    ThreadGroup root = Thread.currentThread().getThreadGroup();
+    while (root.getParent() != null) {
+      root = root.getParent();
+    }
+    return listThreads(root);
+  }
+
+  private static List<Thread> listThreads(ThreadGroup group) {
     Thread[] threads = new Thread[group.activeCount() + 8];
     return Arrays.asList(threads).subList(0, group.enumerate(threads));
   }
