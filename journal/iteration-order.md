@@ -90,3 +90,24 @@ processes of a position-independent 3.11, although the hash seed was fixed.
 |---|---|
 | Overwrite the type's hash slot through `ctypes` at start-up | Built and removed. `None` was no longer found in a `frozenset` that the interpreter had already loaded, and a set literal still had two orders on 3.9 |
 | Turn off address randomization | Not built. It weakens the task's process, and addresses would still differ between machines |
+
+## Linking hash tables was wrong
+
+Linked tables made the order independent of the JVM, but dependent on insertion. Two equal sets then iterated differently, which plain
+Java does not do for keys with value hashes: `auto,sport` and `sport,auto` became two keys, and json-simple, whose object extends `HashMap`,
+printed one event in two ways, so it was billed twice. Whether a table was linked also depended on debug information, and
+`kryo.register(HashMap.class)` no longer matched the instances. The sequential run shared the rewriter and agreed with each wrong answer.
+
+The replacement of `HashMap`, `HashSet` and the three collectors is deleted. `Set.copyOf` and the unmodifiable collectors now pass through the JDK's
+hash tables first, as the JDK's own do, and only then get a fixed order. Identity-hashed keys are named at submission instead.
+The ordered `Set.of` and `Map.of` had inherited mutators that did nothing, instead of throwing, when nothing would change. A test now calls
+every method of `Set` and `Map` on both implementations and compares the outcomes.
+
+| Way to set `Enum.hash` | Verdict |
+|---|---|
+| `sun.misc.Unsafe` | Deleted: the JDK warns about it and will remove it |
+| `--add-opens java.base/java.lang=ALL-UNNAMED` | Opens the package to the job too. A library that fails on a JDK class in plain Java would then succeed |
+| Chosen: export `jdk.internal.module`, and open `java.lang` and `java.util` to the engine's module only | Still an internal API, but user code sees plain Java's encapsulation. Without the option, enums keep their identity hashes and nothing fails |
+
+`SplitRewriter` was read against `String.split` again. The only difference found was the message of the `NullPointerException` for a null
+receiver, which named the helper's own call. The original instruction now runs for null.

@@ -26,7 +26,7 @@ public interface JobContext {
 
   /**
    * Parses a file that was shipped with {@code --file}. If {@code parser} captures no variables, it
-   * runs once in each executor and later tasks share its result, which must not be modified.
+   * runs once in each executor and later tasks share its result until one of them modifies it.
    *
    * @param name the file's name without its directory
    */

@@ -160,7 +160,8 @@ final class ExecutorIsolationTest {
   @ParameterizedTest
   @ValueSource(strings = {"rm $(readlink side)", "cp -p side new; mv new $(readlink side)"})
   void failsAStreamingAttemptDuringWhichAShippedFileWasAbsent(String command) throws Exception {
-    DefineJob.Builder builder = worker.createStreamingJob("if grep delete; then " + command + "; fi");
+    DefineJob.Builder builder =
+        worker.createStreamingJob("if grep delete; then " + command + "; fi");
     worker.addArtifact(builder, "side", new byte[] {'a', '\n'});
     DefineJob reader = worker.defineJob(builder.setMapCount(2));
     assertFailure(

@@ -29,7 +29,8 @@ abstract sealed class ClassPathLoader extends JobClassLoader
     definition
         .registryChange()
         .ifPresent(
-            change -> JdkRegistries.recordChange(change, this, classPath.ownClasses.contains(name)));
+            change ->
+                JdkRegistries.recordChange(change, this, classPath.ownClasses.contains(name)));
     String packageName = OwnClasses.getPackageName(name);
     Manifest manifest = definition.manifest();
     if (manifest != null && getDefinedPackage(packageName) == null) {

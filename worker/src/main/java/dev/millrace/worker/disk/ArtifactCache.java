@@ -51,8 +51,8 @@ public final class ArtifactCache {
   }
 
   /**
-   * Creates or atomically replaces the job's copy of {@code artifact}. An intact copy stays, because
-   * a replacement fails the attempts that are running.
+   * Creates or atomically replaces the job's copy of {@code artifact}. An intact copy stays,
+   * because a replacement fails the attempts that are running.
    */
   public void installArtifact(Artifact artifact, JobPaths job, Source source) throws IOException {
     String name = artifact.getName();

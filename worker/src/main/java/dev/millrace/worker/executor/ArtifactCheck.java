@@ -1,17 +1,17 @@
 package dev.millrace.worker.executor;
 
-import java.nio.file.attribute.BasicFileAttributes;
-import java.util.HashMap;
-import java.io.IOException;
 import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.protocol.message.Artifact;
 import dev.millrace.protocol.transport.Closeables;
 import dev.millrace.worker.disk.ArtifactCache;
 import java.io.FileInputStream;
 import java.io.FileNotFoundException;
+import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -59,7 +59,9 @@ final class ArtifactCheck implements AutoCloseable {
         return Optional.of(
             new TaskFailure(
                 TaskFailure.Kind.ARTIFACT_MODIFIED,
-                "The job's file " + artifact.getName() + " was deleted or replaced during the task"));
+                "The job's file "
+                    + artifact.getName()
+                    + " was deleted or replaced during the task"));
       }
       // File permissions do not prevent a write by root.
       if (!ArtifactCache.isUnmodified(artifact, job.paths)) {

@@ -68,7 +68,8 @@ final class AttemptMonitor {
       TaskProgress progress = attempt.getTaskProgress();
       attempt.reportProgress(progress);
       if (progress != null
-          && ((progress.isFetching() && canRunVirtualThreads()) || progress.activityCount() != activityCount)) {
+          && ((progress.isFetching() && canRunVirtualThreads())
+              || progress.activityCount() != activityCount)) {
         activityCount = progress.activityCount();
         stalledMillis = 0;
       } else if (timeoutMillis > 0 && stalledMillis >= timeoutMillis) {

@@ -1,17 +1,17 @@
 package dev.millrace.worker.executor;
 
-import java.util.concurrent.locks.LockSupport;
-import dev.millrace.worker.process.ProcFiles;
-import java.util.concurrent.TimeUnit;
-import jdk.management.VirtualThreadSchedulerMXBean;
 import dev.millrace.engine.javajob.JdkRegistries;
 import dev.millrace.protocol.config.ByteSizes;
 import dev.millrace.protocol.message.JobKey;
+import dev.millrace.worker.process.ProcFiles;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import jdk.management.VirtualThreadSchedulerMXBean;
 import org.jspecify.annotations.Nullable;
 
 /** Finds what jobs have left in this JVM. Each result is a reason to replace the executor. */
@@ -38,7 +38,9 @@ final class LeakDetector {
   Optional<String> findConflict(ExecutorJob job) {
     boolean isSameJob = Objects.equals(job.definition.getJob(), previousJob);
     previousJob = job.definition.getJob();
-    return isSameJob ? Optional.empty() : JdkRegistries.findChangeByJob().or(this::findLeakedNativeMemory);
+    return isSameJob
+        ? Optional.empty()
+        : JdkRegistries.findChangeByJob().or(this::findLeakedNativeMemory);
   }
 
   /** Cheap enough to call after each attempt. */

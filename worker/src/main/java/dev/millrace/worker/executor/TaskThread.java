@@ -2,7 +2,6 @@ package dev.millrace.worker.executor;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.millrace.engine.javajob.JdkRegistries;
 import dev.millrace.engine.memory.TaskMemory;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.TaskFailure;
