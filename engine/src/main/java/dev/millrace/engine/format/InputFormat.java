@@ -52,11 +52,15 @@ public enum InputFormat {
         .findFirst();
   }
 
-  /** Returns the declared format, else that of the file's suffix, else that of its first bytes. */
+  /** Returns the declared format, else that of the file's suffix. */
+  static Optional<InputFormat> findNamedFormat(InputFile file, JobSettings settings) {
+    return fromSettings(settings).or(() -> fromFileName(file.path().getName()));
+  }
+
+  /** Returns the result of {@link #findNamedFormat}, else the format of the file's first bytes. */
   static InputFormat resolveFormat(Storage storage, InputFile file, JobSettings settings)
       throws IOException {
-    Optional<InputFormat> format =
-        fromSettings(settings).or(() -> fromFileName(file.path().getName()));
+    Optional<InputFormat> format = findNamedFormat(file, settings);
     if (format.isPresent()) {
       return format.get();
     }

@@ -1,14 +1,17 @@
 package dev.millrace.engine.format;
 
+import dev.millrace.engine.format.parquet.ParquetReader;
 import dev.millrace.engine.input.RangeSequence;
 import dev.millrace.engine.input.RangeSource;
 import dev.millrace.engine.input.SplitReader;
 import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.InputSource;
 import dev.millrace.engine.program.JobSettings;
+import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.table.Projection;
 import dev.millrace.engine.table.RowBatch;
 import dev.millrace.engine.table.SchemaException;
+import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputSplit;
 import dev.millrace.storage.Storage;
 import java.io.IOException;
@@ -52,6 +55,7 @@ public final class SplitInput implements InputSource, AutoCloseable {
   public @Nullable RowBatch readBatch(Projection projection) {
     RangeSequence<RowBatch> sequence = batches;
     if (sequence == null) {
+      split.ranges().forEach(range -> checkNotEmptyParquet(range.file()));
       sequence =
           new RangeSequence<>(
               storage, split, lastCheckExecutor, range -> openRange(range, projection));
@@ -73,9 +77,22 @@ public final class SplitInput implements InputSource, AutoCloseable {
     }
   }
 
+  /** An empty text file has no records, but an empty Parquet file has lost them. */
+  private void checkNotEmptyParquet(InputFile file) {
+    if (file.length() == 0
+        && InputFormat.findNamedFormat(file, settings).orElse(null) == InputFormat.PARQUET) {
+      throw new TaskFailure(
+          TaskFailure.Kind.INVALID_JOB,
+          "Cannot read " + file.path() + ": the Parquet file is truncated: it is empty");
+    }
+  }
+
   private RangeSource<RowBatch> openRange(InputSplit.Range range, Projection projection)
       throws IOException {
     InputFormat format = InputFormat.resolveFormat(storage, range.file(), settings);
+    if (format == InputFormat.PARQUET) {
+      return ParquetReader.open(storage, range, projection);
+    }
     throw new SchemaException(
         range.file().path().toString(),
         "no reader supplies the columns " + projection.fields() + " from the format " + format);

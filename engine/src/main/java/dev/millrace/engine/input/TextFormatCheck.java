@@ -23,7 +23,9 @@ final class TextFormatCheck {
           new Signature("\\x1f\\x8b", describeMisnamed("gzip", ".gz")),
           new Signature("\\x28\\xb5\\x2f\\xfd", describeMisnamed("Zstandard", ".zst")),
           new Signature("BZh[1-9](1AY&SY|\\x17rE8P)", describeMisnamed("bzip2", ".bz2")),
-          new Signature("PAR1[\\x00-\\x08\\x15]", "it is a Parquet file" + EXPORT),
+          new Signature(
+              "PAR1[\\x00-\\x08\\x15]",
+              "it is a Parquet file, which has no lines; name its columns in an input record"),
           new Signature("ORC.{0,64}[\\x00\\x08]", "it is an ORC file" + EXPORT),
           new Signature("Obj\\x01.{0,512}avro\\.", "it is an Avro file" + EXPORT),
           new Signature("SEQ[\\x04-\\x06]", "it is a Hadoop SequenceFile" + EXPORT),

@@ -53,16 +53,16 @@ public abstract class Column {
 
   /** Returns the row indexes of a list's elements in its child, as a {@code ByteRange}. */
   public long getElementRange(int row) {
-    throw createTypeError("a list");
+    throw createTypeError(row, "a list");
   }
 
   public Text getText(int row) {
-    throw createTypeError("text");
+    throw createTypeError(row, "text");
   }
 
   /** Returns an array that the caller owns. */
   public byte[] getBytes(int row) {
-    throw createTypeError("bytes");
+    throw createTypeError(row, "bytes");
   }
 
   public int getInt(int row) {
@@ -74,31 +74,31 @@ public abstract class Column {
   }
 
   public long getLong(int row) {
-    throw createTypeError("an integer");
+    throw createTypeError(row, "an integer");
   }
 
   public float getFloat(int row) {
-    throw createTypeError("a float");
+    throw createTypeError(row, "a float");
   }
 
   public double getDouble(int row) {
-    throw createTypeError("a double");
+    throw createTypeError(row, "a double");
   }
 
   public boolean getBoolean(int row) {
-    throw createTypeError("a boolean");
+    throw createTypeError(row, "a boolean");
   }
 
   public BigDecimal getDecimal(int row) {
-    throw createTypeError("a decimal");
+    throw createTypeError(row, "a decimal");
   }
 
   public Instant getInstant(int row) {
-    throw createTypeError("a timestamp");
+    throw createTypeError(row, "a timestamp");
   }
 
   public LocalDate getDate(int row) {
-    throw createTypeError("a date");
+    throw createTypeError(row, "a date");
   }
 
   /**
@@ -106,7 +106,7 @@ public abstract class Column {
    * LocalDate, or a List or an ordered Map from String of these.
    */
   public @Nullable Object getObject(int row) {
-    throw createTypeError("an object");
+    throw createTypeError(row, "an object");
   }
 
   public final IllegalArgumentException createValueError(String problem) {
@@ -117,7 +117,7 @@ public abstract class Column {
     return createValueError("the value is null; declare the component as Optional to admit nulls");
   }
 
-  private IllegalArgumentException createTypeError(String type) {
-    return createValueError("the value is not " + type);
+  private IllegalArgumentException createTypeError(int row, String type) {
+    return isNull(row) ? createNullError() : createValueError("the value is not " + type);
   }
 }

@@ -1,0 +1,68 @@
+package dev.millrace.engine.format.parquet;
+
+import dev.millrace.api.Text;
+import dev.millrace.api.TextAccess;
+import dev.millrace.api.internal.ByteRange;
+import dev.millrace.api.internal.Utf8;
+import dev.millrace.engine.table.TextColumn;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Strings, which are parsed if the field has another type, and plain bytes. */
+final class BinaryColumn extends TextColumn {
+  private final LeafReader reader;
+  private final boolean isString;
+
+  BinaryColumn(String name, LeafReader reader, boolean isString) {
+    super(name);
+    this.reader = reader;
+    this.isString = isString;
+  }
+
+  boolean isString() {
+    return isString;
+  }
+
+  @Override
+  public boolean isNull(int row) {
+    return reader.isNull(row);
+  }
+
+  @Override
+  public Text getText(int row) {
+    long range = readRange(row);
+    if (!reader.isValidUtf8) {
+      checkUtf8(range);
+    }
+    return TextAccess.wrapBytes(reader.bytes, ByteRange.getStart(range), ByteRange.getEnd(range));
+  }
+
+  @Override
+  public byte[] getBytes(int row) {
+    long range = readRange(row);
+    return Arrays.copyOfRange(reader.bytes, ByteRange.getStart(range), ByteRange.getEnd(range));
+  }
+
+  @Override
+  public @Nullable Object getObject(int row) {
+    if (isNull(row)) {
+      return null;
+    }
+    return isString ? getText(row) : getBytes(row);
+  }
+
+  private long readRange(int row) {
+    if (reader.isNull(row)) {
+      throw createNullError();
+    }
+    return reader.values[row];
+  }
+
+  private void checkUtf8(long range) {
+    try {
+      Utf8.checkValid(reader.bytes, ByteRange.getStart(range), ByteRange.getEnd(range));
+    } catch (IllegalArgumentException e) {
+      throw createValueError(String.valueOf(e.getMessage()));
+    }
+  }
+}

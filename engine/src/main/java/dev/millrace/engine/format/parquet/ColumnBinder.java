@@ -1,0 +1,125 @@
+package dev.millrace.engine.format.parquet;
+
+import dev.millrace.engine.format.parquet.GroupColumn.Shape;
+import dev.millrace.engine.table.Column;
+import dev.millrace.engine.table.ColumnNames;
+import dev.millrace.engine.table.Field;
+import dev.millrace.engine.table.Field.Kind;
+import dev.millrace.engine.table.SchemaException;
+import dev.millrace.storage.StoragePath;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.apache.parquet.format.LogicalType;
+
+/** Matches a projection's fields with a file's schema, and collects the leaves that they need. */
+final class ColumnBinder {
+  private final StoragePath path;
+  private final Function<SchemaNode, LeafReader> readerFactory;
+  private final TreeMap<Integer, LeafReader> readersByLeafIndex = new TreeMap<>();
+  private final List<GroupColumn> groups = new ArrayList<>();
+
+  ColumnBinder(StoragePath path, Function<SchemaNode, LeafReader> readerFactory) {
+    this.path = path;
+    this.readerFactory = readerFactory;
+  }
+
+  /** Returns the columns of {@code fields}, which name children of {@code group}. */
+  List<Column> bindFields(List<Field> fields, SchemaNode group) throws SchemaException {
+    List<String> names = group.children.stream().map(SchemaNode::getName).toList();
+    return new ColumnNames(path, names, group.path.isEmpty())
+        .bindColumns(fields, (field, index) -> bindMember(field, group.children.get(index)));
+  }
+
+  /** Returns the readers of the bound leaves, in the schema's order. */
+  List<LeafReader> getReaders() {
+    return List.copyOf(readersByLeafIndex.values());
+  }
+
+  List<GroupColumn> getGroups() {
+    return groups;
+  }
+
+  private Column bindMember(Field field, SchemaNode node) throws SchemaException {
+    return node.isRepeated() ? bindList(field, node, node, false) : bindValue(field, node);
+  }
+
+  /** Binds one occurrence of {@code node}, even if it is repeated. */
+  private Column bindValue(Field field, SchemaNode node) throws SchemaException {
+    if (node.isLeaf()) {
+      return bindLeaf(field, node);
+    }
+    SchemaNode firstChild = node.children.getFirst();
+    if (node.isList() || node.isMap()) {
+      return bindList(
+          field, firstChild, node.isMap() ? firstChild : node.getListElement(), node.isMap());
+    }
+    List<Column> children = new ArrayList<>();
+    if (field.kind() == Kind.ANY) {
+      for (SchemaNode child : node.children) {
+        children.add(bindMember(Field.of(child.getName(), Kind.ANY), child));
+      }
+    } else {
+      checkType(field.kind() == Kind.RECORD, field, node, "a group");
+      children = bindFields(field.children(), node);
+    }
+    return addGroup(field, Shape.RECORD, children, node);
+  }
+
+  private Column bindList(Field field, SchemaNode repeated, SchemaNode element, boolean isMap)
+      throws SchemaException {
+    boolean isAny = field.kind() == Kind.ANY;
+    checkType(isAny || field.kind() == Kind.LIST, field, repeated, isMap ? "a map" : "a list");
+    Column child = bindValue(isAny ? field : field.children().getFirst(), element);
+    boolean hasTextKeys =
+        isMap
+            && isAny
+            && element.children.size() == 2
+            && child.getChild(0) instanceof BinaryColumn keys
+            && keys.isString();
+    return addGroup(field, hasTextKeys ? Shape.MAP : Shape.LIST, List.of(child), repeated);
+  }
+
+  private Column bindLeaf(Field field, SchemaNode node) throws SchemaException {
+    LeafReader reader = getReader(node);
+    Column column = LeafColumns.createColumn(field.name(), reader);
+    LogicalType logical = node.element.getLogicalType();
+    boolean isAlwaysNull = logical != null && logical.isSetUNKNOWN();
+    checkType(
+        isAlwaysNull || LeafColumns.supportsKind(column, field.kind()),
+        field,
+        node,
+        LeafColumns.describeType(node.element));
+    if (column instanceof BinaryColumn && field.kind() != Kind.BYTES) {
+      reader.enableUtf8Check();
+    }
+    return column;
+  }
+
+  private Column addGroup(Field field, Shape shape, List<Column> children, SchemaNode node) {
+    Map.Entry<Integer, LeafReader> bound = readersByLeafIndex.ceilingEntry(node.firstLeafIndex);
+    LeafReader reader =
+        bound != null && bound.getKey() < node.firstLeafIndex + node.getLeafCount()
+            ? bound.getValue()
+            : getReader(node.getFirstLeaf());
+    var group = new GroupColumn(field.name(), shape, children, node, reader);
+    groups.add(group);
+    return group;
+  }
+
+  private LeafReader getReader(SchemaNode leaf) {
+    return readersByLeafIndex.computeIfAbsent(leaf.firstLeafIndex, _ -> readerFactory.apply(leaf));
+  }
+
+  private void checkType(boolean matches, Field field, SchemaNode node, String storedType)
+      throws SchemaException {
+    if (!matches) {
+      throw new SchemaException(
+          path.toString(),
+          "its column %s is %s, but the job reads %s as %s"
+              .formatted(node.path, storedType, field.name(), field.kind()));
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package dev.millrace.engine.format.parquet;
+
+import dev.millrace.api.internal.ByteRange;
+import dev.millrace.api.internal.Bytes;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+
+/** Timestamps and dates. A timestamp without a time zone is read as UTC. */
+final class TemporalColumn extends ValueColumn {
+  enum Unit {
+    DAYS,
+    MILLIS,
+    MICROS,
+    NANOS,
+    /** The nanoseconds of the day in eight bytes, then the Julian day in four. */
+    INT96
+  }
+
+  private static final long SECONDS_PER_DAY = 86_400;
+  private static final long JULIAN_EPOCH_DAY = 2_440_588;
+
+  private final Unit unit;
+
+  TemporalColumn(String name, LeafReader reader, Unit unit) {
+    super(name, reader);
+    this.unit = unit;
+  }
+
+  @Override
+  Object readValue(int row) {
+    return unit == Unit.DAYS ? getDate(row) : getInstant(row);
+  }
+
+  @Override
+  public Instant getInstant(int row) {
+    long value = readBits(row);
+    long seconds;
+    long nanos;
+    // Constant divisors compile to multiplications, and the JIT can remove a single allocation.
+    if (unit == Unit.MICROS) {
+      seconds = value / 1_000_000;
+      nanos = value % 1_000_000 * 1_000;
+    } else if (unit == Unit.MILLIS) {
+      seconds = value / 1_000;
+      nanos = value % 1_000 * 1_000_000;
+    } else if (unit == Unit.INT96) {
+      int start = ByteRange.getStart(value);
+      int julianDay = (int) Bytes.readPaddedWord(reader.bytes, start + Long.BYTES);
+      seconds = (julianDay - JULIAN_EPOCH_DAY) * SECONDS_PER_DAY;
+      nanos = Bytes.readWord(reader.bytes, start);
+    } else {
+      seconds = unit == Unit.DAYS ? value * SECONDS_PER_DAY : 0;
+      nanos = unit == Unit.DAYS ? 0 : value;
+    }
+    return Instant.ofEpochSecond(seconds, nanos);
+  }
+
+  @Override
+  public LocalDate getDate(int row) {
+    if (unit == Unit.DAYS) {
+      return LocalDate.ofEpochDay(readBits(row));
+    }
+    Instant instant = getInstant(row);
+    if (instant.getNano() != 0 || instant.getEpochSecond() % SECONDS_PER_DAY != 0) {
+      throw createInexactError(row, "a date");
+    }
+    return LocalDate.ofInstant(instant, ZoneOffset.UTC);
+  }
+}

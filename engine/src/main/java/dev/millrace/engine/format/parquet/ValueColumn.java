@@ -1,0 +1,86 @@
+package dev.millrace.engine.format.parquet;
+
+import dev.millrace.api.Text;
+import dev.millrace.engine.table.Column;
+import java.math.BigDecimal;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A leaf that is not stored as text. The getters here convert {@link #readValue} exactly or throw;
+ * a subclass overrides the getter of its own type, which needs no conversion.
+ */
+abstract class ValueColumn extends Column {
+  final LeafReader reader;
+
+  ValueColumn(String name, LeafReader reader) {
+    super(name);
+    this.reader = reader;
+  }
+
+  /** Returns the value as one of the types of {@link #getObject}, or throws if it is null. */
+  abstract Object readValue(int row);
+
+  /** Returns the value as {@link ValueDecoder} gives it, or throws if it is null. */
+  final long readBits(int row) {
+    if (reader.isNull(row)) {
+      throw createNullError();
+    }
+    return reader.values[row];
+  }
+
+  @Override
+  public final boolean isNull(int row) {
+    return reader.isNull(row);
+  }
+
+  @Override
+  public final @Nullable Object getObject(int row) {
+    return isNull(row) ? null : readValue(row);
+  }
+
+  @Override
+  public Text getText(int row) {
+    Object value = readValue(row);
+    return Text.of(
+        value instanceof BigDecimal decimal ? decimal.toPlainString() : value.toString());
+  }
+
+  @Override
+  public long getLong(int row) {
+    try {
+      return getDecimal(row).longValueExact();
+    } catch (ArithmeticException _) {
+      throw createInexactError(row, "a long");
+    }
+  }
+
+  @Override
+  public float getFloat(int row) {
+    BigDecimal decimal = getDecimal(row);
+    float value = decimal.floatValue();
+    if (!Float.isFinite(value) || !denotes(decimal, value, Float.toString(value))) {
+      throw createInexactError(row, "a float");
+    }
+    return value;
+  }
+
+  @Override
+  public double getDouble(int row) {
+    BigDecimal decimal = getDecimal(row);
+    double value = decimal.doubleValue();
+    if (!Double.isFinite(value) || !denotes(decimal, value, Double.toString(value))) {
+      throw createInexactError(row, "a double");
+    }
+    return value;
+  }
+
+  final IllegalArgumentException createInexactError(int row, String type) {
+    return createValueError(getText(row) + " is not exactly " + type);
+  }
+
+  /** Returns whether {@code decimal} is {@code value} or its shortest spelling, as 0.1 is. */
+  private static boolean denotes(BigDecimal decimal, double value, String shortest) {
+    return new BigDecimal(shortest).compareTo(decimal) == 0
+        || new BigDecimal(value).compareTo(decimal) == 0;
+  }
+}

@@ -1,0 +1,69 @@
+package dev.millrace.engine.format.parquet;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.engine.codec.DataType;
+import dev.millrace.engine.codec.RecordFactoryGenerator;
+import dev.millrace.engine.codec.TypeResolver;
+import dev.millrace.engine.table.Projection;
+import dev.millrace.engine.table.RecordFactory;
+import dev.millrace.engine.table.RowBatch;
+import dev.millrace.storage.InputFile;
+import dev.millrace.storage.InputManifest;
+import dev.millrace.storage.InputSplit;
+import dev.millrace.storage.Storage;
+import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.routing.RoutingStorage;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** Reads the files of write_fixtures.py, and others, into records. */
+final class ParquetFixture {
+  static final Storage STORAGE = new RoutingStorage();
+
+  private ParquetFixture() {}
+
+  static byte[] readResource(String name) throws IOException {
+    try (InputStream input = ParquetFixture.class.getResourceAsStream(name + ".parquet")) {
+      return Objects.requireNonNull(input, name).readAllBytes();
+    }
+  }
+
+  static InputFile writeFile(Path path, byte[] content) throws IOException {
+    Files.createDirectories(path.getParent());
+    return InputManifest.pinInputs(STORAGE, List.of(StoragePath.of(Files.write(path, content))))
+        .files()
+        .getFirst();
+  }
+
+  static InputSplit.Range getWholeRange(InputFile file) {
+    return new InputSplit.Range(file, 0, file.length());
+  }
+
+  static <T> List<T> readRecords(InputFile file, Class<T> type) throws IOException {
+    return readRecords(STORAGE, getWholeRange(file), type, 1 << 20);
+  }
+
+  static <T> List<T> readRecords(
+      Storage storage, InputSplit.Range range, Class<T> type, int bufferBytes) throws IOException {
+    DataType dataType = TypeResolver.resolveClass(type, "input");
+    RecordFactory factory = RecordFactoryGenerator.generateFactory(dataType);
+    var projection =
+        new Projection(RecordFactoryGenerator.describeField(dataType).children(), true);
+    List<T> records = new ArrayList<>();
+    try (var reader = ParquetReader.open(storage, range, projection, bufferBytes)) {
+      for (RowBatch batch = reader.readNext(); batch != null; batch = reader.readNext()) {
+        for (int row = 0; row < batch.getRowCount(); row++) {
+          records.add(type.cast(factory.createObject(batch.getRecordColumn(), row)));
+        }
+      }
+      assertThat(reader.getProcessedBytes()).isEqualTo(range.length());
+    }
+    return records;
+  }
+}
