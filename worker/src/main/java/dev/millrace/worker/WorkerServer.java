@@ -20,7 +20,7 @@ import org.slf4j.LoggerFactory;
 /** One worker: a data directory, a shuffle server, executors and a link to the coordinators. */
 public final class WorkerServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerServer.class);
-  private static final long READ_AHEAD_BYTES_PER_SLOT = 8 << 20;
+  private static final int SLOTS_PER_MERGE_THREAD = 2;
 
   private final DataDirectory disk;
   private final ShuffleServer shuffleServer;
@@ -38,13 +38,12 @@ public final class WorkerServer implements AutoCloseable {
     DataDirectory disk = DataDirectory.open(options.dataDirectory());
     ShuffleServer shuffleServer;
     try {
-      long cacheBytes =
-          Math.min(
-              READ_AHEAD_BYTES_PER_SLOT * options.slotCount(),
-              Runtime.getRuntime().maxMemory() / 3);
+
       shuffleServer =
           ShuffleServer.bind(
-              options.bindAddress(), options.workerId(), options.advertisedHost(), cacheBytes);
+              options.bindAddress(),
+              options.workerId(),
+              Math.ceilDiv(options.slotCount(), SLOTS_PER_MERGE_THREAD));
     } catch (IOException e) {
       disk.close();
       throw e;

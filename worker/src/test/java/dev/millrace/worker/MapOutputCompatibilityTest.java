@@ -32,7 +32,7 @@ final class MapOutputCompatibilityTest {
           Files.readAllBytes(worker.getPaths(job).getMapOutputFile(ended.getAttempt()));
       assertThat(HexFormat.of().formatHex(Digests.createSha256().digest(content)))
           .as("the map output's SHA-256; change it together with Handshake.PROTOCOL_VERSION")
-          .isEqualTo("02f38883c55e831490598ca1388f0f77ce977b6a479ef65ea6ee8afbddee10d3");
+          .isEqualTo("10d591605a161910e025adb49a4f3e5d2a0a1d60d81d50a8f9fb79119bb66a98");
     }
   }
 }

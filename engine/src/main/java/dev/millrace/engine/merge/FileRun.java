@@ -25,6 +25,16 @@ final class FileRun implements SortedRun {
   }
 
   @Override
+  public SegmentIdentity identity() {
+    return identity;
+  }
+
+  @Override
+  public SegmentSummary summary() {
+    return summary;
+  }
+
+  @Override
   public BlockReader openReader(SegmentCodec codec) throws IOException {
     input = Files.newInputStream(path);
     return new BlockReader(codec, identity, input, summary.length());

@@ -11,14 +11,13 @@ import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A reducer's verified segments: in memory while they fit, and merged into a spill when it is full.
  * Not thread-safe; {@link SharedRunStore} serializes access.
  *
- * <p>A merge of thousands of cursors misses the cache at every step. So tiny segments are combined
- * or merged in groups as they arrive, and memory also counts as full when it holds too many runs.
+ * <p>A merge of thousands of cursors misses the cache at every step. So tiny segments are merged in
+ * groups as they arrive, and memory also counts as full when it holds too many runs.
  */
 final class RunStore implements AutoCloseable {
   private static final int MAX_TINY_RUN_BYTES = 4 << 10;
@@ -27,7 +26,7 @@ final class RunStore implements AutoCloseable {
 
   private final TaskMemory memory;
   private final SpillSet spills;
-  private final @Nullable SegmentCombiner combiner;
+
   private final List<MemoryRun> tinyRuns = new ArrayList<>();
   private final List<MemoryRun> memoryRuns = new ArrayList<>();
   private final ByteArrayOutputStream groupOutput = new ByteArrayOutputStream();
@@ -41,13 +40,9 @@ final class RunStore implements AutoCloseable {
   /** A duplicate segment may arrive during the final merge, and must not spill its runs. */
   private boolean isMerging;
 
-  RunStore(
-      TaskMemory memory,
-      ScratchSpace scratch,
-      SegmentEncoding encoding,
-      @Nullable SegmentCombiner combiner) {
+  RunStore(TaskMemory memory, ScratchSpace scratch, SegmentEncoding encoding) {
     this.memory = memory;
-    this.combiner = combiner;
+
     this.spills = new SpillSet(memory, scratch, encoding);
   }
 
@@ -65,9 +60,7 @@ final class RunStore implements AutoCloseable {
   void addRun(SortedRun run) {
     switch (run) {
       case FileRun fileRun -> spills.addRun(fileRun);
-      case MemoryRun smallRun
-          when !smallRun.isPooled() && combiner != null && combiner.isAccepting() ->
-          combiner.addSegment(spills.openCursor(smallRun), this::writeRun);
+
       case MemoryRun tinyRun
           when !tinyRun.isPooled() && tinyRun.getHeapBytes() <= MAX_TINY_RUN_BYTES ->
           addTinyRun(tinyRun);
@@ -77,9 +70,7 @@ final class RunStore implements AutoCloseable {
 
   MergedRecords mergeAll() {
     isMerging = true;
-    if (combiner != null) {
-      combiner.finish(this::writeRun);
-    }
+
     List<MemoryRun> runs = new ArrayList<>(memoryRuns);
     runs.addAll(tinyRuns);
     return spills.mergeAllWith(runs);

@@ -5,11 +5,13 @@ import dev.millrace.engine.scratch.ScratchOutput;
 import dev.millrace.engine.scratch.ScratchSpace;
 import dev.millrace.engine.segment.BlockReader;
 import dev.millrace.engine.segment.CorruptSegmentException;
+import dev.millrace.engine.segment.FingerprintFunction;
 import dev.millrace.engine.segment.SegmentCodec;
 import dev.millrace.engine.segment.SegmentEncoding;
 import dev.millrace.engine.segment.SegmentIdentity;
 import dev.millrace.engine.segment.SegmentSink;
 import dev.millrace.engine.segment.SegmentSummary;
+import dev.millrace.engine.segment.ShuffleTotals;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
@@ -21,15 +23,25 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.apache.commons.io.IOUtils;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Receives, verifies and keeps one segment of each map for one partition. Transfers run outside the
- * lock, into memory or a file of their own, so a stalled source delays no other.
+ * Receives, verifies and keeps the segments of one partition, in which each map must occur once.
+ * Transfers run outside the lock, into memory or a file of their own, so a stalled source delays no
+ * other.
  */
 public final class SegmentStore implements SegmentSink, AutoCloseable {
-  /** Totals over the accepted segments. */
-  public record Totals(int segmentCount, long storedBytes, long recordCount) {}
+  /**
+   * Totals over the accepted segments.
+   *
+   * @param fingerprint the sum of the terms of their maps
+   * @param correction the totals of the records that the maps produced, minus those of the segments
+   */
+  public record Totals(
+      int mapCount,
+      long storedBytes,
+      long recordCount,
+      long fingerprint,
+      ShuffleTotals correction) {}
 
   /** A generous estimate of the memory for reading one file. */
   private static final int FILE_CURSOR_BYTES = 80 << 10;
@@ -39,6 +51,7 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
   private final SegmentEncoding encoding;
   private final int partition;
   private final int mapCount;
+  private final FingerprintFunction fingerprint;
   private final SharedRunStore runs;
 
   /** Whether one pass could merge all segments from files, so that spilling would be wasted. */
@@ -48,11 +61,11 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
   private final Queue<SegmentCodec> idleCodecs = new ConcurrentLinkedQueue<>();
 
   private final CompletableFuture<Totals> completion = new CompletableFuture<>();
-  private volatile Totals totals = new Totals(0, 0, 0);
+  private volatile Totals totals = new Totals(0, 0, 0, 0, ShuffleTotals.ZERO);
 
   // Guarded by this.
   private final BitSet acceptedMaps;
-  private final long[] digests;
+
   private boolean closed;
 
   public SegmentStore(
@@ -61,7 +74,8 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
       SegmentEncoding encoding,
       int partition,
       int mapCount,
-      @Nullable SegmentCombiner combiner) {
+      FingerprintFunction fingerprint) {
+    this.fingerprint = fingerprint;
     this.memory = memory;
     this.scratch = scratch;
     this.encoding = encoding;
@@ -70,26 +84,32 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
     isSinglePass =
         mapCount
             <= Math.min(SpillSet.MAX_OPEN_FILES, memory.getMergeBudgetBytes() / FILE_CURSOR_BYTES);
-    runs = new SharedRunStore(new RunStore(memory, scratch, encoding, combiner), memory, scratch);
+    runs = new SharedRunStore(new RunStore(memory, scratch, encoding), memory, scratch);
     acceptedMaps = new BitSet(mapCount);
-    digests = new long[mapCount];
+
     if (mapCount == 0) {
       completion.complete(totals);
     }
   }
 
   @Override
-  public long acceptSegment(int mapIndex, long length, InputStream input) throws IOException {
-    var identity = new SegmentIdentity(Objects.checkIndex(mapIndex, mapCount), partition);
+  public boolean acceptSegment(int[] mapIndexes, long length, InputStream input)
+      throws IOException {
+    for (int mapIndex : mapIndexes) {
+      Objects.checkIndex(mapIndex, mapCount);
+    }
+    SegmentIdentity identity = SegmentIdentity.ofMaps(mapIndexes, partition);
     if (length <= 0) {
       throw new CorruptSegmentException("The " + identity + " has length " + length);
     }
     SegmentCodec idleCodec = idleCodecs.poll();
     SegmentCodec codec = idleCodec != null ? idleCodec : new SegmentCodec(encoding);
     try {
-      return length <= memory.getPageBytes() / 4
-          ? receiveSmallSegment(codec, identity, (int) length, input)
-          : receiveLargeSegment(codec, identity, length, input);
+      SortedRun run =
+          length <= memory.getPageBytes() / 4
+              ? receiveSmallSegment(codec, identity, (int) length, input)
+              : receiveLargeSegment(codec, identity, length, input);
+      return commitRun(mapIndexes, length, run);
     } catch (RuntimeException | Error e) {
       abort(e);
       throw e;
@@ -121,11 +141,6 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
     return totals;
   }
 
-  /** Returns the digest that arrived with an accepted segment. */
-  public synchronized long getDigest(int mapIndex) {
-    return digests[mapIndex];
-  }
-
   /** Returns the merge of all segments. Call it once, after {@link #awaitSegments}. */
   public MergedRecords mergeSegments() {
     return runs.mergeAll();
@@ -140,16 +155,16 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
     runs.close();
   }
 
-  private long receiveSmallSegment(
+  private static SortedRun receiveSmallSegment(
       SegmentCodec codec, SegmentIdentity identity, int length, InputStream input)
       throws IOException {
     byte[] bytes = new byte[length + TaskMemory.PADDING_BYTES];
     IOUtils.readFully(input, bytes, 0, length);
     SegmentSummary summary = BlockReader.rewriteSegment(codec, identity, bytes, length);
-    return commitRun(identity, length, summary, MemoryRun.ofArray(identity, summary, bytes));
+    return MemoryRun.ofArray(identity, summary, bytes);
   }
 
-  private long receiveLargeSegment(
+  private SortedRun receiveLargeSegment(
       SegmentCodec codec, SegmentIdentity identity, long length, InputStream input)
       throws IOException {
     List<byte[]> pages = acquirePages(length);
@@ -166,7 +181,7 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
         pages.forEach(memory::releasePage);
       }
     }
-    return commitRun(identity, length, summary, new MemoryRun(identity, summary, pages, true));
+    return new MemoryRun(identity, summary, pages, true);
   }
 
   /** Returns pages for a large segment, or an empty list if it should be stored in a file. */
@@ -181,7 +196,7 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
     return runs.acquirePages(length, maySpill);
   }
 
-  private long receiveIntoFile(
+  private SortedRun receiveIntoFile(
       SegmentCodec codec, SegmentIdentity identity, long length, InputStream input)
       throws IOException {
     Path path = scratch.allocateSpillPath();
@@ -189,20 +204,19 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
       SegmentSummary summary =
           BlockReader.copySegment(codec, identity, input, length, output::write);
       output.finish();
-      return commitRun(identity, length, summary, new FileRun(path, identity, summary));
+      return new FileRun(path, identity, summary);
     }
   }
 
   /** Adds a run to the store, or discards it if it is a duplicate or comes too late. */
-  private long commitRun(
-      SegmentIdentity identity, long receivedBytes, SegmentSummary summary, SortedRun run) {
-    if (!tryAcceptRun(identity, receivedBytes, summary, run)) {
+  private boolean commitRun(int[] mapIndexes, long receivedBytes, SortedRun run) {
+    if (!tryAcceptRun(mapIndexes, receivedBytes, run)) {
       runs.discardRun(run);
       checkRunning();
-      return getDigest(identity.mapIndex());
+      return false;
     }
     runs.addFullBatch();
-    return summary.digest();
+    return true;
   }
 
   private synchronized boolean hasEnded() {
@@ -215,22 +229,30 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
     }
   }
 
-  private synchronized boolean tryAcceptRun(
-      SegmentIdentity identity, long receivedBytes, SegmentSummary summary, SortedRun run) {
-    if (hasEnded() || acceptedMaps.get(identity.mapIndex())) {
+  private synchronized boolean tryAcceptRun(int[] mapIndexes, long receivedBytes, SortedRun run) {
+    if (hasEnded()) {
       return false;
     }
+    for (int mapIndex : mapIndexes) {
+      if (acceptedMaps.get(mapIndex)) {
+        return false;
+      }
+    }
     runs.enqueueRun(run);
-    acceptedMaps.set(identity.mapIndex());
-    digests[identity.mapIndex()] = summary.digest();
+    for (int mapIndex : mapIndexes) {
+      acceptedMaps.set(mapIndex);
+    }
+    SegmentSummary summary = run.summary();
     Totals previous = totals;
     var updated =
         new Totals(
-            previous.segmentCount() + 1,
+            previous.mapCount() + mapIndexes.length,
             previous.storedBytes() + receivedBytes,
-            previous.recordCount() + summary.recordCount());
+            previous.recordCount() + summary.recordCount(),
+            previous.fingerprint() + fingerprint.computeSum(run.identity(), summary),
+            previous.correction().add(summary.correction()));
     totals = updated;
-    if (updated.segmentCount() == mapCount) {
+    if (updated.mapCount() == mapCount) {
       completion.complete(updated);
     }
     return true;

@@ -2,10 +2,16 @@ package dev.millrace.engine.merge;
 
 import dev.millrace.engine.segment.BlockReader;
 import dev.millrace.engine.segment.SegmentCodec;
+import dev.millrace.engine.segment.SegmentIdentity;
+import dev.millrace.engine.segment.SegmentSummary;
 import java.io.IOException;
 
 /** A fetched segment or a spill, which is read at most once. */
 sealed interface SortedRun permits MemoryRun, FileRun {
+  SegmentIdentity identity();
+
+  SegmentSummary summary();
+
   BlockReader openReader(SegmentCodec codec) throws IOException;
 
   /** Returns the memory that reading the run takes. */

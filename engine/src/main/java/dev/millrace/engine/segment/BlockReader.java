@@ -82,7 +82,7 @@ public final class BlockReader {
     unreadBytes = input == null ? 0 : length;
     sealer = codec.getSealer(identity);
     requireBytes(sealer.getPreambleBytes() + 1);
-    chain = sealer.readChain(identity, window, position);
+    chain = sealer.readChain(identity, this.window, position);
     position += sealer.getPreambleBytes();
   }
 
@@ -126,13 +126,14 @@ public final class BlockReader {
       copiedBytes += blockLength;
     }
     return new SegmentSummary(
-        copiedBytes, summary.recordCount(), summary.digest(), summary.decodeBytes());
+        copiedBytes,
+        summary.recordCount(),
+        summary.digest(),
+        summary.correction(),
+        summary.decodeBytes());
   }
 
-  /**
-   * Advances to the next block that is not empty, or returns false at the end of the segment, which
-   * must be unencrypted.
-   */
+  /** Advances to the next block that is not empty, or returns false at the end of the segment. */
   boolean nextBlock() throws IOException {
     while (summary == null) {
       readBlock();
@@ -144,9 +145,9 @@ public final class BlockReader {
     return false;
   }
 
-  /** Returns the stored record count, once {@link #nextBlock} has returned false. */
-  long getRecordCount() {
-    return Objects.requireNonNull(summary).recordCount();
+  /** Returns the stored summary, once {@link #nextBlock} has returned false. */
+  SegmentSummary getSummary() {
+    return Objects.requireNonNull(summary);
   }
 
   CorruptSegmentException createException(String problem) {
@@ -171,7 +172,8 @@ public final class BlockReader {
     boolean isLast = (header & BlockWriter.LAST_BLOCK_FLAG) != 0;
     long recordCount = isLast ? readVarint() : 0;
     int maxKeyLength = isLast ? (int) readVarint() : 0;
-    int headerLength = position - start + (isLast ? Long.BYTES : 0);
+    int headerLength =
+        position - start + (isLast ? BlockWriter.getTrailingHeaderBytes(identity) : 0);
     position = start;
     requireBytes(headerLength + (int) storedLength + sealer.getTagBytes());
     verifyBlock(headerLength, (int) storedLength);
@@ -181,8 +183,18 @@ public final class BlockReader {
       }
       long digest = ByteArrays.getLong(storedBytes, payloadStart - Long.BYTES);
       long decodeBytes = SegmentSummary.computeDecodeBytes(maxKeyLength, maxDecodedLength);
-      summary = new SegmentSummary(length, recordCount, digest, decodeBytes);
+      summary = new SegmentSummary(length, recordCount, digest, readCorrection(), decodeBytes);
     }
+  }
+
+  private ShuffleTotals readCorrection() {
+    int offset = payloadStart - BlockWriter.getTrailingHeaderBytes(identity);
+    return identity.isMerged()
+        ? new ShuffleTotals(
+            ByteArrays.getLong(storedBytes, offset),
+            ByteArrays.getLong(storedBytes, offset + Long.BYTES),
+            ByteArrays.getLong(storedBytes, offset + 2 * Long.BYTES))
+        : ShuffleTotals.ZERO;
   }
 
   /** Verifies and decrypts the block at the position, and moves past it. */
@@ -207,7 +219,8 @@ public final class BlockReader {
   }
 
   private void decodeBlock() throws CorruptSegmentException {
-    if (compression == SegmentCompression.NONE) {
+    // A decrypted block is in a buffer that other readers share.
+    if (compression == SegmentCompression.NONE && !(sealer instanceof CipherSealer)) {
       setBlock(storedBytes, payloadStart, rawLength);
       return;
     }

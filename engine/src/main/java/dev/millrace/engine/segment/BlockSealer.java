@@ -6,7 +6,7 @@ package dev.millrace.engine.segment;
  */
 sealed interface BlockSealer permits ChecksumSealer, CipherSealer {
   /** Enters every tag, so that a segment of another format version fails verification. */
-  int FORMAT_VERSION = 1;
+  int FORMAT_VERSION = 2;
 
   int MAX_TAG_BYTES = 16;
 

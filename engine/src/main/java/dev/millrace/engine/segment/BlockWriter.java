@@ -5,7 +5,7 @@ import dev.millrace.engine.memory.ByteArrays;
 /** Compresses, seals and appends the blocks of consecutive segments. */
 final class BlockWriter {
   /** The space that a block's array must have before the block, for the longest header. */
-  static final int HEADER_BYTES = 32;
+  static final int HEADER_BYTES = 56;
 
   // A header's first varint is the stored length, this flag and the code of the compression.
   static final int LENGTH_SHIFT = 3;
@@ -32,6 +32,14 @@ final class BlockWriter {
 
     int getLength() {
       return bytes.length;
+    }
+
+    /** Completes the header of a merged segment. */
+    void setCorrection(ShuffleTotals correction) {
+      int offset = payloadStart - getTrailingHeaderBytes(segmentChain.identity);
+      ByteArrays.setLong(bytes, offset, correction.recordCount());
+      ByteArrays.setLong(bytes, offset + Long.BYTES, correction.byteCount());
+      ByteArrays.setLong(bytes, offset + 2 * Long.BYTES, correction.checksum());
     }
 
     /** Returns the stored form. Call it once only, because it uses up a nonce. */
@@ -65,6 +73,11 @@ final class BlockWriter {
     chain = createChain(identity);
   }
 
+  /** Returns the length of the fixed-width fields that end the header of a last block. */
+  static int getTrailingHeaderBytes(SegmentIdentity identity) {
+    return (identity.isMerged() ? 4 : 1) * Long.BYTES;
+  }
+
   void startSegment(SegmentIdentity identity) {
     chain = createChain(identity);
   }
@@ -88,7 +101,7 @@ final class BlockWriter {
     int headerLength = encodePayload(block, length, LAST_BLOCK_FLAG);
     headerLength = ByteArrays.writeVarint(header, headerLength, recordCount);
     headerLength = ByteArrays.writeVarint(header, headerLength, maxKeyLength);
-    prependHeader(headerLength + Long.BYTES);
+    prependHeader(headerLength + getTrailingHeaderBytes(chain.identity));
     return new LastBlock();
   }
 

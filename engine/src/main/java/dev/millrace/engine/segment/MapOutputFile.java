@@ -18,9 +18,9 @@ import java.nio.file.Path;
  */
 public final class MapOutputFile implements Closeable {
   /** "MRM" and the format version, little-endian. */
-  static final int MAGIC = 0x014D524D;
+  private static final int MAGIC = 0x024D524D;
 
-  static final int HEADER_BYTES = 8;
+  private static final int HEADER_BYTES = 8;
 
   /** The byte range of one segment. No segment has length 0, not even one without records. */
   public record SegmentRange(long offset, long length) {}
@@ -50,6 +50,15 @@ public final class MapOutputFile implements Closeable {
       channel.close();
       throw e;
     }
+  }
+
+  /** Returns the header and the index of a file whose segments have these boundaries. */
+  static byte[] encodeIndex(long[] offsets) {
+    ByteBuffer buffer =
+        ByteBuffer.allocate(Math.toIntExact(getDataOffset(offsets.length - 1)))
+            .order(ByteOrder.LITTLE_ENDIAN);
+    buffer.putInt(MAGIC).putInt(offsets.length - 1).asLongBuffer().put(offsets);
+    return buffer.array();
   }
 
   /** Returns the offset of the first segment. */
@@ -86,13 +95,13 @@ public final class MapOutputFile implements Closeable {
    *
    * @throws CorruptSegmentException if a reducer would reject it
    */
-  public void verifySegment(int mapIndex, int partition, SegmentEncoding encoding)
-      throws IOException {
+  public void verifySegment(SegmentIdentity identity, SegmentEncoding encoding) throws IOException {
+    int partition = identity.partition();
     SegmentRange range = locateSegment(partition);
     try (InputStream input = Files.newInputStream(path);
         var codec = new SegmentCodec(encoding)) {
       input.skipNBytes(range.offset());
-      var identity = new SegmentIdentity(mapIndex, partition);
+
       BlockReader.copySegment(codec, identity, input, range.length(), (_, _, _) -> {});
     } catch (EOFException _) {
       throw new CorruptSegmentException(path + " ends within partition " + partition);

@@ -1,6 +1,5 @@
 package dev.millrace.engine.segment;
 
-import dev.millrace.engine.memory.ByteArrays;
 import dev.millrace.engine.program.RecordBatch;
 import dev.millrace.engine.program.RecordSink;
 import dev.millrace.engine.program.SortedRecords;
@@ -24,7 +23,7 @@ public final class MapOutputWriter implements RecordSink {
   private final ScratchOutput output;
   private final int mapIndex;
   private final int partitionCount;
-  private final byte[] headerAndIndex;
+  private final long[] offsets;
   private final BlockWriter.LastBlock[] lastBlocks;
   private final RecordWriter records;
   private final RecordHasher hasher = new RecordHasher();
@@ -35,8 +34,9 @@ public final class MapOutputWriter implements RecordSink {
     this.output = output;
     this.mapIndex = mapIndex;
     this.partitionCount = partitionCount;
-    headerAndIndex = new byte[Math.toIntExact(MapOutputFile.getDataOffset(partitionCount))];
-    output.write(headerAndIndex, 0, headerAndIndex.length);
+    offsets = new long[partitionCount + 1];
+    byte[] emptyIndex = MapOutputFile.encodeIndex(offsets);
+    output.write(emptyIndex, 0, emptyIndex.length);
     recordSegmentOffset(0);
     lastBlocks = new BlockWriter.LastBlock[partitionCount];
     records = new RecordWriter(codec, output::write, new SegmentIdentity(mapIndex, 0));
@@ -86,9 +86,8 @@ public final class MapOutputWriter implements RecordSink {
     endSegment();
     recordSegmentOffset(partitionCount);
     writeLastBlocks();
-    ByteArrays.setInt(headerAndIndex, 0, MapOutputFile.MAGIC);
-    ByteArrays.setInt(headerAndIndex, Integer.BYTES, partitionCount);
-    output.overwriteBytes(0, headerAndIndex, headerAndIndex.length);
+    byte[] index = MapOutputFile.encodeIndex(offsets);
+    output.overwriteBytes(0, index, index.length);
     return new Summary(hasher.getDigest(), hasher.getTotals(), output.finish());
   }
 
@@ -98,7 +97,7 @@ public final class MapOutputWriter implements RecordSink {
     int pendingLength = 0;
     long pendingEnd = 0;
     for (int partition = 0; partition < partitionCount; partition++) {
-      long end = ByteArrays.getLong(headerAndIndex, getIndexOffset(partition + 1));
+      long end = offsets[partition + 1];
       byte[] sealed = lastBlocks[partition].sealBlock(hasher.getDigest());
       if (end - sealed.length != pendingEnd || pendingLength + sealed.length > pending.length) {
         output.overwriteBytes(pendingEnd - pendingLength, pending, pendingLength);
@@ -151,10 +150,6 @@ public final class MapOutputWriter implements RecordSink {
   }
 
   private void recordSegmentOffset(int partition) {
-    ByteArrays.setLong(headerAndIndex, getIndexOffset(partition), output.getLength());
-  }
-
-  private static int getIndexOffset(int partition) {
-    return MapOutputFile.HEADER_BYTES + partition * Long.BYTES;
+    offsets[partition] = output.getLength();
   }
 }

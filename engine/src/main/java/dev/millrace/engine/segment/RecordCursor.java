@@ -10,8 +10,8 @@ import java.util.Arrays;
 
 /**
  * Decodes what a {@link RecordWriter} wrote. A key starts at offset 0 of a padded array, and stays
- * valid until the next {@link #nextKey}. In a spill, consecutive keys may be equal and then differ
- * in their source index.
+ * valid until the next {@link #nextKey}. In a spill or a merged segment, consecutive keys may be
+ * equal and then differ in their source index.
  *
  * <p>A cursor reads only what this worker wrote or has already verified, so any error is a fault of
  * the worker.
@@ -21,6 +21,7 @@ public final class RecordCursor extends SortedRecords {
 
   private final BlockReader blocks;
   private final boolean hasSourceIndexes;
+  private final int maxFieldBytes;
   private byte[] bytes;
   private int position;
   private int limit;
@@ -35,10 +36,21 @@ public final class RecordCursor extends SortedRecords {
   private int prefetchedSum;
 
   public RecordCursor(BlockReader blocks) {
+    this(blocks, Integer.MAX_VALUE);
+  }
+
+  /** Creates a cursor that fails instead of allocating over {@code maxFieldBytes} for a field. */
+  public RecordCursor(BlockReader blocks, int maxFieldBytes) {
     this.blocks = blocks;
+    this.maxFieldBytes = maxFieldBytes;
     bytes = blocks.blockBytes;
-    hasSourceIndexes = blocks.getIdentity().isSpill();
+    hasSourceIndexes = blocks.getIdentity().hasSourceIndexes();
     sourceIndex = blocks.getIdentity().mapIndex();
+  }
+
+  /** Returns the segment's summary, once {@link #nextKey} has returned false. */
+  public SegmentSummary getSummary() {
+    return blocks.getSummary();
   }
 
   /** Returns the index of the map, or of the map's spill, that the current values come from. */
@@ -64,6 +76,7 @@ public final class RecordCursor extends SortedRecords {
     }
     keyLength = sharedLength + suffixLength;
     if (keyLength + PADDING_BYTES > keyBytes.length) {
+      checkFieldLength(keyLength);
       keyBytes = Arrays.copyOf(keyBytes, keyLength + keyLength / 8 + PADDING_BYTES);
     }
     if (suffixLength <= limit - position) {
@@ -92,6 +105,7 @@ public final class RecordCursor extends SortedRecords {
         prefetchBytes();
       }
     } else {
+      checkFieldLength(valueLength);
       valueBytes = new byte[valueLength + PADDING_BYTES];
       valueOffset = 0;
       readBytes(valueBytes, 0, valueLength);
@@ -111,6 +125,14 @@ public final class RecordCursor extends SortedRecords {
     }
     prefetchedSum = sum;
     prefetchPosition = end == limit ? limit : end - 2 * ByteArrays.CACHE_LINE_BYTES;
+  }
+
+  private void checkFieldLength(int length) {
+    if (length > maxFieldBytes) {
+      throw new TaskFailure(
+          TaskFailure.Kind.MEMORY_LIMIT,
+          "A key or value of " + length + " bytes exceeds the limit of " + maxFieldBytes);
+    }
   }
 
   /** Copies bytes that may continue in later blocks. */
@@ -148,9 +170,9 @@ public final class RecordCursor extends SortedRecords {
         prefetchPosition = limit - position > PREFETCH_BYTES ? position : limit;
         return true;
       }
-      if (recordCount != blocks.getRecordCount()) {
-        throw blocks.createException(
-            "has " + recordCount + " records instead of " + blocks.getRecordCount());
+      long storedCount = getSummary().recordCount();
+      if (recordCount != storedCount) {
+        throw blocks.createException("has " + recordCount + " records instead of " + storedCount);
       }
       return false;
     } catch (IOException e) {

@@ -32,24 +32,6 @@ public final class RecordHasher {
     digest = Long.rotateLeft(digest, 29) * MULTIPLIER + recordHash;
   }
 
-  /**
-   * Adds a value that replaces several of a sum job: the low halves of its sums, and then the
-   * number of records that it replaces.
-   */
-  public void addCombinedValue(long[] components) {
-    recordCount += components[components.length - 1];
-    checksum += hashLinearly(components, 0, components.length);
-  }
-
-  /** Hashes the key with a vector, so that the hash of a sum is the sum of its addends' hashes. */
-  public long hashLinearly(long[] components, int start, int count) {
-    long sum = 0;
-    for (int index = start; index < start + count; index++) {
-      sum = sum * MULTIPLIER + components[index];
-    }
-    return sum * (keyHash | 1);
-  }
-
   public long getRecordCount() {
     return recordCount;
   }
@@ -72,7 +54,7 @@ public final class RecordHasher {
         : ContentHash.hashBytes(value, offset, length);
   }
 
-  private static long mixBits(long value) {
+  static long mixBits(long value) {
     long product = (value ^ (value >>> 32)) * MULTIPLIER;
     return product ^ (product >>> 29);
   }

@@ -40,14 +40,14 @@ public final class RecordWriter {
     this.output = output;
     blockEnd = BLOCK_START + codec.getBlockBytes();
     block = new byte[blockEnd + PADDING_BYTES];
-    hasSourceIndexes = identity.isSpill();
+    hasSourceIndexes = identity.hasSourceIndexes();
     blocks = new BlockWriter(codec, output, identity);
   }
 
   /**
    * Starts a run of at least one value.
    *
-   * @param sourceIndex orders equal keys; stored in spills only
+   * @param sourceIndex orders equal keys; stored in spills and merged segments only
    */
   public void writeKey(byte[] key, int offset, int length, int sourceIndex) {
     int sharedLength =
@@ -102,7 +102,8 @@ public final class RecordWriter {
         codec.getCompression() == SegmentCompression.NONE ? 0 : SegmentCodec.BLOCK_BYTES;
     long decodeBytes = SegmentSummary.computeDecodeBytes(maxKeyLength, decodedLength);
 
-    return new SegmentSummary(finishOutput.getAsLong(), recordCount, 0, decodeBytes);
+    return new SegmentSummary(
+        finishOutput.getAsLong(), recordCount, 0, ShuffleTotals.ZERO, decodeBytes);
   }
 
   /** Compares a key with the segment's latest one. The result is positive if there is none. */

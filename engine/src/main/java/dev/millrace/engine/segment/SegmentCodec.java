@@ -108,7 +108,10 @@ public final class SegmentCodec implements AutoCloseable {
   int decompressBlock(
       SegmentCompression compression, byte[] source, int offset, int length, byte[] target) {
     return switch (compression) {
-      case NONE -> throw new IllegalArgumentException("compression is NONE");
+      case NONE -> {
+        System.arraycopy(source, offset, target, 0, length);
+        yield length;
+      }
       case LZ4 ->
           Lz4.FACTORY
               .safeDecompressor()

@@ -7,6 +7,11 @@ package dev.millrace.engine.segment;
 public record ShuffleTotals(long recordCount, long byteCount, long checksum) {
   public static final ShuffleTotals ZERO = new ShuffleTotals(0, 0, 0);
 
+  public ShuffleTotals subtract(ShuffleTotals other) {
+    return new ShuffleTotals(
+        recordCount - other.recordCount, byteCount - other.byteCount, checksum - other.checksum);
+  }
+
   public ShuffleTotals add(ShuffleTotals other) {
     return new ShuffleTotals(
         recordCount + other.recordCount, byteCount + other.byteCount, checksum + other.checksum);

@@ -1,28 +1,26 @@
 package dev.millrace.engine.task;
 
 import dev.millrace.engine.merge.MergedRecords;
+import dev.millrace.engine.merge.SegmentStore;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.segment.RecordHasher;
-import dev.millrace.engine.segment.ShuffleTotals;
-import dev.millrace.engine.sort.SumCombiner;
 import dev.millrace.engine.task.TaskResult.ReduceSummary;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The records that a reducer is fed. The totals are computed here, after the last merge and from
  * the bytes that the program sees, so they expose a record that any stage lost, repeated or
- * changed. {@link SumCombiner} supplies the terms of the records that it has added up.
+ * changed. A merged segment supplies the terms of the records that were folded into it.
  */
 final class ReduceInput extends SortedRecords {
   private static final int MAX_DISPLAYED_KEY_CHARACTERS = 200;
   private static final int MAX_RETAINED_KEY_BYTES = 64 << 10;
 
   private final MergedRecords source;
-  private final @Nullable SumCombiner combiner;
+
   private final TaskContext context;
   private final AtomicLong publishedRecordCount;
   private final RecordHasher hasher = new RecordHasher();
@@ -34,13 +32,10 @@ final class ReduceInput extends SortedRecords {
   private int heaviestKeyLength;
   private byte[] heaviestKey = new byte[0];
 
-  ReduceInput(
-      MergedRecords source,
-      @Nullable SumCombiner combiner,
-      TaskContext context,
-      AtomicLong publishedRecordCount) {
+  ReduceInput(MergedRecords source, TaskContext context, AtomicLong publishedRecordCount) {
+
     this.source = source;
-    this.combiner = combiner;
+
     this.context = context;
     this.publishedRecordCount = publishedRecordCount;
     partition = context.getTaskIndex();
@@ -74,13 +69,8 @@ final class ReduceInput extends SortedRecords {
     valueBytes = source.getValueBytes();
     valueOffset = source.getValueOffset();
     valueLength = source.getValueLength();
-    long previousCount = hasher.getRecordCount();
-    if (combiner != null && combiner.isCombined(source.getSourceIndex())) {
-      valueLength = combiner.hashCombinedValue(valueBytes, valueOffset, hasher);
-    } else {
-      hasher.addValue(valueBytes, valueOffset, valueLength);
-    }
-    keyRecordCount += hasher.getRecordCount() - previousCount;
+    hasher.addValue(valueBytes, valueOffset, valueLength);
+    keyRecordCount++;
     if (keyRecordCount > heaviestKeyRecordCount) {
       updateHeaviestKey();
     }
@@ -89,12 +79,10 @@ final class ReduceInput extends SortedRecords {
     return true;
   }
 
-  ReduceSummary createSummary(long mapFingerprint, JobProgram program) {
+  ReduceSummary createSummary(SegmentStore.Totals fetched, JobProgram program) {
     return new ReduceSummary(
-        mapFingerprint,
-        hasher
-            .getTotals()
-            .add(combiner == null ? ShuffleTotals.ZERO : combiner.getTotalsCorrection()),
+        fetched.fingerprint(),
+        hasher.getTotals().add(fetched.correction()),
         keyCount,
         keyCount == 0 ? "" : describeHeaviestKey(program),
         heaviestKeyRecordCount);

@@ -5,29 +5,24 @@ import dev.millrace.engine.output.OutputWriter;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.scratch.ScratchSpace;
+import dev.millrace.engine.segment.FingerprintFunction;
 import dev.millrace.engine.segment.SegmentSink;
-import dev.millrace.engine.sort.SumCombiner;
 import dev.millrace.engine.task.TaskResult.ReduceSummary;
 import dev.millrace.engine.task.TaskResult.StagedFile;
 import dev.millrace.storage.Storage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.concurrent.atomic.AtomicLong;
-import org.jspecify.annotations.Nullable;
 
 /** Reduces one partition. {@link #run} waits until every map's segment has been accepted. */
 public final class ReduceTask implements Task, SegmentSink {
-  /** Maps the version of one map's output to its term of an additive fingerprint. */
-  public interface FingerprintFunction {
-    long computeTerm(int mapIndex, long digest);
-  }
 
   private final TaskDefinition definition;
   private final Storage storage;
   private final int mapCount;
-  private final FingerprintFunction fingerprint;
+
   private final TaskContext context;
-  private final @Nullable SumCombiner combiner;
+
   private final SegmentStore segments;
   private final AtomicLong consumedRecordCount = new AtomicLong();
 
@@ -40,23 +35,20 @@ public final class ReduceTask implements Task, SegmentSink {
     this.definition = definition;
     this.storage = resources.storage();
     this.mapCount = mapCount;
-    this.fingerprint = fingerprint;
+
     int partition = definition.taskIndex();
     context = new TaskContext(partition, definition.partitionCount(), resources.scratchDirectory());
     var scratch = new ScratchSpace(context, resources.scratchLimitBytes());
-    int sumWidth = definition.program().getSumWidth();
-    combiner =
-        sumWidth == 0 || mapCount < SumCombiner.MIN_MAP_COUNT
-            ? null
-            : new SumCombiner(context, resources.memory(), sumWidth, mapCount);
+
     segments =
         new SegmentStore(
-            resources.memory(), scratch, definition.encoding(), partition, mapCount, combiner);
+            resources.memory(), scratch, definition.encoding(), partition, mapCount, fingerprint);
   }
 
   @Override
-  public long acceptSegment(int mapIndex, long length, InputStream input) throws IOException {
-    return segments.acceptSegment(mapIndex, length, input);
+  public boolean acceptSegment(int[] mapIndexes, long length, InputStream input)
+      throws IOException {
+    return segments.acceptSegment(mapIndexes, length, input);
   }
 
   @Override
@@ -76,14 +68,14 @@ public final class ReduceTask implements Task, SegmentSink {
   public TaskProgress getProgress() {
     SegmentStore.Totals fetched = segments.getTotals();
     long consumedCount = consumedRecordCount.get();
-    boolean isFetching = fetched.segmentCount() < mapCount;
+    boolean isFetching = fetched.mapCount() < mapCount;
     return new TaskProgress(
         isFetching,
         isFetching
-            ? (double) fetched.segmentCount() / mapCount
+            ? (double) fetched.mapCount() / mapCount
             : (double) consumedCount / Math.max(1, fetched.recordCount()),
         fetched.storedBytes(),
-        fetched.segmentCount() + consumedCount + context.getProgressCount());
+        fetched.mapCount() + consumedCount + context.getProgressCount());
   }
 
   private TaskResult reducePartition() {
@@ -92,11 +84,11 @@ public final class ReduceTask implements Task, SegmentSink {
     try (OutputWriter output = Attempts.createOutput(definition, storage)) {
       segments.awaitSegments();
       timer.endPhase("fetch");
-      var input = new ReduceInput(segments.mergeSegments(), combiner, context, consumedRecordCount);
+      var input = new ReduceInput(segments.mergeSegments(), context, consumedRecordCount);
       timer.endPhase("merge");
       definition.program().reduce(context, input, output);
-      ReduceSummary summary = input.createSummary(computeFingerprint(), definition.program());
-      checkAllConsumed(summary.consumed().recordCount());
+      ReduceSummary summary = input.createSummary(segments.getTotals(), definition.program());
+      checkAllConsumed(consumedRecordCount.get());
       timer.endPhase("reduce");
       StagedFile rows = Attempts.describeFile(Attempts.getRowFile(definition), output.finish());
       timer.endPhase("sync");
@@ -111,13 +103,5 @@ public final class ReduceTask implements Task, SegmentSink {
           TaskFailure.Kind.USER_CODE,
           "The reducer ended after " + consumedCount + " of " + fetchedCount + " records");
     }
-  }
-
-  private long computeFingerprint() {
-    long sum = 0;
-    for (int mapIndex = 0; mapIndex < mapCount; mapIndex++) {
-      sum += fingerprint.computeTerm(mapIndex, segments.getDigest(mapIndex));
-    }
-    return sum;
   }
 }

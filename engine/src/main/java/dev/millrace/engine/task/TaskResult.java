@@ -40,7 +40,7 @@ public record TaskResult(
   /**
    * Describes what a reducer was fed.
    *
-   * @param mapFingerprint the sum of the {@link ReduceTask.FingerprintFunction} over all maps
+   * @param mapFingerprint the sum of the fingerprint terms over all maps
    * @param heaviestKey the key with the most records, truncated for display
    */
   public record ReduceSummary(

@@ -4,6 +4,7 @@ import static dev.millrace.engine.task.TaskFixture.deliverSegment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.millrace.engine.merge.OutputMerger;
 import dev.millrace.engine.program.InputSource;
 import dev.millrace.engine.program.RecordSink;
 import dev.millrace.engine.program.TaskContext;
@@ -12,6 +13,7 @@ import dev.millrace.engine.segment.CorruptSegmentException;
 import dev.millrace.engine.segment.MapOutputFile;
 import dev.millrace.engine.segment.SegmentCompression;
 import dev.millrace.engine.segment.SegmentEncoding;
+import dev.millrace.engine.segment.SegmentIdentity;
 import dev.millrace.engine.task.ScriptedProgram.Emitted;
 import dev.millrace.engine.task.TaskFixture.MapOutput;
 import dev.millrace.engine.task.TaskResult.MapSummary;
@@ -26,6 +28,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -93,7 +96,7 @@ class SegmentIntegrityTest {
       ReduceTask task = worker.createReduce(program, 0, 1);
 
       var partial = new ByteArrayInputStream(other, 0, other.length - 1);
-      assertThatThrownBy(() -> task.acceptSegment(0, other.length, partial))
+      assertThatThrownBy(() -> task.acceptSegment(new int[] {0}, other.length, partial))
           .isInstanceOf(EOFException.class);
       for (int tailLength = 12; tailLength < 36; tailLength++) {
         byte[] spliced = other.clone();
@@ -101,14 +104,45 @@ class SegmentIntegrityTest {
             segment, segment.length - tailLength, spliced, other.length - tailLength, tailLength);
         assertRejected(task, 0, spliced);
       }
-      assertThat(deliverSegment(task, 0, segment)).isEqualTo(output.summary().digest());
-      assertThat(deliverSegment(task, 0, other)).isEqualTo(output.summary().digest());
+      assertThat(deliverSegment(task, 0, segment)).isTrue();
+      assertThat(deliverSegment(task, 0, other)).isFalse();
 
-      assertThat(((ReduceSummary) task.run().summary()).consumed())
-          .isEqualTo(output.summary().produced());
+      var summary = (ReduceSummary) task.run().summary();
+      assertThat(summary.consumed()).isEqualTo(output.summary().produced());
+      assertThat(summary.mapFingerprint()).isEqualTo(output.summary().digest());
       assertThat(worker.memory.getReservedBytes()).isZero();
       assertThat(worker.listScratchFiles()).isEmpty();
     }
+  }
+
+  @ParameterizedTest
+  @MethodSource(ENCODINGS)
+  void acceptsAMergedSegmentOnlyIntactAndForExactlyItsMaps(SegmentEncoding encoding)
+      throws IOException {
+    worker.encoding = encoding;
+    ScriptedProgram program = createProgram(3, "value");
+    program = new ScriptedProgram(Collections.nCopies(3, program.splits.getFirst()));
+    List<MapOutput> outputs = worker.runMaps(program);
+    Path file = worker.directory.resolve("merged");
+    new OutputMerger(1, encoding, (_, digest) -> digest, null)
+        .mergeOutputs(
+            List.of(
+                new OutputMerger.Input(outputs.get(2).file(), new int[] {2}),
+                new OutputMerger.Input(outputs.get(0).file(), new int[] {0})),
+            file,
+            () -> false);
+    byte[] merged = TaskFixture.readSegment(file, 0);
+    ReduceTask task = worker.createReduce(program, 0, 3);
+
+    for (int[] otherMaps : new int[][] {{0}, {0, 1}, {1, 2}, {0, 1, 2}}) {
+      assertRejected(task, otherMaps, merged);
+    }
+    for (int bitIndex = 0; bitIndex < 8 * merged.length; bitIndex++) {
+      assertRejected(task, new int[] {0, 2}, flipBit(merged, bitIndex));
+    }
+    assertThat(deliverSegment(task, 2, outputs.get(2).readSegment(0))).isTrue();
+    assertThat(deliverSegment(task, new int[] {0, 2}, merged)).as("it repeats map 2").isFalse();
+    assertThat(deliverSegment(task, 0, outputs.get(0).readSegment(0))).isTrue();
   }
 
   @ParameterizedTest
@@ -255,7 +289,7 @@ class SegmentIntegrityTest {
       for (int partition = 0;
           partition < Math.max(worker.partitionCount, output.getPartitionCount());
           partition++) {
-        output.verifySegment(0, partition, worker.encoding);
+        output.verifySegment(new SegmentIdentity(0, partition), worker.encoding);
       }
     }
   }
@@ -280,7 +314,11 @@ class SegmentIntegrityTest {
   }
 
   private static void assertRejected(ReduceTask task, int mapIndex, byte[] segment) {
-    assertThatThrownBy(() -> deliverSegment(task, mapIndex, segment))
+    assertRejected(task, new int[] {mapIndex}, segment);
+  }
+
+  private static void assertRejected(ReduceTask task, int[] mapIndexes, byte[] segment) {
+    assertThatThrownBy(() -> deliverSegment(task, mapIndexes, segment))
         .isInstanceOf(CorruptSegmentException.class);
   }
 

@@ -2,8 +2,10 @@ package dev.millrace.engine.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.engine.merge.OutputMerger;
 import dev.millrace.engine.program.PartialSums;
 import dev.millrace.engine.program.PartitionHash;
+import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.segment.SegmentEncoding;
 import dev.millrace.engine.segment.ShuffleTotals;
 import dev.millrace.engine.task.ScriptedProgram.Emitted;
@@ -61,19 +63,15 @@ class ShuffleModelTest {
     checkShuffle(worker, program, random);
   }
 
-  /** Reducers add these on arrival, until keys stop repeating or a value is too large. */
   @ParameterizedTest
   @CsvSource({
     // memoryKibibytes, keyCount, addendBits, recordsPerLargeAddend
-    "8192, 300, 20, 1000000000", // The buffer holds all keys.
-    "8192, 3, 51, 1000000000", // Totals exceed 64 bits.
-    "64, 25, 20, 1000000000", // The buffer fills repeatedly.
-    "8, 3, 51, 1000000000",
+    "8192, 300, 20, 1000000000",
+    "8, 3, 51, 1000000000", // Totals exceed 64 bits.
     "600, 3000, 20, 1000000000", // Keys seldom repeat.
-    "8192, 300, 20, 3000",
     "64, 25, 51, 3000"
   })
-  void reducersAddManySmallSegments(
+  void mergingFoldsManySmallSegments(
       int memoryKibibytes, int keyCount, int addendBits, int recordsPerLargeAddend)
       throws IOException {
     var random = new Random(keyCount);
@@ -98,11 +96,6 @@ class ShuffleModelTest {
     worker.partitionCount = 2;
 
     checkShuffle(worker, program, random);
-
-    long valueCount = program.reducedGroups.stream().mapToInt(group -> group.values().size()).sum();
-    assertThat(valueCount)
-        .isLessThan(
-            computeGroups(program, 1, 2).stream().mapToInt(group -> group.values().size()).sum());
   }
 
   private void checkShuffle(TaskFixture worker, ScriptedProgram program, Random random)
@@ -119,13 +112,44 @@ class ShuffleModelTest {
       assertThat(outputs.get(mapIndex).summary().produced()).isEqualTo(expected.produced());
       produced = produced.add(expected.produced());
     }
+    List<OutputMerger.Input> files = mergeAtRandom(worker, outputs, random);
     ShuffleTotals consumed = ShuffleTotals.ZERO;
     for (int partition = 0; partition < worker.partitionCount; partition++) {
-      consumed = consumed.add(checkReduce(worker, program, partition, outputs, random).consumed());
+      consumed = consumed.add(checkReduce(worker, program, partition, outputs, files).consumed());
     }
     assertThat(consumed).isEqualTo(produced);
     assertThat(worker.memory.getReservedBytes()).isZero();
     assertThat(worker.listScratchFiles()).isEmpty();
+  }
+
+  /** Returns files that hold each map once: single outputs, merges, and merges of merges. */
+  private static List<OutputMerger.Input> mergeAtRandom(
+      TaskFixture worker, List<MapOutput> outputs, Random random) throws IOException {
+    List<OutputMerger.Input> files = new ArrayList<>();
+    for (int mapIndex = 0; mapIndex < outputs.size(); mapIndex++) {
+      files.add(new OutputMerger.Input(outputs.get(mapIndex).file(), new int[] {mapIndex}));
+    }
+    var merger =
+        new OutputMerger(worker.partitionCount, worker.encoding, (_, digest) -> digest, null);
+    for (int count = random.nextInt(4) + outputs.size() / 100;
+        count > 0 && files.size() > 1;
+        count--) {
+      Collections.shuffle(files, random);
+      List<OutputMerger.Input> group = files.subList(0, random.nextInt(files.size() / 2) + 2);
+      Path file = worker.directory.resolve("merged-" + count);
+      try {
+        merger.mergeOutputs(group, file, () -> false);
+      } catch (TaskFailure e) {
+        assertThat(e).hasMessageContaining("exceeds the limit of 65536");
+        continue;
+      }
+      int[] mapIndexes =
+          group.stream().flatMapToInt(input -> Arrays.stream(input.mapIndexes())).toArray();
+      group.clear();
+      files.add(new OutputMerger.Input(file, mapIndexes));
+    }
+    Collections.shuffle(files, random);
+    return files;
   }
 
   private static ReduceSummary checkReduce(
@@ -133,18 +157,14 @@ class ShuffleModelTest {
       ScriptedProgram program,
       int partition,
       List<MapOutput> outputs,
-      Random random)
+      List<OutputMerger.Input> files)
       throws IOException {
     ReduceTask task = worker.createReduce(program, partition, outputs.size());
-    var fetchOrder = new ArrayList<>(IntStream.range(0, outputs.size()).boxed().toList());
-    Collections.shuffle(fetchOrder, random);
-    long digestSum = 0;
-    for (int mapIndex : fetchOrder) {
-      MapOutput output = outputs.get(mapIndex);
-      assertThat(TaskFixture.deliverSegment(task, mapIndex, output.readSegment(partition)))
-          .isEqualTo(output.summary().digest());
-      digestSum += output.summary().digest();
+    for (OutputMerger.Input file : files) {
+      byte[] segment = TaskFixture.readSegment(file.file(), partition);
+      assertThat(TaskFixture.deliverSegment(task, file.mapIndexes(), segment)).isTrue();
     }
+    long digestSum = outputs.stream().mapToLong(output -> output.summary().digest()).sum();
     program.reducedGroups.clear();
 
     var summary = (ReduceSummary) task.run().summary();
@@ -155,7 +175,11 @@ class ShuffleModelTest {
     assertThat(summary.mapFingerprint()).isEqualTo(digestSum);
     assertThat(summary.keyCount()).isEqualTo(expected.size());
     assertThat(summary.heaviestKeyRecords())
-        .isEqualTo(expected.stream().mapToInt(group -> group.values().size()).max().orElse(0));
+        .isEqualTo(
+            program.reducedGroups.stream()
+                .mapToInt(group -> group.values().size())
+                .max()
+                .orElse(0));
     return summary;
   }
 

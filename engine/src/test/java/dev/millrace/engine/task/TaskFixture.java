@@ -27,12 +27,7 @@ import javax.crypto.spec.SecretKeySpec;
 final class TaskFixture {
   record MapOutput(Path file, MapSummary summary) {
     byte[] readSegment(int partition) throws IOException {
-      try (MapOutputFile output = MapOutputFile.open(file);
-          InputStream input = Files.newInputStream(file)) {
-        MapOutputFile.SegmentRange range = output.locateSegment(partition);
-        input.skipNBytes(range.offset());
-        return input.readNBytes((int) range.length());
-      }
+      return TaskFixture.readSegment(file, partition);
     }
   }
 
@@ -62,8 +57,22 @@ final class TaskFixture {
     return encodings;
   }
 
-  static long deliverSegment(ReduceTask task, int mapIndex, byte[] segment) throws IOException {
-    return task.acceptSegment(mapIndex, segment.length, new ByteArrayInputStream(segment));
+  static byte[] readSegment(Path file, int partition) throws IOException {
+    try (MapOutputFile output = MapOutputFile.open(file);
+        InputStream input = Files.newInputStream(file)) {
+      MapOutputFile.SegmentRange range = output.locateSegment(partition);
+      input.skipNBytes(range.offset());
+      return input.readNBytes((int) range.length());
+    }
+  }
+
+  static boolean deliverSegment(ReduceTask task, int mapIndex, byte[] segment) throws IOException {
+    return deliverSegment(task, new int[] {mapIndex}, segment);
+  }
+
+  static boolean deliverSegment(ReduceTask task, int[] mapIndexes, byte[] segment)
+      throws IOException {
+    return task.acceptSegment(mapIndexes, segment.length, new ByteArrayInputStream(segment));
   }
 
   MapTask createMap(JobProgram program, int mapIndex, Path outputFile) {

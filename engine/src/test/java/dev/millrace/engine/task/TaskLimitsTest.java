@@ -62,7 +62,7 @@ class TaskLimitsTest {
     ScriptedProgram program = createNumberingProgram(20_000, 2, 7);
     List<MapOutput> outputs = worker.runMaps(program);
     ReduceTask task = worker.createReduce(program, 0, outputs.size());
-    List<Future<Long>> fetches = new ArrayList<>();
+    List<Future<Boolean>> fetches = new ArrayList<>();
 
     try (var fetchers = Executors.newFixedThreadPool(8)) {
       for (int index = 0; index < outputs.size(); index++) {
@@ -169,7 +169,8 @@ class TaskLimitsTest {
     try (var fetchers = Executors.newSingleThreadExecutor();
         var source = new PipedOutputStream()) {
       var input = new PipedInputStream(source);
-      Future<Long> stalled = fetchers.submit(() -> task.acceptSegment(0, segment.length, input));
+      Future<Boolean> stalled =
+          fetchers.submit(() -> task.acceptSegment(new int[] {0}, segment.length, input));
       source.write(segment, 0, segment.length / 2);
       for (int mapIndex = 0; mapIndex < outputs.size(); mapIndex++) {
         deliverSegment(task, mapIndex, outputs.get(mapIndex).readSegment(0));

@@ -178,10 +178,7 @@ final class JobTable {
     ByteString record = ended.toByteString();
     job.finishedAttempts.put(attempt, record);
     if (job.hasMapOutput(attempt)) {
-      job.outputs.addOutput(
-          attempt,
-          job.paths.getMapOutputFile(attempt),
-          ended.getResult().getMap().getStoredBytes());
+      job.outputs.addOutput(ended, job.paths.getMapOutputFile(attempt));
     }
     return record;
   }

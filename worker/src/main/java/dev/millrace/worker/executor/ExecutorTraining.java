@@ -11,6 +11,7 @@ import dev.millrace.engine.segment.MapOutputFile;
 import dev.millrace.engine.segment.MapOutputWriter;
 import dev.millrace.engine.segment.SegmentCodec;
 import dev.millrace.engine.segment.SegmentEncoding;
+import dev.millrace.engine.segment.SegmentIdentity;
 import dev.millrace.storage.hdfs.HdfsTraining;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -53,7 +54,7 @@ public final class ExecutorTraining {
     }
     try (MapOutputFile output = MapOutputFile.open(file)) {
       for (int partition = 0; partition < PARTITION_COUNT; partition++) {
-        output.verifySegment(0, partition, encoding);
+        output.verifySegment(new SegmentIdentity(0, partition), encoding);
       }
     }
   }

@@ -25,9 +25,9 @@ import dev.millrace.storage.InputSplit;
 import dev.millrace.storage.ReadMeter;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.worker.process.BoundedOutput;
-import dev.millrace.worker.shuffle.ShuffleLimits;
 import dev.millrace.worker.shuffle.client.ConnectionPool;
 import dev.millrace.worker.shuffle.client.PartitionFetcher;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -90,14 +90,7 @@ final class RunningAttempt implements PartitionFetcher.Listener {
         new ReduceTask(
             taskDefinition, resources, definition.getMapCount(), MapFingerprint::computeTerm);
     try (PartitionFetcher started =
-        new PartitionFetcher(
-            taskIndex,
-            job.locations,
-            connections,
-            job.keys,
-            reduce,
-            this,
-            ShuffleLimits.MIN_GATEWAY_SOURCE_COUNT)) {
+        new PartitionFetcher(taskIndex, job.locations, connections, job.keys, reduce, this)) {
       fetcher = started;
       task = reduce;
       started.start();
@@ -153,11 +146,14 @@ final class RunningAttempt implements PartitionFetcher.Listener {
   }
 
   /** Sends the rest of the task's output and then {@code outcome}, unless one was sent before. */
-  synchronized void reportOutcome(ExecutorReport.Builder outcome) {
-    if (!ended) {
-      reportOutput(taskOutput.takeAll());
-      sendReport(outcome.addAllTransfers(listTransfers()));
-      ended = true;
+  void reportOutcome(ExecutorReport.Builder outcome) {
+    outcome.addAllTransfers(listTransfers());
+    synchronized (this) {
+      if (!ended) {
+        reportOutput(taskOutput.takeAll());
+        sendReport(outcome);
+        ended = true;
+      }
     }
   }
 
@@ -189,8 +185,14 @@ final class RunningAttempt implements PartitionFetcher.Listener {
     cancelTask();
   }
 
+  /** Must not be called under this monitor, which the fetcher takes under its own. */
   private List<TransferTotal> listTransfers() {
-    return TaskMessages.toTransfers(readMeter);
+    List<TransferTotal> transfers = new ArrayList<>(TaskMessages.toTransfers(readMeter));
+    PartitionFetcher currentFetcher = fetcher;
+    if (currentFetcher != null) {
+      transfers.addAll(currentFetcher.listTransfers());
+    }
+    return transfers;
   }
 
   private TaskResult runCancellably(Task created) {

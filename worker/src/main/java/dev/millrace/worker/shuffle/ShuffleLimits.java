@@ -21,16 +21,11 @@ public final class ShuffleLimits {
   /** The server closes a connection on which no byte has moved for this long. */
   public static final Duration SERVER_IDLE_TIMEOUT = Duration.ofMinutes(2);
 
-  /** Below this many sources, reducers ask each source directly. */
-  public static final int MIN_GATEWAY_SOURCE_COUNT = 128;
+  /** Replaces the length of a segment whose output the worker does not have. */
+  public static final long MISSING_OUTPUT_LENGTH = 0;
 
-  /** The reducers of this many consecutive partitions use the same gateway on each host. */
-  public static final int GATEWAY_BLOCK_PARTITIONS = 32;
-
-  public static final long MAX_GATEWAY_BLOCK_BYTES = 24 << 20;
-
-  /** A gateway omits the segments of a sibling that has not delivered them within this time. */
-  public static final Duration GATEWAY_TIMEOUT = Duration.ofSeconds(4);
+  /** Replaces the length of a segment that the worker cannot read at the moment. */
+  public static final long UNREADABLE_OUTPUT_LENGTH = -1;
 
   private ShuffleLimits() {}
 }

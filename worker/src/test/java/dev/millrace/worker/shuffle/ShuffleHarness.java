@@ -18,8 +18,11 @@ import dev.millrace.engine.task.TaskDefinition;
 import dev.millrace.engine.task.TaskResources;
 import dev.millrace.protocol.MapFingerprint;
 import dev.millrace.protocol.config.HostPort;
+import dev.millrace.protocol.message.AttemptEnded;
+import dev.millrace.protocol.message.AttemptResult;
 import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.DefineJob;
+import dev.millrace.protocol.message.MapResult;
 import dev.millrace.protocol.message.OutputLost;
 import dev.millrace.protocol.message.ShuffleSource;
 import dev.millrace.protocol.message.TaskKind;
@@ -43,11 +46,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -67,13 +68,11 @@ final class ShuffleHarness implements AutoCloseable, PartitionFetcher.Listener {
     }
   }
 
-  private static final int MIN_GATEWAY_SOURCE_COUNT = 10;
-
   record Server(ShuffleSource source, JobOutputs outputs) {}
 
   final DefineJob job;
   final ShuffleKeys keys;
-  final Set<Thread> fetchThreads = ConcurrentHashMap.newKeySet();
+
   final AtomicInteger rejectedSegmentCount = new AtomicInteger();
   final BlockingQueue<OutputLost> losses = new LinkedBlockingQueue<>();
   final BlockingQueue<String> failures = new LinkedBlockingQueue<>();
@@ -98,8 +97,7 @@ final class ShuffleHarness implements AutoCloseable, PartitionFetcher.Listener {
 
   Server startServer(String workerId) throws IOException {
 
-    ShuffleServer server =
-        ShuffleServer.bind(new HostPort("127.0.0.1", 0), workerId, "127.0.0.1", 16 << 10);
+    ShuffleServer server = ShuffleServer.bind(new HostPort("127.0.0.1", 0), workerId, 2);
     servers.add(server);
     server.startAccepting((_, _) -> CoordinatorMessage.getDefaultInstance());
     return new Server(
@@ -117,14 +115,20 @@ final class ShuffleHarness implements AutoCloseable, PartitionFetcher.Listener {
     InputFile file =
         new InputFile(path, status.fileId(), status.length(), status.modificationTimeNanos());
     InputSplit split = new InputSplit(List.of(new InputSplit.Range(file, 0, file.length())));
-    Path output = createPath();
+    Path output =
+        Files.createDirectories(directory.resolve(server.source().getWorkerId()))
+            .resolve("map-" + mapIndex + "-" + attemptNumber);
     new MapTask(createDefinition(mapIndex), createResources(mapMemory), split, 0, output).run();
     server
         .outputs()
         .addOutput(
-            Fixtures.createAttempt(job, TaskKind.MAP, mapIndex, attemptNumber),
-            output,
-            Files.size(output));
+            AttemptEnded.newBuilder()
+                .setAttempt(Fixtures.createAttempt(job, TaskKind.MAP, mapIndex, attemptNumber))
+                .setResult(
+                    AttemptResult.newBuilder()
+                        .setMap(MapResult.newBuilder().setStoredBytes(Files.size(output))))
+                .build(),
+            output);
     return output;
   }
 
@@ -137,8 +141,7 @@ final class ShuffleHarness implements AutoCloseable, PartitionFetcher.Listener {
   }
 
   PartitionFetcher createFetcher(int partition, SegmentSink sink) {
-    return new PartitionFetcher(
-        partition, locations, pool, keys, sink, this, MIN_GATEWAY_SOURCE_COUNT);
+    return new PartitionFetcher(partition, locations, pool, keys, sink, this);
   }
 
   /** Runs a reducer in the background, and returns its rows. */
@@ -173,10 +176,9 @@ final class ShuffleHarness implements AutoCloseable, PartitionFetcher.Listener {
             job.getMapCount(),
             MapFingerprint::computeTerm);
     SegmentSink sink =
-        (mapIndex, length, input) -> {
-          fetchThreads.add(Thread.currentThread());
+        (mapIndexes, length, input) -> {
           try {
-            return task.acceptSegment(mapIndex, length, input);
+            return task.acceptSegment(mapIndexes, length, input);
           } catch (CorruptSegmentException e) {
             rejectedSegmentCount.incrementAndGet();
             throw e;

@@ -13,6 +13,7 @@ import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.protocol.transport.Frames;
 import dev.millrace.worker.Fixtures;
 import dev.millrace.worker.shuffle.client.PartitionFetcher;
+import dev.millrace.worker.shuffle.server.ShuffleStatistics;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -21,6 +22,8 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -37,6 +40,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 final class ShuffleTest {
+  private static final int RESPONSE_HEADER_BYTES = 18;
+
   @TempDir Path directory;
 
   @ParameterizedTest
@@ -75,25 +80,22 @@ final class ShuffleTest {
   }
 
   @Test
-  void keepsTheHighestPartitionsInMemoryWhileLowerOnesAreRequested() throws Exception {
-    try (var harness = new ShuffleHarness(directory, 1, 64, false)) {
+  void keepsAnOutputThatCannotBeOpenedForAWhile() throws Exception {
+    try (var harness = new ShuffleHarness(directory, 2, 1, false)) {
       ShuffleHarness.Server server = harness.startServer("a");
-      List<String> expectedRows =
-          IntStream.range(0, 3000).mapToObj(key -> key + "\t" + "v".repeat(20)).toList();
-      Path file = harness.runMap(server, 0, 0, String.join("\n", expectedRows));
+      Path file = harness.runMap(server, 0, 0, "key\tfirst");
+      harness.runMap(server, 1, 0, "key\tsecond");
+      Path moved = Files.move(file, directory.resolve("moved"));
+      Files.createSymbolicLink(file, file); // Like EMFILE, ELOOP says nothing about the content.
       harness.publishLocation(server.source(), 0, 0);
-      List<String> rows = new ArrayList<>();
-      for (int partition = 63; partition >= 0; partition--) {
-        rows.addAll(harness.startReduce(partition).get().lines().toList());
-      }
-      assertThat(rows.stream().sorted().toList())
-          .isEqualTo(expectedRows.stream().sorted().toList());
+      harness.publishLocation(server.source(), 1, 0);
+      CompletableFuture<String> rows = harness.startReduce(0);
+      assertThat(harness.failures.take()).contains("cannot read 1 of its map outputs");
 
-      Files.delete(file);
-      CompletableFuture<String> repeated = harness.startReduce(62);
-      await().forever().until(() -> repeated.isDone() || !harness.losses.isEmpty());
+      Files.move(moved, file, StandardCopyOption.ATOMIC_MOVE);
+
+      assertThat(rows.get()).isEqualTo("key\tfirst\nkey\tsecond\n");
       assertThat(harness.losses).isEmpty();
-      assertThat(repeated.get()).isNotEmpty();
     }
   }
 
@@ -119,35 +121,39 @@ final class ShuffleTest {
     }
   }
 
-  @Test
-  void gatewaysServeEveryPartitionFromTheBlockThatTheyPulled() throws Exception {
-    try (var harness = new ShuffleHarness(directory, 30, 40, true)) {
-      List<String> expectedRows = new ArrayList<>();
-      for (int mapIndex = 0; mapIndex < 30; mapIndex++) {
-        ShuffleHarness.Server server = harness.startServer("worker" + mapIndex);
-        List<String> rows = new ArrayList<>();
-        for (int key = 0; key < 100; key++) {
-          rows.add(key + "\t" + mapIndex);
-        }
-        expectedRows.addAll(rows);
-        harness.runMap(server, mapIndex, 0, String.join("\n", rows));
-        harness.publishLocation(server.source(), mapIndex, 0);
+  @ParameterizedTest
+  @ValueSource(strings = {"none", "flip", "delete"})
+  void mergesInTheBackgroundAndFallsBackIfTheResultIsDamaged(String damage) throws Exception {
+    try (var harness = new ShuffleHarness(directory, 520, 1, true)) {
+      List<ShuffleHarness.Server> servers =
+          List.of(harness.startServer("a"), harness.startServer("b"));
+      for (int mapIndex = 0; mapIndex < 520; mapIndex++) {
+        harness.runMap(servers.get(mapIndex % 2), mapIndex, 0, "key\t" + mapIndex);
+        harness.publishLocation(servers.get(mapIndex % 2).source(), mapIndex, 0);
       }
-      List<String> rows = new ArrayList<>();
-      for (int partition = 0; partition < 40; partition++) {
-        rows.addAll(harness.startReduce(partition).get().lines().toList());
+      ShuffleStatistics statistics = servers.getFirst().outputs().getStatistics();
+      await().atMost(Duration.ofMinutes(1)).until(() -> statistics.getMergeCount() == 1);
+      Path merged = directory.resolve("a/merged-0");
+      if (damage.equals("flip")) {
+        byte[] bytes = Files.readAllBytes(merged);
+        bytes[bytes.length / 2] ^= 1;
+        Files.write(merged, bytes);
+      } else if (damage.equals("delete")) {
+        Files.delete(merged);
       }
-      assertThat(rows.stream().sorted().toList())
-          .isEqualTo(expectedRows.stream().sorted().toList());
-      assertThat(harness.rejectedSegmentCount).hasValue(0);
-      assertThat(harness.fetchThreads)
-          .as("one thread for each request")
-          .hasSizeLessThan(30 * 40 / 2);
+
+      assertThat(harness.startReduce(0).get().lines())
+          .containsExactlyElementsOf(IntStream.range(0, 520).mapToObj(i -> "key\t" + i).toList());
+      assertThat(harness.losses).isEmpty();
+      if (damage.equals("none")) {
+        assertThat(statistics.getMergedSegmentCount()).isEqualTo(1);
+        assertThat(statistics.getSingleSegmentCount()).isEqualTo(4);
+      }
     }
   }
 
   @Test
-  void gatewayFailuresFallBackToDirectFetchesThatBlameOnlyTheFaultySources() throws Exception {
+  void blamesOnlyTheFaultySources() throws Exception {
     try (var harness = new ShuffleHarness(directory, 30, 1, false)) {
       List<ShuffleHarness.Server> servers = new ArrayList<>();
       for (int mapIndex = 0; mapIndex < 30; mapIndex++) {
@@ -209,6 +215,9 @@ final class ShuffleTest {
       assertThat(rows.stream().sorted().toList())
           .isEqualTo(expectedRows.stream().sorted().toList());
       assertThat(harness.rejectedSegmentCount).hasValue(0);
+      ShuffleStatistics statistics = server.outputs().getStatistics();
+      await().atMost(Duration.ofMinutes(1)).until(() -> statistics.getMergeCount() == 1);
+      assertThat(statistics.getMergedSegmentCount()).isPositive();
     }
   }
 
@@ -225,7 +234,7 @@ final class ShuffleTest {
       try (Socket socket = stalled.accept()) {
         socket
             .getOutputStream()
-            .write(ByteBuffer.allocate(11).putShort((short) 0).putLong(100).array());
+            .write(Arrays.copyOf(startResponse(100), RESPONSE_HEADER_BYTES + 1));
         await()
             .forever()
             .until(
@@ -249,13 +258,11 @@ final class ShuffleTest {
               0,
               (_, _, input) -> {
                 fetchThread.complete(Thread.currentThread());
-                return input.read();
+                return input.read() >= 0;
               });
       fetcher.start();
       try (Socket socket = source.accept()) {
-        socket
-            .getOutputStream()
-            .write(ByteBuffer.allocate(10).putShort((short) 0).putLong(100).array());
+        socket.getOutputStream().write(startResponse(100));
         Thread thread = fetchThread.get();
         fetcher.close();
         thread.join();
@@ -316,6 +323,16 @@ final class ShuffleTest {
     }
   }
 
+  /** Returns what precedes the segment in the response to a request for one map. */
+  private static byte[] startResponse(long segmentLength) {
+    return ByteBuffer.allocate(RESPONSE_HEADER_BYTES)
+        .putShort((short) 0)
+        .putInt(1)
+        .putInt(0)
+        .putLong(segmentLength)
+        .array();
+  }
+
   private static FetchRequest createRequest(int mapIndex) {
     MapAttemptList maps =
         MapAttemptList.newBuilder()
@@ -328,14 +345,16 @@ final class ShuffleTest {
 
   private static void sendRandomResponses(ServerSocket server, Random random) {
     while (!server.isClosed()) {
-      ByteBuffer response = ByteBuffer.allocate(10 + random.nextInt(80));
+      ByteBuffer response = ByteBuffer.allocate(RESPONSE_HEADER_BYTES + random.nextInt(80));
       random.nextBytes(response.array());
-      response
-          .putShort((short) 0)
-          .putLong(
-              random.nextBoolean()
-                  ? response.capacity() - 10
-                  : random.nextLong() >> random.nextInt(64));
+      long length =
+          random.nextBoolean()
+              ? response.capacity() - RESPONSE_HEADER_BYTES
+              : random.nextLong() >> random.nextInt(64);
+      response.put(
+          startResponse(length),
+          0,
+          random.nextInt(4) == 0 ? random.nextInt(2, 10) : RESPONSE_HEADER_BYTES);
       try (Socket socket = server.accept()) {
         Frames.readFrame(
             new DataInputStream(socket.getInputStream()), SignedRequest.parser(), 1024);

@@ -91,7 +91,7 @@ public class ReduceSideBenchmark extends EngineBenchmark {
   private long receiveSegments() throws IOException {
     for (int mapIndex = 0; mapIndex < segments.size(); mapIndex++) {
       byte[] segment = segments.get(mapIndex);
-      store.acceptSegment(mapIndex, segment.length, new ByteArrayInputStream(segment));
+      store.acceptSegment(new int[] {mapIndex}, segment.length, new ByteArrayInputStream(segment));
     }
     return store.getTotals().storedBytes();
   }

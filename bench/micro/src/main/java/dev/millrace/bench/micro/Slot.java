@@ -66,7 +66,7 @@ final class Slot implements AutoCloseable {
   }
 
   SegmentStore createStore(int mapCount) {
-    return new SegmentStore(memory, scratch, encoding, 0, mapCount, null);
+    return new SegmentStore(memory, scratch, encoding, 0, mapCount, (_, digest) -> digest);
   }
 
   SegmentCodec createCodec() {

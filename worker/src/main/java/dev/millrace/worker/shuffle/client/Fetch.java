@@ -1,6 +1,5 @@
 package dev.millrace.worker.shuffle.client;
 
-import dev.millrace.engine.segment.CorruptSegmentException;
 import dev.millrace.engine.segment.SegmentSink;
 import dev.millrace.protocol.message.FetchRequest;
 import dev.millrace.protocol.message.MapAttemptList;
@@ -8,12 +7,15 @@ import dev.millrace.protocol.message.ShuffleSource;
 import dev.millrace.protocol.message.SignedRequest;
 import dev.millrace.protocol.transport.Closeables;
 import dev.millrace.worker.shuffle.ShuffleKeys;
+import dev.millrace.worker.shuffle.ShuffleLimits;
 import dev.millrace.worker.shuffle.ShuffleSockets;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.ProtocolException;
 import java.net.Proxy;
 import java.net.Socket;
 import java.net.SocketException;
+import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -26,7 +28,8 @@ final class Fetch {
   private final MapAttemptList maps;
   private final int bufferBytes;
   private final long startNanos = System.nanoTime();
-  private final BitSet acceptedIndexes = new BitSet();
+  private final WaitTimer waitTimer = new WaitTimer();
+  private final BitSet acceptedPositions = new BitSet();
   private final AtomicInteger acceptedCount = new AtomicInteger();
   private volatile @Nullable ResponseStream response;
   private @Nullable Socket socket;
@@ -71,17 +74,13 @@ final class Fetch {
     return aborted;
   }
 
-  boolean usesGateway() {
-    return request.getSiblingsCount() > 0;
-  }
-
   MapAttemptList getMaps() {
     return maps;
   }
 
-  /** Returns whether the sink has the segment at {@code index} of the request. Call after run. */
-  boolean isAccepted(int index) {
-    return acceptedIndexes.get(index);
+  /** Returns the positions in the request of the maps that the sink has. Call after run. */
+  BitSet getAcceptedPositions() {
+    return acceptedPositions;
   }
 
   int getAcceptedCount() {
@@ -104,8 +103,11 @@ final class Fetch {
 
   /** Returns false while the reducer itself causes the delay, for example by spilling. */
   boolean isWaitingForSource() {
-    ResponseStream stream = response;
-    return stream == null || stream.isWaiting();
+    return waitTimer.isWaiting();
+  }
+
+  long getWaitNanos() {
+    return waitTimer.getWaitNanos();
   }
 
   private void exchangeMessages(
@@ -117,7 +119,8 @@ final class Fetch {
         ShuffleSockets.connectSocket(connection, source.getHost(), source.getPort(), 0);
       }
       ShuffleSockets.sendRequest(connection, signed);
-      ResponseStream stream = new ResponseStream(connection.getInputStream(), bufferBytes);
+      ResponseStream stream =
+          new ResponseStream(connection.getInputStream(), bufferBytes, waitTimer);
       response = stream;
       readResponse(stream, sink);
       setSocket(null);
@@ -140,20 +143,60 @@ final class Fetch {
     ShuffleSockets.readHeader(input);
     latencyMillis = getElapsedMillis();
     int mapCount = maps.getMapIndexesCount();
-    int count = 0;
-    for (int i = 0; i < mapCount; i++) {
+    BitSet answeredPositions = new BitSet(mapCount);
+    int unreadableCount = 0;
+    for (int answeredCount = 0; answeredCount < mapCount; ) {
+      int[] positions = readPositions(input, answeredPositions, mapCount - answeredCount);
+      answeredCount += positions.length;
       long length = input.readLong();
-      if (length < 0) {
-        throw new CorruptSegmentException("a segment has the length " + length);
-      }
-      if (length > 0) {
-        sink.acceptSegment(maps.getMapIndexes(i), length, stream);
-        acceptedIndexes.set(i);
-        acceptedCount.lazySet(++count);
+      if (length == ShuffleLimits.UNREADABLE_OUTPUT_LENGTH) {
+        unreadableCount += positions.length;
+      } else if (length != ShuffleLimits.MISSING_OUTPUT_LENGTH) {
+        deliverSegment(positions, length, stream, sink);
       }
     }
-    if (count < mapCount) {
-      throw new MissingOutputException(mapCount - count);
+    if (unreadableCount > 0) {
+      throw new IOException("the source cannot read " + unreadableCount + " of its map outputs");
     }
+    if (getAcceptedCount() < mapCount) {
+      throw new MissingOutputException(mapCount - getAcceptedCount());
+    }
+  }
+
+  /** Reads the positions of one part, none of which an earlier part may have. */
+  private int[] readPositions(DataInputStream input, BitSet answeredPositions, int maxCount)
+      throws IOException {
+    int count = input.readInt();
+    if (count < 1 || count > maxCount) {
+      throw new ProtocolException("a part has " + count + " of " + maxCount + " remaining maps");
+    }
+    ByteBuffer encoded = ByteBuffer.allocate(count * Integer.BYTES);
+    input.readFully(encoded.array());
+    int[] positions = new int[count];
+    encoded.asIntBuffer().get(positions);
+    for (int position : positions) {
+      if (position < 0
+          || position >= maps.getMapIndexesCount()
+          || answeredPositions.get(position)) {
+        throw new ProtocolException("a part has the invalid or repeated position " + position);
+      }
+      answeredPositions.set(position);
+    }
+    return positions;
+  }
+
+  private void deliverSegment(int[] positions, long length, ResponseStream stream, SegmentSink sink)
+      throws IOException {
+    int[] mapIndexes = new int[positions.length];
+    for (int index = 0; index < positions.length; index++) {
+      mapIndexes[index] = maps.getMapIndexes(positions[index]);
+    }
+    if (!sink.acceptSegment(mapIndexes, length, stream)) {
+      throw new IllegalStateException("a segment with map " + mapIndexes[0] + " was fetched twice");
+    }
+    for (int position : positions) {
+      acceptedPositions.set(position);
+    }
+    acceptedCount.addAndGet(positions.length);
   }
 }

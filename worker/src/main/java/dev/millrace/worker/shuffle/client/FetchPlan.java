@@ -1,15 +1,13 @@
 package dev.millrace.worker.shuffle.client;
 
-import dev.millrace.protocol.message.FetchRequest;
 import dev.millrace.protocol.message.MapAttemptList;
-import dev.millrace.protocol.message.ShuffleSource;
-import dev.millrace.protocol.message.Sibling;
 import dev.millrace.worker.shuffle.ShuffleLimits;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which maps one reducer requests next, and from which source. Does no I/O. */
@@ -20,8 +18,7 @@ final class FetchPlan {
   private static final long INITIAL_SEGMENT_BYTES = 64;
 
   private final LocationTable locations;
-  private final FetchRequest requestTemplate;
-  private final GatewayRouter router;
+  private final RandomGenerator random;
   private final List<SourceState> sourcesById = new ArrayList<>();
   private final List<SourceState> readySources = new ArrayList<>();
   private final boolean[] isFetched;
@@ -32,11 +29,9 @@ final class FetchPlan {
   private int fetchedCount;
   private long fetchedBytes;
 
-  /** Creates a plan whose requests are copies of {@code requestTemplate} with maps added. */
-  FetchPlan(LocationTable locations, FetchRequest requestTemplate, GatewayRouter router) {
-    this.router = router;
+  FetchPlan(LocationTable locations, RandomGenerator random) {
     this.locations = locations;
-    this.requestTemplate = requestTemplate;
+    this.random = random;
     isFetched = new boolean[locations.getMapCount()];
     wasLocated = new boolean[locations.getMapCount()];
     requestedSources = new SourceState[locations.getMapCount()];
@@ -51,7 +46,7 @@ final class FetchPlan {
   }
 
   /** Queues newly located maps, and aborts each request that names a map which has moved. */
-  void applyLocationChanges(long tick, int batchingTicks) {
+  void applyLocationChanges(long tick, int batchingTicks, Consumer<SourceState> abortRequest) {
     if (batchEndTick <= tick) {
       batchEndTick = tick + batchingTicks;
     }
@@ -67,8 +62,8 @@ final class FetchPlan {
           // It has just finished a map, so it is worth another try.
           source.retryTick = hasMoved ? batchEndTick : 0;
         }
-      } else if (requested.fetch != null && requested.id != locations.getSourceId(mapIndex)) {
-        requested.fetch.abort();
+      } else if (requested.id != locations.getSourceId(mapIndex)) {
+        abortRequest.accept(requested);
       }
     }
   }
@@ -83,7 +78,7 @@ final class FetchPlan {
   @Nullable SourceState takeReadySource(long tick) {
     while (!readySources.isEmpty()) {
       int lastIndex = readySources.size() - 1;
-      Collections.swap(readySources, ThreadLocalRandom.current().nextInt(lastIndex + 1), lastIndex);
+      Collections.swap(readySources, random.nextInt(lastIndex + 1), lastIndex);
       SourceState source = readySources.removeLast();
       source.isQueued = false;
       if (isReady(source, tick)) {
@@ -93,41 +88,8 @@ final class FetchPlan {
     return null;
   }
 
-  /** Returns a request for the maps that are still needed from {@code source}, or null if none. */
-  @Nullable Fetch createFetch(SourceState source, long tick) {
-    GatewayRouter.Route route =
-        fetchedCount == 0 ? null : router.takeRoute(source, getMeanSegmentBytes(), tick);
-    List<SourceState> members = route == null ? List.of(source) : route.members();
-    ShuffleSource server = route == null ? source.source : route.gateway();
-    FetchRequest.Builder request =
-        requestTemplate.toBuilder()
-            .setSourceWorkerId(server.getWorkerId())
-            .setVerify(source.needsVerification);
-    MapAttemptList.Builder maps = MapAttemptList.newBuilder();
-    for (SourceState member : members) {
-      int mapCount = takePendingMaps(member, maps);
-      if (route != null) {
-        request.addSiblings(
-            Sibling.newBuilder()
-                .setWorkerId(member.source.getWorkerId())
-                .setPort(member.source.getPort())
-                .setMapCount(mapCount));
-      }
-    }
-    if (maps.getMapIndexesCount() == 0) {
-      return null;
-    }
-    Fetch fetch =
-        new Fetch(server, request, maps.build(), maps.getMapIndexesCount() * getMeanSegmentBytes());
-    members.forEach(member -> member.fetch = fetch);
-    source.fetchMembers = members;
-    source.observedBytes = 0;
-    source.silentTicks = 0;
-    return fetch;
-  }
-
-  /** Moves the maps that are still needed from {@code source} to {@code maps}, and counts them. */
-  private int takePendingMaps(SourceState source, MapAttemptList.Builder maps) {
+  /** Returns the maps that are still needed from {@code source}, or null if there are none. */
+  @Nullable MapAttemptList startRequest(SourceState source) {
     int[] mapIndexes =
         new int[Math.min(source.pendingMaps.size(), ShuffleLimits.MAX_MAPS_PER_REQUEST)];
     int count = 0;
@@ -140,33 +102,36 @@ final class FetchPlan {
         mapIndexes[count++] = mapIndex;
       }
     }
+    MapAttemptList.Builder maps = MapAttemptList.newBuilder();
     for (int i = count - 1; i >= 0; i--) {
       maps.addMapIndexes(mapIndexes[i])
           .addAttemptEpochs(locations.getAttemptEpoch(mapIndexes[i]))
           .addAttemptNumbers(locations.getAttemptNumber(mapIndexes[i]));
     }
-    return count;
+    source.isRequested = count > 0;
+    return count > 0 ? maps.build() : null;
   }
 
-  /** Records what {@code fetch} delivered, and queues its other maps at their current sources. */
-  void finishFetch(SourceState source, Fetch fetch, boolean hasFailed, long tick) {
-    source.fetchMembers.forEach(member -> member.fetch = null);
-    MapAttemptList maps = fetch.getMaps();
-    for (int i = 0; i < maps.getMapIndexesCount(); i++) {
-      int mapIndex = maps.getMapIndexes(i);
-      if (!fetch.isAccepted(i) && hasFailed) {
-        Objects.requireNonNull(requestedSources[mapIndex]).needsDirectFetch = true;
-      }
+  /** Records what a request delivered, and queues its other maps at their current sources. */
+  void finishRequest(
+      SourceState source,
+      MapAttemptList maps,
+      BitSet acceptedPositions,
+      long receivedBytes,
+      long tick) {
+    source.isRequested = false;
+    for (int position = 0; position < maps.getMapIndexesCount(); position++) {
+      int mapIndex = maps.getMapIndexes(position);
       requestedSources[mapIndex] = null;
-      isFetched[mapIndex] = fetch.isAccepted(i);
+      isFetched[mapIndex] = acceptedPositions.get(position);
       queueMap(mapIndex);
     }
-    fetchedCount += fetch.getAcceptedCount();
-    fetchedBytes += fetch.getReceivedBytes();
-    if (fetch.getAcceptedCount() < maps.getMapIndexesCount()) {
+    fetchedCount += acceptedPositions.cardinality();
+    fetchedBytes += receivedBytes;
+    if (acceptedPositions.cardinality() < maps.getMapIndexesCount()) {
       findReadySources(tick);
     } else {
-      source.fetchMembers.forEach(member -> queueSourceIfReady(member, tick));
+      queueSourceIfReady(source, tick);
     }
   }
 
@@ -178,7 +143,6 @@ final class FetchPlan {
     }
     for (int id = sourcesById.size(); id <= sourceId; id++) {
       sourcesById.add(new SourceState(id, locations.getSource(id)));
-      router.addSource(sourcesById.getLast());
     }
     SourceState source = sourcesById.get(sourceId);
     source.pendingMaps.add(mapIndex);
@@ -193,10 +157,7 @@ final class FetchPlan {
   }
 
   private boolean isReady(SourceState source, long tick) {
-    return source.fetch == null
-        && tick >= source.retryTick
-        && (tick >= source.revisitTick || source.needsDirectFetch || locations.isComplete())
-        && isWorthRequesting(source);
+    return !source.isRequested && tick >= source.retryTick && isWorthRequesting(source);
   }
 
   /** The first requests are never deferred, because they show how large segments are. */

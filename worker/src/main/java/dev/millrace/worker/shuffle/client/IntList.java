@@ -18,10 +18,6 @@ final class IntList {
     return values[index];
   }
 
-  void set(int index, int value) {
-    values[index] = value;
-  }
-
   int removeLast() {
     return values[--size];
   }

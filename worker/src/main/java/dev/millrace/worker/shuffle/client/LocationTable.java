@@ -23,7 +23,7 @@ public final class LocationTable {
   private final int[] attemptEpochs;
   private final int[] attemptNumbers;
   private final IntList changedMaps = new IntList();
-  private final IntList mapCountsBySource = new IntList();
+
   private IntList listedSourceIds = new IntList();
   private int listedEntryCount;
   private int locatedMapCount;
@@ -107,25 +107,12 @@ public final class LocationTable {
     return locatedMapCount == sourceIds.length;
   }
 
-  boolean hasOutputs(int sourceId) {
-    return mapCountsBySource.get(sourceId) > 0;
-  }
-
   private void setSource(int mapIndex, int sourceId) {
-    addToMapCount(sourceIds[mapIndex], -1);
-    addToMapCount(sourceId, 1);
+    locatedMapCount += (sourceId == NO_SOURCE ? 0 : 1) - (sourceIds[mapIndex] == NO_SOURCE ? 0 : 1);
     sourceIds[mapIndex] = sourceId;
   }
 
-  private void addToMapCount(int sourceId, int amount) {
-    if (sourceId != NO_SOURCE) {
-      mapCountsBySource.set(sourceId, mapCountsBySource.get(sourceId) + amount);
-      locatedMapCount += amount;
-    }
-  }
-
   private int assignSourceId(ShuffleSource source) {
-    mapCountsBySource.add(0);
     sourcesById.add(source);
     return sourcesById.size() - 1;
   }

@@ -39,6 +39,7 @@ public final class OutputDownload implements AutoCloseable {
               source.getPort(),
               keys.signRequest(buildRequest(command, keys)),
               TIMEOUT_MILLIS);
+      input.skipNBytes(2 * Integer.BYTES); // The only part has the only position.
       long length = input.readLong();
       long expectedLength = command.getInventoryEntry().getResult().getMap().getStoredBytes();
       if (length != expectedLength) {

@@ -4,11 +4,16 @@ import dev.millrace.engine.segment.CorruptSegmentException;
 import dev.millrace.engine.segment.SegmentSink;
 import dev.millrace.protocol.message.AttemptProgress;
 import dev.millrace.protocol.message.FetchRequest;
+import dev.millrace.protocol.message.MapAttemptList;
 import dev.millrace.protocol.message.SourceWait;
+import dev.millrace.protocol.message.TransferTotal;
 import dev.millrace.worker.shuffle.ShuffleKeys;
 import java.io.IOException;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
 
 /**
  * Delivers every map's segment of one partition to a sink. It never gives up: it retries and
@@ -25,6 +30,9 @@ public final class PartitionFetcher implements AutoCloseable {
   private static final int LARGE_REQUEST_CONCURRENCY = 6;
   private static final long LARGE_SEGMENT_BYTES = 64 << 10;
 
+  /** Slow requests do not count either. More of them suggest that this reducer is the cause. */
+  private static final int MAX_SLOW_REQUESTS = 12;
+
   /** The limit that includes stalled requests, which do not count toward the other two. */
   private static final int MAX_CONCURRENCY = 128;
 
@@ -39,6 +47,7 @@ public final class PartitionFetcher implements AutoCloseable {
     void onSinkFailure(Throwable failure);
   }
 
+  private final int partition;
   private final LocationTable locations;
   private final ConnectionPool pool;
   private final ShuffleKeys keys;
@@ -48,7 +57,9 @@ public final class PartitionFetcher implements AutoCloseable {
   private final SilencePolicy silencePolicy = new SilencePolicy();
   private final Thread timer = Thread.ofVirtual().unstarted(this::runTimer);
   private final Map<SourceState, Fetch> fetches = new LinkedHashMap<>(); // Oldest first.
+  private final TransferLedger transfers = new TransferLedger();
   private int stalledCount;
+  private int slowCount;
   private long tick;
   private boolean closed;
 
@@ -58,21 +69,14 @@ public final class PartitionFetcher implements AutoCloseable {
       ConnectionPool pool,
       ShuffleKeys keys,
       SegmentSink sink,
-      Listener listener,
-      int minGatewaySourceCount) {
+      Listener listener) {
     this.locations = locations;
     this.pool = pool;
     this.keys = keys;
     this.sink = sink;
     this.listener = listener;
-    plan =
-        new FetchPlan(
-            locations,
-            FetchRequest.newBuilder()
-                .setPartition(partition)
-                .setEncrypted(keys.isEncrypted())
-                .build(),
-            new GatewayRouter(locations, partition, minGatewaySourceCount));
+    this.partition = partition;
+    plan = new FetchPlan(locations, new SplittableRandom());
   }
 
   /** Starts fetching in the background. A location table serves one fetcher at a time. */
@@ -99,11 +103,21 @@ public final class PartitionFetcher implements AutoCloseable {
               SourceWait.newBuilder()
                   .setWorkerId(entry.getKey().source.getWorkerId())
                   .setElapsedMillis((int) fetch.getElapsedMillis())
-                  .setReceivedBytes(fetch.getReceivedBytes())
-                  .setUsesGateway(fetch.usesGateway()));
+                  .setReceivedBytes(fetch.getReceivedBytes()));
         }
       }
       progress.setFetchedMapCount(fetchedCount);
+    }
+  }
+
+  /** Returns what each source has sent so far, unfinished requests included. */
+  public List<TransferTotal> listTransfers() {
+    synchronized (locations) {
+      TransferLedger current = transfers.copy();
+      fetches.forEach(
+          (source, fetch) ->
+              current.addRequest(source.source, fetch.getReceivedBytes(), fetch.getWaitNanos()));
+      return current.listTotals();
     }
   }
 
@@ -122,7 +136,10 @@ public final class PartitionFetcher implements AutoCloseable {
   }
 
   private void applyLocationChanges() {
-    plan.applyLocationChanges(tick, silencePolicy.getBatchingTicks());
+    plan.applyLocationChanges(
+        tick,
+        silencePolicy.getBatchingTicks(),
+        source -> Objects.requireNonNull(fetches.get(source)).abort());
     plan.findReadySources(tick);
     startFetches();
   }
@@ -131,18 +148,35 @@ public final class PartitionFetcher implements AutoCloseable {
     boolean isSmall =
         plan.getFetchedCount() > 0 && plan.getMeanSegmentBytes() < LARGE_SEGMENT_BYTES;
     int concurrency =
-        (isSmall ? SMALL_REQUEST_CONCURRENCY : LARGE_REQUEST_CONCURRENCY) + stalledCount;
+        (isSmall ? SMALL_REQUEST_CONCURRENCY : LARGE_REQUEST_CONCURRENCY)
+            + stalledCount
+            + Math.min(slowCount, MAX_SLOW_REQUESTS);
     while (!closed && fetches.size() < Math.min(concurrency, MAX_CONCURRENCY)) {
       SourceState source = plan.takeReadySource(tick);
       if (source == null) {
         return;
       }
-      Fetch fetch = plan.createFetch(source, tick);
-      if (fetch != null) {
-        fetches.put(source, fetch);
-        Thread.startVirtualThread(() -> runFetch(source, fetch));
+      MapAttemptList maps = plan.startRequest(source);
+      if (maps != null) {
+        startFetch(source, maps);
       }
     }
+  }
+
+  private void startFetch(SourceState source, MapAttemptList maps) {
+    FetchRequest.Builder request =
+        FetchRequest.newBuilder()
+            .setPartition(partition)
+            .setEncrypted(keys.isEncrypted())
+            .setSourceWorkerId(source.source.getWorkerId())
+            .setVerify(source.needsVerification);
+    var fetch =
+        new Fetch(
+            source.source, request, maps, maps.getMapIndexesCount() * plan.getMeanSegmentBytes());
+    source.observedBytes = 0;
+    source.silentTicks = 0;
+    fetches.put(source, fetch);
+    Thread.startVirtualThread(() -> runFetch(source, fetch));
   }
 
   private void runFetch(SourceState source, Fetch fetch) {
@@ -157,7 +191,7 @@ public final class PartitionFetcher implements AutoCloseable {
     }
     synchronized (locations) {
       fetches.remove(source);
-      boolean hasFailed = !fetch.isAborted() || source.isStalled; // Otherwise its maps have moved.
+      transfers.addRequest(source.source, fetch.getReceivedBytes(), fetch.getWaitNanos());
 
       if (source.isStalled) {
         source.isStalled = false;
@@ -167,10 +201,11 @@ public final class PartitionFetcher implements AutoCloseable {
         silencePolicy.recordLatency(fetch.getLatencyMillis());
         source.failureCount = 0;
         source.needsVerification = false;
-      } else if (!fetch.isAborted() && !fetch.usesGateway()) {
+      } else if (!fetch.isAborted()) {
         recordFailure(source, failure);
       }
-      plan.finishFetch(source, fetch, failure != null && hasFailed, tick);
+      plan.finishRequest(
+          source, fetch.getMaps(), fetch.getAcceptedPositions(), fetch.getReceivedBytes(), tick);
       startFetches();
     }
   }
@@ -207,6 +242,7 @@ public final class PartitionFetcher implements AutoCloseable {
           }
           tick++;
           stalledCount = 0;
+          slowCount = 0;
           fetches.forEach(this::measureSilence);
           fetches.forEach(this::handleSilence);
           plan.findReadySources(tick);
@@ -226,18 +262,13 @@ public final class PartitionFetcher implements AutoCloseable {
     source.isStalled = source.silentTicks >= silencePolicy.getStallTicks();
     if (source.isStalled) {
       stalledCount++;
+    } else if (transfers.isSlow(receivedBytes, fetch.getWaitNanos())) {
+      slowCount++;
     }
   }
 
   private void handleSilence(SourceState source, Fetch fetch) {
-    if (fetch.usesGateway()) {
-      // Any worker of the host may be the cause, so only the direct requests that follow assign
-      // blame.
-      if (source.silentTicks >= silencePolicy.getGatewayTicks(stalledCount)) {
-        fetch.abort();
-      }
-      return;
-    }
+
     if (source.silentTicks >= silencePolicy.getReportTicks()
         || (source.isStalled && source.nextReportTick > 0 && source.failureCount > 0)) {
       reportSource(

@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Buffers a response without locking. One thread reads; any thread may observe how many bytes have
- * arrived and whether the reader is waiting for the source.
+ * arrived.
  */
 final class ResponseStream extends InputStream {
   private final InputStream source;
@@ -14,19 +14,16 @@ final class ResponseStream extends InputStream {
   private int position;
   private int limit;
   private final AtomicLong receivedBytes = new AtomicLong();
-  private volatile boolean waiting = true;
+  private final WaitTimer timer;
 
-  ResponseStream(InputStream source, int bufferBytes) {
+  ResponseStream(InputStream source, int bufferBytes, WaitTimer timer) {
+    this.timer = timer;
     this.source = source;
     buffer = new byte[bufferBytes];
   }
 
   long getReceivedBytes() {
     return receivedBytes.get();
-  }
-
-  boolean isWaiting() {
-    return waiting;
   }
 
   @Override
@@ -57,9 +54,9 @@ final class ResponseStream extends InputStream {
   }
 
   private int receiveBytes(byte[] target, int offset, int length) throws IOException {
-    waiting = true;
+    timer.startWaiting();
     int count = source.read(target, offset, length);
-    waiting = false;
+    timer.stopWaiting();
     receivedBytes.addAndGet(Math.max(0, count));
     return count;
   }

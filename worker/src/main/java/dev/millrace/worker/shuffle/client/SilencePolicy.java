@@ -1,7 +1,5 @@
 package dev.millrace.worker.shuffle.client;
 
-import dev.millrace.worker.shuffle.ShuffleLimits;
-
 /**
  * Decides how long a source may be silent, in ticks of the fetcher's timer. Limits grow with the
  * time that this reducer's other requests take to start answering, so that an overloaded cluster
@@ -34,13 +32,6 @@ final class SilencePolicy {
     return meanLatencyTicks < OVERLOAD_LATENCY_TICKS
         ? 0
         : Math.min(getStallTicks(), 3 * TICKS_PER_SECOND);
-  }
-
-  /** Returns the silence after which a gateway is bypassed. */
-  long getGatewayTicks(int stalledCount) {
-    long timeoutTicks =
-        ShuffleLimits.GATEWAY_TIMEOUT.toSeconds() * TICKS_PER_SECOND + getStallTicks();
-    return stalledCount > MAX_ISOLATED_STALLS ? 4 * timeoutTicks : timeoutTicks;
   }
 
   /** Returns the silence after which the coordinator is told. */

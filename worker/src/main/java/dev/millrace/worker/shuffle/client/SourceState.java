@@ -1,8 +1,6 @@
 package dev.millrace.worker.shuffle.client;
 
 import dev.millrace.protocol.message.ShuffleSource;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One reducer's dealings with one source. Times are in ticks of the fetcher's timer, which does not
@@ -15,15 +13,13 @@ final class SourceState {
   /** Maps that were located here. Some may since have been fetched or moved. */
   final IntList pendingMaps = new IntList();
 
-  /** The sources that the request started for this source covers: several through a gateway. */
-  List<SourceState> fetchMembers = List.of();
+  /** Whether a request to this source is in flight. */
+  boolean isRequested;
 
-  @Nullable Fetch fetch;
   boolean isQueued;
   boolean isStalled;
   boolean needsVerification;
-  boolean needsDirectFetch;
-  long revisitTick;
+
   int failureCount;
   long retryTick;
   long nextReportTick;

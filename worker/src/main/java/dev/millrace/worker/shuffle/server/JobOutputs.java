@@ -1,204 +1,216 @@
 package dev.millrace.worker.shuffle.server;
 
 import com.google.protobuf.ByteString;
+import dev.millrace.engine.merge.OutputMerger;
 import dev.millrace.engine.segment.SegmentEncoding;
+import dev.millrace.protocol.MapFingerprint;
+import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.DefineJob;
-import dev.millrace.protocol.message.FetchRequest;
+import dev.millrace.protocol.message.MapAttemptList;
+import dev.millrace.protocol.message.MapResult;
 import dev.millrace.protocol.message.OutputLost;
-import dev.millrace.worker.shuffle.ShuffleKeys;
+import dev.millrace.worker.disk.LocalFiles;
+import dev.millrace.worker.shuffle.catalog.MergePolicy;
+import dev.millrace.worker.shuffle.catalog.MergedOutput;
+import dev.millrace.worker.shuffle.catalog.OutputCatalog;
+import dev.millrace.worker.shuffle.catalog.OutputKey;
+import dev.millrace.worker.shuffle.catalog.ResponsePart;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The map outputs of one job that this worker serves. Thread-safe. */
+/**
+ * The map outputs of one job on this worker: its {@link OutputCatalog}, and the merges that the
+ * catalog starts. Thread-safe; its monitor is never held during I/O.
+ */
 public final class JobOutputs {
-  /** Writes the segments of one or more consecutive maps of a request. */
-  private interface ResponseStep {
-    void writeSegments(int partition, ResponseWriter response) throws IOException;
-  }
+  private static final Logger LOG = LoggerFactory.getLogger(JobOutputs.class);
 
-  private interface OutputReader {
-    void readOutput(StoredOutput output) throws IOException;
-  }
+  /** Shorter than the silence after which a reducer reports its source. */
+  private static final Duration MAX_MERGE_WAIT = Duration.ofSeconds(1);
 
-  private record ResponsePlan(ByteString maps, List<ResponseStep> steps) {}
+  /** The requested attempts, and the parts that cover them. */
+  record ResponsePlan(List<OutputKey> keys, List<ResponsePart> parts) {}
+
+  private record CachedPlan(ByteString maps, long catalogVersion, ResponsePlan plan) {}
 
   private final DefineJob definition;
-  private final ShuffleKeys keys;
-  private final ReadAheadBudget budget;
+  private final Executor mergeThreads;
   private final Consumer<OutputLost> lossListener;
   private final OutputMerger merger;
-  private final Map<OutputKey, StoredOutput> outputs = new ConcurrentHashMap<>();
+  private final MergePolicy policy;
+  private final OutputCatalog catalog;
+  private final ShuffleStatistics statistics = new ShuffleStatistics();
 
   /** Outputs that the coordinator cancelled, or was told are lost. */
-  private final Set<OutputKey> removedOutputs = ConcurrentHashMap.newKeySet();
+  private final Set<OutputKey> removedOutputs = new HashSet<>();
 
   /** Reducers that start after the last map all send the same list. */
-  private volatile ResponsePlan latestPlan = new ResponsePlan(ByteString.empty(), List.of());
+  private CachedPlan latestPlan =
+      new CachedPlan(ByteString.empty(), -1, new ResponsePlan(List.of(), List.of()));
+
+  private int writingMergeCount;
+  private boolean closed;
 
   JobOutputs(
       DefineJob definition,
-      ShuffleKeys keys,
-      ReadAheadBudget budget,
+      SegmentEncoding encoding,
+      Executor mergeThreads,
       Consumer<OutputLost> lossListener) {
     this.definition = definition;
-    this.keys = keys;
-    this.budget = budget;
+    this.mergeThreads = mergeThreads;
     this.lossListener = lossListener;
-    merger = new OutputMerger(definition.getReducerCount());
+    merger =
+        new OutputMerger(definition.getReducerCount(), encoding, MapFingerprint::computeTerm, null);
+    policy =
+        new MergePolicy(
+            definition.getMapCount(), definition.getReducerCount(), merger.folder() != null);
+    catalog = new OutputCatalog(policy, new CatalogActions());
   }
 
-  /** Starts serving {@code file}. Does no I/O. */
-  public void addOutput(AttemptId attempt, Path file, long lengthBytes) {
-    removedOutputs.remove(OutputKey.of(attempt));
-    outputs.computeIfAbsent(
-        OutputKey.of(attempt), _ -> new StoredOutput(attempt, file, lengthBytes, budget));
+  /** Starts serving {@code file}, the output of a finished map or a copy of one. Does no I/O. */
+  public synchronized void addOutput(AttemptEnded ended, Path file) {
+    OutputKey key = OutputKey.of(ended.getAttempt());
+    MapResult result = ended.getResult().getMap();
+    removedOutputs.remove(key);
+    catalog.addOutput(
+        key,
+        file,
+        result.getStoredBytes(),
+        !ended.getIsCopy() // Reducers seldom request a copy.
+            && policy.isMergedInBackground(result.getInputBytes(), result.getStoredBytes()));
   }
 
-  /** Stops serving the output of {@code attempt}. May wait for a read of that file. */
-  public void removeOutput(AttemptId attempt) {
-    removedOutputs.add(OutputKey.of(attempt));
-    StoredOutput output = outputs.remove(OutputKey.of(attempt));
-    if (output != null) {
-      output.release();
-    }
+  /** Stops serving the output of {@code attempt}, and returns false if that was done before. */
+  public synchronized boolean removeOutput(AttemptId attempt) {
+    catalog.removeOutput(OutputKey.of(attempt));
+    return removedOutputs.add(OutputKey.of(attempt));
   }
 
-  void removeAllOutputs() {
-    merger.close();
-    outputs.values().forEach(output -> removeOutput(output.getAttempt()));
+  public ShuffleStatistics getStatistics() {
+    return statistics;
   }
 
-  DefineJob getDefinition() {
-    return definition;
-  }
-
-  ShuffleKeys getKeys() {
-    return keys;
-  }
-
-  /** Returns why an authenticated {@code request} cannot be served, if it cannot. */
-  Optional<String> findRefusal(FetchRequest request) {
-
-    long lastPartition =
-        Integer.toUnsignedLong(request.getPartition())
-            + Integer.toUnsignedLong(request.getExtraPartitionCount());
-    if (lastPartition >= definition.getReducerCount()) {
-      return Optional.of("the job has no partition " + lastPartition);
-    }
-    if (request.getEncrypted() != keys.isEncrypted()) {
-      return Optional.of("only one of the two workers listens on loopback; correct its bind-host");
-    }
-    return Optional.empty();
-  }
-
-  void writeSegments(FetchRequest request, ResponseWriter response) throws IOException {
-    if (request.getWholeFiles()) {
-      for (OutputKey key : OutputKey.parseList(request.getMaps())) {
-        readOutput(key, response, output -> output.writeFile(response));
-      }
-      return;
-    }
-    if (request.getVerify() || request.getExtraPartitionCount() > 0) {
-      for (OutputKey key : OutputKey.parseList(request.getMaps())) {
-        writeBlock(key, request, response);
-      }
-      return;
-    }
-    ResponsePlan plan = latestPlan;
-    if (!plan.maps().equals(request.getMaps())) {
-      plan = new ResponsePlan(request.getMaps(), planSteps(OutputKey.parseList(request.getMaps())));
-      latestPlan = plan;
-    }
-    for (ResponseStep step : plan.steps()) {
-      step.writeSegments(request.getPartition(), response);
-    }
-  }
-
-  private List<ResponseStep> planSteps(List<OutputKey> maps) {
-    List<StoredOutput> found = new ArrayList<>();
-    for (OutputKey key : maps) {
-      StoredOutput output = outputs.get(key);
-      if (output != null) {
-        found.add(output);
-      }
-    }
-    merger.mergeOutputs(found);
-    List<ResponseStep> steps = new ArrayList<>();
-    for (int i = 0; i < maps.size(); ) {
-      MergedPart part =
-          found.size() == maps.size() ? merger.findPart(found.subList(i, found.size())) : null;
-      if (part != null) {
-        steps.add(part::writeSegments);
-        i += part.getOutputs().size();
-      } else {
-        OutputKey key = maps.get(i++);
-        steps.add((partition, response) -> writeSegment(key, partition, null, response));
-      }
-    }
-    return steps;
-  }
-
-  /** Writes one map's segments of all partitions that {@code request} names. */
-  private void writeBlock(OutputKey key, FetchRequest request, ResponseWriter response)
-      throws IOException {
-    int firstPartition = request.getPartition();
-    int partitionCount = request.getExtraPartitionCount() + 1;
-    StoredOutput output = request.getVerify() ? null : outputs.get(key);
-    SegmentWindow block = output == null ? null : output.readBlock(firstPartition, partitionCount);
-    for (int partition = firstPartition; partition < firstPartition + partitionCount; partition++) {
-      if (block != null) {
-        block.writeSegment(partition, response);
-      } else {
-        writeSegment(key, partition, request.getVerify() ? keys.getEncoding() : null, response);
-      }
-    }
-  }
-
-  private void writeSegment(
-      OutputKey key,
-      int partition,
-      @Nullable SegmentEncoding verifiedEncoding,
-      ResponseWriter response)
-      throws IOException {
-    readOutput(key, response, output -> output.writeSegment(partition, verifiedEncoding, response));
-  }
-
-  private void readOutput(OutputKey key, ResponseWriter response, OutputReader reader)
-      throws IOException {
-    StoredOutput output = outputs.get(key);
-    if (output == null) {
-      reportLoss(key, "the worker does not have this map output", response);
-      return;
-    }
+  /** Cancels all merges, and waits until none writes to the job's directory. */
+  synchronized void close() {
+    closed = true;
     try {
-      reader.readOutput(output);
-    } catch (StoredOutput.UnreadableException e) {
-      reportLoss(key, String.valueOf(e.getMessage()), response);
+      while (writingMergeCount > 0) {
+        wait();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    if (statistics.getMergeCount() > 0) {
+      LOG.info("Shuffle of job {}: {}", definition.getJobId(), statistics);
     }
   }
 
-  private void reportLoss(OutputKey key, String message, ResponseWriter response)
-      throws IOException {
-    AttemptId attempt =
-        AttemptId.newBuilder()
-            .setJob(definition.getJob())
-            .setTaskIndex(key.mapIndex())
-            .setEpoch(key.epoch())
-            .setNumber(key.number())
-            .build();
-    if (removedOutputs.add(key)) {
-      removeOutput(attempt);
+  /** Plans the response to a serialized {@link MapAttemptList}. It may wait for merges. */
+  synchronized ResponsePlan planResponse(ByteString maps) throws IOException {
+    if (latestPlan.catalogVersion() != catalog.getVersion() || !latestPlan.maps().equals(maps)) {
+      List<OutputKey> keys = OutputKey.listKeys(MapAttemptList.parseFrom(maps));
+      waitForMerges(keys);
+      var plan = new ResponsePlan(keys, catalog.planResponse(keys));
+      latestPlan = new CachedPlan(maps, catalog.getVersion(), plan);
+    }
+    catalog.recordResponse(latestPlan.plan().parts());
+    return latestPlan.plan();
+  }
+
+  /** Plans a response in which each requested output is a part of its own. */
+  ResponsePlan planSingleOutputs(ByteString maps) throws IOException {
+    List<OutputKey> keys = OutputKey.listKeys(MapAttemptList.parseFrom(maps));
+    synchronized (this) {
+      return new ResponsePlan(
+          keys, catalog.planResponse(keys).stream().flatMap(ResponsePart::splitByMap).toList());
+    }
+  }
+
+  synchronized void rejectOutput(MergedOutput output) {
+    catalog.rejectOutput(output);
+  }
+
+  /** Tells the coordinator, once, that a requested output is missing or corrupt. */
+  void reportLoss(OutputKey key, String message) {
+    AttemptId attempt = key.toAttempt(definition.getJob());
+    if (removeOutput(attempt)) {
       lossListener.accept(OutputLost.newBuilder().setAttempt(attempt).setMessage(message).build());
     }
-    response.writeMissingSegment();
+  }
+
+  private void waitForMerges(List<OutputKey> keys) throws InterruptedIOException {
+    long deadlineNanos = System.nanoTime() + MAX_MERGE_WAIT.toNanos();
+    try {
+      while (!closed && catalog.demandMerges(keys) && System.nanoTime() - deadlineNanos < 0) {
+        TimeUnit.NANOSECONDS.timedWait(this, deadlineNanos - System.nanoTime());
+      }
+    } catch (InterruptedException e) {
+      throw new InterruptedIOException();
+    }
+  }
+
+  private void runMerge(MergedOutput merge) {
+    long startNanos = System.nanoTime();
+    long lengthBytes = tryStartWriting(merge) ? writeMergedOutput(merge) : 0;
+    synchronized (this) {
+      writingMergeCount--;
+      if (lengthBytes > 0) {
+        catalog.finishMerge(merge, lengthBytes);
+        statistics.recordMerge(lengthBytes, System.nanoTime() - startNanos);
+      } else {
+        catalog.failMerge(merge);
+      }
+      notifyAll();
+    }
+  }
+
+  private synchronized boolean tryStartWriting(MergedOutput merge) {
+    writingMergeCount++;
+    return isNeeded(merge);
+  }
+
+  private synchronized boolean isNeeded(MergedOutput merge) {
+    return !closed && catalog.isNeeded(merge);
+  }
+
+  /** Returns the length of the file, or 0 if the merge failed. */
+  private long writeMergedOutput(MergedOutput merge) {
+    List<OutputMerger.Input> inputs =
+        merge.getInputs().stream()
+            .map(input -> new OutputMerger.Input(input.getFile(), input.getMapIndexes()))
+            .toList();
+    try {
+      return merger.mergeOutputs(inputs, merge.getFile(), () -> !isNeeded(merge));
+    } catch (IOException | RuntimeException | LinkageError e) {
+      // Serving the inputs one by one identifies a damaged one. A LinkageError means that a
+      // compressor's native library could not be unpacked, as on a full disk.
+      if (isNeeded(merge)) {
+        LOG.info("Cannot merge outputs of job {}: {}", definition.getJobId(), e.toString());
+      }
+      return 0;
+    }
+  }
+
+  private final class CatalogActions implements OutputCatalog.Actions {
+    @Override
+    public void startMerge(MergedOutput output) {
+      mergeThreads.execute(() -> runMerge(output));
+    }
+
+    @Override
+    public void deleteFile(Path file) {
+      mergeThreads.execute(() -> LocalFiles.deleteRecursively(file));
+    }
   }
 }

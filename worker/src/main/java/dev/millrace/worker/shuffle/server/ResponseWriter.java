@@ -12,61 +12,55 @@ import java.nio.channels.SocketChannel;
 final class ResponseWriter {
   static final int BUFFER_BYTES = 32 << 10;
 
+  private static final int WAITING_WRITE_BYTES = 4 << 10;
+
   private final SocketChannel channel;
-  private final byte[] buffer;
+  private final ByteBuffer buffer;
   private final Runnable progressListener;
-  private int position;
 
   ResponseWriter(SocketChannel channel, byte[] buffer, Runnable progressListener) {
     this.channel = channel;
-    this.buffer = buffer;
+    this.buffer = ByteBuffer.wrap(buffer);
     this.progressListener = progressListener;
   }
 
   /** Starts the response. {@code refusal} is ASCII, and empty if segments follow. */
   void writeHeader(String refusal) throws IOException {
-    buffer[position++] = (byte) (refusal.length() >>> 8);
-    buffer[position++] = (byte) refusal.length();
-    writeBytes(refusal.getBytes(US_ASCII), 0, refusal.length());
+    buffer.putShort((short) refusal.length());
+    writeBytes(refusal.getBytes(US_ASCII));
   }
 
-  void writeMissingSegment() throws IOException {
-    writeLength(0);
-  }
-
-  void writeSegment(byte[] data, int offset, int length) throws IOException {
-    writeLength(length);
-    writeBytes(data, offset, length);
-  }
-
-  /** Adds a range of {@code file} that already has the format of a response. */
-  void copyBytes(FileChannel file, long offset, int length) throws IOException {
-    while (length > 0) {
-      if (position == buffer.length) {
-        flush();
-      }
-      int count = Math.min(length, buffer.length - position);
-      SegmentWindow.readFully(file, offset, buffer, position, count);
-      position += count;
-      offset += count;
-      length -= count;
+  /** Starts a part that answers these positions of the request. */
+  void writePositions(int[] positions) throws IOException {
+    reserveBytes(Integer.BYTES).putInt(positions.length);
+    for (int position : positions) {
+      reserveBytes(Integer.BYTES).putInt(position);
     }
   }
 
-  /** Sends a segment from the page cache without copying it. */
-  void transferSegment(FileChannel file, long offset, long length) throws IOException {
+  void writeLength(long length) throws IOException {
+    reserveBytes(Long.BYTES).putLong(length);
+  }
+
+  void writeSegment(byte[] data) throws IOException {
+    writeLength(data.length);
+    writeBytes(data);
+  }
+
+  /** Adds a range of {@code file}. A long one is sent from the page cache without copying it. */
+  void writeSegment(FileChannel file, long offset, long length) throws IOException {
     writeLength(length);
+    if (length <= buffer.capacity()) {
+      copyBytes(file, offset, (int) length);
+      return;
+    }
     flush();
     for (long end = offset + length; offset < end; ) {
       long sentBytes = file.transferTo(offset, end - offset, channel);
       if (sentBytes == 0) {
         // On a virtual thread transferTo does not wait for a full socket, but a write does.
-        sentBytes =
-            file.read(ByteBuffer.wrap(buffer, 0, (int) Math.min(4096, end - offset)), offset);
-        if (sentBytes < 0) {
-          throw new EOFException("the map output was truncated at offset " + offset);
-        }
-        position = (int) sentBytes;
+        sentBytes = Math.min(WAITING_WRITE_BYTES, end - offset);
+        copyBytes(file, offset, (int) sentBytes);
         flush();
       }
       offset += sentBytes;
@@ -75,38 +69,36 @@ final class ResponseWriter {
   }
 
   void flush() throws IOException {
-    ByteBuffer pending = ByteBuffer.wrap(buffer, 0, position);
-    while (pending.hasRemaining()) {
-      channel.write(pending);
+    buffer.flip();
+    while (buffer.hasRemaining()) {
+      channel.write(buffer);
       progressListener.run();
     }
-    position = 0;
+    buffer.clear();
   }
 
-  private void writeLength(long length) throws IOException {
-    if (buffer.length - position < Long.BYTES) {
+  private void copyBytes(FileChannel file, long offset, int length) throws IOException {
+    ByteBuffer target = reserveBytes(length).slice(buffer.position(), length);
+    while (target.hasRemaining()) {
+      if (file.read(target, offset + target.position()) < 0) {
+        throw new EOFException("the map output ends before offset " + (offset + length));
+      }
+    }
+    buffer.position(buffer.position() + length);
+  }
+
+  private void writeBytes(byte[] data) throws IOException {
+    for (int offset = 0; offset < data.length; ) {
+      int count = Math.min(data.length - offset, reserveBytes(1).remaining());
+      buffer.put(data, offset, count);
+      offset += count;
+    }
+  }
+
+  private ByteBuffer reserveBytes(int byteCount) throws IOException {
+    if (buffer.remaining() < byteCount) {
       flush();
     }
-    encodeLength(length, buffer, position);
-    position += Long.BYTES;
-  }
-
-  static void encodeLength(long length, byte[] target, int offset) {
-    for (int i = 0; i < Long.BYTES; i++) {
-      target[offset + i] = (byte) (length >>> (56 - 8 * i));
-    }
-  }
-
-  private void writeBytes(byte[] data, int offset, int length) throws IOException {
-    while (length > 0) {
-      if (position == buffer.length) {
-        flush();
-      }
-      int count = Math.min(length, buffer.length - position);
-      System.arraycopy(data, offset, buffer, position, count);
-      position += count;
-      offset += count;
-      length -= count;
-    }
+    return buffer;
   }
 }

@@ -28,6 +28,9 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import jdk.net.ExtendedSocketOptions;
@@ -62,23 +65,29 @@ public final class ShuffleServer implements AutoCloseable {
 
   private final ServerSocketChannel serverChannel;
   private final String workerId;
-  private final ReadAheadBudget budget;
-  private final HostGateway gateway;
-  private final Map<JobKey, JobOutputs> jobs = new ConcurrentHashMap<>();
+  private final ThreadPoolExecutor mergeThreads;
+  private final Map<JobKey, FetchHandler> jobs = new ConcurrentHashMap<>();
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
   private final Queue<byte[]> freeBuffers = new ArrayBlockingQueue<>(32);
 
-  private ShuffleServer(
-      ServerSocketChannel serverChannel, String workerId, String advertisedHost, long cacheBytes) {
-    gateway = new HostGateway(advertisedHost);
+  private ShuffleServer(ServerSocketChannel serverChannel, String workerId, int mergeThreadCount) {
     this.serverChannel = serverChannel;
     this.workerId = workerId;
-    budget = new ReadAheadBudget(cacheBytes);
+    mergeThreads =
+        new ThreadPoolExecutor(
+            mergeThreadCount,
+            mergeThreadCount,
+            1,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().daemon().name("output-merger-", 0).factory());
+    mergeThreads.allowCoreThreadTimeOut(true);
   }
 
-  /** Binds {@code address}. The server keeps at most {@code cacheBytes} of segments in memory. */
-  public static ShuffleServer bind(
-      HostPort address, String workerId, String advertisedHost, long cacheBytes)
+  /**
+   * Binds {@code address}. All jobs together run at most {@code mergeThreadCount} merges at once.
+   */
+  public static ShuffleServer bind(HostPort address, String workerId, int mergeThreadCount)
       throws IOException {
     ServerSocketChannel channel = ServerSocketChannel.open();
     try {
@@ -92,7 +101,7 @@ public final class ShuffleServer implements AutoCloseable {
       Closeables.closeQuietly(channel);
       throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);
     }
-    return new ShuffleServer(channel, workerId, advertisedHost, cacheBytes);
+    return new ShuffleServer(channel, workerId, mergeThreadCount);
   }
 
   /** Call once recovered outputs have been added: a request for any other reports it as lost. */
@@ -108,15 +117,20 @@ public final class ShuffleServer implements AutoCloseable {
   public JobOutputs addJob(
       DefineJob definition, ShuffleKeys keys, Consumer<OutputLost> lossListener) {
     return jobs.computeIfAbsent(
-        definition.getJob(), _ -> new JobOutputs(definition, keys, budget, lossListener));
+            definition.getJob(),
+            _ ->
+                new FetchHandler(
+                    definition,
+                    keys,
+                    new JobOutputs(definition, keys.getEncoding(), mergeThreads, lossListener)))
+        .outputs();
   }
 
-  /** Stops serving {@code job}. May wait for a read of one of its files. */
+  /** Stops serving {@code job}. Waits for its running merges to stop. */
   public void removeJob(JobKey job) {
-    JobOutputs outputs = jobs.remove(job);
-    if (outputs != null) {
-      outputs.removeAllOutputs();
-      gateway.removeJob(job);
+    FetchHandler handler = jobs.remove(job);
+    if (handler != null) {
+      handler.outputs().close();
     }
   }
 
@@ -134,6 +148,7 @@ public final class ShuffleServer implements AutoCloseable {
   public void close() {
     Closeables.closeQuietly(serverChannel);
     connections.forEach(this::closeConnection);
+    jobs.keySet().forEach(this::removeJob);
   }
 
   private void closeConnection(Connection connection) {
@@ -191,17 +206,17 @@ public final class ShuffleServer implements AutoCloseable {
   /** Returns whether the request was accepted. */
   private boolean answerRequest(SignedRequest signed, RelayHandler relay, ResponseWriter response)
       throws IOException {
-    JobOutputs job = jobs.get(signed.getJob());
+    FetchHandler job = jobs.get(signed.getJob());
     if (job != null && !signed.getRelayRequest().isEmpty()) {
-      RelayCipher cipher = job.getKeys().getRelayCipher();
+      RelayCipher cipher = job.keys().getRelayCipher();
       byte[] sealed = signed.getRelayRequest().toByteArray();
       RelayRequest request = RelayRequest.parseFrom(cipher.decryptMessage(sealed, new byte[0]));
       byte[] reply = cipher.encryptMessage(relay.answerRequest(signed.getJob(), request), sealed);
       response.writeHeader("");
-      response.writeSegment(reply, 0, reply.length);
+      response.writeSegment(reply);
       return true;
     }
-    if (job == null || !job.getKeys().hasValidSignature(signed)) {
+    if (job == null || !job.keys().hasValidSignature(signed)) {
       response.writeHeader("unknown job or invalid credential");
       return false;
     }
@@ -211,9 +226,7 @@ public final class ShuffleServer implements AutoCloseable {
             ? job.findRefusal(request)
             : Optional.of("another worker now listens at this address");
     response.writeHeader(refusal.orElse(""));
-    if (refusal.isEmpty() && request.getSiblingsCount() > 0) {
-      gateway.writeSegments(job, request, response);
-    } else if (refusal.isEmpty()) {
+    if (refusal.isEmpty()) {
       job.writeSegments(request, response);
     }
     return refusal.isEmpty();

@@ -1,22 +1,19 @@
-package dev.millrace.worker.shuffle.server;
+package dev.millrace.worker.shuffle.catalog;
 
-import com.google.protobuf.ByteString;
 import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.MapAttemptList;
-import java.io.IOException;
 import java.net.ProtocolException;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Identifies a map attempt within its job. */
-record OutputKey(int mapIndex, int epoch, int number) {
-  static OutputKey of(AttemptId attempt) {
+public record OutputKey(int mapIndex, int epoch, int number) {
+  public static OutputKey of(AttemptId attempt) {
     return new OutputKey(attempt.getTaskIndex(), attempt.getEpoch(), attempt.getNumber());
   }
 
-  /** Parses a serialized {@code MapAttemptList}. */
-  static List<OutputKey> parseList(ByteString serialized) throws IOException {
-    MapAttemptList list = MapAttemptList.parseFrom(serialized);
+  public static List<OutputKey> listKeys(MapAttemptList list) throws ProtocolException {
     int mapCount = list.getMapIndexesCount();
     if (list.getAttemptEpochsCount() != mapCount || list.getAttemptNumbersCount() != mapCount) {
       throw new ProtocolException("the columns of a MapAttemptList differ in length");
@@ -30,12 +27,13 @@ record OutputKey(int mapIndex, int epoch, int number) {
     return keys;
   }
 
-  static ByteString serializeList(List<OutputKey> keys) {
-    MapAttemptList.Builder list = MapAttemptList.newBuilder();
-    for (OutputKey key : keys) {
-      list.addMapIndexes(key.mapIndex).addAttemptEpochs(key.epoch).addAttemptNumbers(key.number);
-    }
-    return list.build().toByteString();
+  public AttemptId toAttempt(JobKey job) {
+    return AttemptId.newBuilder()
+        .setJob(job)
+        .setTaskIndex(mapIndex)
+        .setEpoch(epoch)
+        .setNumber(number)
+        .build();
   }
 
   // The generated methods use method handles, which only the optimizing compiler inlines.

@@ -1,0 +1,148 @@
+package dev.millrace.engine.merge;
+
+import dev.millrace.engine.program.SortedRecords;
+import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.engine.segment.FingerprintFunction;
+import dev.millrace.engine.segment.MergedOutputWriter;
+import dev.millrace.engine.segment.RecordCursor;
+import dev.millrace.engine.segment.RecordHasher;
+import dev.millrace.engine.segment.RecordWriter;
+import dev.millrace.engine.segment.SegmentCodec;
+import dev.millrace.engine.segment.SegmentEncoding;
+import dev.millrace.engine.segment.SegmentScanner;
+import dev.millrace.engine.segment.SegmentSummary;
+import dev.millrace.engine.segment.ShuffleTotals;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges the outputs of several maps of one job into one file, partition by partition. It runs no
+ * user code, and its memory does not depend on the records. Thread-safe.
+ *
+ * @param folder replaces each key's values by one, if the job declares aggregates. Otherwise each
+ *     value keeps the index of its map.
+ */
+public record OutputMerger(
+    int partitionCount,
+    SegmentEncoding encoding,
+    FingerprintFunction fingerprint,
+    @Nullable UnaryOperator<SortedRecords> folder) {
+  /** Outputs with a longer key or value cannot be merged. */
+  private static final int MAX_FIELD_BYTES = 64 << 10;
+
+  /** The output of one map, or an earlier merged output. */
+  @SuppressWarnings("ArrayRecordComponent") // Inputs are never compared.
+  public record Input(Path file, int[] mapIndexes) {}
+
+  /**
+   * Merges two or more inputs that have no map in common, and returns the length of {@code target}.
+   * After a failure the caller deletes that file.
+   *
+   * @param isCancelled is polled before each partition
+   * @throws TaskFailure if an input is corrupt or has a very large record, or on cancellation
+   */
+  public long mergeOutputs(List<Input> inputs, Path target, BooleanSupplier isCancelled)
+      throws IOException {
+    int[] mapIndexes =
+        inputs.stream().flatMapToInt(input -> Arrays.stream(input.mapIndexes())).toArray();
+    List<SegmentScanner> scanners = new ArrayList<>();
+    try (var codec = new SegmentCodec(encoding);
+        var output = new MergedOutputWriter(target, encoding, mapIndexes, partitionCount)) {
+      for (Input input : inputs) {
+        scanners.add(new SegmentScanner(input.file(), input.mapIndexes(), partitionCount));
+      }
+      for (int partition = 0; partition < partitionCount; partition++) {
+        if (isCancelled.getAsBoolean()) {
+          throw new TaskFailure(TaskFailure.Kind.CANCELLED, "The merge was cancelled");
+        }
+        mergePartition(scanners, codec, partition, mapIndexes[0], output);
+      }
+      return output.finish();
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    } finally {
+      for (SegmentScanner scanner : scanners) {
+        scanner.close();
+      }
+    }
+  }
+
+  private void mergePartition(
+      List<SegmentScanner> scanners,
+      SegmentCodec codec,
+      int partition,
+      int foldedSourceIndex,
+      MergedOutputWriter output)
+      throws IOException {
+    List<RecordCursor> cursors = new ArrayList<>(scanners.size());
+    for (SegmentScanner scanner : scanners) {
+      cursors.add(new RecordCursor(scanner.openNextSegment(codec), MAX_FIELD_BYTES));
+    }
+    var merged = new MergedRecords(cursors);
+    ShuffleTotals correction = ShuffleTotals.ZERO;
+    if (folder == null) {
+      merged.copyRecords(output.getRecords());
+    } else {
+      var consumed = new HashedRecords(merged, partition);
+      ShuffleTotals produced =
+          writeRecords(folder.apply(consumed), partition, foldedSourceIndex, output.getRecords());
+      correction = consumed.hasher.getTotals().subtract(produced);
+    }
+    long fingerprintSum = 0;
+    for (int index = 0; index < cursors.size(); index++) {
+      SegmentSummary summary = cursors.get(index).getSummary();
+      fingerprintSum += fingerprint.computeSum(scanners.get(index).getIdentity(), summary);
+      correction = correction.add(summary.correction());
+    }
+    output.endSegment(fingerprintSum, correction);
+  }
+
+  private static ShuffleTotals writeRecords(
+      SortedRecords records, int partition, int sourceIndex, RecordWriter writer) {
+    var produced = new HashedRecords(records, partition);
+    writer.writeRecords(produced, sourceIndex);
+    return produced.hasher.getTotals();
+  }
+
+  /** Computes the totals of the records that are read through it. */
+  private static final class HashedRecords extends SortedRecords {
+    private final SortedRecords source;
+    private final RecordHasher hasher = new RecordHasher();
+
+    HashedRecords(SortedRecords source, int partition) {
+      this.source = source;
+      this.partition = partition;
+    }
+
+    @Override
+    public boolean nextKey() {
+      if (!source.nextKey()) {
+        return false;
+      }
+      keyBytes = source.getKeyBytes();
+      keyOffset = source.getKeyOffset();
+      keyLength = source.getKeyLength();
+      hasher.setKey(partition, keyBytes, keyOffset, keyLength);
+      return true;
+    }
+
+    @Override
+    public boolean nextValue() {
+      if (!source.nextValue()) {
+        return false;
+      }
+      valueBytes = source.getValueBytes();
+      valueOffset = source.getValueOffset();
+      valueLength = source.getValueLength();
+      hasher.addValue(valueBytes, valueOffset, valueLength);
+      return true;
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package dev.millrace.engine.segment;
+
+import java.io.BufferedInputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.file.Path;
+
+/** Reads all segments of a {@link MapOutputFile} in partition order. */
+public final class SegmentScanner implements Closeable {
+  private static final int MIN_BUFFER_BYTES = 4 << 10;
+  private static final int MAX_BUFFER_BYTES = 128 << 10;
+  private static final int BUFFERED_SEGMENT_COUNT = 32;
+
+  private final MapOutputFile file;
+  private final SegmentIdentity firstIdentity;
+  private final long[] offsets;
+  private final InputStream input;
+  private int nextPartition;
+
+  /** Opens the output of one map, or the merged output of several. */
+  public SegmentScanner(Path path, int[] mapIndexes, int partitionCount) throws IOException {
+    firstIdentity = SegmentIdentity.ofMaps(mapIndexes, 0);
+    file = MapOutputFile.open(path);
+    try {
+      offsets = file.readSegmentOffsets(0, partitionCount);
+      long meanSegmentBytes = offsets[partitionCount] / partitionCount;
+      input =
+          new BufferedInputStream(
+              Channels.newInputStream(file.getChannel().position(offsets[0])),
+              Math.clamp(
+                  BUFFERED_SEGMENT_COUNT * meanSegmentBytes, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES));
+    } catch (IOException e) {
+      file.close();
+      throw e;
+    }
+  }
+
+  /** Returns the identity of the segment that was opened last. */
+  public SegmentIdentity getIdentity() {
+    return firstIdentity.withPartition(nextPartition - 1);
+  }
+
+  /** Opens the next segment. The previous one must have been read to its end. */
+  public BlockReader openNextSegment(SegmentCodec codec) throws IOException {
+    long length = offsets[nextPartition + 1] - offsets[nextPartition];
+    nextPartition++;
+    return new BlockReader(codec, getIdentity(), input, length);
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+}

@@ -1,0 +1,56 @@
+package dev.millrace.worker.shuffle.catalog;
+
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * The merge of several outputs. It is a cache: discarding it loses nothing.
+ *
+ * <pre>
+ * MERGING --finished--> READY;   either --failed, superseded or a member removed--> OBSOLETE
+ * </pre>
+ */
+public final class MergedOutput extends StoredOutput {
+  enum State {
+    MERGING,
+    READY,
+    OBSOLETE
+  }
+
+  private final List<StoredOutput> inputs;
+  private final List<SingleOutput> members;
+  private final int[] mapIndexes;
+
+  State state = State.MERGING;
+
+  /** The latest request for which the catalog checked whether it names all members. */
+  long requestNumber;
+
+  boolean isFullyRequested;
+
+  MergedOutput(Path file, List<StoredOutput> inputs) {
+    super(file, inputs.stream().mapToLong(input -> input.lengthBytes).sum());
+    this.inputs = List.copyOf(inputs);
+    members = inputs.stream().flatMap(input -> input.getMembers().stream()).toList();
+    mapIndexes = members.stream().mapToInt(member -> member.getKey().mapIndex()).toArray();
+  }
+
+  public List<StoredOutput> getInputs() {
+    return inputs;
+  }
+
+  @Override
+  public List<SingleOutput> getMembers() {
+    return members;
+  }
+
+  @Override
+  public int[] getMapIndexes() {
+    return mapIndexes;
+  }
+
+  @Override
+  int getLevel() {
+    return inputs.getFirst().getLevel() + 1;
+  }
+}

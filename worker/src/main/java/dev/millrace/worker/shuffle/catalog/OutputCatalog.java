@@ -1,0 +1,285 @@
+package dev.millrace.worker.shuffle.catalog;
+
+import dev.millrace.worker.shuffle.catalog.MergedOutput.State;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One job's single and merged outputs on one worker.
+ *
+ * <p>A response covers each requested attempt exactly once. It uses a merged output only if the
+ * request names the exact attempt of every member, so what a reducer already has, or has elsewhere,
+ * is never sent again.
+ */
+public final class OutputCatalog {
+  /** Starts what the catalog has decided. No method may block or call the catalog. */
+  public interface Actions {
+    /** Must be answered with {@link #finishMerge} or {@link #failMerge}. */
+    void startMerge(MergedOutput output);
+
+    /** No merge writes to {@code file} any more, though it may not exist. */
+    void deleteFile(Path file);
+  }
+
+  private final MergePolicy policy;
+  private final Actions actions;
+  private final Map<OutputKey, SingleOutput> outputs = new HashMap<>();
+
+  /** For each level, the outputs that wait for a background merge, oldest first. */
+  private final List<Set<StoredOutput>> candidatesByLevel = new ArrayList<>();
+
+  private int startedMergeCount;
+  private int runningMergeCount;
+  private long requestNumber;
+  private long version;
+
+  public OutputCatalog(MergePolicy policy, Actions actions) {
+    this.policy = policy;
+    this.actions = actions;
+  }
+
+  /** Adds a map attempt's file, unless the catalog has it. */
+  public void addOutput(OutputKey key, Path file, long lengthBytes, boolean mergesInBackground) {
+    var output = new SingleOutput(key, file, lengthBytes);
+    if (outputs.putIfAbsent(key, output) == null) {
+      version++;
+      if (mergesInBackground) {
+        getCandidates(0).add(output);
+        startBackgroundMerges();
+      }
+    }
+  }
+
+  /** Forgets a map attempt's file, and every merged output that contains it. */
+  public void removeOutput(OutputKey key) {
+    SingleOutput output = outputs.remove(key);
+    if (output != null) {
+      version++;
+      if (output.parent != null) {
+        discardOutput(output.parent);
+      }
+      getCandidates(0).remove(output);
+      startBackgroundMerges();
+    }
+  }
+
+  /** Returns whether a running merge would still serve enough reducers. */
+  public boolean isNeeded(MergedOutput merge) {
+    return merge.state == State.MERGING
+        && !policy.isMostlyServed(merge.getInputs().getFirst().servedCount);
+  }
+
+  public void finishMerge(MergedOutput merge, long lengthBytes) {
+    runningMergeCount--;
+    if (merge.state == State.OBSOLETE) {
+      actions.deleteFile(merge.getFile());
+    } else {
+      version++;
+      merge.state = State.READY;
+      merge.getMembers().forEach(member -> member.parent = merge);
+      for (StoredOutput input : merge.getInputs()) {
+        merge.servedCount = Math.max(merge.servedCount, input.servedCount);
+        if (input instanceof MergedOutput superseded) {
+          superseded.state = State.OBSOLETE;
+          actions.deleteFile(superseded.getFile());
+        }
+      }
+      if (policy.isMergedAgain(merge.lengthBytes, lengthBytes)) {
+        getCandidates(merge.getLevel()).add(merge);
+      }
+      merge.lengthBytes = lengthBytes;
+    }
+    startBackgroundMerges();
+  }
+
+  /** Ends a merge that has no result. Its inputs are served as they are from now on. */
+  public void failMerge(MergedOutput merge) {
+    runningMergeCount--;
+    rejectOutput(merge);
+    actions.deleteFile(merge.getFile());
+    startBackgroundMerges();
+  }
+
+  /** Stops serving a merged output that cannot be read, and does not merge its members again. */
+  public void rejectOutput(MergedOutput output) {
+    if (output.state != State.OBSOLETE) {
+      output.getMembers().forEach(member -> member.hasFailedMerge = true);
+      discardOutput(output);
+    }
+  }
+
+  /**
+   * Starts to merge the tiny segments of a request, and returns whether the request should wait for
+   * running merges. Waiting is never needed for a correct response.
+   */
+  public boolean demandMerges(List<OutputKey> keys) {
+    Set<StoredOutput> unmerged = new LinkedHashSet<>();
+    int mergingCount = 0;
+    for (OutputKey key : keys) {
+      SingleOutput output = outputs.get(key);
+      if (output == null || !policy.hasTinySegments(output.lengthBytes)) {
+        continue;
+      }
+      if (output.parent != null) {
+        mergingCount += output.parent.state == State.MERGING ? 1 : 0;
+      } else if (isMergeable(output)) {
+        unmerged.add(output);
+      }
+    }
+    if (!policy.isWorthWaiting(unmerged.size())) {
+      return policy.isWorthWaiting(mergingCount);
+    }
+    while (tryStartMerge(unmerged, 0, true)) {}
+    return true;
+  }
+
+  /** Returns the parts of the response to {@code keys}, which stay right at any later time. */
+  public List<ResponsePart> planResponse(List<OutputKey> keys) {
+    requestNumber++;
+    List<@Nullable SingleOutput> requested = new ArrayList<>(keys.size());
+    for (OutputKey key : keys) {
+      SingleOutput output = outputs.get(key);
+      if (output != null) {
+        output.requestNumber = requestNumber;
+        output.requestPosition = requested.size();
+      }
+      requested.add(output);
+    }
+    List<ResponsePart> parts = new ArrayList<>();
+    for (int position = 0; position < requested.size(); position++) {
+      SingleOutput output = requested.get(position);
+      MergedOutput merged = output == null ? null : output.parent;
+      if (merged != null && merged.requestNumber != requestNumber) {
+        merged.requestNumber = requestNumber;
+        int[] positions = merged.state == State.READY ? findPositions(merged) : null;
+        merged.isFullyRequested = positions != null;
+        if (positions != null) {
+          parts.add(new ResponsePart(positions, merged));
+        }
+      }
+      if (merged == null || !merged.isFullyRequested) {
+        parts.add(new ResponsePart(new int[] {position}, output));
+      }
+    }
+    return parts;
+  }
+
+  /** Records that one more reducer is being sent {@code parts}. */
+  public void recordResponse(List<ResponsePart> parts) {
+    for (ResponsePart part : parts) {
+      StoredOutput output = part.output();
+      if (output != null) {
+        output.servedCount++;
+      }
+    }
+  }
+
+  /** Returns a number that changes whenever {@link #planResponse} could give another result. */
+  public long getVersion() {
+    return version;
+  }
+
+  /** Returns null unless the current request names every member. */
+  private int @Nullable [] findPositions(MergedOutput merged) {
+    List<SingleOutput> members = merged.getMembers();
+    int[] positions = new int[members.size()];
+    for (int index = 0; index < positions.length; index++) {
+      if (members.get(index).requestNumber != requestNumber) {
+        return null;
+      }
+      positions[index] = members.get(index).requestPosition;
+    }
+    return positions;
+  }
+
+  /** Makes the contents of {@code output} candidates again, in the form in which they remain. */
+  private void discardOutput(MergedOutput output) {
+    if (output.parent != null) {
+      discardOutput(output.parent);
+    }
+    version++;
+    getCandidates(output.getLevel()).remove(output);
+    boolean isReady = output.state == State.READY;
+    output.state = State.OBSOLETE;
+    for (StoredOutput child : isReady ? output.getMembers() : output.getInputs()) {
+      child.parent = null;
+      child.servedCount = Math.max(child.servedCount, output.servedCount);
+      getCandidates(child.getLevel()).add(child);
+    }
+    if (isReady) {
+      actions.deleteFile(output.getFile());
+    }
+  }
+
+  /** Merged outputs are merged again only while nothing else is being merged. */
+  private void startBackgroundMerges() {
+    for (int level = 0; level < candidatesByLevel.size(); level++) {
+      Set<StoredOutput> candidates = getCandidates(level);
+      candidates.removeIf(candidate -> !isMergeable(candidate));
+      while ((level == 0 || runningMergeCount == 0) && tryStartMerge(candidates, level, false)) {}
+    }
+  }
+
+  /** Takes a group of the first candidates, and merges it. */
+  private boolean tryStartMerge(
+      Collection<StoredOutput> candidates, int level, boolean acceptsPartialGroup) {
+    List<StoredOutput> group = new ArrayList<>();
+    Set<Integer> mapIndexes = new HashSet<>();
+    long groupBytes = 0;
+    boolean isComplete = false;
+    for (StoredOutput candidate : candidates) {
+      if (!isComplete && tryAddMaps(candidate, mapIndexes)) {
+        group.add(candidate);
+        groupBytes += candidate.lengthBytes;
+        isComplete = policy.isGroupComplete(level, group.size(), groupBytes);
+      }
+    }
+    if (!isComplete && !(acceptsPartialGroup && group.size() > 1)) {
+      return false;
+    }
+    Path file = group.getFirst().getFile().resolveSibling("merged-" + startedMergeCount++);
+    var merge = new MergedOutput(file, group);
+    for (StoredOutput input : group) {
+      input.parent = merge;
+      candidates.remove(input);
+      getCandidates(level).remove(input);
+    }
+    runningMergeCount++;
+    actions.startMerge(merge);
+    return true;
+  }
+
+  /** A worker may hold two attempts of one map, which no request names together. */
+  private static boolean tryAddMaps(StoredOutput output, Set<Integer> mapIndexes) {
+    int[] added = output.getMapIndexes();
+    for (int mapIndex : added) {
+      if (mapIndexes.contains(mapIndex)) {
+        return false;
+      }
+    }
+    for (int mapIndex : added) {
+      mapIndexes.add(mapIndex);
+    }
+    return true;
+  }
+
+  private boolean isMergeable(StoredOutput output) {
+    return !output.getMembers().getFirst().hasFailedMerge
+        && !policy.isMostlyServed(output.servedCount);
+  }
+
+  private Set<StoredOutput> getCandidates(int level) {
+    while (candidatesByLevel.size() <= level) {
+      candidatesByLevel.add(new LinkedHashSet<>());
+    }
+    return candidatesByLevel.get(level);
+  }
+}
