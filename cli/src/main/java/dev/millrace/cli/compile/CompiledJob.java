@@ -1,5 +1,6 @@
 package dev.millrace.cli.compile;
 
+import dev.millrace.engine.program.Aggregates;
 import java.util.List;
 
 /**
@@ -10,4 +11,9 @@ import java.util.List;
  * @param warnings messages to show before submission
  */
 @SuppressWarnings("ArrayRecordComponent") // The jar is only written out, never compared.
-public record CompiledJob(byte[] jar, String className, boolean isMapOnly, List<String> warnings) {}
+public record CompiledJob(
+    byte[] jar,
+    String className,
+    boolean isMapOnly,
+    Aggregates aggregates,
+    List<String> warnings) {}

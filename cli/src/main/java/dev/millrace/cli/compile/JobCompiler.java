@@ -54,9 +54,9 @@ public final class JobCompiler {
       throws IOException, JobCompileException {
     JarClasses classes = JarClasses.readJar(jar, name -> !name.startsWith("META-INF/"));
     String className = selectJobClass(classes, jobFile, requestedName);
-    boolean isMapOnly;
+    JobClass jobClass;
     try (var loader = new JobClassLoader(List.of(jar))) {
-      isMapOnly = JobClass.inspect(loader.loadClass(className)).isMapOnly();
+      jobClass = JobClass.inspect(loader.loadClass(className));
     } catch (IllegalArgumentException exception) {
       throw new JobCompileException(
           className + " is not a valid job: " + exception.getMessage(), exception);
@@ -69,7 +69,8 @@ public final class JobCompiler {
     }
     List<String> warnings =
         JobWarnings.findWarnings(classes, OwnClasses.forJar(jar, className), className);
-    return new CompiledJob(Files.readAllBytes(jar), className, isMapOnly, warnings);
+    return new CompiledJob(
+        Files.readAllBytes(jar), className, jobClass.isMapOnly(), jobClass.aggregates(), warnings);
   }
 
   private static String selectJobClass(
@@ -82,7 +83,8 @@ public final class JobCompiler {
       }
     }
     if (jobNames.isEmpty()) {
-      throw new JobCompileException(jobFile + " has no class that implements dev.millrace.api.Job");
+      throw new JobCompileException(
+          jobFile + " has no class that implements dev.millrace.api.Job or Mapper");
     }
     if (requestedName == null && jobNames.size() == 1) {
       return jobNames.getFirst();

@@ -140,7 +140,10 @@ public final class ProgramOptions {
     files.addFile(
         Files.write(workDirectory.resolve(JobSettings.JAR_ARTIFACT_NAME), compiled.jar()));
     String name = compiled.className().substring(compiled.className().lastIndexOf('.') + 1);
-    return createProgram(name, JobSettings.forJavaJob(compiled.className()), files);
+    return createProgram(
+        name,
+        compiled.aggregates().addToSettings(JobSettings.forJavaJob(compiled.className())),
+        files);
   }
 
   private PreparedProgram createProgram(String name, JobSettings settings, ShippedFiles files) {

@@ -7,6 +7,7 @@ import dev.millrace.engine.output.BadRecordWriter;
 import dev.millrace.engine.output.OutputCompression;
 import dev.millrace.engine.output.OutputWriter;
 import dev.millrace.engine.program.JobSettings;
+import dev.millrace.engine.sequential.SequentialRunner;
 import dev.millrace.storage.StagingLayout;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;

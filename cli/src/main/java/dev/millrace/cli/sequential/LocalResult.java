@@ -3,6 +3,8 @@ package dev.millrace.cli.sequential;
 import static dev.millrace.cli.support.Formats.formatCount;
 
 import dev.millrace.cli.submit.JobDefinition;
+import dev.millrace.engine.sequential.SequentialRunner;
+import dev.millrace.engine.sequential.SequentialRunner.Totals;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -28,9 +30,6 @@ public record LocalResult(
   /** How the run ended. */
   public record Summary(
       String name, State state, @Nullable String outputUri, @Nullable String failure) {}
-
-  /** Record counts. */
-  public record Totals(long inputRecords, long outputRecords, long badRecords) {}
 
   static LocalResult createFailed(JobDefinition job, String failure) {
     var summary = new Summary(job.program().name(), State.FAILED, job.outputUri(), failure);

@@ -11,6 +11,7 @@ import dev.millrace.engine.program.BadRecordSink;
 import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.InputSource;
 import dev.millrace.engine.program.RowSink;
+import dev.millrace.engine.sequential.SequentialRunner;
 import dev.millrace.engine.table.Projection;
 import dev.millrace.engine.table.RowBatch;
 import java.io.ByteArrayOutputStream;

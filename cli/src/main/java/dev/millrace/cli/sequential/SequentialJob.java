@@ -10,6 +10,7 @@ import dev.millrace.engine.format.SplitInput;
 import dev.millrace.engine.loader.ProgramLoader;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.JobSettings;
+import dev.millrace.engine.sequential.SequentialRunner;
 import dev.millrace.storage.InputManifest;
 import dev.millrace.storage.InputSplit;
 import dev.millrace.storage.SplitPlanner;

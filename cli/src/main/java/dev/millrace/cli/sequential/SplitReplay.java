@@ -6,6 +6,7 @@ import dev.millrace.cli.support.ExitCode;
 import dev.millrace.engine.format.SplitInput;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.python.PythonProgram;
+import dev.millrace.engine.sequential.SequentialRunner;
 import dev.millrace.storage.Compression;
 import dev.millrace.storage.InputSplit;
 import dev.millrace.storage.StoragePath;

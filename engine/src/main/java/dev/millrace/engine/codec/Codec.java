@@ -13,8 +13,11 @@ public abstract class Codec {
   /** Reads an object that shares no memory with the decoder's input; null only for Void. */
   public abstract Object decode(Decoder decoder);
 
-  /** Stores the columns of a sum job's value in {@code sums}, starting at {@code index}. */
-  public void storeSums(@Nullable Object object, long[] sums, int index) {
-    throw new UnsupportedOperationException("the type has a column that is not a long");
+  /**
+   * Stores the fixed-width form of an aggregated value in {@code lanes}, starting at {@code index}.
+   * Returns false if it has none.
+   */
+  public boolean tryStoreLanes(@Nullable Object object, long[] lanes, int index) {
+    return false;
   }
 }

@@ -12,6 +12,8 @@ import dev.millrace.engine.program.RecordBatch;
 import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.Label;
+import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.constant.ClassDesc;
 import java.lang.constant.DynamicConstantDesc;
@@ -20,8 +22,14 @@ import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -31,11 +39,15 @@ import java.util.function.Consumer;
  * handles.
  */
 public final class CodecGenerator {
-  // The local variable slots of the parameters of encode and storeSums, and of decode.
+  // The local variable slots of the parameters of encode and tryStoreLanes, and of decode.
   private static final int OBJECT_SLOT = 1;
   private static final int TARGET_SLOT = 2;
   private static final int POSITION_SLOT = 3;
   private static final int DECODER_SLOT = 1;
+
+  private static final Set<Kind> LANE_KINDS =
+      EnumSet.complementOf(
+          EnumSet.of(Kind.TEXT, Kind.STRING, Kind.BYTES, Kind.OPTIONAL, Kind.LIST));
 
   private final DataType rootType;
   private final List<DataType> columns;
@@ -91,14 +103,14 @@ public final class CodecGenerator {
           readObject(code, rootType);
           code.areturn();
         });
-    if (columns.stream().allMatch(column -> column.kind() == Kind.LONG)) {
+    if (columns.stream().allMatch(column -> LANE_KINDS.contains(column.kind()))) {
       builder.withMethodBody(
-          "storeSums",
-          describeMethod(void.class, Object.class, long[].class, int.class),
+          "tryStoreLanes",
+          describeMethod(boolean.class, Object.class, long[].class, int.class),
           ClassFile.ACC_PUBLIC,
           code -> {
-            visitColumns(code.aload(OBJECT_SLOT), rootType, _ -> storeSum(code));
-            code.return_();
+            visitColumns(code.aload(OBJECT_SLOT), rootType, column -> storeLanes(code, column));
+            code.iconst_1().ireturn();
           });
     }
   }
@@ -140,15 +152,38 @@ public final class CodecGenerator {
     }
   }
 
-  private static void storeSum(CodeBuilder code) {
-    int valueSlot = code.allocateLocal(TypeKind.LONG);
-    code.lstore(valueSlot).aload(TARGET_SLOT).iload(POSITION_SLOT).lload(valueSlot).lastore();
-    code.iinc(POSITION_SLOT, 1);
+  /** Replaces a column that is encoded as a long or a double by that primitive. */
+  private static void widenColumn(CodeBuilder code, Kind kind) {
+    switch (kind) {
+      case INT, BOOLEAN -> code.i2l();
+      case ENUM ->
+          code.invokevirtual(describeClass(Enum.class), "ordinal", describeMethod(int.class)).i2l();
+      case DATE ->
+          code.invokevirtual(
+              describeClass(LocalDate.class), "toEpochDay", describeMethod(long.class));
+      case FLOAT -> code.f2d();
+      default -> {}
+    }
+  }
+
+  private static void storeLanes(CodeBuilder code, DataType column) {
+    widenColumn(code, column.kind());
+    switch (column.kind()) {
+      case FLOAT, DOUBLE -> invokeLanes(code, "storeDouble", double.class);
+      case INSTANT -> invokeLanes(code, "storeInstant", Instant.class);
+      case DECIMAL -> {
+        invokeLanes(code, "storeDecimal", BigDecimal.class);
+        code.iload(POSITION_SLOT).loadConstant(Lanes.DOES_NOT_FIT);
+        code.ifThen(Opcode.IF_ICMPEQ, block -> block.iconst_0().ireturn());
+      }
+      default -> invokeLanes(code, "storeLong", long.class);
+    }
   }
 
   private void writeColumn(CodeBuilder code, DataType column) {
     String prefix = isLast(column) ? "writeLast" : "write";
     String suffix = encoding == Encoding.KEY ? "Key" : "";
+    widenColumn(code, column.kind());
     switch (column.kind()) {
       case TEXT -> {
         invokeStatic(code.dup(), TextAccess.class, "getBytes", byte[].class, Text.class);
@@ -161,16 +196,47 @@ public final class CodecGenerator {
         invokeEncoder(code, prefix + "Bytes", byte[].class, int.class, int.class);
       }
       case STRING -> invokeEncoder(code, prefix + "String", String.class);
-      case INT, BOOLEAN -> invokeEncoder(code.i2l(), "writeLong", long.class);
-      case LONG -> invokeEncoder(code, "writeLong", long.class);
-      case DOUBLE -> invokeEncoder(code, "writeDouble" + suffix, double.class);
+      case INT, LONG, BOOLEAN, ENUM, DATE ->
+          invokeEncoder(
+              code, encoding == Encoding.AGGREGATE ? "writeVarint" : "writeLong", long.class);
+      case FLOAT, DOUBLE -> invokeEncoder(code, "writeDouble" + suffix, double.class);
       case DECIMAL -> invokeEncoder(code, "writeDecimal" + suffix, BigDecimal.class);
-      case ENUM -> {
-        code.invokevirtual(describeClass(Enum.class), "ordinal", describeMethod(int.class));
-        invokeEncoder(code.i2l(), "writeLong", long.class);
-      }
-      default -> throw new IllegalArgumentException(column.name() + " cannot be encoded");
+      case INSTANT -> invokeEncoder(code, "writeInstant", Instant.class);
+      case OPTIONAL -> writeOptional(code, column.getElementType());
+      case LIST -> writeList(code, column.getElementType());
+      case VOID, RECORD -> throw new AssertionError(column);
     }
+  }
+
+  private void writeOptional(CodeBuilder code, DataType element) {
+    int valueSlot = code.allocateLocal(TypeKind.REFERENCE);
+    Label absent = code.newLabel();
+    Label end = code.newLabel();
+    code.aconst_null();
+    invokeVirtual(code, Optional.class, "orElse", Object.class, Object.class);
+    code.dup().astore(valueSlot).ifnull(absent);
+    writeElement(code.aload(valueSlot), element);
+    code.goto_(end).labelBinding(absent);
+    invokeEncoder(code.lconst_0(), "writeLong", long.class);
+    code.labelBinding(end);
+  }
+
+  private void writeList(CodeBuilder code, DataType element) {
+    int iteratorSlot = code.allocateLocal(TypeKind.REFERENCE);
+    invokeVirtual(code, List.class, "iterator", Iterator.class);
+    Label loop = code.astore(iteratorSlot).newBoundLabel();
+    Label end = code.newLabel();
+    invokeVirtual(code.aload(iteratorSlot), Iterator.class, "hasNext", boolean.class);
+    invokeVirtual(code.ifeq(end).aload(iteratorSlot), Iterator.class, "next", Object.class);
+    writeElement(code, element);
+    code.goto_(loop).labelBinding(end);
+    invokeEncoder(code.lconst_0(), "writeLong", long.class);
+  }
+
+  /** Pops an element and writes it after a 1, so that it sorts after the 0 of a missing one. */
+  private void writeElement(CodeBuilder code, DataType element) {
+    invokeEncoder(code.lconst_1(), "writeLong", long.class);
+    visitColumns(code, element, column -> writeColumn(code, column));
   }
 
   /** Pushes a decoded object, or a primitive if {@code type} is one. */
@@ -182,14 +248,19 @@ public final class CodecGenerator {
       case BYTES -> invokeDecoder(code, prefix + "Bytes", byte[].class);
       case INT, BOOLEAN -> invokeDecoder(code, "readLong", long.class).l2i();
       case LONG -> invokeDecoder(code, "readLong", long.class);
+      case FLOAT -> invokeDecoder(code, "readDouble", double.class).d2f();
       case DOUBLE -> invokeDecoder(code, "readDouble", double.class);
       case DECIMAL ->
           invokeDecoder(
               code, encoding == Encoding.KEY ? "readDecimalKey" : "readDecimal", BigDecimal.class);
+      case INSTANT -> invokeDecoder(code, "readInstant", Instant.class);
+      case DATE -> invokeDecoder(code, "readDate", LocalDate.class);
       case ENUM -> {
         loadConstant(code, type.javaClass().getEnumConstants(), Object[].class);
         invokeDecoder(code, "readLong", long.class).l2i().aaload();
       }
+      case OPTIONAL -> readOptional(code, type.getElementType());
+      case LIST -> readList(code, type.getElementType());
       case VOID -> code.aconst_null();
       case RECORD -> {
         MethodHandle constructor = RecordHandles.findConstructor(type);
@@ -197,7 +268,6 @@ public final class CodecGenerator {
         type.components().forEach(component -> readObject(code, component));
         invokeHandle(code, constructor);
       }
-      default -> throw new IllegalArgumentException(type.name() + " cannot be decoded");
     }
     Class<?> unboxed = getUnboxedClass(type.javaClass());
     if (unboxed != type.javaClass() && type.kind() != Kind.VOID) {
@@ -205,8 +275,29 @@ public final class CodecGenerator {
     }
   }
 
+  private void readOptional(CodeBuilder code, DataType element) {
+    Label absent = code.newLabel();
+    Label end = code.newLabel();
+    invokeDecoder(code, "readElementMarker", boolean.class).ifeq(absent);
+    readObject(code, element);
+    code.goto_(end).labelBinding(absent).aconst_null().labelBinding(end);
+    invokeStatic(code, Optional.class, "ofNullable", Optional.class, Object.class);
+  }
+
+  private void readList(CodeBuilder code, DataType element) {
+    ClassDesc listClass = describeClass(ArrayList.class);
+    Label loop =
+        code.new_(listClass).dup().invokespecial(listClass, INIT_NAME, MTD_void).newBoundLabel();
+    Label end = code.newLabel();
+    invokeDecoder(code, "readElementMarker", boolean.class).ifeq(end);
+    readObject(code.dup(), element);
+    invokeVirtual(code, ArrayList.class, "add", boolean.class, Object.class);
+    code.pop().goto_(loop).labelBinding(end);
+  }
+
+  /** An element never equals the column that holds it, so its text is always terminated. */
   private boolean isLast(DataType type) {
-    return !columns.isEmpty() && type.name().equals(columns.getLast().name());
+    return !columns.isEmpty() && type.equals(columns.getLast());
   }
 
   private void loadConstant(CodeBuilder code, Object constant, Class<?> constantClass) {
@@ -230,6 +321,22 @@ public final class CodecGenerator {
                 valueClasses.length, describeClass(RecordBatch.class), describeClass(int.class));
     code.aload(TARGET_SLOT).iload(POSITION_SLOT);
     code.invokestatic(describeClass(Encoders.class), name, method).istore(POSITION_SLOT);
+  }
+
+  private static void invokeLanes(CodeBuilder code, String name, Class<?> valueClass) {
+    code.aload(TARGET_SLOT).iload(POSITION_SLOT);
+    invokeStatic(code, Lanes.class, name, int.class, valueClass, long[].class, int.class);
+    code.istore(POSITION_SLOT);
+  }
+
+  private static void invokeVirtual(
+      CodeBuilder code, Class<?> owner, String name, Class<?> result, Class<?>... parameters) {
+    code.invoke(
+        owner.isInterface() ? Opcode.INVOKEINTERFACE : Opcode.INVOKEVIRTUAL,
+        describeClass(owner),
+        name,
+        describeMethod(result, parameters),
+        owner.isInterface());
   }
 
   private static CodeBuilder invokeDecoder(CodeBuilder code, String name, Class<?> result) {

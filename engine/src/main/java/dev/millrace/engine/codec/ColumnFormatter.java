@@ -4,22 +4,28 @@ import dev.millrace.api.internal.Utf8;
 import dev.millrace.engine.codec.DataType.Kind;
 import dev.millrace.engine.codec.RowBuffer.BrokenRowException;
 import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.HexFormat;
 
 /** Formats encoded keys or values of one type as output columns, without creating their objects. */
 public final class ColumnFormatter {
+  private static final ClassValue<String[]> ENUM_NAMES =
+      new ClassValue<>() {
+        @Override
+        protected String[] computeValue(Class<?> type) {
+          return Arrays.stream(type.getEnumConstants())
+              .map(constant -> ((Enum<?>) constant).name())
+              .toArray(String[]::new);
+        }
+      };
+
   private final DataType[] columns;
-  private final Object[][] enumConstants;
   private final Encoding encoding;
   private final boolean allowsTabs;
   private final Decoder decoder = new Decoder();
 
   public ColumnFormatter(DataType type, Encoding encoding) {
     this.columns = type.getColumns().toArray(new DataType[0]);
-    this.enumConstants = new Object[columns.length][];
-    for (int index = 0; index < columns.length; index++) {
-      enumConstants[index] = columns[index].javaClass().getEnumConstants();
-    }
     this.encoding = encoding;
     this.allowsTabs = type.kind() != Kind.RECORD;
   }
@@ -32,7 +38,7 @@ public final class ColumnFormatter {
       byte[] bytes, int offset, int length, int columnCount, RowBuffer row) {
     decoder.reset(bytes, offset, length);
     for (int index = 0; index < columnCount; index++) {
-      appendColumn(index, row);
+      appendColumn(columns[index], isLast(index), row);
     }
   }
 
@@ -43,9 +49,10 @@ public final class ColumnFormatter {
     for (int index = 0; index < columns.length; index++) {
       int start = decoder.getPosition();
       try {
-        appendColumn(index, row);
+        appendColumn(columns[index], isLast(index), row);
       } catch (BrokenRowException _) {
-        int end = decoder.getPosition() - (isLast(index) ? 0 : 1);
+        decoder.reset(bytes, start, offset + length - start);
+        int end = isLast(index) ? decoder.skipLastBytes() : skipColumn(columns[index]) - 1;
         row.appendToken(Utf8.quoteExcerpt(bytes, start, end));
       }
     }
@@ -56,43 +63,78 @@ public final class ColumnFormatter {
   public int measureLeadingColumns(byte[] bytes, int offset, int length, int columnCount) {
     decoder.reset(bytes, offset, length);
     for (int index = 0; index < columnCount; index++) {
-      switch (columns[index].kind()) {
-        case TEXT, STRING, BYTES -> {
-          if (!decoder.skipPlainBytes()) {
-            var _ = decoder.readBytes();
-          }
-        }
-        case INT, LONG, BOOLEAN, ENUM -> decoder.readLong();
-        case DOUBLE -> decoder.readDouble();
-        case DECIMAL -> readDecimal();
-        default -> throw new AssertionError(columns[index]);
-      }
+      skipColumn(columns[index]);
     }
     return decoder.getPosition() - offset;
   }
 
-  private void appendColumn(int index, RowBuffer row) {
-    switch (columns[index].kind()) {
-      case TEXT, STRING -> appendText(index, row);
+  /** Reads a scalar whose text has no character that would need an escape in any format. */
+  static String readToken(DataType type, Encoding encoding, Decoder decoder) {
+    return switch (type.kind()) {
+      case FLOAT -> Float.toString((float) decoder.readDouble());
+      case DOUBLE -> Double.toString(decoder.readDouble());
+      case BOOLEAN -> Boolean.toString(decoder.readLong() != 0);
+      case DECIMAL -> readDecimal(encoding, decoder).toPlainString();
+      case INSTANT -> decoder.readInstant().toString();
+      case DATE -> decoder.readDate().toString();
+      case ENUM -> ENUM_NAMES.get(type.javaClass())[(int) decoder.readLong()];
+      default -> throw new AssertionError(type);
+    };
+  }
+
+  /** Skips a value that is not the last column; returns its end. */
+  private int skipColumn(DataType type) {
+    switch (type.kind()) {
+      case TEXT, STRING, BYTES -> decoder.skipBytes();
+      case INT, LONG, BOOLEAN, ENUM, DATE -> decoder.readLong();
+      case FLOAT, DOUBLE -> decoder.readDouble();
+      case DECIMAL -> readDecimal(encoding, decoder);
+      case INSTANT -> decoder.readInstant();
+      case OPTIONAL -> {
+        if (decoder.readElementMarker()) {
+          skipColumn(type.getElementType());
+        }
+      }
+      case LIST -> {
+        while (decoder.readElementMarker()) {
+          skipColumn(type.getElementType());
+        }
+      }
+      case VOID, RECORD -> type.components().forEach(this::skipColumn);
+    }
+    return decoder.getPosition();
+  }
+
+  private void appendColumn(DataType type, boolean isLast, RowBuffer row) {
+    switch (type.kind()) {
+      case TEXT, STRING -> appendText(type, isLast, row);
       case BYTES ->
           row.appendToken(
-              HexFormat.of()
-                  .formatHex(isLast(index) ? decoder.readLastBytes() : decoder.readBytes()));
+              HexFormat.of().formatHex(isLast ? decoder.readLastBytes() : decoder.readBytes()));
       case INT, LONG -> row.appendLong(decoder.readLong());
-      case DOUBLE -> row.appendToken(Double.toString(decoder.readDouble()));
-      case BOOLEAN -> row.appendToken(Boolean.toString(decoder.readLong() != 0));
-      case DECIMAL -> row.appendToken(readDecimal().toPlainString());
-      case ENUM ->
-          row.appendToken(((Enum<?>) enumConstants[index][(int) decoder.readLong()]).name());
-      default -> throw new AssertionError(columns[index]);
+      case INSTANT -> row.appendInstant(decoder.readLong(), (int) decoder.readLong());
+      case FLOAT, DOUBLE, BOOLEAN, DECIMAL, DATE, ENUM ->
+          row.appendToken(readToken(type, encoding, decoder));
+      case OPTIONAL -> {
+        if (decoder.readElementMarker()) {
+          appendColumn(type.getElementType(), false, row);
+        } else {
+          row.appendToken("");
+        }
+      }
+      case LIST, VOID, RECORD -> {
+        var json = new StringBuilder();
+        JsonFormatter.appendValue(type, encoding, false, decoder, json);
+        row.appendToken(json.toString());
+      }
     }
   }
 
-  private void appendText(int index, RowBuffer row) {
+  private void appendText(DataType type, boolean isLast, RowBuffer row) {
     byte[] source = decoder.getBytes();
     int start = decoder.getPosition();
     int end;
-    if (isLast(index)) {
+    if (isLast) {
       end = decoder.skipLastBytes();
     } else if (decoder.skipPlainBytes()) {
       end = decoder.getPosition() - 1;
@@ -101,10 +143,10 @@ public final class ColumnFormatter {
       start = 0;
       end = source.length;
     }
-    row.appendText(source, start, end, allowsTabs, columns[index].name());
+    row.appendText(source, start, end, allowsTabs, type.name());
   }
 
-  private BigDecimal readDecimal() {
+  private static BigDecimal readDecimal(Encoding encoding, Decoder decoder) {
     return encoding == Encoding.KEY ? decoder.readDecimalKey() : decoder.readDecimal();
   }
 

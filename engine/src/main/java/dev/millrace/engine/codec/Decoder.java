@@ -6,6 +6,8 @@ import dev.millrace.api.internal.Bytes;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.Arrays;
 
 /** Reads the columns of one encoded key or value; the inverse of {@link Encoders}. */
@@ -27,15 +29,19 @@ public final class Decoder {
     return this;
   }
 
-  byte[] getBytes() {
+  public byte[] getBytes() {
     return bytes;
   }
 
-  int getPosition() {
+  public int getPosition() {
     return position;
   }
 
-  long readLong() {
+  public int getRemainingLength() {
+    return end - position;
+  }
+
+  public long readLong() {
     int tag = bytes[position++] & 0xFF;
     if (tag >= Encoders.MIN_SMALL_TAG && tag <= Encoders.MAX_SMALL_TAG) {
       return tag - 128L;
@@ -47,19 +53,68 @@ public final class Decoder {
     return ((word ^ sign) >>> (64 - 8 * byteCount)) ^ sign;
   }
 
-  double readDouble() {
+  public double readDouble() {
     long ordered = Long.reverseBytes(Bytes.readWord(bytes, position));
     position += Long.BYTES;
     return Double.longBitsToDouble(ordered ^ ((~ordered >> 63) | Long.MIN_VALUE));
   }
 
-  BigDecimal readDecimal() {
+  /** Reads a varint of up to 128 bits into {@code halves}: the high half, then the low one. */
+  public void readWideVarint(long[] halves) {
+    long zigzagLow = 0;
+    long zigzagHigh = 0;
+    int shift = 0;
+    byte current;
+    do {
+      current = bytes[position++];
+      long bits = current & 0x7F;
+      if (shift < 63) {
+        zigzagLow |= bits << shift;
+      } else if (shift == 63) {
+        zigzagLow |= bits << 63;
+        zigzagHigh = bits >>> 1;
+      } else {
+        zigzagHigh |= bits << (shift - 64);
+      }
+      shift += 7;
+    } while (current < 0);
+    long sign = -(zigzagLow & 1);
+    halves[0] = (zigzagHigh >>> 1) ^ sign;
+    halves[1] = ((zigzagLow >>> 1) | (zigzagHigh << 63)) ^ sign;
+  }
+
+  /** Returns whether an Optional's value, or another element of a List, follows. */
+  public boolean readElementMarker() {
+    return readLong() != 0;
+  }
+
+  public Instant readInstant() {
+    return Instant.ofEpochSecond(readLong(), readLong());
+  }
+
+  public LocalDate readDate() {
+    return LocalDate.ofEpochDay(readLong());
+  }
+
+  public BigDecimal readDecimal() {
     int scale = (int) readLong();
-    return new BigDecimal(new BigInteger(readBytes()), scale);
+    int start = position;
+    long unscaled = bytes[position] >> 7;
+    for (int byteCount = 0; bytes[position] != Encoders.TERMINATOR; byteCount++) {
+      if (byteCount == Long.BYTES) {
+        position = start;
+        return new BigDecimal(new BigInteger(readBytes()), scale);
+      }
+      byte current = bytes[position++];
+      unscaled =
+          unscaled << 8 | (current == Encoders.ESCAPE ? bytes[position++] - 1 : current & 0xFF);
+    }
+    position++;
+    return BigDecimal.valueOf(unscaled, scale);
   }
 
   /** Returns the number with the smallest scale, not below 0, that represents it. */
-  BigDecimal readDecimalKey() {
+  public BigDecimal readDecimalKey() {
     int sign = (int) readLong();
     if (sign == 0) {
       return BigDecimal.ZERO;
@@ -79,40 +134,44 @@ public final class Decoder {
     return sign < 0 ? magnitude.negate() : magnitude;
   }
 
-  Text readText() {
+  public Text readText() {
     byte[] content = readBytes();
     return TextAccess.wrapBytes(content, 0, content.length);
   }
 
-  Text readLastText() {
+  public Text readLastText() {
     byte[] content = readLastBytes();
     return TextAccess.wrapBytes(content, 0, content.length);
   }
 
-  String readString() {
+  public String readString() {
     int start = position;
     return skipPlainBytes()
         ? new String(bytes, start, position - 1 - start, StandardCharsets.UTF_8)
         : new String(readEscapedBytes(), StandardCharsets.UTF_8);
   }
 
-  String readLastString() {
+  public String readLastString() {
     int start = position;
     return new String(bytes, start, skipLastBytes() - start, StandardCharsets.UTF_8);
   }
 
-  byte[] readBytes() {
+  public byte[] readBytes() {
     int start = position;
     return skipPlainBytes() ? Arrays.copyOfRange(bytes, start, position - 1) : readEscapedBytes();
   }
 
-  byte[] readLastBytes() {
+  public byte[] readLastBytes() {
     int start = position;
     return Arrays.copyOfRange(bytes, start, skipLastBytes());
   }
 
+  public void skipBytes() {
+    position = Bytes.findByte(bytes, position, end, Encoders.TERMINATOR) + 1;
+  }
+
   /** Skips the last column; returns its end. */
-  int skipLastBytes() {
+  public int skipLastBytes() {
     position = end;
     return end;
   }
@@ -120,7 +179,7 @@ public final class Decoder {
   /**
    * Skips a string and its terminator, or returns false without moving if it contains an escape.
    */
-  boolean skipPlainBytes() {
+  public boolean skipPlainBytes() {
     int index = position;
     long match;
     while ((match = Bytes.matchBelow(Bytes.readPaddedWord(bytes, index), Encoders.ESCAPE + 1))

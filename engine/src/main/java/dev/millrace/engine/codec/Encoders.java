@@ -5,13 +5,14 @@ import dev.millrace.api.internal.Utf8;
 import dev.millrace.engine.program.RecordBatch;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The scalar encodings of docs/api.md, called by generated codecs. Each method writes at {@code
  * position}, may overwrite the batch's padding after its end, and returns that end.
  */
-final class Encoders {
+public final class Encoders {
   /** A long in [-SMALL_LONG_LIMIT, SMALL_LONG_LIMIT) is the single byte {@code value + 128}. */
   static final int SMALL_LONG_LIMIT = 120;
 
@@ -25,6 +26,9 @@ final class Encoders {
   /** The length up to which copying whole words is faster than System.arraycopy. */
   private static final int SHORT_COPY_BYTES = 2 * Long.BYTES;
 
+  private static final int MAX_COMPACT_DIGITS = 18;
+  private static final int MAX_VARINT_BYTES = 19;
+
   private Encoders() {}
 
   static Object checkNotNull(@Nullable Object object, String name) {
@@ -34,7 +38,7 @@ final class Encoders {
     return object;
   }
 
-  static int writeLong(long value, RecordBatch batch, int position) {
+  public static int writeLong(long value, RecordBatch batch, int position) {
     byte[] target = batch.reserveBytes(position + 1L + Long.BYTES);
     if (value >= -SMALL_LONG_LIMIT && value < SMALL_LONG_LIMIT) {
       target[position] = (byte) (value + 128);
@@ -50,7 +54,7 @@ final class Encoders {
     return writeDouble(value == 0 ? 0.0 : value, batch, position);
   }
 
-  static int writeDouble(double value, RecordBatch batch, int position) {
+  public static int writeDouble(double value, RecordBatch batch, int position) {
     long bits = Double.doubleToLongBits(value);
     long ordered = bits ^ ((bits >> 63) | Long.MIN_VALUE);
     Bytes.writeWord(
@@ -58,10 +62,63 @@ final class Encoders {
     return position + Long.BYTES;
   }
 
-  static int writeDecimal(BigDecimal value, RecordBatch batch, int position) {
+  static int writeInstant(Instant value, RecordBatch batch, int position) {
+    return writeLong(value.getNano(), batch, writeLong(value.getEpochSecond(), batch, position));
+  }
+
+  public static int writeVarint(long value, RecordBatch batch, int position) {
+    return writeWideVarint(value >> 63, value, batch, position);
+  }
+
+  /** Writes {@code high * 2^64 + unsigned(low)} as a zigzag LEB128 varint. */
+  public static int writeWideVarint(long high, long low, RecordBatch batch, int position) {
+    byte[] target = batch.reserveBytes((long) position + MAX_VARINT_BYTES);
+    long sign = high >> 63;
+    long remainingHigh = ((high << 1) | (low >>> 63)) ^ sign;
+    long remainingLow = (low << 1) ^ sign;
+    while (remainingHigh != 0 || (remainingLow & ~0x7FL) != 0) {
+      target[position++] = (byte) (remainingLow | 0x80);
+      remainingLow = (remainingLow >>> 7) | (remainingHigh << 57);
+      remainingHigh >>>= 7;
+    }
+    target[position] = (byte) remainingLow;
+    return position + 1;
+  }
+
+  /** Writes the scale, and then the shortest two's complement of the unscaled value as bytes. */
+  public static int writeDecimal(BigDecimal value, RecordBatch batch, int position) {
+    if (isCompact(value)) {
+      return writeCompactDecimal(getCompactUnscaled(value), value.scale(), batch, position);
+    }
     byte[] unscaled = value.unscaledValue().toByteArray();
     return writeBytes(
         unscaled, 0, unscaled.length, batch, writeLong(value.scale(), batch, position));
+  }
+
+  /** Writes the same bytes as {@link #writeDecimal}. */
+  public static int writeCompactDecimal(long unscaled, int scale, RecordBatch batch, int position) {
+    position = writeLong(scale, batch, position);
+    byte[] target = batch.reserveBytes(position + 1L + 2 * Long.BYTES);
+    int bitLength = Long.SIZE - Long.numberOfLeadingZeros(unscaled ^ (unscaled >> 63));
+    for (int shift = bitLength & -Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
+      int current = (int) (unscaled >> shift) & 0xFF;
+      if (current <= ESCAPE) {
+        target[position++] = ESCAPE;
+        current++;
+      }
+      target[position++] = (byte) current;
+    }
+    target[position] = TERMINATOR;
+    return position + 1;
+  }
+
+  static boolean isCompact(BigDecimal value) {
+    return value.precision() <= MAX_COMPACT_DIGITS;
+  }
+
+  /** Unlike {@code unscaledValue()}, this allocates nothing once it is compiled. */
+  static long getCompactUnscaled(BigDecimal value) {
+    return value.scaleByPowerOfTen(value.scale()).longValue();
   }
 
   /**
@@ -100,7 +157,8 @@ final class Encoders {
   }
 
   /** Writes the last column, which needs neither escapes nor a terminator. */
-  static int writeLastBytes(byte[] source, int start, int end, RecordBatch batch, int position) {
+  public static int writeLastBytes(
+      byte[] source, int start, int end, RecordBatch batch, int position) {
     int length = end - start;
     byte[] target = batch.reserveBytes((long) position + length);
     if (length <= SHORT_COPY_BYTES && start <= source.length - SHORT_COPY_BYTES) {

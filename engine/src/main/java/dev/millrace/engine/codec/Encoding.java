@@ -1,10 +1,16 @@
 package dev.millrace.engine.codec;
 
-/** The two encodings of a type. They differ only for doubles and decimals. */
+/** The encodings of a type. */
 public enum Encoding {
   /** Numerically equal objects have equal bytes, and unsigned byte order is value order. */
   KEY,
 
   /** Keeps the sign of a zero and the scale of a decimal. */
-  VALUE
+  VALUE,
+
+  /**
+   * An aggregated value between map and reduce: as {@link #VALUE}, but integers are varints, which
+   * a sum may extend to 128 bits. Only {@code ValueFolder} reads it.
+   */
+  AGGREGATE
 }

@@ -7,14 +7,17 @@ import dev.millrace.engine.program.RecordBatch;
 import java.lang.reflect.Field;
 import java.lang.reflect.RecordComponent;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Formats objects as output columns by their run-time class, which may be any supported type. */
 public final class ObjectFormatter {
   public static final String VALUE_NAME = "value";
 
-  private record TypeFormat(Codec codec, ColumnFormatter formatter) {}
+  private record TypeFormat(DataType type, Codec codec, ColumnFormatter formatter) {}
 
   private final Map<Class<?>, TypeFormat> formats = new HashMap<>();
   private final Map<Class<?>, Codec> sharedCodecs;
@@ -28,54 +31,108 @@ public final class ObjectFormatter {
   /** Appends an object's columns; {@code allowsTabs} applies if the object itself is text. */
   public void appendObject(@Nullable Object object, boolean allowsTabs, RowBuffer row) {
     Object value = Encoders.checkNotNull(object, VALUE_NAME);
-    if (value instanceof Text text) {
-      row.appendText(
-          TextAccess.getBytes(text),
-          TextAccess.getStart(text),
-          TextAccess.getEnd(text),
-          allowsTabs,
-          VALUE_NAME);
-    } else if (value instanceof String string) {
-      byte[] encoded = Utf8.encode(string);
-      row.appendText(encoded, 0, encoded.length, allowsTabs, VALUE_NAME);
-    } else if (value instanceof Long number) {
-      row.appendLong(number);
-    } else {
-      appendEncoded(value, row);
+    switch (value) {
+      case Text text ->
+          row.appendText(
+              TextAccess.getBytes(text),
+              TextAccess.getStart(text),
+              TextAccess.getEnd(text),
+              allowsTabs,
+              VALUE_NAME);
+      case String string -> {
+        byte[] encoded = Utf8.encode(string);
+        row.appendText(encoded, 0, encoded.length, allowsTabs, VALUE_NAME);
+      }
+      case Long number -> row.appendLong(number);
+      case Optional<?> optional -> appendElement(optional.orElse(null), allowsTabs, row);
+      // Type arguments are erased at run time, so each component is formatted by its own class.
+      case Record record when isGeneric(record.getClass()) ->
+          readComponents(record).values().forEach(component -> appendObject(component, false, row));
+      case List<?> list -> row.appendToken(appendJson(list, new StringBuilder()).toString());
+      default -> {
+        TypeFormat format = findFormat(value);
+        int length = format.codec().encode(value, scratch, 0);
+        format.formatter().appendColumns(scratch.getBytes(), 0, length, row);
+      }
     }
   }
 
-  private void appendEncoded(Object value, RowBuffer row) {
+  /** Appends the content of an Optional as one column. */
+  private void appendElement(@Nullable Object element, boolean allowsTabs, RowBuffer row) {
+    if (element == null) {
+      row.appendToken("");
+    } else if (element instanceof Record) {
+      row.appendToken(appendJson(element, new StringBuilder()).toString());
+    } else {
+      appendObject(element, allowsTabs, row);
+    }
+  }
+
+  private StringBuilder appendJson(@Nullable Object object, StringBuilder json) {
+    String separator = "";
+    switch (object) {
+      case null -> json.append("null");
+      case Optional<?> optional -> appendJson(optional.orElse(null), json);
+      case List<?> list -> {
+        json.append('[');
+        for (Object element : list) {
+          appendJson(element, json.append(separator));
+          separator = ",";
+        }
+        json.append(']');
+      }
+      case Record record -> {
+        json.append('{');
+        for (Map.Entry<String, @Nullable Object> component : readComponents(record).entrySet()) {
+          JsonFormatter.appendString(component.getKey(), json.append(separator));
+          appendJson(component.getValue(), json.append(':'));
+          separator = ",";
+        }
+        json.append('}');
+      }
+      default -> {
+        TypeFormat format = findFormat(object);
+        int length = format.codec().encode(object, scratch, 0);
+        Decoder decoder = new Decoder().reset(scratch.getBytes(), 0, length);
+        JsonFormatter.appendValue(format.type(), Encoding.VALUE, true, decoder, json);
+      }
+    }
+    return json;
+  }
+
+  private boolean isGeneric(Class<?> javaClass) {
+    return !formats.containsKey(javaClass) && javaClass.getTypeParameters().length > 0;
+  }
+
+  private TypeFormat findFormat(Object value) {
     Class<?> javaClass =
-        value instanceof Enum<?> constant ? constant.getDeclaringClass() : value.getClass();
+        value instanceof Enum<?> constant
+            ? constant.getDeclaringClass()
+            : value instanceof Text ? Text.class : value.getClass();
     TypeFormat format = formats.get(javaClass);
     if (format == null) {
-      if (javaClass.isRecord() && javaClass.getTypeParameters().length > 0) {
-        appendGenericRecord(value, row);
-        return;
-      }
       DataType type = TypeResolver.resolveClass(javaClass, VALUE_NAME);
       Codec codec =
           sharedCodecs.computeIfAbsent(
               javaClass, _ -> CodecGenerator.generateCodec(type, Encoding.VALUE));
-      format = new TypeFormat(codec, new ColumnFormatter(type, Encoding.VALUE));
+      format = new TypeFormat(type, codec, new ColumnFormatter(type, Encoding.VALUE));
       formats.put(javaClass, format);
     }
-    int length = format.codec().encode(value, scratch, 0);
-    format.formatter().appendColumns(scratch.getBytes(), 0, length, row);
+    return format;
   }
 
-  /** Type arguments are erased at run time, so each component is formatted by its own class. */
-  private void appendGenericRecord(Object value, RowBuffer row) {
+  private static Map<String, @Nullable Object> readComponents(Object record) {
+    Map<String, @Nullable Object> components = new LinkedHashMap<>();
     try {
-      for (RecordComponent component : value.getClass().getRecordComponents()) {
-        Field field = value.getClass().getDeclaredField(component.getName());
+      for (RecordComponent component : record.getClass().getRecordComponents()) {
+        Field field = record.getClass().getDeclaredField(component.getName());
         field.setAccessible(true);
-        appendObject(field.get(value), false, row);
+        components.put(component.getName(), field.get(record));
       }
     } catch (ReflectiveOperationException exception) {
       throw new IllegalArgumentException(
-          "cannot access record " + value.getClass().getName(), exception);
+          "cannot access record " + record.getClass().getName(), exception);
     }
+    return components;
   }
 }

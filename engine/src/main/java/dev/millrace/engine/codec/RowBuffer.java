@@ -4,6 +4,9 @@ import dev.millrace.api.internal.Bytes;
 import dev.millrace.api.internal.Utf8;
 import dev.millrace.engine.program.RowSink;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.Optional;
 
@@ -14,6 +17,8 @@ public final class RowBuffer {
   private static final int FLUSH_BYTES = 64 << 10;
   private static final int INITIAL_BYTES = 256;
   private static final int MAX_LONG_BYTES = 20;
+  private static final int MAX_INSTANT_BYTES = 30;
+  private static final long YEAR_10000_EPOCH_SECOND = 253_402_300_800L;
   private static final long EIGHT_DIGITS = 100_000_000;
 
   private byte[] bytes = new byte[INITIAL_BYTES];
@@ -123,6 +128,38 @@ public final class RowBuffer {
     }
     appendUnsigned(value < 0 ? -value : value);
     bytes[position++] = '\t';
+  }
+
+  /** Appends the text of {@link Instant#toString}, which is several times slower. */
+  void appendInstant(long epochSecond, int nanos) {
+    if (epochSecond < 0 || epochSecond >= YEAR_10000_EPOCH_SECOND) {
+      appendToken(Instant.ofEpochSecond(epochSecond, nanos).toString());
+      return;
+    }
+    var time = LocalDateTime.ofEpochSecond(epochSecond, 0, ZoneOffset.UTC);
+    reserveBytes(MAX_INSTANT_BYTES);
+    appendDigits(time.getYear(), 4, '-');
+    appendDigits(time.getMonthValue(), 2, '-');
+    appendDigits(time.getDayOfMonth(), 2, 'T');
+    appendDigits(time.getHour(), 2, ':');
+    appendDigits(time.getMinute(), 2, ':');
+    appendDigits(time.getSecond(), 2, nanos == 0 ? 'Z' : '.');
+    if (nanos % 1000 != 0) {
+      appendDigits(nanos, 9, 'Z');
+    } else if (nanos % 1_000_000 != 0) {
+      appendDigits(nanos / 1000, 6, 'Z');
+    } else if (nanos != 0) {
+      appendDigits(nanos / 1_000_000, 3, 'Z');
+    }
+    bytes[position++] = '\t';
+  }
+
+  private void appendDigits(int value, int digitCount, char suffix) {
+    for (int index = digitCount - 1; index >= 0; index--, value /= 10) {
+      bytes[position + index] = (byte) ('0' + value % 10);
+    }
+    position += digitCount;
+    bytes[position++] = (byte) suffix;
   }
 
   private void appendUnsigned(long value) {

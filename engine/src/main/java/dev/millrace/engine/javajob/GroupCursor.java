@@ -1,10 +1,17 @@
 package dev.millrace.engine.javajob;
 
+import dev.millrace.engine.aggregate.ValueFolder;
 import dev.millrace.engine.codec.ColumnFormatter;
+import dev.millrace.engine.codec.DataType;
 import dev.millrace.engine.codec.Decoder;
 import dev.millrace.engine.codec.RowBuffer;
+import dev.millrace.engine.program.Aggregates;
 import dev.millrace.engine.program.SortedRecords;
+import dev.millrace.engine.program.TaskFailure;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Presents sorted records as groups: single keys, or runs of keys with equal leading columns. */
 final class GroupCursor {
@@ -14,6 +21,12 @@ final class GroupCursor {
   private final int groupColumnCount;
   private final boolean groupsByPrefix;
   private final Decoder decoder = new Decoder();
+  private final List<DataType> valueColumns;
+
+  /** Null for a job without aggregates. */
+  private final @Nullable ValueFolder folder;
+
+  private int foldedLength;
   private byte[] key = new byte[64];
   private int keyLength;
   private int prefixLength;
@@ -31,6 +44,9 @@ final class GroupCursor {
     this.keyFormatter = code.createKeyFormatter();
     this.groupColumnCount = code.jobClass.groupColumnCount();
     this.groupsByPrefix = groupsByPrefix;
+    this.valueColumns = code.jobClass.valueType().getColumns();
+    Aggregates aggregates = code.jobClass.aggregates();
+    this.folder = aggregates.isEmpty() ? null : new ValueFolder(aggregates);
   }
 
   boolean nextGroup() {
@@ -55,12 +71,17 @@ final class GroupCursor {
   }
 
   /**
-   * Advances to the group's next value. User code is the caller, and may catch what this throws.
+   * Advances to the group's next value; with aggregates, to the fold of its next key. User code is
+   * the caller, and may catch what this throws.
    */
   boolean nextValue() {
     try {
       while (!isGroupEnded) {
         if (input.nextValue()) {
+          if (folder != null) {
+            foldKey(folder);
+            finishFold(folder);
+          }
           return true;
         }
         isGroupEnded = !(groupsByPrefix && nextKeyOfGroup());
@@ -70,6 +91,42 @@ final class GroupCursor {
       guard.recordFailure(failure);
       throw failure;
     }
+  }
+
+  /** Folds the values of all keys of the group, and opens the result. */
+  Decoder foldGroup() {
+    ValueFolder groupFolder = Objects.requireNonNull(folder);
+    while (!isGroupEnded) {
+      if (input.nextValue()) {
+        foldKey(groupFolder);
+      }
+      isGroupEnded = !(groupsByPrefix && nextKeyOfGroup());
+    }
+    finishFold(groupFolder);
+    return openValue();
+  }
+
+  /** Adds the current value and the key's remaining ones. */
+  private void foldKey(ValueFolder target) {
+    do {
+      target.addValue(input.getValueBytes(), input.getValueOffset(), input.getValueLength());
+    } while (input.nextValue());
+  }
+
+  private void finishFold(ValueFolder source) {
+    ValueFolder.Overflow overflow = source.findOverflow();
+    if (overflow != null) {
+      DataType column = valueColumns.get(overflow.columnIndex());
+      throw new TaskFailure(
+          TaskFailure.Kind.USER_CODE,
+          "The sum of %s for key %s is %s, which overflows %s"
+              .formatted(
+                  column.name(),
+                  describeKey(),
+                  overflow.total(),
+                  column.kind() == DataType.Kind.INT ? "an int" : "a long"));
+    }
+    foldedLength = source.finishTotal();
   }
 
   private boolean nextKeyOfGroup() {
@@ -110,7 +167,9 @@ final class GroupCursor {
   }
 
   Decoder openValue() {
-    return decoder.reset(input.getValueBytes(), input.getValueOffset(), input.getValueLength());
+    return folder != null
+        ? decoder.reset(folder.getValueBytes(), 0, foldedLength)
+        : decoder.reset(input.getValueBytes(), input.getValueOffset(), input.getValueLength());
   }
 
   void appendGroupColumns(RowBuffer row) {

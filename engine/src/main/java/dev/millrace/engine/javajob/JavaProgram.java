@@ -1,6 +1,7 @@
 package dev.millrace.engine.javajob;
 
 import dev.millrace.api.JobContext.Phase;
+import dev.millrace.engine.program.Aggregates;
 import dev.millrace.engine.program.InputSource;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.RecordSink;
@@ -55,14 +56,14 @@ final class JavaProgram implements JobProgram {
         context,
         Phase.REDUCE,
         instance ->
-            getSumWidth() > 0
-                ? new SumLoop(instance, input, output)
+            !code.jobClass.hasReduce() && !getAggregates().isEmpty()
+                ? new AggregateLoop(instance, input, output)
                 : code.reduceLoop.createInstance(instance, input, output));
   }
 
   @Override
-  public int getSumWidth() {
-    return code.jobClass.sumWidth();
+  public Aggregates getAggregates() {
+    return code.jobClass.aggregates();
   }
 
   @Override

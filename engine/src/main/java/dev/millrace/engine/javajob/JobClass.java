@@ -10,6 +10,7 @@ import dev.millrace.api.Reducer;
 import dev.millrace.api.SumJob;
 import dev.millrace.engine.codec.DataType;
 import dev.millrace.engine.codec.TypeResolver;
+import dev.millrace.engine.program.Aggregates;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -23,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param inputType the record that the mapper takes, or null if it takes a {@link Line}
  * @param groupColumnCount the number of leading key columns that form a reduce group
- * @param sumWidth the number of value columns of a sum job, or 0
  */
 public record JobClass(
     Constructor<?> constructor,
@@ -31,7 +31,7 @@ public record JobClass(
     DataType keyType,
     DataType valueType,
     int groupColumnCount,
-    int sumWidth,
+    Aggregates aggregates,
     boolean hasCombiner) {
 
   /**
@@ -49,13 +49,18 @@ public record JobClass(
     checkReducerTypes(type, keyType, valueType);
     boolean hasCombiner = overridesMethod(type, "combine", Consumer.class);
     checkPartitioner(type);
-    int sumWidth = 0;
-    if (SumJob.class.isAssignableFrom(type)) {
-      if (hasCombiner || overridesMethod(type, "reduce", Output.class)) {
-        throw new IllegalArgumentException(
-            "a SumJob cannot override reduce or combine; implement Job instead");
-      }
-      sumWidth = countSumColumns(valueType);
+    boolean isSumJob = SumJob.class.isAssignableFrom(type);
+    if (isSumJob && (hasCombiner || overridesMethod(type, "reduce", Output.class))) {
+      throw new IllegalArgumentException(
+          "a SumJob cannot override reduce or combine; implement Job instead");
+    }
+    Aggregates aggregates =
+        isSumJob
+            ? AggregateResolver.resolveLongSums(valueType)
+            : AggregateResolver.resolveAnnotations(valueType);
+    if (hasCombiner && !aggregates.isEmpty()) {
+      throw new IllegalArgumentException(
+          "it overrides combine, but its value declares aggregates, which the engine combines");
     }
     return new JobClass(
         findConstructor(type),
@@ -63,7 +68,7 @@ public record JobClass(
         keyType,
         valueType,
         countGroupColumns(type, keyType),
-        sumWidth,
+        aggregates,
         hasCombiner);
   }
 
@@ -73,7 +78,13 @@ public record JobClass(
 
   public boolean isMapOnly() {
     return MapOnlyJob.class.isAssignableFrom(getJavaClass())
-        || !Reducer.class.isAssignableFrom(getJavaClass());
+        || (!hasReduce() && aggregates.isEmpty());
+  }
+
+  /** Returns whether the class has a reduce method to call. */
+  boolean hasReduce() {
+    return Reducer.class.isAssignableFrom(getJavaClass())
+        && !SumJob.class.isAssignableFrom(getJavaClass());
   }
 
   boolean hasSecondarySort() {
@@ -136,20 +147,6 @@ public record JobClass(
             "it declares getPartition but does not implement Partitioner");
       }
     }
-  }
-
-  private static int countSumColumns(DataType valueType) {
-    List<DataType> columns = valueType.getColumns();
-    for (DataType column : columns.isEmpty() ? List.of(valueType) : columns) {
-      if (column.kind() != DataType.Kind.LONG) {
-        throw new IllegalArgumentException(
-            "a SumJob's value must be a Long or a record of longs, but "
-                + column.name()
-                + " has the type "
-                + column.javaClass().getSimpleName());
-      }
-    }
-    return columns.size();
   }
 
   private static int countGroupColumns(Class<?> type, DataType keyType) {

@@ -25,6 +25,10 @@ final class JobCode {
   final String csvDelimiters;
   final Codec keyCodec;
   final Codec valueCodec;
+
+  /** Encodes the values that a map emits for a reducer. */
+  final Codec shuffleCodec;
+
   final Map<Class<?>, Codec> outputCodecs = new ConcurrentHashMap<>();
   final ClassCopy<Runnable> mapLoop = new ClassCopy<>(Runnable.class, MapLoop.class);
   final ClassCopy<Runnable> combineLoop = new ClassCopy<>(Runnable.class, CombineLoop.class);
@@ -41,6 +45,10 @@ final class JobCode {
     this.csvDelimiters = CsvCalls.findDelimiters(jobClass.getJavaClass());
     this.keyCodec = CodecGenerator.generateCodec(jobClass.keyType(), Encoding.KEY);
     this.valueCodec = CodecGenerator.generateCodec(jobClass.valueType(), Encoding.VALUE);
+    this.shuffleCodec =
+        jobClass.aggregates().isEmpty()
+            ? valueCodec
+            : CodecGenerator.generateCodec(jobClass.valueType(), Encoding.AGGREGATE);
   }
 
   ColumnFormatter createKeyFormatter() {

@@ -34,7 +34,7 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
   private final RecordSink sink;
   private final Codec keyCodec;
   private final Codec valueCodec;
-  private final int sumWidth;
+  private final int laneCount;
   private final @Nullable KeyPartitioner partitioner;
   private final RecordBatch batch;
 
@@ -54,10 +54,11 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
         new LineScanner(input, !instance.code.mayRetainViews, instance.code.csvDelimiters);
     this.sink = sink;
     this.keyCodec = instance.code.keyCodec;
-    this.valueCodec = instance.code.valueCodec;
-    this.sumWidth = instance.code.jobClass.sumWidth();
+    this.valueCodec =
+        context.getPartitionCount() == 0 ? instance.code.valueCodec : instance.code.shuffleCodec;
+    this.laneCount = sink.getLaneCount();
     this.partitioner = KeyPartitioner.createIfNeeded(instance);
-    this.batch = new RecordBatch(context.getPartitionCount(), sumWidth);
+    this.batch = new RecordBatch(context.getPartitionCount(), laneCount);
     this.isBatchDiscardable = context.getMaxBadRecords() > 0;
   }
 
@@ -201,10 +202,12 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
             : partitioner.getPartition(batch.getBytes(), keyStart, keyEnd - keyStart);
     // The record is committed last, so an exception that the job catches leaves nothing behind.
     int valueEnd = keyEnd;
-    if (sumWidth > 0) {
-      valueCodec.storeSums(value, batch.reserveSums(), batch.getRecordCount() * sumWidth);
-    } else {
+    if (laneCount == 0) {
       valueEnd = valueCodec.encode(value, batch, keyEnd);
+    } else if (!valueCodec.tryStoreLanes(
+        value, batch.reserveLanes(), batch.getRecordCount() * laneCount)) {
+      valueEnd = valueCodec.encode(value, batch, keyEnd);
+      batch.markEncodedValue();
     }
     batch.commitRecord(keyEnd, valueEnd);
     if (partitioner != null) {

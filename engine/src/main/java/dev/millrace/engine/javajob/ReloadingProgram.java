@@ -1,5 +1,6 @@
 package dev.millrace.engine.javajob;
 
+import dev.millrace.engine.program.Aggregates;
 import dev.millrace.engine.program.InputSource;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.RecordSink;
@@ -26,7 +27,7 @@ final class ReloadingProgram implements JobProgram {
   private final SideFiles sideFiles;
   private final Properties initialProperties = RegionalDefaults.createJobProperties();
   private final boolean hasCombiner;
-  private final int sumWidth;
+  private final Aggregates aggregates;
   private LibraryClassLoader libraries;
   private Properties jobProperties = (Properties) initialProperties.clone();
   private @Nullable JavaProgram loadedProgram;
@@ -56,7 +57,7 @@ final class ReloadingProgram implements JobProgram {
     }
     loadedProgram = program;
     hasCombiner = program.hasCombiner();
-    sumWidth = program.getSumWidth();
+    aggregates = program.getAggregates();
   }
 
   @Override
@@ -85,8 +86,8 @@ final class ReloadingProgram implements JobProgram {
   }
 
   @Override
-  public int getSumWidth() {
-    return sumWidth;
+  public Aggregates getAggregates() {
+    return aggregates;
   }
 
   @Override

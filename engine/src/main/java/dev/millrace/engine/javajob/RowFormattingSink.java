@@ -13,14 +13,12 @@ final class RowFormattingSink implements RecordSink {
   private final RowSink sink;
   private final ColumnFormatter keyFormatter;
   private final ColumnFormatter valueFormatter;
-  private final int sumWidth;
   private final RowBuffer rows = new RowBuffer();
 
   RowFormattingSink(JobCode code, RowSink sink) {
     this.sink = sink;
     this.keyFormatter = code.createKeyFormatter();
     this.valueFormatter = new ColumnFormatter(code.jobClass.valueType(), Encoding.VALUE);
-    this.sumWidth = code.jobClass.sumWidth();
   }
 
   @Override
@@ -47,13 +45,8 @@ final class RowFormattingSink implements RecordSink {
   private void appendRow(RecordBatch batch, int index) {
     keyFormatter.appendColumns(
         batch.getBytes(), batch.getKeyOffset(index), batch.getKeyLength(index), rows);
-    if (sumWidth == 0) {
-      valueFormatter.appendColumns(
-          batch.getBytes(), batch.getValueOffset(index), batch.getValueLength(index), rows);
-    }
-    for (int column = 0; column < sumWidth; column++) {
-      rows.appendLong(batch.getSums()[index * sumWidth + column]);
-    }
+    valueFormatter.appendColumns(
+        batch.getBytes(), batch.getValueOffset(index), batch.getValueLength(index), rows);
     rows.endRow();
   }
 }

@@ -28,11 +28,10 @@ public interface JobProgram extends AutoCloseable {
   /** Reduces one partition. The program itself groups adjacent keys for a secondary sort. */
   void reduce(TaskContext context, SortedRecords input, RowSink output);
 
-  /**
-   * Returns the number of longs in each value of a sum job, or 0 for any other job. A sum job's
-   * values may be added anywhere between map and reduce; see {@link PartialSums}.
-   */
-  int getSumWidth();
+  /** Returns how values may be folded between map and reduce. */
+  default Aggregates getAggregates() {
+    return Aggregates.NONE;
+  }
 
   /** Returns an encoded key as display text. */
   String describeKey(byte[] key);

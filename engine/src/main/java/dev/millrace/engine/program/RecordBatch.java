@@ -7,7 +7,9 @@ import java.util.Arrays;
  * the JIT compiles for each job, and lets a program discard what a bad record emitted.
  *
  * <p>Keys and values lie back to back in {@link #getBytes}, which extends at least {@link
- * #PADDING_BYTES} past the last one. A sum job's values are in {@link #getSums} instead.
+ * #PADDING_BYTES} past the last one. In a batch with lanes, an aggregated value that has a
+ * fixed-width form ({@link Aggregates.ColumnType}) is in {@link #getLanes} instead, and has no
+ * bytes.
  */
 public final class RecordBatch {
   public static final int PADDING_BYTES = 64;
@@ -21,7 +23,7 @@ public final class RecordBatch {
   private static final int MAX_RETAINED_BYTES = 1 << 20;
 
   private final int partitionCount;
-  private final int sumWidth;
+  private final int laneCount;
   private byte[] bytes = new byte[INITIAL_BYTES];
 
   /**
@@ -30,14 +32,15 @@ public final class RecordBatch {
   private int[] offsets = new int[2 * TARGET_RECORD_COUNT + 1];
 
   private int[] partitions = new int[TARGET_RECORD_COUNT];
-  private long[] sums;
+  private long[] lanes;
   private boolean hasExplicitPartitions;
   private int recordCount;
+  private int firstEncodedIndex = Integer.MAX_VALUE;
 
-  public RecordBatch(int partitionCount, int sumWidth) {
+  public RecordBatch(int partitionCount, int laneCount) {
     this.partitionCount = partitionCount;
-    this.sumWidth = sumWidth;
-    this.sums = new long[TARGET_RECORD_COUNT * sumWidth];
+    this.laneCount = laneCount;
+    this.lanes = new long[TARGET_RECORD_COUNT * laneCount];
   }
 
   /** Returns the number of records: usually a few hundred, but without an upper bound. */
@@ -70,9 +73,9 @@ public final class RecordBatch {
     return offsets[2 * index + 2] - offsets[2 * index + 1];
   }
 
-  /** Returns a sum job's values: component c of record i is at {@code i * sumWidth + c}. */
-  public long[] getSums() {
-    return sums;
+  /** Returns the fixed-width values: lane c of record i is at {@code i * laneCount + c}. */
+  public long[] getLanes() {
+    return lanes;
   }
 
   /** Returns a record's partition. It may hash the key, so an aggregator asks for new keys only. */
@@ -87,18 +90,18 @@ public final class RecordBatch {
     return Arrays.copyOfRange(bytes, offsets[2 * index], offsets[2 * index + 1]);
   }
 
-  /** Returns a record's value as {@link SortedRecords} must present it, also for a sum job. */
   public byte[] copyValue(int index) {
-    if (sumWidth == 0) {
-      return Arrays.copyOfRange(bytes, offsets[2 * index + 1], offsets[2 * index + 2]);
-    }
-    byte[] value = new byte[sumWidth * PartialSums.MAX_COMPONENT_BYTES];
-    int length = 0;
-    for (int component = 0; component < sumWidth; component++) {
-      long addend = sums[index * sumWidth + component];
-      length = PartialSums.writeComponent(value, length, addend, addend >> 63);
-    }
-    return Arrays.copyOf(value, length);
+    return Arrays.copyOfRange(bytes, offsets[2 * index + 1], offsets[2 * index + 2]);
+  }
+
+  /** Returns whether {@link #markEncodedValue} applies to some record. */
+  public boolean hasEncodedValues() {
+    return firstEncodedIndex < recordCount;
+  }
+
+  /** In a batch with lanes, declares that the next record's value is encoded instead. */
+  public void markEncodedValue() {
+    firstEncodedIndex = Math.min(firstEncodedIndex, recordCount);
   }
 
   /** Appends a copy of an encoded record. */
@@ -119,12 +122,12 @@ public final class RecordBatch {
     return bytes;
   }
 
-  /** Returns {@link #getSums}, grown if necessary to hold one more record. */
-  public long[] reserveSums() {
+  /** Returns {@link #getLanes}, grown if necessary to hold one more record. */
+  public long[] reserveLanes() {
     if (recordCount == partitions.length) {
       growRecords();
     }
-    return sums;
+    return lanes;
   }
 
   /** Appends the record that was encoded in place at {@link #getByteCount}; returns its index. */
@@ -148,6 +151,9 @@ public final class RecordBatch {
   /** Discards all records after the first {@code retainedCount}. */
   public void truncate(int retainedCount) {
     recordCount = retainedCount;
+    if (firstEncodedIndex >= retainedCount) {
+      firstEncodedIndex = Integer.MAX_VALUE;
+    }
   }
 
   /** Returns whether the batch should be flushed. A full batch still accepts records. */
@@ -164,7 +170,7 @@ public final class RecordBatch {
   public void flushTo(RecordSink sink) {
     if (recordCount > 0) {
       sink.writeBatch(this);
-      recordCount = 0;
+      truncate(0);
     }
     if (bytes.length > MAX_RETAINED_BYTES) {
       bytes = new byte[INITIAL_BYTES];
@@ -183,7 +189,7 @@ public final class RecordBatch {
   private void growRecords() {
     int capacity = 2 * partitions.length;
     offsets = Arrays.copyOf(offsets, 2 * capacity + 1);
-    sums = Arrays.copyOf(sums, Math.multiplyExact(capacity, sumWidth));
+    lanes = Arrays.copyOf(lanes, Math.multiplyExact(capacity, laneCount));
     partitions = Arrays.copyOf(partitions, capacity);
   }
 }

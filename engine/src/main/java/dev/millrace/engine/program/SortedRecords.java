@@ -23,7 +23,7 @@ public abstract class SortedRecords {
 
   /**
    * Advances to the current key's next value, or returns false if none remains. Its bytes are valid
-   * until the next call of either advancing method. A sum job's values are {@link PartialSums}.
+   * until the next call of either advancing method.
    */
   public abstract boolean nextValue();
 

@@ -118,11 +118,6 @@ public final class PythonProgram implements JobProgram {
   }
 
   @Override
-  public int getSumWidth() {
-    return 0;
-  }
-
-  @Override
   public String describeKey(byte[] key) {
     return PythonKeys.describeKey(key);
   }

@@ -42,7 +42,8 @@ final class ListAccumulator implements ValueAccumulator {
   }
 
   @Override
-  public void startEntry(int entryIndex, byte[] page, int offset) {
+  public void startEntry(
+      int entryIndex, byte[] page, int offset, RecordBatch batch, int recordIndex) {
     ByteArrays.setInt(page, offset, entryIndex);
   }
 

@@ -1,6 +1,7 @@
 package dev.millrace.engine.sort;
 
 import dev.millrace.engine.memory.TaskMemory;
+import dev.millrace.engine.program.Aggregates;
 import dev.millrace.engine.program.RecordBatch;
 import dev.millrace.engine.program.SortedRecords;
 
@@ -52,13 +53,9 @@ final class RecordBuffer implements SortBuffer {
     accumulator = lists;
   }
 
-  /** Prepares the empty buffer for a sum job's records, or for any other's if the width is 0. */
-  void setSumWidth(int sumWidth) {
-    accumulator = sumWidth == 0 ? lists : new SumAccumulator(sumWidth);
-  }
-
-  int getEntryCount() {
-    return entries.getCount();
+  /** Prepares the empty buffer to fold lanes or, without {@code aggregates}, to keep all values. */
+  void setAggregates(Aggregates aggregates) {
+    accumulator = aggregates.isEmpty() ? lists : new LaneAccumulator(aggregates);
   }
 
   @Override
@@ -167,9 +164,9 @@ final class RecordBuffer implements SortBuffer {
   /** Returns the first record whose value did not fit, or {@code end}. */
   private int addValues(RecordBatch batch, int start, int end) {
     int index = accumulator.addValues(entries.arena, addresses, batch, start, 0, end - start);
-    // A sum that would overflow continues in another entry.
+    // A fold that would overflow continues in another entry.
     while (start + index < end
-        && accumulator instanceof SumAccumulator
+        && accumulator instanceof LaneAccumulator
         && tryAddEntry(batch, start, index)) {
       index = accumulator.addValues(entries.arena, addresses, batch, start, index, end - start);
     }
@@ -200,7 +197,9 @@ final class RecordBuffer implements SortBuffer {
     accumulator.startEntry(
         entryIndex,
         entries.arena.getPage(address),
-        KeyEntries.getPayloadOffset(address, keyLength));
+        KeyEntries.getPayloadOffset(address, keyLength),
+        batch,
+        start + index);
     table.putEntry(hashes[index], address);
     addresses[index] = address;
     return true;

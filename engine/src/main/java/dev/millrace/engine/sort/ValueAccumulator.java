@@ -3,11 +3,13 @@ package dev.millrace.engine.sort;
 import dev.millrace.engine.program.RecordBatch;
 
 /** Keeps the values of key entries, using a payload of fixed length in each entry. */
-sealed interface ValueAccumulator permits SumAccumulator, ListAccumulator {
+sealed interface ValueAccumulator permits LaneAccumulator, ListAccumulator {
   int getPayloadBytes();
 
-  /** Initializes the payload, at {@code offset}, of a new entry without values. */
-  void startEntry(int entryIndex, byte[] page, int offset);
+  /**
+   * Initializes the payload, at {@code offset}, of a new entry that a record is yet to be added to.
+   */
+  void startEntry(int entryIndex, byte[] page, int offset, RecordBatch batch, int recordIndex);
 
   /**
    * For each index from {@code firstIndex} up to {@code count}, adds the value of record {@code

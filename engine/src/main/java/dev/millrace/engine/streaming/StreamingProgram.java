@@ -86,11 +86,6 @@ public final class StreamingProgram implements JobProgram {
   }
 
   @Override
-  public int getSumWidth() {
-    return 0;
-  }
-
-  @Override
   public String describeKey(byte[] key) {
     return formatKey(key, SortOrder.findTextStart(key, 0, key.length), key.length);
   }

@@ -107,7 +107,7 @@ public final class MapTask implements Task {
     var scratch = new ScratchSpace(context, resources.scratchLimitBytes());
     var spills = new SpillSet(resources.memory(), scratch, definition.encoding());
     try (var collector =
-        new RecordCollector(context, resources.memory(), spills, program.getSumWidth())) {
+        new RecordCollector(context, resources.memory(), spills, program.getAggregates())) {
       program.map(context, input, collector);
       StagedFile skipped = finishBadRecords();
       timer.addPhase("spill", collector.getSpillNanos());

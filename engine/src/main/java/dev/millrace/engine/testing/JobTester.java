@@ -2,16 +2,18 @@ package dev.millrace.engine.testing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.millrace.api.MapOnlyJob;
 import dev.millrace.api.Mapper;
-import dev.millrace.api.Reducer;
 import dev.millrace.engine.format.InputFormat;
 import dev.millrace.engine.format.SplitInput;
 import dev.millrace.engine.javajob.JavaProgramLoader;
+import dev.millrace.engine.javajob.JobClass;
 import dev.millrace.engine.javajob.RegionalDefaults;
+import dev.millrace.engine.program.BadRecordSink;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.JobSettings;
+import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.engine.sequential.SequentialRunner;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputManifest;
 import dev.millrace.storage.InputSplit;
@@ -25,8 +27,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.apache.commons.io.file.PathUtils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a job on small inputs inside a unit test, with the engine's own parsing, key order and
@@ -44,15 +48,11 @@ public final class JobTester {
   private final Map<String, byte[]> sideFiles = new TreeMap<>();
   private final Map<String, String> parameters = new TreeMap<>();
   private JobSettings settings = new JobSettings(Map.of());
-  private int reducerCount;
+  private @Nullable Integer reducerCount;
   private long maxBadRecords;
 
   public JobTester(Class<? extends Mapper<?, ?, ?>> jobClass) {
     this.jobClass = jobClass;
-    this.reducerCount =
-        MapOnlyJob.class.isAssignableFrom(jobClass) || !Reducer.class.isAssignableFrom(jobClass)
-            ? 0
-            : 1;
   }
 
   /** Adds an input file that holds {@code lines} and sorts after those of earlier calls. */
@@ -92,7 +92,7 @@ public final class JobTester {
     return this;
   }
 
-  /** Sets the number of reducers. The default is 1, or 0 for a {@link MapOnlyJob}. */
+  /** Sets the number of reducers. The default is 1, or 0 for a map-only job. */
   public JobTester setReducerCount(int reducerCount) {
     this.reducerCount = reducerCount;
     return this;
@@ -129,17 +129,37 @@ public final class JobTester {
     writeFiles(sideFiles, artifactDirectory);
     List<StoragePath> inputPaths = writeFiles(inputFiles, directory.resolve("input"));
     var storage = new RoutingStorage();
+    int partitionCount =
+        Objects.requireNonNullElse(reducerCount, JobClass.inspect(jobClass).isMapOnly() ? 0 : 1);
+    List<List<String>> files = new ArrayList<>();
+    List<String> badRecords = new ArrayList<>();
+    BadRecordSink badRecordSink = (_, _, record, _) -> badRecords.add(new String(record, UTF_8));
     try (JobProgram program =
-        JavaProgramLoader.copyProgram(jobClass, parameters, artifactDirectory)) {
-      var run = new InMemoryRun(program, reducerCount, maxBadRecords, directory);
+            JavaProgramLoader.copyProgram(jobClass, parameters, artifactDirectory);
+        var runner = new SequentialRunner(program, partitionCount, maxBadRecords, directory)) {
+      int splitIndex = 0;
       for (InputFile file : InputManifest.pinInputs(storage, inputPaths).files()) {
         var split = new InputSplit(List.of(new InputSplit.Range(file, 0, file.length())));
-        try (var reader = new SplitInput(storage, split, settings)) {
-          run.mapSplit(reader);
+        try (var input = new SplitInput(storage, split, settings)) {
+          if (partitionCount == 0) {
+            runner.mapSplitToRows(splitIndex++, input, badRecordSink, createFile(files));
+          } else {
+            runner.mapSplit(splitIndex++, input, badRecordSink);
+          }
         }
       }
-      return run.reducePartitions();
+      for (int partition = 0; partition < partitionCount; partition++) {
+        runner.reducePartition(partition, createFile(files));
+      }
+      return new JobResult(files, runner.sumCounters(), badRecords);
     }
+  }
+
+  private static RowSink createFile(List<List<String>> files) {
+    List<String> rows = new ArrayList<>();
+    files.add(rows);
+    return (bytes, offset, length, _) ->
+        rows.addAll(List.of(new String(bytes, offset, length - 1, UTF_8).split("\n", -1)));
   }
 
   private static List<StoragePath> writeFiles(Map<String, byte[]> files, Path directory)

@@ -7,15 +7,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.millrace.api.Job;
 import dev.millrace.api.SumJob;
 import dev.millrace.api.Text;
+import dev.millrace.api.TextAccess;
 import dev.millrace.engine.program.PartitionHash;
 import dev.millrace.engine.program.RecordBatch;
 import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class CodecTest {
@@ -123,6 +129,27 @@ class CodecTest {
         random.nextInt(-3, 4));
   }
 
+  private Instant generateInstant() {
+    return Instant.ofEpochSecond(
+        generateLong() >> 10, random.nextInt(1000) * selectRandom(0L, 1L, 1000L, 1_000_000L));
+  }
+
+  private <T> List<T> generateList(Supplier<T> generator) {
+    return Stream.generate(generator).limit(random.nextInt(3)).toList();
+  }
+
+  private static <T> Comparator<List<T>> compareLists(Comparator<T> order) {
+    return (left, right) -> {
+      for (int index = 0; index < Math.min(left.size(), right.size()); index++) {
+        int result = order.compare(left.get(index), right.get(index));
+        if (result != 0) {
+          return result;
+        }
+      }
+      return Integer.compare(left.size(), right.size());
+    };
+  }
+
   private String generateString(int maxTokenCount) {
     var string = new StringBuilder();
     for (int count = random.nextInt(maxTokenCount + 1); count > 0; count--) {
@@ -143,6 +170,67 @@ class CodecTest {
     checkType(Double.class, this::generateDouble, NUMERIC_ORDER);
     checkType(BigDecimal.class, this::generateDecimal, Comparator.naturalOrder());
     checkType(String.class, () -> generateString(6), UTF8_ORDER);
+  }
+
+  @Test
+  void timesAndFloatsRoundTripAndSortByValue() {
+    checkType(Instant.class, this::generateInstant, Comparator.naturalOrder());
+    checkType(
+        LocalDate.class,
+        () -> LocalDate.ofEpochDay(generateLong() >> 26),
+        Comparator.naturalOrder());
+    checkType(
+        Float.class,
+        () -> (float) generateDouble(),
+        Comparator.comparing(Float::doubleValue, NUMERIC_ORDER));
+  }
+
+  @Test
+  void optionalsAndListsSortElementByElement() {
+    record Containers(Optional<String> name, List<Pair<Long, String>> pairs, List<String> tags) {}
+    Comparator<Pair<Long, String>> pairOrder =
+        Comparator.<Pair<Long, String>, Long>comparing(Pair::first)
+            .thenComparing(Pair::second, UTF8_ORDER);
+    checkType(
+        Containers.class,
+        () ->
+            new Containers(
+                selectRandom(Optional.<String>empty(), Optional.of(""), Optional.of("a")),
+                generateList(() -> new Pair<>(random.nextLong(2), generateString(1))),
+                generateList(() -> generateString(1))),
+        Comparator.<Containers, List<String>>comparing(
+                value -> value.name().stream().toList(), compareLists(UTF8_ORDER))
+            .thenComparing(Containers::pairs, compareLists(pairOrder))
+            .thenComparing(Containers::tags, compareLists(UTF8_ORDER)));
+  }
+
+  /** A job that resumes after an upgrade must reproduce the digests of its finished maps. */
+  @Test
+  void decimalValuesAreTheScaleAndTheBytesOfBigInteger() {
+    record Parts(long scale, Text unscaled, boolean end) {}
+    Codec decimalCodec = createCodec(BigDecimal.class, Encoding.VALUE);
+    Codec partsCodec = createCodec(Parts.class, Encoding.VALUE);
+    for (int iteration = 0; iteration < 20_000; iteration++) {
+      BigDecimal value = generateDecimal().pow(random.nextInt(1, 3));
+      byte[] unscaled = value.unscaledValue().toByteArray();
+      var parts =
+          new Parts(value.scale(), TextAccess.wrapBytes(unscaled, 0, unscaled.length), true);
+      byte[] expected = encode(partsCodec, parts);
+      assertThat(encode(decimalCodec, value))
+          .isEqualTo(Arrays.copyOf(expected, expected.length - 1));
+      assertThat(roundTrip(decimalCodec, value)).isEqualTo(value);
+    }
+  }
+
+  @Test
+  void formatsInstantsLikeTheJdk() {
+    var row = new RowBuffer();
+    for (int iteration = 0; iteration < 20_000; iteration++) {
+      Instant instant = generateInstant();
+      row.discardRow();
+      row.appendInstant(instant.getEpochSecond(), instant.getNano());
+      assertThat(row.getRowText()).isEqualTo(instant.toString());
+    }
   }
 
   @Test

@@ -24,6 +24,7 @@ import dev.millrace.engine.testing.JobResult;
 import dev.millrace.engine.testing.JobTester;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -228,7 +229,7 @@ class JobFailuresTest {
       switch (key) {
         case "lineFeed" -> catchEverything(() -> output.write("a\nb"));
         case "tab" -> catchEverything(() -> output.write(new Row("a\tb", 1)));
-        case "list" -> output.write(List.of());
+        case "map" -> output.write(Map.of());
         case "twice" -> output.write(String.join("", values) + String.join("", values));
         case "stale" -> previousValues = values;
         case "thread" ->
@@ -252,7 +253,7 @@ class JobFailuresTest {
     Map.of(
             "lineFeed", "key \"lineFeed\": BrokenRowException: value contains a line feed",
             "tab", "value.name contains a tab",
-            "list", "unsupported type",
+            "map", "unsupported type",
             "twice", "only once",
             "stale", "only during the call",
             "thread", "another thread")
@@ -302,11 +303,11 @@ class JobFailuresTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 7777, 19_999})
   void lineFeedInTextValueFailsWithItsOwnKeyNamed(int brokenKey) {
-    var tester = new JobTester(WritesText.class).setReducerCount(1);
-    for (int key = 0; key < 20_000; key++) {
-      tester.addLines(
-          "{\"key\":%d,\"value\":\"a\\tb%s\"}".formatted(key, key == brokenKey ? "\\n" : ""));
-    }
+    String[] lines = new String[20_000];
+    Arrays.setAll(
+        lines,
+        key -> "{\"key\":%d,\"value\":\"a\\tb%s\"}".formatted(key, key == brokenKey ? "\\n" : ""));
+    var tester = new JobTester(WritesText.class).addLines(lines);
     assertThatThrownBy(tester::runJob)
         .hasMessageContainingAll(
             "key \"" + brokenKey + "\"", "value contains a line feed", "\"a\\tb\\n\"");

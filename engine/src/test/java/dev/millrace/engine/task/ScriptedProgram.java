@@ -1,5 +1,6 @@
 package dev.millrace.engine.task;
 
+import dev.millrace.engine.program.Aggregates;
 import dev.millrace.engine.program.InputSource;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.RecordBatch;
@@ -9,6 +10,7 @@ import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.program.TaskContext;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -26,7 +28,7 @@ class ScriptedProgram implements JobProgram {
 
   final List<List<Emitted>> splits;
   final List<Group> reducedGroups = new ArrayList<>();
-  private final int sumWidth;
+  final int sumWidth;
   private final boolean hasCombiner;
 
   ScriptedProgram(List<List<Emitted>> splits) {
@@ -64,7 +66,7 @@ class ScriptedProgram implements JobProgram {
       int firstAddend = batch.getRecordCount() * sumWidth;
       addRecord(batch, emitted.key(), emitted.value());
       for (int component = 0; component < sumWidth; component++) {
-        batch.getSums()[firstAddend + component] = emitted.addends().get(component);
+        batch.getLanes()[firstAddend + component] = emitted.addends().get(component);
       }
       if (batch.isFull()) {
         batch.flushTo(output);
@@ -111,8 +113,8 @@ class ScriptedProgram implements JobProgram {
   }
 
   @Override
-  public int getSumWidth() {
-    return sumWidth;
+  public Aggregates getAggregates() {
+    return Aggregates.parse(String.join(",", Collections.nCopies(sumWidth, "sum:long")));
   }
 
   @Override

@@ -3,7 +3,6 @@ package dev.millrace.engine.task;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.engine.merge.OutputMerger;
-import dev.millrace.engine.program.PartialSums;
 import dev.millrace.engine.program.PartitionHash;
 import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.segment.SegmentEncoding;
@@ -13,6 +12,7 @@ import dev.millrace.engine.task.ScriptedProgram.Group;
 import dev.millrace.engine.task.TaskFixture.MapOutput;
 import dev.millrace.engine.task.TaskResult.MapSummary;
 import dev.millrace.engine.task.TaskResult.ReduceSummary;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Path;
@@ -185,15 +185,17 @@ class ShuffleModelTest {
 
   /** The engine may add a sum job's values anywhere, so only each key's total is defined. */
   private static List<Group> addPartialSums(ScriptedProgram program, List<Group> groups) {
-    if (program.getSumWidth() == 0) {
+    if (program.sumWidth == 0) {
       return groups;
     }
     List<Group> added = new ArrayList<>();
     for (Group group : groups) {
-      long[] totals = new long[2 * program.getSumWidth()];
+      BigInteger[] totals = new BigInteger[program.sumWidth];
+      Arrays.fill(totals, BigInteger.ZERO);
       for (String value : group.values()) {
-        assertThat(PartialSums.addValue(ScriptedProgram.toBytes(value), 0, totals))
-            .isEqualTo(value.length());
+        List<BigInteger> addends = Varints.decodeAll(ScriptedProgram.toBytes(value));
+        assertThat(addends).hasSize(totals.length);
+        Arrays.setAll(totals, index -> totals[index].add(addends.get(index)));
       }
       added.add(new Group(group.key(), List.of(Arrays.toString(totals))));
     }
@@ -225,21 +227,18 @@ class ShuffleModelTest {
   }
 
   private static List<String> computeMapValues(ScriptedProgram program, List<Emitted> records) {
-    if (program.getSumWidth() == 0) {
+    if (program.sumWidth == 0) {
       List<String> values = records.stream().map(Emitted::value).toList();
       return program.hasCombiner() ? ScriptedProgram.combineValues(values) : values;
     }
-    byte[] value = new byte[program.getSumWidth() * PartialSums.MAX_COMPONENT_BYTES];
-    int length = 0;
-    for (int component = 0; component < program.getSumWidth(); component++) {
+    var value = new ByteArrayOutputStream();
+    for (int component = 0; component < program.sumWidth; component++) {
       BigInteger sum = BigInteger.ZERO;
       for (Emitted emitted : records) {
         sum = sum.add(BigInteger.valueOf(emitted.addends().get(component)));
       }
-      length =
-          PartialSums.writeComponent(
-              value, length, sum.longValue(), sum.shiftRight(64).longValue());
+      Varints.encode(sum, value);
     }
-    return List.of(ScriptedProgram.toText(value, 0, length));
+    return List.of(ScriptedProgram.toText(value.toByteArray(), 0, value.size()));
   }
 }

@@ -50,7 +50,7 @@ public class MapSideBenchmark extends EngineBenchmark {
   @Setup(Level.Invocation)
   public void runEarlierStages() {
     if (stage != Stage.COLLECT) {
-      collector = slot.collectRecords(batches, shape.getSumWidth());
+      collector = slot.collectRecords(batches, shape.getAggregates());
     }
     if (stage == Stage.WRITE) {
       records = collector.sortRecords();
@@ -60,7 +60,7 @@ public class MapSideBenchmark extends EngineBenchmark {
   @Benchmark
   public void runStage() throws IOException {
     switch (stage) {
-      case COLLECT -> collector = slot.collectRecords(batches, shape.getSumWidth());
+      case COLLECT -> collector = slot.collectRecords(batches, shape.getAggregates());
       case SORT -> records = collector.sortRecords();
       case WRITE -> slot.writeOutput(records, 0);
     }

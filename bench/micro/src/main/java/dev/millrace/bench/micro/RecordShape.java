@@ -1,5 +1,7 @@
 package dev.millrace.bench.micro;
 
+import dev.millrace.engine.program.Aggregates;
+import java.util.Collections;
 import dev.millrace.engine.program.RecordBatch;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -33,8 +35,8 @@ public enum RecordShape {
     this.valueLength = valueLength;
   }
 
-  int getSumWidth() {
-    return sumWidth;
+  Aggregates getAggregates() {
+    return Aggregates.parse(String.join(",", Collections.nCopies(sumWidth, "sum:long")));
   }
 
   /**
@@ -51,7 +53,7 @@ public enum RecordShape {
       }
       RecordBatch batch = batches.getLast();
       for (int component = 0; component < sumWidth; component++) {
-        batch.getSums()[batch.getRecordCount() * sumWidth + component] =
+        batch.getLanes()[batch.getRecordCount() * sumWidth + component] =
             random.nextInt(component == 2 ? 12_000 : 2);
       }
       int hour = (int) (24L * index / recordCount);

@@ -62,7 +62,7 @@ public class ReduceSideBenchmark extends EngineBenchmark {
     for (int mapIndex = 0; mapIndex < layout.mapCount; mapIndex++) {
       List<RecordBatch> batches =
           shape.generateBatches(mapIndex, recordCount, 1, layout.partitionCount);
-      try (RecordCollector collector = slot.collectRecords(batches, shape.getSumWidth());
+      try (RecordCollector collector = slot.collectRecords(batches, shape.getAggregates());
           var file = MapOutputFile.open(slot.writeOutput(collector.sortRecords(), mapIndex))) {
         MapOutputFile.SegmentRange range = file.locateSegment(0);
         ByteBuffer segment = ByteBuffer.allocate((int) range.length());

@@ -1,5 +1,6 @@
 package dev.millrace.bench.micro;
 
+import dev.millrace.engine.program.Aggregates;
 import dev.millrace.engine.memory.TaskMemory;
 import dev.millrace.engine.merge.SegmentStore;
 import dev.millrace.engine.merge.SpillSet;
@@ -46,9 +47,9 @@ final class Slot implements AutoCloseable {
     return byteCount;
   }
 
-  RecordCollector collectRecords(List<RecordBatch> batches, int sumWidth) {
+  RecordCollector collectRecords(List<RecordBatch> batches, Aggregates aggregates) {
     var collector =
-        new RecordCollector(context, memory, new SpillSet(memory, scratch, encoding), sumWidth);
+        new RecordCollector(context, memory, new SpillSet(memory, scratch, encoding), aggregates);
     batches.forEach(collector::writeBatch);
     return collector;
   }

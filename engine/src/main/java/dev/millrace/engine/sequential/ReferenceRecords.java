@@ -1,7 +1,7 @@
-package dev.millrace.cli.sequential;
+package dev.millrace.engine.sequential;
 
-import dev.millrace.cli.sequential.ReferenceSorter.Entry;
 import dev.millrace.engine.program.SortedRecords;
+import dev.millrace.engine.sequential.ReferenceSorter.Entry;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -1,4 +1,4 @@
-package dev.millrace.cli.sequential;
+package dev.millrace.engine.sequential;
 
 import dev.millrace.engine.program.BadRecordSink;
 import dev.millrace.engine.program.FinishedTasks;
@@ -18,9 +18,12 @@ import org.jspecify.annotations.Nullable;
  * The definition of a job's result: map each split in order, sort all records by partition, key and
  * emission, and reduce each partition in order.
  */
-final class SequentialRunner implements Closeable {
+public final class SequentialRunner implements Closeable {
   private static final long SORT_MEMORY_BYTES =
       Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 8);
+
+  /** Record counts. */
+  public record Totals(long inputRecords, long outputRecords, long badRecords) {}
 
   private final JobProgram program;
   private final int reducerCount;
@@ -33,7 +36,7 @@ final class SequentialRunner implements Closeable {
   private long outputRecordCount;
   private long badRecordCount;
 
-  SequentialRunner(
+  public SequentialRunner(
       JobProgram program, int reducerCount, long maxBadRecords, Path scratchDirectory) {
     this.program = program;
     this.reducerCount = reducerCount;
@@ -42,7 +45,8 @@ final class SequentialRunner implements Closeable {
     sorter = new ReferenceSorter(scratchDirectory, SORT_MEMORY_BYTES);
   }
 
-  void mapSplit(int splitIndex, InputSource input, BadRecordSink badRecords) throws IOException {
+  public void mapSplit(int splitIndex, InputSource input, BadRecordSink badRecords)
+      throws IOException {
     TaskContext context = startTask(splitIndex, badRecords);
     if (program.hasCombiner()) {
       try (var splitSorter = new ReferenceSorter(scratchDirectory, SORT_MEMORY_BYTES)) {
@@ -56,14 +60,15 @@ final class SequentialRunner implements Closeable {
   }
 
   /** Maps one split of a map-only job. */
-  void mapSplitToRows(int splitIndex, InputSource input, BadRecordSink badRecords, RowSink output)
+  public void mapSplitToRows(
+      int splitIndex, InputSource input, BadRecordSink badRecords, RowSink output)
       throws IOException {
     TaskContext context = startTask(splitIndex, badRecords);
     program.mapToRows(context, input, countRows(output));
     finishTask(context);
   }
 
-  void reducePartition(int partitionIndex, RowSink output) throws IOException {
+  public void reducePartition(int partitionIndex, RowSink output) throws IOException {
     if (sortedRecords == null) {
       sortedRecords = sorter.sortRecords();
     }
@@ -73,12 +78,12 @@ final class SequentialRunner implements Closeable {
     finishTask(context);
   }
 
-  LocalResult.Totals getTotals() {
-    return new LocalResult.Totals(inputRecordCount, outputRecordCount, badRecordCount);
+  public Totals getTotals() {
+    return new Totals(inputRecordCount, outputRecordCount, badRecordCount);
   }
 
   /** Fails the job if a sum overflows, so it must precede the commit. */
-  Map<String, Long> sumCounters() {
+  public Map<String, Long> sumCounters() {
     return finishedTasks.sumCounters();
   }
 

@@ -1,4 +1,4 @@
-package dev.millrace.cli.sequential;
+package dev.millrace.engine.sequential;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;

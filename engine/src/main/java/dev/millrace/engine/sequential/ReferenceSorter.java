@@ -1,4 +1,4 @@
-package dev.millrace.cli.sequential;
+package dev.millrace.engine.sequential;
 
 import dev.millrace.engine.program.RecordBatch;
 import dev.millrace.engine.program.RecordSink;

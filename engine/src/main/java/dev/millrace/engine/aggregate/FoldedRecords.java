@@ -1,0 +1,60 @@
+package dev.millrace.engine.aggregate;
+
+import dev.millrace.engine.memory.ByteArrays;
+import dev.millrace.engine.program.Aggregates;
+import dev.millrace.engine.program.RecordBatch;
+import dev.millrace.engine.program.SortedRecords;
+
+/**
+ * Presents one value for each key, in a padded array. Its bytes do not depend on how the key's
+ * values were ordered or folded before.
+ */
+public final class FoldedRecords extends SortedRecords {
+  private final SortedRecords source;
+  private final ValueFolder folder;
+  private final RecordBatch firstValue = new RecordBatch(1, 0);
+  private boolean hasValue;
+
+  private FoldedRecords(SortedRecords source, Aggregates aggregates) {
+    this.source = source;
+    this.folder = new ValueFolder(aggregates);
+  }
+
+  /** Folds {@code source}, whose values are in padded arrays, unless there are no aggregates. */
+  public static SortedRecords wrap(SortedRecords source, Aggregates aggregates) {
+    return aggregates.isEmpty() ? source : new FoldedRecords(source, aggregates);
+  }
+
+  @Override
+  public boolean nextKey() {
+    hasValue = source.nextKey();
+    if (hasValue) {
+      keyBytes = source.getKeyBytes();
+      keyOffset = source.getKeyOffset();
+      keyLength = source.getKeyLength();
+      partition = source.getPartition();
+    }
+    return hasValue;
+  }
+
+  @Override
+  public boolean nextValue() {
+    if (!hasValue || !source.nextValue()) {
+      return false;
+    }
+    hasValue = false;
+    valueLength = source.getValueLength();
+    valueBytes = firstValue.reserveBytes(valueLength);
+    ByteArrays.copyPadded(
+        source.getValueBytes(), source.getValueOffset(), valueBytes, 0, valueLength);
+    if (source.nextValue()) {
+      folder.addValue(valueBytes, 0, valueLength);
+      do {
+        folder.addValue(source.getValueBytes(), source.getValueOffset(), source.getValueLength());
+      } while (source.nextValue());
+      valueLength = folder.finishValue();
+      valueBytes = folder.getValueBytes();
+    }
+    return true;
+  }
+}
