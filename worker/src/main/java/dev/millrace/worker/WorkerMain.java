@@ -90,6 +90,11 @@ public final class WorkerMain {
     List<String> settings = new ArrayList<>(arguments);
     boolean isSecretOnStdin = settings.remove(ProtectedSecret.OPTION);
     WorkerOptions options = WorkerOptions.fromConfig(parseArguments(settings));
+    if (isSecretOnStdin && options.isolatesUsers()) {
+      throw new ConfigException(
+          "%s=true keeps the keys from tasks; remove %s"
+              .formatted(ConfigKeys.ISOLATE_USERS.name(), ProtectedSecret.OPTION));
+    }
     return WorkerServer.start(
         options,
         isSecretOnStdin

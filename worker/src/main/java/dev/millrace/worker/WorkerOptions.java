@@ -26,7 +26,9 @@ public record WorkerOptions(
     HostPort bindAddress,
     String advertisedHost,
     int advertisedPort,
-    List<String> executorOptions) {
+    List<String> executorOptions,
+    boolean isolatesUsers,
+    int minUserId) {
 
   public static WorkerOptions fromConfig(NodeConfig config) {
     Path dataDirectory = config.get(ConfigKeys.WORKER_DATA_DIRECTORY).toAbsolutePath().normalize();
@@ -52,6 +54,8 @@ public record WorkerOptions(
         config
             .find(ConfigKeys.WORKER_EXECUTOR_OPTIONS)
             .map(text -> List.of(text.split("\\s+", -1)))
-            .orElse(List.of()));
+            .orElse(List.of()),
+        config.get(ConfigKeys.ISOLATE_USERS),
+        config.get(ConfigKeys.MIN_USER_ID));
   }
 }

@@ -8,6 +8,7 @@ import dev.millrace.protocol.message.Register;
 import dev.millrace.protocol.security.ClusterKeys;
 import dev.millrace.worker.daemon.WorkerDaemon;
 import dev.millrace.worker.disk.DataDirectory;
+import dev.millrace.worker.disk.UserDirectories;
 import dev.millrace.worker.process.ExecutorLauncher;
 import dev.millrace.worker.shuffle.server.ShuffleServer;
 import java.io.IOException;
@@ -37,14 +38,19 @@ public final class WorkerServer implements AutoCloseable {
     boolean isOffLoopback = isOffLoopback(options);
     DataDirectory disk = DataDirectory.open(options.dataDirectory());
     ShuffleServer shuffleServer;
+    UserDirectories userDirectories = null;
     try {
-
+      if (options.isolatesUsers()) {
+        userDirectories =
+            UserDirectories.open(
+                options.dataDirectory(), options.minUserId(), ExecutorLauncher.listProgramPaths());
+      }
       shuffleServer =
           ShuffleServer.bind(
               options.bindAddress(),
               options.workerId(),
               Math.ceilDiv(options.slotCount(), SLOTS_PER_MERGE_THREAD));
-    } catch (IOException e) {
+    } catch (IOException | ConfigException e) {
       disk.close();
       throw e;
     }
@@ -55,11 +61,13 @@ public final class WorkerServer implements AutoCloseable {
             .setScratchLimitBytes(
                 options.scratchLimitBytes().orElseGet(disk::computeDefaultScratchLimit))
             .setOffLoopback(isOffLoopback)
+            .setIsolatesUsers(options.isolatesUsers())
             .setSlotCount(options.slotCount())
             .build();
     Register identity =
         Register.newBuilder()
             .setWorkerId(options.workerId())
+            .setIsolatesUsers(options.isolatesUsers())
             .setIncarnation(new SecureRandom().nextLong())
             .setHost(options.advertisedHost())
             .setHostProcessorCount(options.hostProcessorCount())
@@ -72,6 +80,7 @@ public final class WorkerServer implements AutoCloseable {
         new WorkerDaemon(
             identity,
             disk,
+            userDirectories,
             shuffleServer,
             new ExecutorLauncher(
                 settings, disk.getTemporaryDirectory(), options.executorOptions()));

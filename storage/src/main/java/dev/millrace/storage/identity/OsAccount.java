@@ -19,10 +19,17 @@ public record OsAccount(
   private static final int HOME_DIRECTORY_OFFSET = 32;
   private static final int TEXT_BUFFER_BYTES = 16 << 10;
 
+  /** The account is absent, or is a system account. */
+  public static final class RefusedException extends StorageException {
+    RefusedException(String message) {
+      super(message);
+    }
+  }
+
   /**
    * Looks up the account under which a user's jobs run.
    *
-   * @throws StorageException if it is absent, or its ID is below {@code minUserId}
+   * @throws RefusedException if it is absent, or its ID is below {@code minUserId}
    */
   public static OsAccount lookUp(String name, int minUserId) throws StorageException {
     try (Arena arena = Arena.ofConfined()) {
@@ -43,11 +50,11 @@ public record OsAccount(
             "Cannot look up the OS account " + name + ": errno " + errno, null);
       }
       if (result.get(ADDRESS, 0).address() == 0) {
-        throw new StorageException("User " + name + " has no OS account");
+        throw new RefusedException("User " + name + " has no OS account");
       }
       int userId = entry.get(JAVA_INT, USER_ID_OFFSET);
       if (Integer.toUnsignedLong(userId) < minUserId) {
-        throw new StorageException(
+        throw new RefusedException(
             "The OS account %s has the ID %d, which is below security.min-user-id=%d"
                 .formatted(name, userId, minUserId));
       }

@@ -101,6 +101,7 @@ class DeploymentIT {
         coordinator.state-uri = file://%s/state
         worker.data-directory = data
         worker.port = 0
+        security.isolate-users = false
         worker.slots = 1
         """
                     .formatted(controlPort, controlPort, httpPort, directory));

@@ -16,19 +16,21 @@ import org.jspecify.annotations.Nullable;
 final class AttemptQueue {
   private final JobTable jobs;
   private final JobInstaller installer;
-  private final List<Slot> slots = new ArrayList<>();
+  private final SlotPool pool;
+  private final List<Slot> slots;
   private final Deque<LocalAttempt> queuedAttempts = new ArrayDeque<>();
 
   AttemptQueue(
       JobTable jobs,
       JobInstaller installer,
       int slotCount,
+      boolean isolatesUsers,
       Function<Slot.Listener, Slot> slotFactory) {
     this.jobs = jobs;
     this.installer = installer;
-    for (int i = 0; i < slotCount; i++) {
-      slots.add(slotFactory.apply(this::handleEndedAttempt));
-    }
+    pool =
+        new SlotPool(slotCount, isolatesUsers, () -> slotFactory.apply(this::handleEndedAttempt));
+    slots = pool.getSlots();
   }
 
   List<Slot> getSlots() {
@@ -109,7 +111,7 @@ final class AttemptQueue {
                 () -> slots.forEach(Slot::runAttemptIfReady)));
   }
 
-  private void failUnsentAttempts(LocalJob job, AttemptFailure failure) {
+  void failUnsentAttempts(LocalJob job, AttemptFailure failure) {
     for (LocalAttempt attempt : listAttempts()) {
       if (attempt.job.equals(job) && !attempt.isSent) {
         stopAttempt(attempt, failure, slot -> slot.failAttempt(failure));
@@ -128,17 +130,12 @@ final class AttemptQueue {
   private void assignAttempts() {
     while (!queuedAttempts.isEmpty()) {
       LocalJob job = queuedAttempts.element().job;
-      Slot best = null;
-      for (Slot slot : slots) {
-        if (slot.getAttempt() == null
-            && (best == null || slot.rateReadiness(job) > best.rateReadiness(job))) {
-          best = slot;
-        }
-      }
+      Slot best = pool.selectSlot(job);
       if (best == null) {
         return;
       }
       best.assignAttempt(queuedAttempts.remove());
+      pool.prepareIdleSlots(job);
     }
   }
 }

@@ -35,7 +35,7 @@ final class Failures {
               + ByteSizes.formatBytes(taskMemoryBytes)
               + " ("
               + outOfMemory.group(1)
-              + "); keep less data in memory, or raise the workers' --task-memory");
+              + "); keep less data in memory, or raise --task-memory");
     }
     String signal = TERMINATION_SIGNALS.get(exitCode - SIGNAL_EXIT_BASE);
     if (signal != null) {

@@ -4,14 +4,18 @@ import dev.millrace.engine.program.JobSettings;
 import dev.millrace.protocol.message.Artifact;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.FailureCause;
+import dev.millrace.protocol.security.PrivateFiles;
 import dev.millrace.storage.IoErrors;
+import dev.millrace.storage.identity.OsAccount;
 import dev.millrace.worker.disk.ArtifactCache;
 import dev.millrace.worker.disk.InventoryFile;
+import dev.millrace.worker.disk.UserDirectories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Installs a job's directory and artifacts, on one thread for each job. */
 final class JobInstaller {
@@ -19,13 +23,19 @@ final class JobInstaller {
   private final JobTable jobs;
   private final ArtifactCache artifactCache;
   private final ArtifactDownloader downloader;
+  private final @Nullable UserDirectories userDirectories;
 
   JobInstaller(
-      Object lock, JobTable jobs, ArtifactCache artifactCache, ArtifactDownloader downloader) {
+      Object lock,
+      JobTable jobs,
+      ArtifactCache artifactCache,
+      ArtifactDownloader downloader,
+      @Nullable UserDirectories userDirectories) {
     this.lock = lock;
     this.jobs = jobs;
     this.artifactCache = artifactCache;
     this.downloader = downloader;
+    this.userDirectories = userDirectories;
   }
 
   /**
@@ -62,10 +72,21 @@ final class JobInstaller {
       requireJar(job);
       InventoryFile.createIfAbsent(job.paths, job.definition);
       Files.createDirectories(job.paths.getArtifactDirectory());
+      PrivateFiles.createDirectories(job.paths.getTaskDirectory());
       for (Artifact artifact : job.definition.getProgram().getArtifactsList()) {
         artifactCache.installArtifact(artifact, job.paths, artifactSource);
       }
+      if (userDirectories != null) {
+        OsAccount account = userDirectories.shareJob(job.paths, job.definition.getUser());
+        synchronized (lock) {
+          job.account = account;
+        }
+      }
       return Optional.empty();
+    } catch (OsAccount.RefusedException e) {
+      // Other workers may have the account.
+      return Optional.of(
+          Failures.create(FailureCause.PATH_NOT_SHARED, String.valueOf(e.getMessage())));
     } catch (IOException | UncheckedIOException e) {
       return Optional.of(
           Failures.create(

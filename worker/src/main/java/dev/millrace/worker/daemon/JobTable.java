@@ -116,6 +116,7 @@ final class JobTable {
     deferredDiskWork.add(
         () -> {
           if (record == null) {
+            LocalFiles.deleteRecursively(job.paths.getUnfinishedOutputFile(attempt));
             LocalFiles.deleteRecursively(job.paths.getMapOutputFile(attempt));
           } else if (job.hasMapOutput(attempt)) {
             appendToInventory(job, record);

@@ -5,10 +5,16 @@ import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.TaskKind;
+import dev.millrace.storage.identity.OsAccount;
 import dev.millrace.worker.disk.JobPaths;
+import dev.millrace.worker.disk.UserDirectories;
 import dev.millrace.worker.shuffle.ShuffleKeys;
 import dev.millrace.worker.shuffle.client.OutputDownload;
 import dev.millrace.worker.shuffle.server.JobOutputs;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -31,6 +37,14 @@ final class LocalJob {
 
   /** The thread that is installing the job's files, if any. */
   @Nullable Thread preparation;
+
+  /** The submitter's account, once the job is prepared on a worker that isolates users. */
+  @Nullable OsAccount account;
+
+  /** Null until the coordinator has answered; see {@link CredentialRefresher}. */
+  @Nullable ByteString storageTokens;
+
+  long nextCredentialRequestNanos = System.nanoTime();
 
   int preparationCount;
   boolean isPrepared;
@@ -55,6 +69,17 @@ final class LocalJob {
 
   JobKey getKey() {
     return definition.getJob();
+  }
+
+  /**
+   * Moves a finished map's file to where its task can no longer replace it. Does not need the lock.
+   */
+  void takeMapOutput(AttemptId attempt, @Nullable OsAccount writer) throws IOException {
+    Path file = paths.getMapOutputFile(attempt);
+    Files.move(paths.getUnfinishedOutputFile(attempt), file, StandardCopyOption.ATOMIC_MOVE);
+    if (writer != null && !UserDirectories.isOwnFile(file, writer)) {
+      throw new IOException("it is not a regular file of user " + writer.name());
+    }
   }
 
   boolean hasMapOutput(AttemptId attempt) {

@@ -8,10 +8,14 @@ import dev.millrace.protocol.message.ExecutorCommand;
 import dev.millrace.protocol.message.ExecutorReport;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.RunAttempt;
+import dev.millrace.protocol.message.TaskAccount;
 import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.protocol.message.WorkerMessage;
+import dev.millrace.storage.IoErrors;
+import dev.millrace.storage.identity.OsAccount;
 import dev.millrace.worker.process.ExecutorLauncher;
 import dev.millrace.worker.process.ExecutorProcess;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -36,6 +40,17 @@ final class Slot {
     KILLED
   }
 
+  /** How soon an idle slot could run an attempt of some job at speed, in ascending order. */
+  enum Readiness {
+    /** The executor has another user or heap size, and an active job uses it. */
+    OTHER_JOB,
+    NEEDS_REPLACEMENT,
+    STARTING,
+    UNUSED,
+    USED,
+    SAME_JOB
+  }
+
   /** Called under the lock. */
   interface Listener {
     /** The slot is free again when this is called. */
@@ -51,7 +66,13 @@ final class Slot {
   /** The jobs that the executor knows, each with how much of the location list it has. */
   private final Map<LocalJob, LocationList.Position> sentLocations = new HashMap<>();
 
-  private ExecutorProcess executor = new ExecutorProcess();
+  private ExecutorProcess executor;
+
+  /** The user that the executor has become, if any. */
+  private @Nullable OsAccount account;
+
+  private long lastUseNanos;
+  private boolean holdsMemory;
   private State state = State.STARTING;
   private int definedJobCount;
   private @Nullable LocalAttempt attempt;
@@ -62,9 +83,12 @@ final class Slot {
     this.launcher = launcher;
     this.link = link;
     this.listener = listener;
+    executor = new ExecutorProcess(getHeapBytes(null));
   }
 
-  void startExecutor() {
+  /** Starts an executor with the heap size of {@code job}, or else the default one. */
+  void startExecutor(@Nullable LocalJob job) {
+    executor = new ExecutorProcess(getHeapBytes(job));
     executor.start(
         launcher,
         new ExecutorProcess.Listener() {
@@ -73,8 +97,9 @@ final class Slot {
             if (!report.getReplacementReason().isEmpty()) {
               LOG.info("Replacing an executor: {}", report.getReplacementReason());
             }
+            ExecutorReport accepted = report.hasResult() ? takeMapOutput(report) : report;
             synchronized (lock) {
-              handleReport(report);
+              handleReport(accepted);
             }
           }
 
@@ -97,9 +122,41 @@ final class Slot {
     return attempt;
   }
 
-  /** Returns a higher number the sooner this slot could run an attempt of {@code job} at speed. */
-  int rateReadiness(LocalJob job) {
-    return state != State.READY ? 0 : sentLocations.containsKey(job) ? 2 : 1;
+  Readiness rateReadiness(LocalJob job) {
+    if (state == State.KILLED) {
+      return Readiness.STARTING;
+    } else if (!isSuitable(job)) {
+      return sentLocations.isEmpty() ? Readiness.NEEDS_REPLACEMENT : Readiness.OTHER_JOB;
+    } else if (state == State.STARTING) {
+      return Readiness.STARTING;
+    } else if (sentLocations.containsKey(job)) {
+      return Readiness.SAME_JOB;
+    }
+    return isUnused() ? Readiness.UNUSED : Readiness.USED;
+  }
+
+  /** Returns whether the executor, or the one that is about to replace it, has had no job. */
+  boolean isUnused() {
+    return definedJobCount == 0 || state == State.KILLED;
+  }
+
+  long getLastUseNanos() {
+    return lastUseNanos;
+  }
+
+  /** Keeps the memory of all executors within what the busy ones may use. */
+  void releaseMemoryUnlessSuitable(LocalJob job) {
+    if (holdsMemory && state == State.READY && !isSuitable(job)) {
+      holdsMemory = false;
+      executor.send(ExecutorCommand.newBuilder().setReleaseMemory(true));
+    }
+  }
+
+  /** Kills the executor, unless it is still starting. Its exit starts the next one. */
+  void replaceExecutor() {
+    if (state == State.READY) {
+      killExecutor();
+    }
   }
 
   void assignAttempt(LocalAttempt assigned) {
@@ -111,8 +168,20 @@ final class Slot {
   /** Sends the slot's attempt to the executor, once that and the job's files are ready. */
   void runAttemptIfReady() {
     LocalAttempt current = attempt;
-    if (current == null || current.isSent || !current.job.isPrepared || state != State.READY) {
+    if (current == null || current.isSent || state != State.READY) {
       return;
+    }
+    LocalJob job = current.job;
+    if (!isSuitable(job)) {
+      replaceExecutor();
+      return;
+    }
+    if (!job.isPrepared || (job.account != null && job.storageTokens == null)) {
+      return;
+    }
+    if (job.account != null && account == null) {
+      account = job.account;
+      executor.send(ExecutorCommand.newBuilder().setBecomeUser(describeAccount(job.account)));
     }
     if (sentLocations.putIfAbsent(current.job, LocationList.Position.START) == null) {
       if (definedJobCount++ == 0) {
@@ -122,13 +191,19 @@ final class Slot {
     }
     current.isSent = true;
     current.sentNanos = System.nanoTime();
+    lastUseNanos = current.sentNanos;
+    holdsMemory = true;
     timeouts.resetSilence();
     forwardLocations();
 
     executor.send(
         ExecutorCommand.newBuilder()
             .setRunAttempt(
-                RunAttempt.newBuilder().setStart(current.start).setRepeated(current.isRepeated)));
+                RunAttempt.newBuilder()
+                    .setStart(current.start)
+                    .setRepeated(current.isRepeated)
+                    .setStorageTokens(
+                        Objects.requireNonNullElse(job.storageTokens, ByteString.empty()))));
   }
 
   /** Brings a running reducer's location list up to date. */
@@ -199,6 +274,53 @@ final class Slot {
     killExecutor();
   }
 
+  private long getHeapBytes(@Nullable LocalJob job) {
+    long jobBytes = job == null ? 0 : job.definition.getTaskMemoryBytes();
+    return jobBytes > 0 ? jobBytes : launcher.getSettings().getTaskMemoryBytes();
+  }
+
+  /** A job's account is unknown until it is prepared, and differs if the user's groups changed. */
+  private boolean isSuitable(LocalJob job) {
+    return executor.getHeapBytes() == getHeapBytes(job)
+        && (account == null
+            || (job.account == null
+                ? account.name().equals(job.definition.getUser())
+                : account.equals(job.account)));
+  }
+
+  private static TaskAccount.Builder describeAccount(OsAccount account) {
+    return TaskAccount.newBuilder()
+        .setName(account.name())
+        .setUserId(account.userId())
+        .setGroupId(account.groupId())
+        .addAllGroupIds(account.groupIds())
+        .setHomeDirectory(account.homeDirectory());
+  }
+
+  /**
+   * Returns {@code report}, or a failure in its place. It moves the file without the lock; only the
+   * calling thread ends an attempt that the executor has.
+   */
+  private ExecutorReport takeMapOutput(ExecutorReport report) {
+    LocalAttempt current;
+    OsAccount writer;
+    synchronized (lock) {
+      current = attempt != null && attempt.isSent ? attempt : null;
+      writer = account;
+    }
+    try {
+      if (current != null && current.job.hasMapOutput(current.getId())) {
+        current.job.takeMapOutput(current.getId(), writer);
+      }
+      return report;
+    } catch (IOException e) {
+      String message = "cannot store the map's output: " + IoErrors.describeFailure(e);
+      return report.toBuilder()
+          .setFailure(Failures.create(FailureCause.WORKER_FAULT, message))
+          .build();
+    }
+  }
+
   private void killExecutor() {
     state = State.KILLED;
     executor.kill();
@@ -230,10 +352,15 @@ final class Slot {
               .build();
     }
     switch (report.getBodyCase()) {
-      case PROGRESS -> current.progress = report.getProgress();
+      // User code can write reports too, and must not speak for another job's attempt.
+      case PROGRESS ->
+          current.progress = report.getProgress().toBuilder().setAttempt(current.getId()).build();
       case FETCH_FAILED -> {
         if (!current.isCancelled) {
-          link.send(WorkerMessage.newBuilder().setFetchFailed(report.getFetchFailed()));
+          link.send(
+              WorkerMessage.newBuilder()
+                  .setFetchFailed(
+                      report.getFetchFailed().toBuilder().setReporter(current.getId())));
         }
       }
       case TASK_OUTPUT -> sendTaskLog(current, report.getTaskOutput());
@@ -261,14 +388,16 @@ final class Slot {
     }
     boolean hasStarted = state != State.STARTING;
     boolean hasRunOtherJobs = definedJobCount > 1;
-    executor = new ExecutorProcess();
+    long heapBytes = executor.getHeapBytes();
+    LocalAttempt current = attempt;
+    account = null;
+    holdsMemory = false;
     state = State.STARTING;
     sentLocations.clear();
     definedJobCount = 0;
     timeouts.resetSilence();
-    startExecutor();
+    startExecutor(current == null ? null : current.job);
 
-    LocalAttempt current = attempt;
     if (current != null && !hasStarted) {
       failAttempt(
           Failures.create(
@@ -276,10 +405,7 @@ final class Slot {
     } else if (current != null && current.isSent) {
       AttemptFailure failure =
           Objects.requireNonNullElseGet(
-              current.pendingFailure,
-              () ->
-                  Failures.describeExit(
-                      exitCode, output, launcher.getSettings().getTaskMemoryBytes()));
+              current.pendingFailure, () -> Failures.describeExit(exitCode, output, heapBytes));
       if (failure.getCause() == FailureCause.MEMORY_LIMIT
           && hasRunOtherJobs
           && !current.isCancelled) {

@@ -8,6 +8,7 @@ import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.CopyOutput;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.Heartbeat;
+import dev.millrace.protocol.message.JobCredentials;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.LocationDelta;
 import dev.millrace.protocol.message.LocationHint;
@@ -18,6 +19,7 @@ import dev.millrace.protocol.message.StartAttempt;
 import dev.millrace.protocol.message.WorkerMessage;
 import dev.millrace.protocol.security.ClusterKeys;
 import dev.millrace.worker.disk.DataDirectory;
+import dev.millrace.worker.disk.UserDirectories;
 import dev.millrace.worker.process.ExecutorLauncher;
 import dev.millrace.worker.process.HeapTrimmer;
 import dev.millrace.worker.process.ProcFiles;
@@ -56,6 +58,7 @@ public final class WorkerDaemon implements AutoCloseable {
   private final HeapTrimmer heapTrimmer = new HeapTrimmer(HEAP_SLACK_BYTES);
   private final JobTable jobs;
   private final AttemptQueue attempts;
+  private final CredentialRefresher credentials;
   private final CopyDownloader copies;
   private final LocationRelay locationRelay;
   private volatile int heartbeatIntervalMillis = DEFAULT_HEARTBEAT_INTERVAL_MILLIS;
@@ -68,6 +71,7 @@ public final class WorkerDaemon implements AutoCloseable {
   public WorkerDaemon(
       Register identity,
       DataDirectory disk,
+      @Nullable UserDirectories userDirectories,
       ShuffleServer shuffleServer,
       ExecutorLauncher launcher) {
     this.identity = identity;
@@ -79,16 +83,18 @@ public final class WorkerDaemon implements AutoCloseable {
     attempts =
         new AttemptQueue(
             jobs,
-            new JobInstaller(this, jobs, disk.createArtifactCache(), downloader),
+            new JobInstaller(this, jobs, disk.createArtifactCache(), downloader, userDirectories),
             identity.getSlotCount(),
+            identity.getIsolatesUsers(),
             listener -> new Slot(this, launcher, link, listener));
+    credentials = new CredentialRefresher(link, attempts, identity.getIsolatesUsers());
     copies = new CopyDownloader(this, jobs, diskThread, link);
     locationRelay =
         new LocationRelay(this, link, () -> attempts.getSlots().forEach(Slot::forwardLocations));
   }
 
   public synchronized void start(List<HostPort> coordinators, ClusterKeys keys) {
-    attempts.getSlots().forEach(Slot::startExecutor);
+    attempts.getSlots().forEach(slot -> slot.startExecutor(null));
     disk.recoverJobs().forEach(jobs::restoreJob);
     freeDiskBytes = disk.getFreeBytes();
     shuffleServer.startAccepting(this::answerPeer);
@@ -137,6 +143,7 @@ public final class WorkerDaemon implements AutoCloseable {
       LocalAttempt attempt = slot.getAttempt();
       if (attempt != null) {
         heartbeat.addAttempts(attempt.progress);
+        credentials.requestIfDue(attempt.job);
       }
     }
     if (heartbeat.getAttemptsCount() > 0) {
@@ -151,6 +158,7 @@ public final class WorkerDaemon implements AutoCloseable {
     startedAttemptCount++;
     LocalJob job = jobs.findJob(start.getAttempt().getJob());
     if (job != null) {
+      credentials.requestIfDue(job);
       attempts.startAttempt(job, start);
     } else {
       AttemptFailure failure =
@@ -250,7 +258,11 @@ public final class WorkerDaemon implements AutoCloseable {
         case REMOVE_JOB -> ifJobIsDefined(message.getRemoveJob().getJob(), attempts::removeJob);
         case ARTIFACT_CHUNK -> downloader.acceptChunk(message.getArtifactChunk());
         case PING -> setHeartbeatInterval(message.getPing().getHeartbeatIntervalMillis());
-        case JOB_CREDENTIALS, REFUSED, BODY_NOT_SET -> {}
+        case JOB_CREDENTIALS -> {
+          JobCredentials reply = message.getJobCredentials();
+          ifJobIsDefined(reply.getJob(), job -> credentials.acceptReply(job, reply));
+        }
+        case REFUSED, BODY_NOT_SET -> {}
       }
     }
   }

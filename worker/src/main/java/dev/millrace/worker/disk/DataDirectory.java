@@ -102,6 +102,10 @@ public final class DataDirectory implements AutoCloseable {
   }
 
   public Path getTemporaryDirectory() {
+    return getTemporaryDirectory(root);
+  }
+
+  static Path getTemporaryDirectory(Path root) {
     return root.resolve("executor-tmp");
   }
 

@@ -7,7 +7,10 @@ import dev.millrace.protocol.message.JobKey;
 import java.nio.file.Path;
 import java.util.UUID;
 
-/** The paths of one job's files in a data directory, on which a worker and its executors agree. */
+/**
+ * The paths of one job's files in a data directory, on which a worker and its executors agree.
+ * Executors write only below the task directory.
+ */
 public record JobPaths(Path directory) {
   public static JobPaths of(Path dataDirectory, JobKey job) {
     return new JobPaths(
@@ -26,8 +29,19 @@ public record JobPaths(Path directory) {
     return directory.resolve(AttemptNames.formatName(attempt) + ".out");
   }
 
+  public Path getTaskDirectory() {
+    return directory.resolve("tasks");
+  }
+
+  /**
+   * Returns where an attempt writes the file that the worker moves to {@link #getMapOutputFile}.
+   */
+  public Path getUnfinishedOutputFile(AttemptId attempt) {
+    return getTaskDirectory().resolve(AttemptNames.formatName(attempt) + ".unfinished");
+  }
+
   public Path getScratchDirectory(AttemptId attempt) {
-    return directory.resolve(AttemptNames.formatName(attempt) + ".scratch");
+    return getTaskDirectory().resolve(AttemptNames.formatName(attempt) + ".scratch");
   }
 
   public Path getPartialCopyFile(long downloadIndex) {

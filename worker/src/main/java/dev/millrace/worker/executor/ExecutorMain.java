@@ -1,5 +1,6 @@
 package dev.millrace.worker.executor;
 
+import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.ExecutorCommand;
 import dev.millrace.protocol.message.ExecutorReport;
 import dev.millrace.protocol.message.ExecutorSettings;
@@ -52,7 +53,8 @@ public final class ExecutorMain {
       DataInputStream input, MessageSender<ExecutorReport> reports, BoundedOutput taskOutput)
       throws IOException {
     ExecutorSettings settings = readCommand(input).getSettings();
-    TaskThread taskThread = new TaskThread(settings, reports::send, taskOutput);
+    ExecutorIdentity identity = new ExecutorIdentity(settings.getIsolatesUsers());
+    TaskThread taskThread = new TaskThread(settings, identity, reports::send, taskOutput);
     taskThread.start();
     reports.send(ExecutorReport.newBuilder().setReady(true).build());
     Map<JobKey, ExecutorJob> jobs = new HashMap<>();
@@ -60,9 +62,13 @@ public final class ExecutorMain {
     while (true) {
       ExecutorCommand command = readCommand(input);
       switch (command.getBodyCase()) {
-        case DEFINE_JOB ->
-            jobs.put(
-                command.getDefineJob().getJob(), new ExecutorJob(command.getDefineJob(), settings));
+        case BECOME_USER -> identity.becomeUser(command.getBecomeUser());
+        case DEFINE_JOB -> {
+          DefineJob definition = command.getDefineJob();
+          identity.requireOwnJob(definition);
+          jobs.put(definition.getJob(), new ExecutorJob(definition, settings));
+        }
+        case RELEASE_MEMORY -> taskThread.submitMemoryRelease();
         case RUN_ATTEMPT -> {
           RunAttempt run = command.getRunAttempt();
           taskThread.submitAttempt(getJob.apply(run.getStart().getAttempt().getJob()), run);

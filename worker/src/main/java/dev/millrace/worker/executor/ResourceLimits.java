@@ -60,11 +60,12 @@ final class ResourceLimits {
     if (usedBytes <= limitBytes) {
       return Optional.empty();
     }
-    String option = cause == FailureCause.MEMORY_LIMIT ? "--task-memory" : "--scratch-limit";
+    String option =
+        cause == FailureCause.MEMORY_LIMIT ? "--task-memory" : "the workers' --scratch-limit";
     return Optional.of(
         TaskMessages.createFailure(
             cause,
-            "the task used %s of %s, and the limit is %s (the workers' %s)"
+            "the task used %s of %s, and the limit is %s (%s)"
                 .formatted(
                     ByteSizes.formatBytes(usedBytes),
                     resource,

@@ -84,7 +84,7 @@ final class RunningAttempt implements PartitionFetcher.Listener {
               resources,
               split,
               definition.getMaxBadRecords(),
-              job.paths.getMapOutputFile(getId())));
+              job.paths.getUnfinishedOutputFile(getId())));
     }
     ReduceTask reduce =
         new ReduceTask(

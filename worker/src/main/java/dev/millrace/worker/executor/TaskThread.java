@@ -16,7 +16,6 @@ import dev.millrace.protocol.message.RunAttempt;
 import dev.millrace.protocol.message.StartAttempt;
 import dev.millrace.storage.HostPreferences;
 import dev.millrace.storage.Storage;
-import dev.millrace.storage.routing.RoutingStorage;
 import dev.millrace.worker.disk.LocalFiles;
 import dev.millrace.worker.process.BoundedOutput;
 import dev.millrace.worker.process.ExecutorJvmOptions;
@@ -44,7 +43,7 @@ final class TaskThread {
   private final BlockingQueue<Runnable> actions = new LinkedBlockingQueue<>();
   private final ThreadGroup threadGroup = new ThreadGroup("task");
   private final Thread thread = createThread(threadGroup, "task", this::runActions);
-  private final Storage storage = new RoutingStorage();
+  private final ExecutorIdentity identity;
   private final ConnectionPool connections;
   private final ProgramCache programs = new ProgramCache();
   private final ChildProcesses children = new ChildProcesses();
@@ -56,7 +55,11 @@ final class TaskThread {
   private volatile @Nullable RunningAttempt latestAttempt;
 
   TaskThread(
-      ExecutorSettings settings, Consumer<ExecutorReport> reports, BoundedOutput taskOutput) {
+      ExecutorSettings settings,
+      ExecutorIdentity identity,
+      Consumer<ExecutorReport> reports,
+      BoundedOutput taskOutput) {
+    this.identity = identity;
     this.settings = settings;
     this.reports = reports;
     this.taskOutput = taskOutput;
@@ -87,6 +90,10 @@ final class TaskThread {
     if (attempt != null && attempt.getId().equals(id)) {
       attempt.cancel();
     }
+  }
+
+  void submitMemoryRelease() {
+    actions.add(this::releaseIdleResources);
   }
 
   void submitRemoval(ExecutorJob job) {
@@ -183,11 +190,12 @@ final class TaskThread {
     Path scratchDirectory = attempt.job.paths.getScratchDirectory(attempt.getId());
     if (attempt.command.getRepeated()) {
       LocalFiles.deleteRecursively(scratchDirectory);
-      LocalFiles.deleteRecursively(attempt.job.paths.getMapOutputFile(attempt.getId()));
+      LocalFiles.deleteRecursively(attempt.job.paths.getUnfinishedOutputFile(attempt.getId()));
     }
     JobProgram program = programs.getProgram(attempt.job);
     long startupNanos = System.nanoTime() - startNanos;
     StartAttempt start = attempt.command.getStart();
+    Storage storage = identity.getStorage(attempt.command.getStorageTokens());
     storage.setHostPreferences(
         new HostPreferences(start.getReplicaHostsList(), start.getAvoidedHostsList()));
     storage.setReadMeter(attempt.readMeter);

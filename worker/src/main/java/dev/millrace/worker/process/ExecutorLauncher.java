@@ -12,7 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the command line and environment of executors, and starts them. */
@@ -27,6 +29,12 @@ public final class ExecutorLauncher {
   public static final String EXECUTOR_ID_VARIABLE = "MILLRACE_EXECUTOR_ID";
 
   private static final int SIGKILL_EXIT_CODE = 137;
+
+  /** Variables that name the worker's own identity, credentials or directories. */
+  private static final Pattern IDENTITY_VARIABLE =
+      Pattern.compile(
+          "MILLRACE_.*|KRB5(CCNAME|_KTNAME|_CLIENT_KTNAME)|HADOOP_(TOKEN.*|USER_NAME|PROXY_USER)"
+              + "|USER|LOGNAME|MAIL|TMPDIR|XDG_.*|SSH_.*|SUDO_.*|(OLD)?PWD");
 
   // Named as text, so that the daemon loads none of the executor's classes.
   private static final String MAIN_CLASS = "dev.millrace.worker.executor.ExecutorMain";
@@ -56,7 +64,7 @@ public final class ExecutorLauncher {
   private final ExecutorSettings settings;
   private final Path temporaryRoot;
   private final AtomicLong executorCount = new AtomicLong();
-  private final List<String> command = new ArrayList<>();
+  private final List<String> extraOptions;
 
   /** The ahead-of-time cache, which may not have been built yet. */
   private volatile @Nullable Path cacheFile;
@@ -67,9 +75,7 @@ public final class ExecutorLauncher {
     this.temporaryRoot = temporaryRoot;
     this.settings = settings;
 
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    command.addAll(ExecutorJvmOptions.createOptions(settings.getTaskMemoryBytes()));
-    command.addAll(extraOptions);
+    this.extraOptions = extraOptions;
     String cacheDirectory = System.getProperty("millrace.aot-directory");
     boolean hasCacheOption =
         extraOptions.stream().anyMatch(option -> option.matches("-XX:AOT.*|@.*"));
@@ -89,7 +95,8 @@ public final class ExecutorLauncher {
     return temporaryRoot.resolve(Long.toString(executorCount.getAndIncrement()));
   }
 
-  Process startProcess(Path socketFile, Path temporaryDirectory) throws IOException {
+  Process startProcess(Path socketFile, Path temporaryDirectory, long heapBytes)
+      throws IOException {
     PrivateFiles.createDirectories(temporaryDirectory);
     List<String> arguments = new ArrayList<>();
     if (Files.isExecutable(Path.of("/usr/bin/setsid"))) {
@@ -98,7 +105,9 @@ public final class ExecutorLauncher {
     long executorId = UUID.randomUUID().getLeastSignificantBits() & Long.MAX_VALUE;
     arguments.addAll(
         List.of("/bin/sh", "-c", WATCHDOG_SCRIPT, "millrace-watchdog", Long.toString(executorId)));
-    arguments.addAll(command);
+    arguments.add(getJavaProgram().toString());
+    arguments.addAll(ExecutorJvmOptions.createOptions(heapBytes));
+    arguments.addAll(extraOptions);
     arguments.add("-Djava.io.tmpdir=" + temporaryDirectory);
     Path cache = cacheFile;
     if (cache != null && Files.exists(cache)) {
@@ -110,6 +119,11 @@ public final class ExecutorLauncher {
     environment
         .keySet()
         .removeIf(name -> name.startsWith("MILLRACE_") && !name.startsWith("MILLRACE_KERBEROS_"));
+    if (settings.getIsolatesUsers()) {
+      environment.keySet().removeIf(IDENTITY_VARIABLE.asMatchPredicate());
+      environment.put("HOME", temporaryDirectory.toString());
+      builder.directory(temporaryDirectory.toFile());
+    }
     environment.put("LC_ALL", "C.UTF-8"); // The only way to set the JVM's file name encoding.
     environment.put("TZ", "UTC");
     environment.putIfAbsent("MALLOC_ARENA_MAX", "2");
@@ -123,9 +137,22 @@ public final class ExecutorLauncher {
     }
   }
 
+  /** Returns the files and directories from which executors load code. */
+  public static List<Path> listProgramPaths() {
+    return Stream.concat(Stream.of(getJavaProgram()), streamClassPath().filter(Files::exists))
+        .toList();
+  }
+
+  private static Path getJavaProgram() {
+    return Path.of(System.getProperty("java.home"), "bin", "java");
+  }
+
   private static String getAbsoluteClassPath() {
+    return streamClassPath().map(Path::toString).collect(Collectors.joining(File.pathSeparator));
+  }
+
+  private static Stream<Path> streamClassPath() {
     return Arrays.stream(System.getProperty("java.class.path").split(File.pathSeparator, -1))
-        .map(entry -> Path.of(entry).toAbsolutePath().toString())
-        .collect(Collectors.joining(File.pathSeparator));
+        .map(entry -> Path.of(entry).toAbsolutePath());
   }
 }

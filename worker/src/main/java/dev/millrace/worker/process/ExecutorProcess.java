@@ -39,9 +39,18 @@ public final class ExecutorProcess {
   // What the JVM itself, or a child process that inherited its descriptors, prints.
   private final BoundedOutput nativeOutput = new BoundedOutput(2048);
 
+  private final long heapBytes;
   private volatile @Nullable MessageSender<ExecutorCommand> sender;
   private @Nullable Process process;
   private boolean killed;
+
+  public ExecutorProcess(long heapBytes) {
+    this.heapBytes = heapBytes;
+  }
+
+  public long getHeapBytes() {
+    return heapBytes;
+  }
 
   /** Starts the process in the background. */
   public void start(ExecutorLauncher launcher, Listener listener) {
@@ -77,7 +86,7 @@ public final class ExecutorProcess {
     Thread outputReader = null;
     Path temporaryDirectory = launcher.allocateTemporaryDirectory();
     try (ExecutorSocket socket = new ExecutorSocket()) {
-      Process child = launcher.startProcess(socket.getFile(), temporaryDirectory);
+      Process child = launcher.startProcess(socket.getFile(), temporaryDirectory, heapBytes);
       started = child;
       setProcess(child);
       outputReader =
@@ -124,7 +133,9 @@ public final class ExecutorProcess {
     try (MessageSender<ExecutorCommand> commands =
         MessageSender.start(Channels.newOutputStream(channel), channel::shutdownOutput)) {
       sender = commands;
-      send(ExecutorCommand.newBuilder().setSettings(settings));
+      send(
+          ExecutorCommand.newBuilder()
+              .setSettings(settings.toBuilder().setTaskMemoryBytes(heapBytes)));
       while (true) {
         listener.onReport(Frames.readFrame(input, ExecutorReport.parser(), Frames.MAX_FRAME_BYTES));
       }

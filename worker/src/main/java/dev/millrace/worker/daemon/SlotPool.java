@@ -1,0 +1,88 @@
+package dev.millrace.worker.daemon;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the executor for each attempt. An executor has one heap size and, where users are
+ * isolated, one user. So that jobs which differ in those can take turns without a JVM start for
+ * each task, the pool grows to twice as many executors as may be busy at once.
+ */
+final class SlotPool {
+  /** Started ahead, so that a user's first map and reducer do not wait for a JVM. */
+  private static final int ISOLATION_SPARE_COUNT = 2;
+
+  private final int maxBusyCount;
+  private final int spareCount;
+  private final Supplier<Slot> slotFactory;
+
+  /** It can grow during an iteration, because an ended attempt makes room for the next. */
+  private final List<Slot> slots = new CopyOnWriteArrayList<>();
+
+  SlotPool(int maxBusyCount, boolean isolatesUsers, Supplier<Slot> slotFactory) {
+    this.maxBusyCount = maxBusyCount;
+    this.slotFactory = slotFactory;
+    spareCount = isolatesUsers ? ISOLATION_SPARE_COUNT : 0;
+    for (int i = 0; i < maxBusyCount + spareCount; i++) {
+      slots.add(slotFactory.get());
+    }
+  }
+
+  List<Slot> getSlots() {
+    return slots;
+  }
+
+  /** Returns the idle slot for an attempt of {@code job}, or null if enough slots are busy. */
+  @Nullable Slot selectSlot(LocalJob job) {
+    Slot best = null;
+    int busyCount = 0;
+    for (Slot slot : slots) {
+      if (slot.getAttempt() != null) {
+        busyCount++;
+      } else if (best == null || slot.rateReadiness(job).compareTo(best.rateReadiness(job)) > 0) {
+        best = slot;
+      }
+    }
+    if (best == null || busyCount >= maxBusyCount) {
+      return null;
+    }
+    return best.rateReadiness(job) == Slot.Readiness.OTHER_JOB && canGrow() ? addSlot(job) : best;
+  }
+
+  /** Called after each assignment. Frees memory for {@code job}, and restores the spares. */
+  void prepareIdleSlots(LocalJob job) {
+    int unusedCount = 0;
+    for (Slot slot : slots) {
+      if (slot.getAttempt() == null) {
+        slot.releaseMemoryUnlessSuitable(job);
+        unusedCount += slot.isUnused() ? 1 : 0;
+      }
+    }
+    if (unusedCount >= spareCount) {
+      return;
+    }
+    if (canGrow()) {
+      addSlot(null);
+    } else {
+      slots.stream()
+          .filter(slot -> slot.getAttempt() == null)
+          .filter(slot -> slot.rateReadiness(job) == Slot.Readiness.NEEDS_REPLACEMENT)
+          .min(Comparator.comparingLong(Slot::getLastUseNanos))
+          .ifPresent(Slot::replaceExecutor);
+    }
+  }
+
+  private boolean canGrow() {
+    return slots.size() < 2 * maxBusyCount + spareCount;
+  }
+
+  private Slot addSlot(@Nullable LocalJob job) {
+    Slot slot = slotFactory.get();
+    slots.add(slot);
+    slot.startExecutor(job);
+    return slot;
+  }
+}
