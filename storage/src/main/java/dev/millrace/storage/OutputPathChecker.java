@@ -1,7 +1,10 @@
 package dev.millrace.storage;
 
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Finds the directories in which no output may be created. It judges by storage alone, because an
@@ -10,13 +13,21 @@ import java.util.regex.Pattern;
 public final class OutputPathChecker {
 
   private static final Pattern PART_OR_HIDDEN_NAME =
-      Pattern.compile("part-[0-9]{5,}(\\.\\w+)?|[_.].*");
+      Pattern.compile("part-[0-9]{5,}(\\.\\w+)*|[_.].*");
+
+  private static final List<String> FIRST_PART_NAMES =
+      Stream.of("", ".tsv", ".csv", ".json", ".parquet")
+          .flatMap(
+              format ->
+                  Stream.of("", ".gz", ".zst", ".bz2")
+                      .map(compression -> StagingLayout.formatPartName(0) + format + compression))
+          .toList();
 
   private OutputPathChecker() {}
 
   /**
-   * Returns why the canonical, absent path {@code output} must not be created, if it lies in a
-   * committed output or a staging directory.
+   * Returns why the canonical path {@code output} must not be created, if it lies in a committed
+   * output or a staging directory.
    */
   public static Optional<String> findNestingConflict(Storage storage, StoragePath output)
       throws StorageException {
@@ -42,13 +53,17 @@ public final class OutputPathChecker {
   private static boolean isCommittedOutput(Storage storage, StoragePath directory)
       throws StorageException {
     // The look-ups spare the listing of an ordinary directory, which may be very large.
-    for (Compression compression : Compression.values()) {
-      if (storage.exists(
-          directory.resolve(StagingLayout.formatPartName(0) + compression.getFileSuffix()))) {
-        return storage.listDirectory(directory).stream()
+    var hasFirstPart = new AtomicBoolean();
+    ConcurrentCalls.runForEachIndex(
+        directory,
+        FIRST_PART_NAMES.size(),
+        index -> {
+          if (storage.exists(directory.resolve(FIRST_PART_NAMES.get(index)))) {
+            hasFirstPart.set(true);
+          }
+        });
+    return hasFirstPart.get()
+        && storage.listDirectory(directory).stream()
             .allMatch(entry -> PART_OR_HIDDEN_NAME.matcher(entry.path().getName()).matches());
-      }
-    }
-    return false;
   }
 }

@@ -22,6 +22,11 @@ public record StagingLayout(StoragePath outputDirectory, UUID submissionId) {
     return "part-" + "0".repeat(Math.max(0, 5 - digits.length())) + digits;
   }
 
+  /** Returns the name of a split's file of skipped records, which no pattern for parts matches. */
+  public static String formatBadRecordName(int splitIndex) {
+    return formatPartName(splitIndex).replace("part", "skipped");
+  }
+
   /** Returns the final name of a staged file, which keeps the extension of its compression. */
   public static String formatPartName(int partitionIndex, String stagedFileName) {
     boolean compressed = Compression.fromFileName(stagedFileName) != Compression.NONE;
@@ -58,6 +63,11 @@ public record StagingLayout(StoragePath outputDirectory, UUID submissionId) {
   /** Returns where a committed job's skipped records are kept. Input listings skip this name. */
   public StoragePath getBadRecordDirectory() {
     return outputDirectory.getParent().resolve("_bad-records-" + submissionId);
+  }
+
+  /** Returns where a failed job leaves the output that it replaced, if that path is taken again. */
+  public StoragePath getDisplacedOutputDirectory() {
+    return outputDirectory.getParent().resolve("_replaced-" + submissionId);
   }
 
   /** Creates the attempt and assembly directories, and the output directory's missing ancestors. */

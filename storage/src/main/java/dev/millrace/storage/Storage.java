@@ -20,6 +20,14 @@ public interface Storage extends AutoCloseable {
     return findStatus(path).isPresent();
   }
 
+  /**
+   * Returns text that a rename of {@code directory} preserves, and that no other directory of its
+   * storage system has now or later. It is empty if the directory does not exist.
+   */
+  default Optional<String> findIdentity(StoragePath directory) throws StorageException {
+    return findStatus(directory).map(FileStatus::fileId);
+  }
+
   /** Returns the entries of {@code directory} in no particular order. */
   List<FileStatus> listDirectory(StoragePath directory) throws StorageException;
 

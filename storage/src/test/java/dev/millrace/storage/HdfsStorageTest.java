@@ -11,10 +11,13 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.DFSClient;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -57,6 +60,21 @@ class HdfsStorageTest extends StorageContract {
       output.finish();
     }
     assertThat(pinNames(root)).containsExactly("open");
+  }
+
+  @Test
+  void tellsItsOwnOverflowOfAQuotaFromAFullDirectory() throws IOException {
+    try (var client = new DFSClient(URI.create(hdfs.getRoot().toString()), new Configuration())) {
+      client.getNamenode().setQuota(root.path(), Long.MAX_VALUE, 12 << 20, null);
+      storage.createDirectory(root.resolve("first"));
+      storage.createDirectory(root.resolve("second"));
+      assertThatThrownBy(() -> writeFile("first/large", "x".repeat(16 << 20)))
+          .isInstanceOfSatisfying(
+              StorageOverflowException.class,
+              e -> assertThat(e.getDirectoryBytes()).isGreaterThan(6 << 20));
+      assertThatThrownBy(() -> writeFile("second/small", "x"))
+          .isExactlyInstanceOf(StorageUnavailableException.class);
+    }
   }
 
   @Test

@@ -7,12 +7,16 @@ import dev.millrace.cli.support.ExitCode;
 import dev.millrace.cli.support.Formats;
 import dev.millrace.cli.support.JsonOption;
 import dev.millrace.cli.support.OptionChecks;
+import dev.millrace.protocol.config.ConfigKey;
 import dev.millrace.protocol.config.ConfigKeys;
 import dev.millrace.protocol.config.NodeConfig;
+import dev.millrace.protocol.config.UserPaths;
+import dev.millrace.storage.StoragePath;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -117,6 +121,23 @@ final class ClusterStartCommand implements Callable<Integer> {
     if (taskMemory != null) {
       settings.put(ConfigKeys.WORKER_TASK_MEMORY.name(), taskMemory);
     }
+    try {
+      settings.computeIfPresent(
+          ConfigKeys.STATE_URI.name(),
+          (_, uri) -> StoragePath.parse(UserPaths.expandHome(uri)).toString());
+    } catch (IllegalArgumentException e) {
+      throw new CommandException(
+          ExitCode.USAGE, "invalid " + ConfigKeys.STATE_URI.name() + ": " + e.getMessage(), e);
+    }
+    for (ConfigKey<?> key : NodeLauncher.ASSIGNED_KEYS) {
+      if (settings.containsKey(key.name())) {
+        throw new CommandException(
+            ExitCode.USAGE,
+            "a local cluster assigns "
+                + key.name()
+                + " itself; to set it, run 'millrace coordinator' and 'millrace worker'");
+      }
+    }
     if (!NodeConfig.of(settings).get(ConfigKeys.BIND_HOST).equals(ClusterSpec.HOST)) {
       throw new CommandException(
           ExitCode.USAGE,
@@ -147,6 +168,13 @@ final class ClusterStartCommand implements Callable<Integer> {
     }
     if (wasStarted && coordinators != previous.coordinators().size()) {
       throw new CommandException(ExitCode.USAGE, "stop the cluster before changing --coordinators");
+    }
+    String stateKey = ConfigKeys.STATE_URI.name();
+    if (!isNew
+        && settings.containsKey(stateKey)
+        && !Objects.equals(settings.get(stateKey), previous.settings().get(stateKey))) {
+      throw new CommandException(
+          ExitCode.USAGE, stateKey + " of an existing cluster cannot change; use another --dir");
     }
     int workers =
         requireNonNullElse(workerCount, isNew ? DEFAULT_WORKER_COUNT : previous.workerCount());

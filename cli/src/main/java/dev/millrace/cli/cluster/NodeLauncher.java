@@ -21,6 +21,17 @@ import java.util.stream.Stream;
 
 /** Builds the command line of each node, and starts nodes in parallel. */
 final class NodeLauncher {
+  /** The keys that a local cluster sets for each node, whatever its settings say. */
+  static final List<ConfigKey<?>> ASSIGNED_KEYS =
+      List.of(
+          ConfigKeys.COORDINATOR_ID,
+          ConfigKeys.HTTP_PORT,
+          ConfigKeys.CONTROL_PORT,
+          ConfigKeys.WORKER_ID,
+          ConfigKeys.WORKER_DATA_DIRECTORY,
+          ConfigKeys.COORDINATORS,
+          ConfigKeys.KEY_DIRECTORY);
+
   private static final int MAX_HDFS_REPLICATION = 3;
 
   private final ClusterDirectory directory;
@@ -66,7 +77,7 @@ final class NodeLauncher {
             .orElse(StoragePath.of(directory.getStateDirectory()).toString());
     return Map.of(
         ConfigKeys.COORDINATOR_ID, node.id(),
-        ConfigKeys.STATE_URI, stateUri,
+        ConfigKeys.STATE_URI, spec.settings().getOrDefault(ConfigKeys.STATE_URI.name(), stateUri),
         ConfigKeys.HTTP_PORT, ports.httpPort(),
         ConfigKeys.CONTROL_PORT, ports.controlPort());
   }

@@ -62,7 +62,7 @@ final class CommittingRun {
 
   private void mapSplit(SequentialRunner runner, int splitIndex) throws IOException {
     StoragePath badRecordFile =
-        getBadRecordDirectory().resolve(StagingLayout.formatPartName(splitIndex));
+        getBadRecordDirectory().resolve(StagingLayout.formatBadRecordName(splitIndex));
     try (SplitInput input = job.openSplit(splitIndex);
         var badRecords = new BadRecordWriter(storage, badRecordFile)) {
       if (reducerCount > 0) {

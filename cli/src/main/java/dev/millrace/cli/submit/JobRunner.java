@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Uploads and submits a job, shows its progress and prints its outcome. */
@@ -98,7 +99,15 @@ public final class JobRunner {
     var program =
         new JobSubmission.Program(job.program().settings(), job.program().parameters(), artifacts);
     try {
-      return client.submitJob(scheduling.createSubmission(jobId, job, program));
+      JobSubmission submission = scheduling.createSubmission(jobId, job, program);
+      JobStatus status = client.submitJob(submission);
+      if (!Objects.equals(status.requestId(), submission.requestId())) {
+        System.err.println(
+            "Reattached to the job that was submitted at "
+                + Formats.formatTime(status.summary().submitEpochMillis())
+                + ", whose input has not changed.");
+      }
+      return status;
     } catch (CommandException e) {
       throw e.getExitCode() == ExitCode.UNKNOWN_OUTCOME
           ? createUnknownOutcomeException(jobId, e)

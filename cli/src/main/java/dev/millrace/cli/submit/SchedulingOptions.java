@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.Locale;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -29,7 +30,8 @@ public final class SchedulingOptions {
   @Option(
       names = "--job-id",
       paramLabel = "ID",
-      description = "The same ID with the same job reattaches to it. Default: a generated ID.")
+      description =
+          "A repeated ID reattaches to its job, or runs it again if it failed or its output is gone. Default: a generated ID.")
   private @Nullable String jobId;
 
   @Option(names = "--name", paramLabel = "NAME", description = "The name in job lists.")
@@ -112,7 +114,7 @@ public final class SchedulingOptions {
         deadline == null ? null : deadline.toEpochMilli(),
         job.maxBadRecords(),
         taskTimeout == null ? null : taskTimeout.toMillis(),
-        null,
+        UUID.randomUUID().toString(),
         null,
         null);
   }

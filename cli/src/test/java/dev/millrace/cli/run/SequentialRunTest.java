@@ -84,7 +84,7 @@ class SequentialRunTest extends LocalRunFixture {
     assertThat(output.resolve("part-00000")).hasContent("a\t101\n");
     assertThat(result.at("/totals/badRecords").asInt()).isEqualTo(2);
     Path saved = Path.of(StoragePath.parse(result.get("badRecordsUri").asText()).path());
-    assertThat(Files.readString(saved.resolve("part-00000")))
+    assertThat(Files.readString(saved.resolve("skipped-00000")))
         .matches("file:.*/a\t4\t[^\t]+\ta\tx\nfile:.*/a\t8\t[^\t]+\ta\ty\n");
   }
 

@@ -13,6 +13,7 @@ import dev.millrace.storage.StorageOutput;
 import dev.millrace.storage.StoragePath;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.security.MessageDigest;
 import java.util.HashSet;
@@ -41,6 +42,10 @@ public final class ArtifactStore {
   private final ConcurrentHashMap<String, Boolean> recentNames = new ConcurrentHashMap<>();
 
   private final Set<String> activeUploads = ConcurrentHashMap.newKeySet();
+
+  /** Hides the moment in which an upload replaces a damaged file. */
+  private final Object replacementLock = new Object();
+
   private volatile boolean directoryCreated;
 
   /** Creates the store of the leader that fenced the log at {@code leaderPosition}. */
@@ -68,11 +73,43 @@ public final class ArtifactStore {
     for (StoragePath predecessor : listPredecessors()) {
       adoptFile(predecessor.resolve(sha256));
     }
-    return storage.findStatus(file);
+    synchronized (replacementLock) {
+      return storage.findStatus(file);
+    }
   }
 
   /**
-   * Durably stores {@code content}.
+   * Like {@link #findArtifact}, but reads the file, and returns empty if it does not match {@code
+   * sha256}.
+   */
+  public Optional<FileStatus> findIntactArtifact(String sha256) throws StorageException {
+    Optional<FileStatus> status = findArtifact(sha256);
+    if (status.isEmpty()) {
+      return status;
+    }
+    try (InputStream input = storage.openFile(status.get().path(), 0)) {
+      return copyAndHash(input, OutputStream.nullOutputStream()).equals(sha256)
+          ? status
+          : Optional.empty();
+    } catch (IOException e) {
+      throw StorageException.wrap(status.get().path(), e);
+    }
+  }
+
+  /** Returns false if an upload is needed, also because the stored file cannot be read. */
+  public boolean isUsable(String sha256) throws StorageException {
+    if (findArtifact(sha256).isEmpty()) {
+      return false;
+    }
+    try {
+      return findIntactArtifact(sha256).isPresent();
+    } catch (StorageException e) {
+      return false;
+    }
+  }
+
+  /**
+   * Durably stores {@code content}, in place of a damaged file if there is one.
    *
    * @throws IllegalArgumentException if it does not match {@code sha256} or is too long
    */
@@ -88,7 +125,14 @@ public final class ArtifactStore {
             "Expected an artifact with SHA-256 " + sha256 + ", but received " + actual);
       }
       output.finish();
-      storage.publishIfAbsent(temporary, retainArtifact(sha256));
+      StoragePath file = retainArtifact(sha256);
+      boolean isDamaged = storage.exists(file) && !isUsable(sha256);
+      synchronized (replacementLock) {
+        if (isDamaged) {
+          storage.deleteRecursively(file);
+        }
+        storage.publishIfAbsent(temporary, file);
+      }
     } catch (PathExistsException e) {
       storage.syncDirectory(directory);
     } finally {
@@ -174,7 +218,7 @@ public final class ArtifactStore {
     }
   }
 
-  private static String copyAndHash(InputStream content, StorageOutput output) throws IOException {
+  private static String copyAndHash(InputStream content, OutputStream output) throws IOException {
     MessageDigest digest = Digests.createSha256();
     byte[] buffer = new byte[64 << 10];
     long length = 0;

@@ -6,6 +6,7 @@ import dev.millrace.coordinator.core.event.StorageOperation.WinnerFile;
 import dev.millrace.coordinator.core.event.StorageResult;
 import dev.millrace.storage.ConcurrentCalls;
 import dev.millrace.storage.LocatedStatus;
+import dev.millrace.storage.OutputListing;
 import dev.millrace.storage.PathExistsException;
 import dev.millrace.storage.PathNotFoundException;
 import dev.millrace.storage.StagingLayout;
@@ -13,12 +14,13 @@ import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,12 +41,18 @@ final class OutputAssembler {
   }
 
   StorageResult assembleOutput(long nonce) throws StorageException {
+    for (WinnerFile part : operation.parts()) {
+      validatePath(part);
+    }
     Round round = staging.createRoundIfAbsent(operation.round(), nonce);
     if (!operation.badRecordFiles().isEmpty()) {
       storage.createDirectory(round.getBadRecords());
       storage.syncDirectory(round.directory());
       List<Integer> lostMaps =
-          collectFiles(operation.badRecordFiles(), round, Round::getBadRecords);
+          collectFiles(
+              operation.badRecordFiles().stream().map(OutputAssembler::nameBadRecordFile).toList(),
+              round,
+              Round::getBadRecords);
       if (!lostMaps.isEmpty()) {
         LOG.warn(
             "Storage has lost the copies of the records that maps {} skipped for {}",
@@ -54,7 +62,7 @@ final class OutputAssembler {
     }
     List<Integer> lostParts = collectFiles(operation.parts(), round, Round::getOutput);
     if (lostParts.isEmpty()) {
-      return new StorageResult.Done();
+      return new StorageResult.Assembled(staging.getOutputIdentity(round));
     }
     return staging.hasRoundAfter(operation.round())
         ? new StorageResult.Unavailable(
@@ -62,11 +70,37 @@ final class OutputAssembler {
         : new StorageResult.FilesLost(lostParts);
   }
 
+  /** A path comes from a process that ran user code, and must not collide with another task's. */
+  private static void validatePath(WinnerFile part) throws StorageException {
+    List<String> names = List.of(part.getPath().split("/", -1));
+    String partName = StagingLayout.formatPartName(part.taskIndex());
+    if (names.stream()
+            .anyMatch(name -> name.isEmpty() || name.startsWith(".") || name.contains("\0"))
+        || !(names.getLast().equals(partName) || names.getLast().startsWith(partName + "."))) {
+      throw new StorageException(
+          "Task "
+              + part.taskIndex()
+              + " wrote a file with the invalid path '"
+              + part.getPath()
+              + "'");
+    }
+  }
+
+  private static WinnerFile nameBadRecordFile(WinnerFile winner) {
+    return new WinnerFile(
+        winner.taskIndex(),
+        winner.file().toBuilder()
+            .setPath(StagingLayout.formatBadRecordName(winner.taskIndex()))
+            .build(),
+        winner.firstRound());
+  }
+
   /** Returns the task indexes of the files that are missing or damaged after the moves. */
   private List<Integer> collectFiles(
       List<WinnerFile> winners, Round round, Function<Round, StoragePath> selectDirectory)
       throws StorageException {
     StoragePath directory = selectDirectory.apply(round);
+    List<StoragePath> directories = createSubdirectories(directory, winners);
     List<WinnerFile> missing = winners;
     // A deposed leader can create an earlier round, and move files into it, at any time.
     do {
@@ -77,8 +111,34 @@ final class OutputAssembler {
           index -> moveWinner(files.get(index), directory, selectDirectory));
       missing = findMissingFiles(winners, directory);
     } while (!missing.isEmpty() && discoverEarlierRounds());
-    storage.syncDirectory(directory);
-    return missing.stream().map(WinnerFile::taskIndex).toList();
+    ConcurrentCalls.runForEachIndex(
+        directory, directories.size(), index -> storage.syncDirectory(directories.get(index)));
+    return missing.stream().map(WinnerFile::taskIndex).distinct().toList();
+  }
+
+  /**
+   * Returns {@code directory} and the subdirectories that it now has for {@code winners}. They are
+   * created level by level, so that none can recreate a directory that has been published.
+   */
+  private List<StoragePath> createSubdirectories(StoragePath directory, List<WinnerFile> winners)
+      throws StorageException {
+    NavigableMap<Integer, Set<String>> pathsByDepth = new TreeMap<>();
+    for (WinnerFile winner : winners) {
+      String path = winner.getPath();
+      for (int depth = 0, end = path.indexOf('/');
+          end >= 0;
+          depth++, end = path.indexOf('/', end + 1)) {
+        pathsByDepth.computeIfAbsent(depth, _ -> new TreeSet<>()).add(path.substring(0, end));
+      }
+    }
+    List<StoragePath> directories = new ArrayList<>(List.of(directory));
+    for (Set<String> paths : pathsByDepth.values()) {
+      List<StoragePath> level = paths.stream().map(directory::resolve).toList();
+      ConcurrentCalls.runForEachIndex(
+          directory, level.size(), index -> storage.createDirectory(level.get(index)));
+      directories.addAll(level);
+    }
+    return directories;
   }
 
   /** Returns whether there is an earlier round that was not known before. */
@@ -97,7 +157,7 @@ final class OutputAssembler {
   private void moveWinner(
       WinnerFile winner, StoragePath directory, Function<Round, StoragePath> selectDirectory)
       throws StorageException {
-    String name = StagingLayout.formatPartName(winner.taskIndex(), winner.file().getName());
+    String name = winner.getPath();
     List<StoragePath> sources = new ArrayList<>(List.of(staging.getAttemptFile(winner.file())));
     for (Round round : earlierRounds.tailMap(winner.firstRound()).values()) {
       sources.add(selectDirectory.apply(round).resolve(name));
@@ -114,14 +174,10 @@ final class OutputAssembler {
 
   private List<WinnerFile> findMissingFiles(List<WinnerFile> winners, StoragePath directory)
       throws StorageException {
-    Map<String, LocatedStatus> entries = new HashMap<>();
-    for (LocatedStatus entry : storage.listLocated(directory)) {
-      entries.put(entry.status().path().getName(), entry);
-    }
+    Map<String, LocatedStatus> entries = OutputListing.listOutput(storage, directory).files();
     List<WinnerFile> missing = new ArrayList<>();
     for (WinnerFile winner : winners) {
-      LocatedStatus entry =
-          entries.get(StagingLayout.formatPartName(winner.taskIndex(), winner.file().getName()));
+      LocatedStatus entry = entries.get(winner.getPath());
       if (entry == null
           || entry.status().length() != winner.file().getLength()
           || entry.openForWriting()

@@ -3,6 +3,8 @@ package dev.millrace.coordinator.commit;
 import dev.millrace.coordinator.commit.StagingDirectory.Round;
 import dev.millrace.coordinator.core.event.StorageResult;
 import dev.millrace.protocol.log.JobPlan;
+import dev.millrace.protocol.message.OverwriteMode;
+import dev.millrace.storage.OutputListing;
 import dev.millrace.storage.PathExistsException;
 import dev.millrace.storage.PathNotFoundException;
 import dev.millrace.storage.Storage;
@@ -22,10 +24,12 @@ final class OutputPublisher {
   private final Storage storage;
   private final JobPlan plan;
   private final int roundNumber;
+  private final String identity;
   private final StagingDirectory staging;
   private final StoragePath output;
 
-  OutputPublisher(Storage storage, JobPlan plan, int roundNumber) {
+  OutputPublisher(Storage storage, JobPlan plan, int roundNumber, String identity) {
+    this.identity = identity;
     this.storage = storage;
     this.plan = plan;
     this.roundNumber = roundNumber;
@@ -33,10 +37,25 @@ final class OutputPublisher {
     output = StoragePath.parse(plan.getOutputUri());
   }
 
-  StorageResult publishOutput() throws StorageException {
+  StorageResult publishOutput(long fileCount) throws StorageException {
     Round round = staging.getRound(roundNumber);
     try {
-      verifyPartCount(round);
+      OutputListing listing = OutputListing.listOutput(storage, round.getOutput());
+      if (listing.files().size() != fileCount) {
+        throw new StorageException(
+            "Expected "
+                + fileCount
+                + " files in "
+                + round.getOutput()
+                + ", but found "
+                + listing.files().size());
+      }
+      if (plan.getOverwrite() != OverwriteMode.OVERWRITE_NONE) {
+        staging
+            .getReplacement(round)
+            .moveOldOutputAway(
+                listing.listPartitions(), plan.getOverwrite() == OverwriteMode.OVERWRITE_ALL);
+      }
       storage.publishIfAbsent(round.getOutput(), output);
     } catch (StorageException e) {
       if (!storage.exists(round.getOutput())) {
@@ -51,44 +70,43 @@ final class OutputPublisher {
     return new StorageResult.Published();
   }
 
+  /** Rules the publication out unless it has happened, and restores an output that it replaced. */
   StorageResult tombstoneOutput() throws StorageException {
     Round round = staging.findRound(roundNumber).orElse(null);
-    if (round == null) { // The staging directory is gone, so no leader can publish it.
-      return new StorageResult.Tombstoned();
+    if (round == null) { // The staging directory is gone, so no leader can publish it any more.
+      return staging.isPublished(identity)
+          ? new StorageResult.Published()
+          : new StorageResult.Tombstoned();
     }
     try {
       storage.publishIfAbsent(round.getOutput(), round.getTombstone());
-      return new StorageResult.Tombstoned();
     } catch (StorageException e) {
       if (storage.exists(round.getOutput())) {
         throw e;
       }
-      return recoverOutcome(round);
+      if (recoverOutcome(round) instanceof StorageResult.Published published) {
+        return published;
+      }
     }
-  }
-
-  private void verifyPartCount(Round round) throws StorageException {
-    int expectedCount = plan.getReducerCount() > 0 ? plan.getReducerCount() : plan.getSplitsCount();
-    int actualCount = storage.listDirectory(round.getOutput()).size();
-    if (actualCount != expectedCount) {
-      throw new StorageException(
-          "Expected "
-              + expectedCount
-              + " files in "
-              + round.getOutput()
-              + ", but found "
-              + actualCount);
-    }
+    boolean displaced =
+        plan.getOverwrite() != OverwriteMode.OVERWRITE_NONE
+            && staging
+                .getReplacement(round)
+                .restoreOldOutput(StoragePath.parse(plan.getDisplacedOutputUri()));
+    return displaced ? new StorageResult.OldOutputDisplaced() : new StorageResult.Tombstoned();
   }
 
   /**
-   * Determines which rename consumed the source. The output path is no evidence: a user may have
-   * moved the output away, or created something else there.
+   * Determines which rename consumed the source, in a round whose directory still exists. A missing
+   * output proves nothing, because its user may have moved it away as soon as it appeared.
    */
   private StorageResult recoverOutcome(Round round) throws StorageException {
     storage.syncDirectory(round.directory());
     if (storage.exists(round.getTombstone())) {
       return new StorageResult.Tombstoned();
+    }
+    if (!staging.isPublished(identity) && !storage.exists(round.directory())) {
+      throw new StorageException("The job's staging directory was deleted during the commit");
     }
     storage.syncDirectory(output.getParent());
     publishBadRecords(round);

@@ -1,14 +1,19 @@
 package dev.millrace.coordinator.commit;
 
+import dev.millrace.coordinator.core.event.StorageResult;
 import dev.millrace.protocol.log.JobPlan;
+import dev.millrace.protocol.message.OverwriteMode;
 import dev.millrace.protocol.message.StagedFile;
+import dev.millrace.storage.ConcurrentCalls;
 import dev.millrace.storage.FileStatus;
+import dev.millrace.storage.OutputReplacement;
 import dev.millrace.storage.PathExistsException;
 import dev.millrace.storage.PathNotFoundException;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
 
@@ -18,12 +23,13 @@ import java.util.regex.Pattern;
  * <pre>
  * round-N/NONCE/output/        renamed to the output directory, or else to
  *               tombstone/
- *               bad-records/
+ * bad-records/
+ *               swap/, sealed/  see OutputReplacement
  * </pre>
  *
- * Recovery infers a publication from the absence of {@code output/}, so a deposed leader must be
- * unable to create that directory again. {@code round-N} is therefore published whole, if absent,
- * and {@code NONCE} keeps it non-empty and gives {@code output/} a path that is never reused.
+ * A deposed leader must be unable to create {@code output/} again, or it could publish twice.
+ * {@code round-N} is therefore published whole, if absent, and {@code NONCE} keeps it non-empty and
+ * gives {@code output/} a path that is never reused.
  */
 final class StagingDirectory {
   /** The {@code NONCE} directory of a round. */
@@ -46,15 +52,43 @@ final class StagingDirectory {
   private final Storage storage;
   private final StoragePath root;
   private final StoragePath attemptDirectory;
+  private final StoragePath output;
+  private final boolean replacesOutput;
 
   StagingDirectory(Storage storage, JobPlan plan) {
     this.storage = storage;
     root = StoragePath.parse(plan.getStagingUri());
     attemptDirectory = StoragePath.parse(plan.getAttemptDirectoryUri());
+    output = StoragePath.parse(plan.getOutputUri());
+    replacesOutput = plan.getOverwrite() != OverwriteMode.OVERWRITE_NONE;
   }
 
-  void create() throws StorageException {
+  /**
+   * Creates the attempt directory and round 0, and returns the identity of the directory that the
+   * round will publish. No other leader works in this directory yet.
+   */
+  String create(long nonce) throws StorageException {
+    Round round = new Round(root.resolve("round-0").resolve(HexFormat.of().toHexDigits(nonce)));
+    storage.createDirectories(round.getOutput());
+    if (replacesOutput) {
+      getReplacement(round).createDirectories();
+      storage.syncDirectory(round.directory());
+    }
     storage.createDirectories(attemptDirectory);
+    return getOutputIdentity(round);
+  }
+
+  String getOutputIdentity(Round round) throws StorageException {
+    return storage.findIdentity(round.getOutput()).orElseThrow(this::createDeletedError);
+  }
+
+  OutputReplacement getReplacement(Round round) {
+    return new OutputReplacement(storage, output, round.directory());
+  }
+
+  /** Returns whether the output path holds the directory that has {@code identity}. */
+  boolean isPublished(String identity) throws StorageException {
+    return !identity.isEmpty() && storage.findIdentity(output).filter(identity::equals).isPresent();
   }
 
   /**
@@ -77,10 +111,26 @@ final class StagingDirectory {
     }
   }
 
-  void checkExists() throws StorageException {
-    if (!storage.exists(attemptDirectory)) {
+  /** Finds out whether the job can go on, or has committed although the log does not say so. */
+  StorageResult verifyState(String outputIdentity) throws StorageException {
+    // In this order, because a commit publishes first and deletes the staging directory later.
+    boolean exists = storage.exists(attemptDirectory);
+    if (isPublished(outputIdentity)) {
+      storage.syncDirectory(output.getParent());
+      return new StorageResult.Published();
+    }
+    if (!exists) {
       throw createDeletedError();
     }
+    return new StorageResult.Done();
+  }
+
+  void deleteAttemptFiles() throws StorageException {
+    List<FileStatus> files = storage.listDirectory(attemptDirectory);
+    ConcurrentCalls.runForEachIndex(
+        attemptDirectory,
+        files.size(),
+        index -> storage.deleteRecursively(files.get(index).path()));
   }
 
   private StorageException createDeletedError() {
@@ -118,6 +168,13 @@ final class StagingDirectory {
   }
 
   Round createRoundIfAbsent(int number, long nonce) throws StorageException {
+    Optional<Round> found = findRound(number);
+    if (found.isPresent()) {
+      if (number > 0) {
+        storage.syncDirectory(root);
+      }
+      return found.get();
+    }
     String name = HexFormat.of().toHexDigits(nonce);
     StoragePath pending = root.resolve("pending-" + name);
     Round round = new Round(pending.resolve(name));
@@ -125,6 +182,9 @@ final class StagingDirectory {
       storage.createDirectory(pending);
       storage.createDirectory(round.directory());
       storage.createDirectory(round.getOutput());
+      if (replacesOutput) {
+        getReplacement(round).createDirectories();
+      }
       storage.syncDirectory(round.directory());
       storage.syncDirectory(pending);
       storage.publishIfAbsent(pending, root.resolve("round-" + number));

@@ -38,20 +38,27 @@ public final class StorageOperationRunner {
       return switch (operation) {
         case StorageOperation.PlanJob plan -> planner.planJob(plan);
         case StorageOperation.VerifyInput verify -> planner.verifyInput(verify.ranges());
-        case StorageOperation.VerifyStaging verify -> {
-          new StagingDirectory(storage, verify.plan()).checkExists();
+        case StorageOperation.CompareJob compare ->
+            new StorageResult.Compared(
+                new JobComparator(storage, compare.earlier()).findDifference());
+        case StorageOperation.VerifyStaging verify ->
+            new StagingDirectory(storage, verify.plan()).verifyState(verify.outputIdentity());
+        case StorageOperation.DeleteAttemptFiles delete -> {
+          new StagingDirectory(storage, delete.plan()).deleteAttemptFiles();
           yield new StorageResult.Done();
         }
-        case StorageOperation.CreateStaging create -> {
-          new StagingDirectory(storage, create.plan()).create();
-          yield new StorageResult.Done();
-        }
+        case StorageOperation.CreateStaging create ->
+            new StorageResult.Assembled(
+                new StagingDirectory(storage, create.plan()).create(random.nextLong()));
         case StorageOperation.AssembleOutput assemble ->
             new OutputAssembler(storage, assemble).assembleOutput(random.nextLong());
         case StorageOperation.PublishOutput publish ->
-            new OutputPublisher(storage, publish.plan(), publish.round()).publishOutput();
+            new OutputPublisher(storage, publish.plan(), publish.round(), publish.outputIdentity())
+                .publishOutput(publish.fileCount());
         case StorageOperation.TombstoneOutput tombstone ->
-            new OutputPublisher(storage, tombstone.plan(), tombstone.round()).tombstoneOutput();
+            new OutputPublisher(
+                    storage, tombstone.plan(), tombstone.round(), tombstone.outputIdentity())
+                .tombstoneOutput();
         case StorageOperation.DeleteStaging delete -> {
           StagingDirectory.delete(storage, StoragePath.parse(delete.stagingUri()));
           yield new StorageResult.Done();

@@ -6,9 +6,11 @@ import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.protocol.message.Artifact;
 import dev.millrace.protocol.message.InputRange;
 import dev.millrace.protocol.message.JobRequest;
+import dev.millrace.protocol.message.OverwriteMode;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputManifest;
 import dev.millrace.storage.OutputPathChecker;
+import dev.millrace.storage.OutputReplacement;
 import dev.millrace.storage.StagingLayout;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
@@ -38,14 +40,18 @@ final class SubmissionChecker {
     JobRequest request = operation.request();
     try {
       StoragePath output = storage.resolveCanonicalPath(StoragePath.parse(request.getOutputUri()));
-      if (storage.exists(output)) {
-        return new StorageResult.OutputExists();
-      }
-      // On HDFS this also refuses a job that could read the log under the coordinator's name.
-      Storage resolver = stateDirectory.isLocal() ? stateStorage : storage;
-      if (output.startsWith(resolver.resolveCanonicalPath(stateDirectory))) {
+      if (isInStateDirectory(output)) {
         return new StorageResult.Failed(
             "Output " + output + " is inside the coordinator's state directory");
+      }
+      // HDFS gives every file a second path below this one, which no check of paths would
+      // recognize.
+      if (!output.isLocal() && output.startsWith(output.withPath("/.reserved"))) {
+        return new StorageResult.Failed("Output " + output + " must not be inside /.reserved");
+      }
+      boolean outputExists = storage.exists(output);
+      if (outputExists && request.getOverwrite() == OverwriteMode.OVERWRITE_NONE) {
+        return new StorageResult.OutputExists();
       }
       Optional<String> conflict = OutputPathChecker.findNestingConflict(storage, output);
       if (conflict.isPresent()) {
@@ -66,13 +72,31 @@ final class SubmissionChecker {
                   + " has not been uploaded");
         }
       }
-      InputManifest manifest =
-          InputManifest.pinInputs(
-              storage, request.getInputUrisList().stream().map(StoragePath::parse).toList());
+      InputManifest manifest = JobComparator.pinInputs(storage, request);
+      if (outputExists) {
+        OutputReplacement.checkReplaceable(storage, output, manifest.files());
+      }
       return new StorageResult.Planned(buildPlan(operation, manifest, output));
     } catch (IllegalArgumentException e) {
       return new StorageResult.Failed(String.valueOf(e.getMessage()));
     }
+  }
+
+  private boolean isInStateDirectory(StoragePath output) throws StorageException {
+    if (output.isLocal() != stateDirectory.isLocal()) {
+      return false;
+    }
+    if (!output.isLocal()) { // A NameNode has any number of names and addresses.
+      return output.startsWith(output.withPath(stateDirectory.path()));
+    }
+    // A bind mount gives a directory a second canonical path.
+    Optional<String> stateIdentity = stateStorage.findIdentity(stateDirectory);
+    for (StoragePath path = output; !path.isRoot(); path = path.getParent()) {
+      if (stateIdentity.isPresent() && stateIdentity.equals(storage.findIdentity(path))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Checks that the coordinator still sees the pinned files of {@code ranges}. */
@@ -95,6 +119,9 @@ final class SubmissionChecker {
     JobPlan.Builder plan =
         JobPlanner.planTasks(operation.request(), manifest)
             .setOutputUri(output.toString())
+            .setInputDigest(JobComparator.computeDigest(manifest))
+            .setOverwrite(operation.request().getOverwrite())
+            .setDisplacedOutputUri(layout.getDisplacedOutputDirectory().toString())
             .setStagingUri(layout.getRoot().toString())
             .setAttemptDirectoryUri(layout.getAttemptDirectory().toString())
             .setBadRecordsUri(layout.getBadRecordDirectory().toString());

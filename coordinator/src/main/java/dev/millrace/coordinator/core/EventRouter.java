@@ -8,6 +8,7 @@ import dev.millrace.coordinator.core.job.JobAdmission;
 import dev.millrace.coordinator.core.job.JobQueries;
 import dev.millrace.coordinator.core.job.JobRegistry;
 import dev.millrace.coordinator.core.job.RequestHandler;
+import dev.millrace.coordinator.core.job.ResourceMonitor;
 import dev.millrace.coordinator.core.job.StorageDispatcher;
 import dev.millrace.coordinator.core.scheduler.Scheduler;
 import dev.millrace.coordinator.core.state.ClusterState;
@@ -16,6 +17,8 @@ import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.protocol.log.LeaderElected;
 import dev.millrace.protocol.log.LogRecord;
+import dev.millrace.protocol.message.AttemptFailure;
+import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.WorkerMessage;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
@@ -27,6 +30,8 @@ final class EventRouter {
   private final StorageDispatcher storage;
   private final Scheduler scheduler;
   private final RequestHandler requests;
+  private final JobRegistry registry;
+  private final ResourceMonitor resources;
 
   EventRouter(CoreConfig config, ClusterState state, RandomGenerator random, long nowMillis) {
     clock = new LogicalClock(nowMillis);
@@ -40,11 +45,12 @@ final class EventRouter {
 
     storage = new StorageDispatcher(outbox);
     scheduler = new Scheduler(config, state, outbox, clock);
-    JobRegistry registry = new JobRegistry(config, state, outbox, clock, storage, scheduler);
+    registry = new JobRegistry(config, state, outbox, clock, storage, scheduler);
     JobQueries queries = new JobQueries(state, outbox, clock, registry);
     JobAdmission admission =
         new JobAdmission(config, state, clock, random, storage, registry, queries);
     requests = new RequestHandler(state, outbox, clock, scheduler, registry, queries, admission);
+    resources = new ResourceMonitor(config, clock, registry);
     registry.recoverJobs();
   }
 
@@ -55,16 +61,18 @@ final class EventRouter {
         clock.onTick();
         if (outbox.isEpochDurable()) {
           scheduler.onTick();
+          resources.onTick();
         }
       }
       case Event.LogDurable(long recordCount) -> outbox.onLogDurable(recordCount);
       case Event.MessageReceived(long connectionId, WorkerMessage message) ->
-          scheduler.onMessage(connectionId, message);
+          onMessage(connectionId, message);
+      case Event.ArtifactLost(String sha256) -> resources.onArtifactLost(sha256);
       case Event.ConnectionClosed(long connectionId) -> scheduler.onConnectionClosed(connectionId);
       case Event.RequestReceived(long requestId, Request<?> request) ->
           requests.handleRequest(requestId, request);
       case Event.StorageCompleted(long operationId, StorageResult result) ->
-          storage.onCompleted(operationId, result);
+          storage.onCompleted(operationId, result, registry::runForJob);
     }
   }
 
@@ -74,5 +82,20 @@ final class EventRouter {
       scheduler.assignTasks();
     }
     return outbox.takeEffects();
+  }
+
+  private void onMessage(long connectionId, WorkerMessage message) {
+    AttemptId attempt =
+        switch (message.getBodyCase()) {
+          case ATTEMPT_ENDED -> message.getAttemptEnded().getAttempt();
+          case FETCH_FAILED -> message.getFetchFailed().getReporter();
+          case OUTPUT_LOST -> message.getOutputLost().getAttempt();
+          default -> AttemptId.getDefaultInstance();
+        };
+    registry.runForJob(attempt.getJob(), () -> scheduler.onMessage(connectionId, message));
+    AttemptFailure failure = message.getAttemptEnded().getFailure();
+    if (failure.getOverflowingStagedBytes() > 0) {
+      resources.onStorageOverflow(attempt.getJob(), failure);
+    }
   }
 }

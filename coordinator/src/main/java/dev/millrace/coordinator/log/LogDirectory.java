@@ -8,6 +8,7 @@ import dev.millrace.storage.PathNotFoundException;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.StorageUnavailableException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -73,6 +74,22 @@ public final class LogDirectory {
       if (!storage.exists(getOriginFile())) {
         throw e;
       }
+    }
+  }
+
+  /** Keeps other users from renaming the log and its siblings, which their own modes allow. */
+  public void restrictStateDirectory() throws StorageException {
+    try {
+      storage.restrictToOwner(root.getParent());
+    } catch (StorageUnavailableException e) {
+      throw e;
+    } catch (StorageException e) {
+      throw new StorageException(
+          "The coordinator's user must own the state directory "
+              + root.getParent()
+              + ": "
+              + e.getMessage(),
+          e);
     }
   }
 

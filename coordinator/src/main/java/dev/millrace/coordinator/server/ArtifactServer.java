@@ -11,6 +11,7 @@ import dev.millrace.storage.StorageException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.LinkedHashMap;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -19,14 +20,20 @@ import java.util.function.Consumer;
 final class ArtifactServer {
   private static final int CHUNK_BYTES = 512 << 10;
   private static final int MAX_CACHED_CHUNKS = 128;
+  private static final long CACHE_LIFETIME_MILLIS = 5_000;
 
   private final Storage storage;
   private final ArtifactStore artifacts;
   private final Executor executor;
+  private final Consumer<String> lossListener;
   private final LinkedHashMap<ArtifactRequest, CompletableFuture<ArtifactChunk>> cache =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+  private long cacheExpiryMillis;
 
-  ArtifactServer(Storage storage, ArtifactStore artifacts, Executor executor) {
+  /** Passes the SHA-256 of a missing or corrupt artifact to {@code lossListener}. */
+  ArtifactServer(
+      Storage storage, ArtifactStore artifacts, Executor executor, Consumer<String> lossListener) {
+    this.lossListener = lossListener;
     this.storage = storage;
     this.artifacts = artifacts;
     this.executor = executor;
@@ -42,6 +49,11 @@ final class ArtifactServer {
   }
 
   private synchronized CompletableFuture<ArtifactChunk> loadChunk(ArtifactRequest request) {
+    // The cache must not outlast a chunk's corruption in storage, or its repair.
+    if (MonotonicClock.getMillis() >= cacheExpiryMillis) {
+      cache.values().removeIf(CompletableFuture::isDone);
+      cacheExpiryMillis = MonotonicClock.getMillis() + CACHE_LIFETIME_MILLIS;
+    }
     CompletableFuture<ArtifactChunk> chunk = cache.get(request);
     if (chunk == null || (chunk.isDone() && !chunk.join().getError().isEmpty())) {
       chunk = CompletableFuture.supplyAsync(() -> readChunk(request), executor);
@@ -57,12 +69,20 @@ final class ArtifactServer {
     ArtifactChunk.Builder chunk =
         ArtifactChunk.newBuilder().setSha256(request.getSha256()).setOffset(request.getOffset());
     try {
-      FileStatus file =
-          artifacts
-              .findArtifact(request.getSha256())
-              .orElseThrow(() -> new StorageException("it is not in storage"));
-      try (InputStream input = storage.openFile(file.path(), request.getOffset())) {
-        chunk.setData(ByteString.copyFrom(input.readNBytes(CHUNK_BYTES)));
+      String sha256 = request.getSha256();
+      // A download starts at 0, and one that fails the worker's check starts there again.
+      Optional<FileStatus> file =
+          request.getOffset() == 0
+              ? artifacts.findIntactArtifact(sha256)
+              : artifacts.findArtifact(sha256);
+      if (file.isPresent()) {
+        try (InputStream input = storage.openFile(file.get().path(), request.getOffset())) {
+          chunk.setData(ByteString.copyFrom(input.readNBytes(CHUNK_BYTES)));
+        }
+      }
+      if (chunk.getData().isEmpty()) {
+        lossListener.accept(sha256);
+        throw new StorageException("it is missing or corrupt in storage");
       }
     } catch (IOException | RuntimeException e) {
       chunk.setError("Cannot read artifact " + request.getSha256() + ": " + e.getMessage());

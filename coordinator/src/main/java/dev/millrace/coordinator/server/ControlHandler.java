@@ -1,18 +1,24 @@
 package dev.millrace.coordinator.server;
 
+import com.google.protobuf.ByteString;
 import dev.millrace.protocol.config.ConfigKeys;
+import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.Ping;
 import dev.millrace.protocol.message.Refused;
+import dev.millrace.protocol.message.Register;
 import dev.millrace.protocol.message.WorkerMessage;
 import dev.millrace.protocol.transport.MessageConnection;
 import dev.millrace.protocol.transport.MessageServer;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * Serves one connection to the control port. A worker starts with {@code Register}. A standby's
- * probe starts with {@code Heartbeat}, which only a working leader answers with {@code Ping}.
+ * Serves one connection to the control port. A worker starts with {@code Register}, or with parts
+ * of its inventory. A standby's probe starts with {@code Heartbeat}, which only a working leader
+ * answers with {@code Ping}.
  */
 final class ControlHandler implements MessageServer.Handler<WorkerMessage, CoordinatorMessage> {
   /** Closes the connections of peers that vanished before the state machine knew of them. */
@@ -64,11 +70,17 @@ final class ControlHandler implements MessageServer.Handler<WorkerMessage, Coord
       WorkerMessage first)
       throws IOException {
     connection.setReceiveTimeout(Duration.ZERO);
+    List<AttemptEnded> inventory = new ArrayList<>();
     long connectionId = leader.addConnection(connection);
     try {
       for (WorkerMessage message = first; ; message = connection.receive()) {
         role.recordWorkerContact();
-        if (message.hasRegister() && message.getRegister().getIsolatesUsers() != isolatesUsers) {
+        if (message.hasInventoryPart()) {
+          for (ByteString ended : message.getInventoryPart().getFinishedList()) {
+            inventory.add(AttemptEnded.parseFrom(ended));
+          }
+        } else if (message.hasRegister()
+            && message.getRegister().getIsolatesUsers() != isolatesUsers) {
           return;
         } else if (message.hasArtifactRequest()) {
           leader.getArtifactServer().serveChunk(message.getArtifactRequest(), connection::send);
@@ -76,6 +88,10 @@ final class ControlHandler implements MessageServer.Handler<WorkerMessage, Coord
           leader.serveCredentials(message.getCredentialRequest(), connection::send);
         } else if (message.hasTaskLog()) {
           leader.getTaskLogs().appendLog(message.getTaskLog());
+        } else if (message.hasRegister()) {
+          Register whole = message.getRegister().toBuilder().addAllFinished(inventory).build();
+          inventory.clear();
+          leader.postMessage(connectionId, WorkerMessage.newBuilder().setRegister(whole).build());
         } else {
           leader.postMessage(connectionId, message);
         }

@@ -93,7 +93,12 @@ final class Leader implements AutoCloseable {
         new TaskLogArchive(storage, config.stateDirectory().resolve("task-logs"), taskLogs);
     taskLogThread =
         Thread.ofPlatform().daemon().name("task-log-writer").unstarted(taskLogArchive::mirrorLogs);
-    artifactServer = new ArtifactServer(storage, artifacts, this::runInBackground);
+    artifactServer =
+        new ArtifactServer(
+            storage,
+            artifacts,
+            this::runInBackground,
+            sha256 -> events.add(new Event.ArtifactLost(sha256)));
     operations =
         new StorageOperationRunner(storage, config.stateDirectory(), artifacts, new SecureRandom());
   }

@@ -26,7 +26,7 @@ final class LocalCoordinatorService implements CoordinatorService {
   @Override
   public boolean hasArtifact(String sha256) {
     try {
-      return role.awaitLeader().getArtifacts().findArtifact(sha256).isPresent();
+      return role.awaitLeader().getArtifacts().isUsable(sha256);
     } catch (IOException | IllegalArgumentException e) {
       throw createRejection(e);
     }

@@ -67,6 +67,7 @@ final class Standby {
     while (true) {
       try {
         directory.createIfAbsent(random.nextLong());
+        directory.restrictStateDirectory();
         StateMachine machine = new StateMachine(config.core(), random);
         LogReader reader = new LogReader(directory, machine::replay);
         reader.readAvailable();

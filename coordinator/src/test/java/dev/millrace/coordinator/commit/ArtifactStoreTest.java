@@ -56,6 +56,17 @@ class ArtifactStoreTest {
     assertThat(successor.findArtifact(SHA256_OF_ABC)).isPresent();
   }
 
+  @Test
+  void asksForACorruptArtifactAgainAndReplacesIt() throws IOException {
+    ArtifactStore store = openStore(1);
+    uploadText(store, "abc");
+    Path file = Path.of(store.findArtifact(SHA256_OF_ABC).orElseThrow().path().path());
+    Files.writeString(file, "abd");
+    assertThat(store.isUsable(SHA256_OF_ABC)).isFalse();
+    uploadText(store, "abc");
+    assertThat(file).hasContent("abc");
+  }
+
   private ArtifactStore openStore(int logIndex) {
     return new ArtifactStore(
         new FileStorage(),

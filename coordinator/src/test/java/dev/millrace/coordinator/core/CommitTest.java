@@ -103,6 +103,17 @@ class CommitTest {
   }
 
   @Test
+  void workersKeepAJobUntilItsEndIsDurable() {
+    cluster.submitJob(job);
+    resumeLogUntil(PublishOutput.class);
+    stallLogFor(1_000);
+    assertThat(cluster.workers).anyMatch(ModelWorker::hasJobState);
+    cluster.logStalled = false;
+    cluster.runFor(100);
+    assertThat(cluster.workers).noneMatch(ModelWorker::hasJobState);
+  }
+
+  @Test
   void aReconciliationMismatchNeverCommits() {
     job.outcomeEditor =
         (_, ended) -> {

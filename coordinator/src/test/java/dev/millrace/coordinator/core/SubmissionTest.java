@@ -15,9 +15,12 @@ import dev.millrace.coordinator.core.view.JobState;
 import dev.millrace.coordinator.core.view.JobSummary;
 import dev.millrace.coordinator.core.view.PartitionView;
 import dev.millrace.protocol.message.JobKey;
+import dev.millrace.protocol.message.OverwriteMode;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SubmissionTest {
@@ -34,6 +37,69 @@ class SubmissionTest {
     assertThat(cluster.startedAttempts).hasSize(6);
     assertThat(cluster.expectRejection(cluster.buildSubmission(new ModelJob("job", 4, 3))))
         .isEqualTo(RejectionReason.CONFLICT);
+  }
+
+  @Test
+  void runsAFailedIdAgainButOnlyReattachesARetryOfItsRequest() {
+    job.request.setRequestId("first");
+    cluster.submitJob(job);
+    cluster.sendRequest(new Request.CancelJob(ADMINISTRATOR, "job"));
+    assertThat(cluster.submitJob(job).summary().state()).isEqualTo(JobState.FAILED);
+
+    ModelJob corrected = new ModelJob("job", 4, 3);
+    corrected.request.setRequestId("second");
+    assertThat(cluster.runJob(corrected).requestId()).isEqualTo("second");
+    cluster.compactLog();
+    cluster.restartCoordinator();
+    assertThat(cluster.sendRequest(new Request.ListJobs()))
+        .extracting(JobSummary::state)
+        .containsExactly(JobState.COMMITTED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "NONE, false, first",
+    "NONE, true, first",
+    "OUTPUT_DELETED, false, second",
+    "INPUT_CHANGED, true, second",
+    "OUTPUT_CHANGED, true, second",
+    "INPUT_CHANGED, false,",
+    "OUTPUT_CHANGED, false,"
+  })
+  void comparesARepeatedSubmissionWithStorage(
+      StorageResult.Difference difference, boolean overwrites, @Nullable String expectedRun) {
+    job.request.setRequestId("first");
+    cluster.runJob(job);
+    reportDifference(difference);
+    assertThat(cluster.submitJob(job).requestId()).as("a retry").isEqualTo("first");
+    job.request
+        .setRequestId("second")
+        .setOverwrite(overwrites ? OverwriteMode.OVERWRITE_ALL : OverwriteMode.OVERWRITE_NONE);
+    if (expectedRun == null) {
+      assertThat(cluster.expectRejection(cluster.buildSubmission(job)))
+          .isEqualTo(RejectionReason.CONFLICT);
+    } else {
+      assertThat(cluster.runJob(job).requestId()).isEqualTo(expectedRun);
+    }
+  }
+
+  @Test
+  void doesNotReattachToASubmissionThatListedTheInputEarlier() {
+    reportDifference(StorageResult.Difference.INPUT_CHANGED);
+    job.request.setRequestId("first");
+    cluster.postRequest(cluster.buildSubmission(job));
+    job.request.setRequestId("second");
+    assertThat(cluster.expectRejection(cluster.buildSubmission(job)))
+        .isEqualTo(RejectionReason.CONFLICT);
+    assertThat(cluster.awaitCommit(job).requestId()).isEqualTo("first");
+  }
+
+  private void reportDifference(StorageResult.Difference difference) {
+    cluster.storageOverride =
+        operation ->
+            operation instanceof StorageOperation.CompareJob
+                ? new StorageResult.Compared(difference)
+                : null;
   }
 
   @ParameterizedTest

@@ -30,6 +30,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -38,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CountDownLatch;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -153,6 +155,51 @@ class CoordinatorServerTest {
       }
       assertThat(received.toByteArray()).isEqualTo(content);
     }
+  }
+
+  @Test
+  void failsAJobWhoseArtifactIsCorrupt() throws Exception {
+    String sha256 =
+        HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(new byte[3]));
+    CoordinatorServer server = awaitLeader(startServer("first"), "first");
+    server.getService().storeArtifact(sha256, new ByteArrayInputStream(new byte[3]));
+    JobRequest.Builder job = createRequest(directory.resolve("output"));
+    job.getProgramBuilder().addArtifactsBuilder().setName("job.jar").setSha256(sha256).setLength(3);
+    server.getService().call(new Request.SubmitJob(CALLER, job.build()));
+    try (Stream<Path> files = Files.walk(directory.resolve("state/artifacts"))) {
+      Files.writeString(files.filter(Files::isRegularFile).findFirst().orElseThrow(), "bad");
+    }
+    try (var worker = registerWorker(server)) {
+      worker.send(
+          WorkerMessage.newBuilder()
+              .setArtifactRequest(ArtifactRequest.newBuilder().setSha256(sha256))
+              .build());
+      assertThat(server.getService().call(new Request.AwaitJob("job", 60_000)).summary().failure())
+          .contains("job.jar is missing or corrupt");
+    }
+    assertThat(server.getService().hasArtifact(sha256)).isFalse();
+  }
+
+  @Test
+  void protectsTheStateDirectoryFromTasksAndOutputs() throws IOException {
+    Path state = Files.createDirectory(directory.resolve("state"));
+    Files.setPosixFilePermissions(state, PosixFilePermissions.fromString("rwxrwx---"));
+    CoordinatorService service = awaitLeader(startServer("first"), "first").getService();
+    assertThat(Files.getPosixFilePermissions(state))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+    JobRequest job =
+        createRequest(
+                Files.createSymbolicLink(directory.resolve("link"), state).resolve("batch-250"))
+            .build();
+    assertThatThrownBy(() -> service.call(new Request.SubmitJob(CALLER, job)))
+        .hasMessageContaining("inside the coordinator's state directory");
+  }
+
+  private JobRequest.Builder createRequest(Path output) throws IOException {
+    return JobRequest.newBuilder()
+        .setJobId("job")
+        .addInputUris(Files.writeString(directory.resolve("input"), "a\n").toString())
+        .setOutputUri(output.toString());
   }
 
   @Test

@@ -20,6 +20,8 @@ enum Invariant {
   S1_MAP_VERSIONS_ARE_NOT_MIXED,
   /** Counters come from one attempt of each task: the one whose file was committed. */
   S3_ONE_ATTEMPT_COUNTS,
+  /** A committed output stays at its path, and a job that fails leaves the one it would replace. */
+  OUTPUT_IS_OLD_OR_NEW,
   /** Each index is written once, by the latest leader, and a confirmed record is never lost. */
   LOG_IS_LINEAR,
   /** A new leader's state equals a replay of every batch ever written, whatever was compacted. */

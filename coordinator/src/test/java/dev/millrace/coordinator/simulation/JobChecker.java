@@ -8,12 +8,14 @@ import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.storage.StagingLayout;
 import dev.millrace.storage.StoragePath;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** Checks one job's attempts, visible output and reports against the promises. */
@@ -45,6 +47,8 @@ final class JobChecker {
   private boolean decided;
   private boolean published;
   private long stampSum;
+  private Node publishedDirectory;
+  private final Set<Node> removedByUser = new HashSet<>();
   private JobState outcome;
 
   JobChecker(SimulatedJob job) {
@@ -74,12 +78,14 @@ final class JobChecker {
 
   /** Returns what to run if power loss undoes the publication. */
   Runnable onOutputPublished(Node directory) {
+    Map<String, Node> filesByPath = listFiles(directory);
+    publishedDirectory = directory;
     Invariant.P2_OUTPUT_IS_ALL_OR_NOTHING.check(
         !published && outcome == null,
         () -> job.id + " was published twice, or after it was reported " + outcome);
     Invariant.P2_OUTPUT_IS_ALL_OR_NOTHING.check(
-        directory.children.size() == job.getPartCount(),
-        () -> job.id + " has the files " + directory.children.keySet());
+        filesByPath.size() == job.getPartCount() * job.outputPrefixes.size(),
+        () -> job.id + " has the files " + filesByPath.keySet());
     published = true;
     stampSum = 0;
     long expectedFingerprint =
@@ -89,10 +95,15 @@ final class JobChecker {
     Set<Long> fingerprints = new HashSet<>();
     for (int index = 0; index < job.getPartCount(); index++) {
       String name = StagingLayout.formatPartName(index);
-      Node file = directory.children.get(name);
+      Node file = filesByPath.get(job.outputPrefixes.getFirst() + name);
+      for (String prefix : job.outputPrefixes) {
+        Node sibling = filesByPath.get(prefix + name);
+        Invariant.P2_OUTPUT_IS_ALL_OR_NOTHING.check(
+            file != null && sibling != null && Arrays.equals(file.content, sibling.content),
+            () -> job.id + "/" + prefix + name + " is missing or of another attempt");
+      }
       Invariant.P2_OUTPUT_IS_ALL_OR_NOTHING.check(
-          file != null && file.content.length == Part.LENGTH,
-          () -> job.id + "/" + name + " is missing or partial");
+          file.content.length == Part.LENGTH, () -> job.id + "/" + name + " is missing or partial");
       Part part = Part.decode(file.content);
       long expectedData =
           job.reducerCount == 0 ? job.computeExpectedDigest(index) : expectedFingerprint;
@@ -110,6 +121,51 @@ final class JobChecker {
       Invariant.P3_REPORTS_ARE_FINAL.check(
           outcome == null, () -> "power loss removed the committed output of " + job.id);
     };
+  }
+
+  void onUserRemoved(Node node) {
+    removedByUser.add(node);
+  }
+
+  /** Checks that the directory which the outcome promises is whole and where it belongs. */
+  void checkOutputLocation(MemoryFileSystem files) {
+    boolean committed = outcome == JobState.COMMITTED;
+    Node expected = committed ? publishedDirectory : job.oldOutput;
+    if (expected == null || removedByUser.contains(expected)) {
+      return;
+    }
+    boolean isDisplaced =
+        !committed
+            && failureProvoked
+            && files.findNode(SimulatedJob.OUTPUT_PARENT).children.entrySet().stream()
+                .anyMatch(
+                    entry ->
+                        entry.getKey().startsWith("_replaced-")
+                            && entry.getValue().equals(expected));
+    int fileCount = committed ? job.getPartCount() * job.outputPrefixes.size() : 1;
+    Invariant.OUTPUT_IS_OLD_OR_NEW.check(
+        (isDisplaced || expected.equals(files.findNode(job.getOutput())))
+            && listFiles(expected).size() == fileCount,
+        () ->
+            job.id
+                + " is "
+                + outcome
+                + ", but its "
+                + (committed ? "new" : "old")
+                + " output is not whole at its path");
+  }
+
+  private static Map<String, Node> listFiles(Node directory) {
+    Map<String, Node> filesByPath = new TreeMap<>();
+    directory.children.forEach(
+        (name, node) -> {
+          if (node.content != null) {
+            filesByPath.put(name, node);
+          } else {
+            listFiles(node).forEach((path, file) -> filesByPath.put(name + "/" + path, file));
+          }
+        });
+    return filesByPath;
   }
 
   void onCommitDecided() {
@@ -143,6 +199,7 @@ final class JobChecker {
     Invariant.P2_OUTPUT_IS_ALL_OR_NOTHING.check(
         published == (state == JobState.COMMITTED),
         () -> job.id + " was reported " + state + ", but published is " + published);
+    checkOutputLocation(files);
     if (state == JobState.FAILED) {
       String failure = status.summary().failure();
       boolean retriesExhausted =

@@ -20,6 +20,7 @@ final class MemoryFileSystem {
   static final class Node {
     final NavigableMap<String, Node> children = new TreeMap<>();
     byte[] content;
+    int inode;
 
     Node(byte[] content) {
       this.content = content;
@@ -36,6 +37,7 @@ final class MemoryFileSystem {
   private final Node root = new Node(null);
   private final List<Change> unsyncedChanges = new ArrayList<>();
   private final Observer observer;
+  private int inodeCount;
 
   MemoryFileSystem(Observer observer) {
     this.observer = observer;
@@ -62,6 +64,7 @@ final class MemoryFileSystem {
   }
 
   void createNode(StoragePath path, Node node) throws StorageException {
+    node.inode = ++inodeCount;
     linkNode(path, node, () -> {});
   }
 

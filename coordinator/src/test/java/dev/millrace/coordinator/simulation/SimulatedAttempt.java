@@ -13,6 +13,7 @@ import dev.millrace.protocol.message.SourceWait;
 import dev.millrace.protocol.message.StagedFile;
 import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.protocol.message.WorkerMessage;
+import dev.millrace.storage.StagingLayout;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.StorageUnavailableException;
@@ -192,14 +193,19 @@ final class SimulatedAttempt {
     }
     if (job.writesOutput(id)) {
       long stamp = loop.random.nextInt();
-      result
-          .putCounters("stamps", stamp)
-          .addOutputs(
-              stageFile("part", new JobChecker.Part(id.getTaskIndex(), data, stamp).encode()));
+      result.putCounters("stamps", stamp);
+      byte[] content = new JobChecker.Part(id.getTaskIndex(), data, stamp).encode();
+      for (String prefix : job.outputPrefixes) {
+        result.addOutputs(
+            stageFile("part" + result.getOutputsCount(), content).toBuilder()
+                .setPath(prefix + StagingLayout.formatPartName(id.getTaskIndex())));
+      }
       simulation.faults.onOutputStaged(
           job,
           id.getTaskIndex(),
-          simulation.getAttemptDirectory(id.getJob()).resolve(result.getOutputs(0).getName()));
+          simulation
+              .getAttemptDirectory(id.getJob())
+              .resolve(result.getOutputsList().getLast().getName()));
     }
     return result.build();
   }

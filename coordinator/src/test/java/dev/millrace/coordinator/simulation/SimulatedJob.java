@@ -3,8 +3,10 @@ package dev.millrace.coordinator.simulation;
 import dev.millrace.protocol.MapFingerprint;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.JobRequest;
+import dev.millrace.protocol.message.OverwriteMode;
 import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.storage.StoragePath;
+import java.util.List;
 
 /** A job's shape and the behavior of its user code. */
 final class SimulatedJob {
@@ -18,6 +20,16 @@ final class SimulatedJob {
   final boolean nondeterministic;
   final boolean alwaysFailing;
   final boolean skipsRecords;
+
+  /** The directories that each output task writes a file into. */
+  final List<String> outputPrefixes;
+
+  /** The directory that the job replaces, or null. */
+  final MemoryFileSystem.Node oldOutput;
+
+  /** Whether the user creates a file at the output path as soon as the old output has left it. */
+  final boolean occupiesVacatedPath;
+
   final JobRequest request;
   final long extraOutputBytes;
   final JobChecker checker = new JobChecker(this);
@@ -40,8 +52,22 @@ final class SimulatedJob {
     failureCounts = new int[mapCount + reducerCount];
     StoragePath input = StoragePath.parse("/input/" + id);
     simulation.files.createUserFile(input, new byte[mapCount]);
+    // Not drawn, so that a test can choose the kind of commit by its seed.
+    long variant = scenario.seed() + id.charAt(id.length() - 1) - '0';
+    outputPrefixes = variant % 2 == 0 ? List.of("day=1/hour=1/", "day=1/hour=2/") : List.of("");
+    occupiesVacatedPath = variant % 9 == 5;
+    if (variant % 3 == 2) {
+      simulation.files.createUserFile(
+          getOutput().resolve(outputPrefixes.getFirst() + "part-00000"), new byte[1]);
+    }
+    oldOutput = simulation.files.findNode(getOutput());
     request =
         JobRequest.newBuilder()
+            .setRequestId(id)
+            .setOverwrite(
+                oldOutput == null
+                    ? OverwriteMode.OVERWRITE_NONE
+                    : OverwriteMode.OVERWRITE_PRESERVING_PARTITIONS)
             .setJobId(id)
             .addInputUris(input.toString())
             .setOutputUri(getOutput().toString())

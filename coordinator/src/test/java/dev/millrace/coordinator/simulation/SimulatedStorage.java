@@ -157,7 +157,8 @@ final class SimulatedStorage implements Storage {
 
   private static FileStatus createStatus(StoragePath path, Node node) {
     return node.content == null
-        ? new FileStatus(path, FileStatus.Kind.DIRECTORY, "", 0, 0)
-        : new FileStatus(path, FileStatus.Kind.FILE, "", node.content.length, 0);
+        ? new FileStatus(path, FileStatus.Kind.DIRECTORY, Integer.toString(node.inode), 0, 0)
+        : new FileStatus(
+            path, FileStatus.Kind.FILE, Integer.toString(node.inode), node.content.length, 0);
   }
 }

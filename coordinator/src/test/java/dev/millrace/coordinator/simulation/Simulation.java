@@ -31,6 +31,7 @@ final class Simulation {
   private final Map<String, SimulatedWorker> workersById = new HashMap<>();
   private final Map<String, SimulatedJob> jobsById = new LinkedHashMap<>();
   private final Map<JobKey, JobSubmitted> submissions = new HashMap<>();
+  private final Map<StoragePath, SimulatedJob> occupiersByRound = new HashMap<>();
   private final List<SimulatedClient> clients = new ArrayList<>();
 
   /** Prepares a run that traces to {@code traceSink}, unless that is null. */
@@ -73,6 +74,7 @@ final class Simulation {
     loop.runFor(loop.drawMillis(500, 8_000));
     Invariant.FILES_ARE_RECLAIMED.check(
         runUntil(() -> findLeftovers().isEmpty()), () -> "files remain in " + findLeftovers());
+    jobsById.values().forEach(job -> job.checker.checkOutputLocation(files));
     jobsById.values().forEach(job -> countEvent("jobs " + job.checker.getOutcome()));
   }
 
@@ -101,6 +103,7 @@ final class Simulation {
   /** Durably removes whatever is at a job's output path, as its user may at any time. */
   void removeOutput(SimulatedJob job) {
     loop.traceEvent("user", "removes", job.getOutput());
+    job.checker.onUserRemoved(files.findNode(job.getOutput()));
     files.deleteNode(job.getOutput());
     files.syncAll();
   }
@@ -122,18 +125,56 @@ final class Simulation {
       return logChecker.onBatchWritten(node.content);
     }
     SimulatedJob job = jobsById.get(path.getName());
+    for (SimulatedJob replacing : jobsById.values()) {
+      if (node.equals(replacing.oldOutput)) {
+        onOldOutputMoved(replacing, path);
+        return () -> {};
+      }
+    }
     if (job != null && node.content == null) {
       if (loop.drawBoolean(0.3)) {
         loop.scheduleAction(loop.drawMillis(1, 2_000), () -> removeOutput(job));
       }
       return job.checker.onOutputPublished(node);
     }
+    SimulatedJob occupier = occupiersByRound.get(path.getParent());
+    if (occupier != null) {
+      occupyVacatedPath(occupier, path.getName());
+    }
     if (path.getName().equals("tombstone")) {
       countEvent("tombstones");
+
     } else if (path.getName().startsWith("retired-")) {
       countEvent("compactions");
     }
     return () -> {};
+  }
+
+  private void onOldOutputMoved(SimulatedJob job, StoragePath path) {
+    if (path.equals(job.getOutput())) {
+      countEvent("restored outputs");
+    } else if (path.getName().startsWith("_replaced-")) {
+      countEvent("displaced outputs");
+    } else {
+      countEvent("replaced outputs");
+      if (job.occupiesVacatedPath) {
+        occupiersByRound.put(path.getParent().getParent(), job);
+      }
+    }
+  }
+
+  /** The user's file stays for a moment or for good, so that the old output returns or cannot. */
+  private void occupyVacatedPath(SimulatedJob job, String createdName) {
+    MemoryFileSystem.Node node = files.findNode(job.getOutput());
+    if (createdName.equals("sealed") && node == null) {
+      job.checker.failureProvoked = true;
+      files.createUserFile(job.getOutput(), new byte[0]);
+    } else if (createdName.equals("tombstone")
+        && job.outputPrefixes.size() > 1
+        && node != null
+        && node.content != null) {
+      removeOutput(job);
+    }
   }
 
   private boolean runUntil(BooleanSupplier condition) {

@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SimulationTest {
   @Test
@@ -34,6 +34,9 @@ class SimulationTest {
               "fenced leaders",
               "compactions",
               "tombstones",
+              "replaced outputs",
+              "restored outputs",
+              "displaced outputs",
               "revocations",
               "reads of copied map outputs",
               "power losses",
@@ -41,18 +44,27 @@ class SimulationTest {
     }
   }
 
+  /** The seeds give a plain commit, a partitioned overwrite, and overwrites that fail midway. */
   @ParameterizedTest
-  @EnumSource(names = {"CRASH", "PAUSE", "POWER_LOSS"})
-  void invariantsHoldWithAFaultAtEveryStorageStep(Scenario.StepFault fault) {
-    long seed = 1;
+  @CsvSource({
+    "1, jobs COMMITTED;compactions",
+    "2, jobs COMMITTED;replaced outputs",
+    "14, restored outputs",
+    "5, displaced outputs"
+  })
+  void invariantsHoldWithAFaultAtEveryStorageStep(long seed, String expectedEvents) {
     Simulation faultFree =
         new Simulation(new Scenario(seed, 2, 2, false, Scenario.StepFault.NONE, -1, false), null);
     faultFree.run();
-    assertThat(faultFree.eventCounts).containsKeys("jobs COMMITTED", "compactions");
-    IntStream.range(0, faultFree.faults.getStorageStepCount())
-        .parallel()
-        .forEach(
-            stepIndex -> runScenario(new Scenario(seed, 2, 2, false, fault, stepIndex, false)));
+    assertThat(faultFree.eventCounts).containsKeys(expectedEvents.split(";", -1));
+    for (Scenario.StepFault fault :
+        List.of(
+            Scenario.StepFault.CRASH, Scenario.StepFault.PAUSE, Scenario.StepFault.POWER_LOSS)) {
+      IntStream.range(0, faultFree.faults.getStorageStepCount())
+          .parallel()
+          .forEach(
+              stepIndex -> runScenario(new Scenario(seed, 2, 2, false, fault, stepIndex, false)));
+    }
   }
 
   @Test

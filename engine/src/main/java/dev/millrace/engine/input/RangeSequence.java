@@ -123,10 +123,10 @@ public final class RangeSequence<T> implements AutoCloseable {
       file.verifyUnchanged(storage);
       return null;
     } catch (InputChangedException e) {
-      // A local file that is missing here may exist on the machines that mount its file system.
+      // The coordinator looks for itself, because this machine may only lack the mount.
       if (file.path().isLocal() && !storage.exists(file.path().getParent())) {
         throw new TaskFailure(
-            TaskFailure.Kind.PATH_NOT_SHARED,
+            TaskFailure.Kind.INPUT_CHANGED,
             e.getMessage() + ", or its directory is not shared with this machine",
             e);
       }

@@ -5,18 +5,21 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 
-/** Runs at most one check on another thread, so that a task can work during its remote call. */
-final class BackgroundCheck {
+/**
+ * Runs at most one check of storage on another thread, so that a task can work during its remote
+ * call.
+ */
+public final class BackgroundCheck {
   private volatile @Nullable FutureTask<?> started;
 
-  void start(Runnable check) {
+  public void start(Runnable check) {
     var future = new FutureTask<>(check, true);
     started = future;
     Thread.startVirtualThread(future);
   }
 
   /** Throws the check's failure, if it was started and has one. */
-  void awaitSuccess() {
+  public void awaitSuccess() {
     FutureTask<?> future = started;
     try {
       if (future != null) {

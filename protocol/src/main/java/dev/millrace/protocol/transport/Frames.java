@@ -10,7 +10,7 @@ import java.net.ProtocolException;
 
 /** The frame format: a big-endian 32-bit length, then one protobuf message. */
 public final class Frames {
-  /** The limit for a control message. The largest is the inventory of a worker that registers. */
+  /** The limit for a control message. */
   public static final int MAX_FRAME_BYTES = 64 << 20;
 
   private Frames() {}

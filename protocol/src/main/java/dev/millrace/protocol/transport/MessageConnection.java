@@ -71,6 +71,12 @@ public final class MessageConnection<I, O extends MessageLite> implements AutoCl
     sender.send(message);
   }
 
+  /** Like {@link #send}, but leaves the room for other unsent messages as it is. */
+  public void sendBulk(O message) {
+    sender.raiseQueueLimit(message.getSerializedSize());
+    sender.send(message);
+  }
+
   /**
    * Queues {@code message} in order, but may hold it until the next {@link #send} or {@link
    * #flush}.

@@ -25,6 +25,7 @@ public final class MessageSender<O extends MessageLite> implements AutoCloseable
   private final AtomicLong queuedBytes = new AtomicLong();
   private final Thread thread;
   private volatile boolean closing;
+  private final AtomicLong maxQueuedBytes = new AtomicLong(MAX_QUEUED_BYTES);
 
   private MessageSender(OutputStream output, Closeable socket) {
     this.output = new DataOutputStream(new BufferedOutputStream(output));
@@ -56,12 +57,16 @@ public final class MessageSender<O extends MessageLite> implements AutoCloseable
     if (closing) {
       return;
     }
-    if (queuedBytes.addAndGet(message.getSerializedSize()) > MAX_QUEUED_BYTES) {
-      LOG.warn("Closing {}: more than {} bytes are unsent", socket, MAX_QUEUED_BYTES);
+    if (queuedBytes.addAndGet(message.getSerializedSize()) > maxQueuedBytes.get()) {
+      LOG.warn("Closing {}: more than {} bytes are unsent", socket, maxQueuedBytes);
       close();
       return;
     }
     queue.add(message);
+  }
+
+  void raiseQueueLimit(long byteCount) {
+    maxQueuedBytes.addAndGet(byteCount);
   }
 
   /** Wakes the sending thread if messages are queued. */

@@ -4,12 +4,14 @@ import static dev.millrace.storage.file.FileErrors.translateException;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.storage.FileStatus;
+import dev.millrace.storage.OverflowDetector;
 import dev.millrace.storage.PathExistsException;
 import dev.millrace.storage.PathNotFoundException;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StorageOutput;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.StorageUsage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;
@@ -58,6 +60,27 @@ public final class FileStorage implements Storage {
     return findCachedStatus(path);
   }
 
+  /**
+   * Inode numbers are reused, so this adds the birth time. Where a file system has none, the JDK
+   * gives the modification time, and the identity lasts only until the directory's entries change.
+   */
+  @Override
+  public Optional<String> findIdentity(StoragePath directory) throws StorageException {
+    Optional<FileStatus> status = findStatus(directory);
+    try {
+      return status.isEmpty()
+          ? Optional.empty()
+          : Optional.of(
+              status.get().fileId()
+                  + "@"
+                  + Files.getAttribute(toLocalPath(directory), "creationTime"));
+    } catch (NoSuchFileException e) {
+      return Optional.empty();
+    } catch (IOException e) {
+      throw translateException(directory, e);
+    }
+  }
+
   @Override
   public List<FileStatus> listDirectory(StoragePath directory) throws StorageException {
     List<FileStatus> entries = new ArrayList<>();
@@ -98,7 +121,20 @@ public final class FileStorage implements Storage {
 
   @Override
   public StorageOutput createFile(StoragePath file) throws StorageException {
-    return createOutput(file);
+    return OverflowDetector.createFile(
+        () -> createOutput(file), failure -> measureUsage(file.getParent(), failure));
+  }
+
+  private Optional<StorageUsage> measureUsage(StoragePath directory, String failure)
+      throws IOException {
+    boolean isOverQuota = failure.contains("quota exceeded");
+    if (!isOverQuota && !failure.startsWith("No space left on device")) {
+      return Optional.empty();
+    }
+    long directoryBytes = listDirectory(directory).stream().mapToLong(FileStatus::length).sum();
+    return Optional.of(
+        new StorageUsage(
+            directoryBytes, isOverQuota ? 0 : toLocalPath(directory).toFile().getTotalSpace(), 0));
   }
 
   private FileOutput createOutput(StoragePath file) throws StorageException {

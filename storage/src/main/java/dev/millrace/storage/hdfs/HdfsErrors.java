@@ -12,6 +12,7 @@ import java.util.Objects;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.ParentNotDirectoryException;
 import org.apache.hadoop.ipc.RemoteException;
+import org.apache.hadoop.ipc.RpcNoSuchMethodException;
 import org.apache.hadoop.security.AccessControlException;
 
 /** Classifies the Hadoop client's exceptions. An unknown failure is transient. */
@@ -77,6 +78,8 @@ final class HdfsErrors {
           new PathExistsException(path);
       case AccessControlException _ when !reason.contains("cannot authenticate") ->
           new StorageException(message, cause);
+      case RpcNoSuchMethodException _ ->
+          new StorageException(message + "; this version of HDFS is not supported", cause);
       case ParentNotDirectoryException _ -> new StorageException(message, cause);
       case RemoteException remote when remote.getClassName().contains("FSLimitException") ->
           new StorageException(message, cause);

@@ -22,6 +22,8 @@ import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
+import org.apache.hadoop.ipc.RemoteException;
+import org.apache.hadoop.ipc.RpcNoSuchMethodException;
 import org.jspecify.annotations.Nullable;
 
 /** Opens pinned input files, and resolves their ranges to blocks and replicas. Thread-safe. */
@@ -73,7 +75,14 @@ final class HdfsInputFiles implements AutoCloseable {
   }
 
   private Optional<HdfsLocatedFileStatus> locateFile(InputFile file) throws IOException {
-    return Optional.ofNullable(client.getLocatedFileInfo(file.path().path(), true));
+    try {
+      return Optional.ofNullable(client.getLocatedFileInfo(file.path().path(), true));
+    } catch (RemoteException e) {
+      if (e.unwrapRemoteException() instanceof RpcNoSuchMethodException) {
+        return Optional.empty(); // HDFS has this call since 3.1.
+      }
+      throw e;
+    }
   }
 
   private List<Extent> listExtents(

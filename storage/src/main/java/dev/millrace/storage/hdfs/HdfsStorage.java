@@ -8,6 +8,7 @@ import dev.millrace.storage.FileStatus;
 import dev.millrace.storage.HostPreferences;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.LocatedStatus;
+import dev.millrace.storage.OverflowDetector;
 import dev.millrace.storage.PathExistsException;
 import dev.millrace.storage.PathNotFoundException;
 import dev.millrace.storage.PinnedFile;
@@ -166,6 +167,15 @@ public final class HdfsStorage implements Storage {
 
   @Override
   public StorageOutput createFile(StoragePath file) throws StorageException {
+    return OverflowDetector.createFile(
+        () -> createOutput(file),
+        failure ->
+            callHadoop(
+                file,
+                () -> HdfsUsage.measureUsage(fileSystem.getClient(), file.getParent(), failure)));
+  }
+
+  private StorageOutput createOutput(StoragePath file) throws StorageException {
     // If no DataNode has this port, the NameNode matches the host alone.
     InetSocketAddress[] favoredNodes =
         preferences.writeHosts().stream()

@@ -59,6 +59,11 @@ public final class RoutingStorage implements Storage {
   }
 
   @Override
+  public Optional<String> findIdentity(StoragePath directory) throws StorageException {
+    return selectStorage(directory).findIdentity(directory);
+  }
+
+  @Override
   public List<FileStatus> listDirectory(StoragePath directory) throws StorageException {
     return selectStorage(directory).listDirectory(directory);
   }

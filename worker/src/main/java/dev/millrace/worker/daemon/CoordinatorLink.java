@@ -2,9 +2,11 @@ package dev.millrace.worker.daemon;
 
 import com.google.protobuf.ByteString;
 import dev.millrace.protocol.config.HostPort;
+import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.Heartbeat;
+import dev.millrace.protocol.message.InventoryPart;
 import dev.millrace.protocol.message.Register;
 import dev.millrace.protocol.message.WorkerMessage;
 import dev.millrace.protocol.security.ClusterKeys;
@@ -33,6 +35,7 @@ final class CoordinatorLink {
   private static final long MIN_RETRY_MILLIS = 10;
   private static final long MAX_RETRY_MILLIS = 200;
   private static final int MAX_UNANSWERED_HEARTBEATS = 5;
+  private static final int INVENTORY_PART_BYTES = 4 << 20;
 
   /** Called under the lock, except {@link #joinCluster}. */
   interface Handler {
@@ -150,7 +153,7 @@ final class CoordinatorLink {
       if (closed) {
         throw new IOException("the worker is stopping");
       }
-      connection.send(WorkerMessage.newBuilder().setRegister(handler.createRegistration()).build());
+      sendRegistration(connection, handler.createRegistration());
       connections.add(connection);
     }
     CoordinatorMessage reply = receiveMessage(connection);
@@ -183,6 +186,33 @@ final class CoordinatorLink {
       taskLogs.listMessages().forEach(connection::send);
     }
     LOG.info("Registered with coordinator {} in epoch {}", address, epoch);
+  }
+
+  /** Sends an inventory that is too large for one frame in parts, ahead of the registration. */
+  private static void sendRegistration(
+      MessageConnection<CoordinatorMessage, WorkerMessage> connection, Register registration) {
+    int firstUnsentIndex = 0;
+    long unsentBytes = 0;
+    List<AttemptEnded> finished = registration.getFinishedList();
+    for (int index = 0; index < finished.size(); index++) {
+      unsentBytes += finished.get(index).getSerializedSize();
+      if (unsentBytes >= INVENTORY_PART_BYTES) {
+        InventoryPart.Builder part = InventoryPart.newBuilder();
+        finished
+            .subList(firstUnsentIndex, index + 1)
+            .forEach(ended -> part.addFinished(ended.toByteString()));
+        connection.sendBulk(WorkerMessage.newBuilder().setInventoryPart(part).build());
+        firstUnsentIndex = index + 1;
+        unsentBytes = 0;
+      }
+    }
+    connection.send(
+        WorkerMessage.newBuilder()
+            .setRegister(
+                registration.toBuilder()
+                    .clearFinished()
+                    .addAllFinished(finished.subList(firstUnsentIndex, finished.size())))
+            .build());
   }
 
   private void receiveMessages(MessageConnection<CoordinatorMessage, WorkerMessage> connection)

@@ -3,8 +3,10 @@ package dev.millrace.worker.disk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.millrace.protocol.message.JobKey;
+import dev.millrace.protocol.security.Digests;
 import dev.millrace.protocol.security.PrivateFiles;
 import dev.millrace.protocol.transport.Closeables;
+import dev.millrace.storage.file.LocalTrees;
 import java.io.File;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -13,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +33,8 @@ import org.slf4j.LoggerFactory;
 public final class DataDirectory implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
   private static final String FORMAT_PREFIX = "1 ";
+  private static final Pattern JOB_DIRECTORY_NAME =
+      Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
   private static final long MIN_DEFAULT_SCRATCH_LIMIT_BYTES = 4L << 30;
 
   private final Path root;
@@ -46,7 +51,7 @@ public final class DataDirectory implements AutoCloseable {
     PrivateFiles.createDirectories(root);
     Path lockFile = root.resolve("millrace-worker.lock");
     for (Path owned : List.of(JobPaths.getJobsDirectory(root), getArtifactDirectory(root))) {
-      if (!Files.exists(lockFile) && Files.exists(owned)) {
+      if (!Files.exists(lockFile) && Files.exists(owned) && !hasOnlyWorkerEntries(owned)) {
         throw new IOException(
             root
                 + " is not a worker's data directory, and a worker would delete the content of "
@@ -145,6 +150,17 @@ public final class DataDirectory implements AutoCloseable {
   @Override
   public void close() {
     Closeables.closeQuietly(lockChannel);
+  }
+
+  /** A running worker recreates a deleted directory's content, but not the lock file. */
+  private static boolean hasOnlyWorkerEntries(Path directory) throws IOException {
+    return Files.isDirectory(directory)
+        && LocalTrees.listEntries(directory).stream()
+            .allMatch(
+                entry ->
+                    Files.isDirectory(entry)
+                        ? JOB_DIRECTORY_NAME.matcher(entry.getFileName().toString()).matches()
+                        : Digests.isSha256(entry.getFileName().toString()));
   }
 
   private static Path getArtifactDirectory(Path root) {

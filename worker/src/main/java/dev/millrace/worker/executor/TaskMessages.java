@@ -16,6 +16,7 @@ import dev.millrace.protocol.message.TransferTotal;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputSplit;
 import dev.millrace.storage.ReadMeter;
+import dev.millrace.storage.StorageOverflowException;
 import dev.millrace.storage.StoragePath;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -58,7 +59,11 @@ final class TaskMessages {
 
   static AttemptFailure toFailure(Throwable failure) {
     if (failure instanceof TaskFailure expected) {
-      return createFailure(FailureCause.valueOf(expected.getKind().name()), expected.getMessage());
+      AttemptFailure converted =
+          createFailure(FailureCause.valueOf(expected.getKind().name()), expected.getMessage());
+      return expected.getCause() instanceof StorageOverflowException overflow
+          ? converted.toBuilder().setOverflowingStagedBytes(overflow.getDirectoryBytes()).build()
+          : converted;
     }
     // zstd-jni reports this when it cannot write its native library, as on a full disk.
     if (failure instanceof ExceptionInInitializerError

@@ -1,5 +1,6 @@
 package dev.millrace.worker.executor;
 
+import dev.millrace.engine.task.BackgroundCheck;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.FailureCause;
 import java.util.Arrays;
@@ -47,7 +48,11 @@ final class ThreadStacks {
               .takeWhile(frame -> !isUserFrame(frame))
               .map(StackTraceElement::getClassName)
               .toList();
-      if (innerClasses.stream().anyMatch(name -> name.startsWith("dev.millrace.storage."))) {
+      if (innerClasses.stream()
+          .anyMatch(
+              name ->
+                  name.startsWith("dev.millrace.storage.")
+                      || name.equals(BackgroundCheck.class.getName()))) {
         return TaskMessages.createFailure(
             FailureCause.STORAGE_UNAVAILABLE, "storage did not respond for " + duration);
       }

@@ -37,6 +37,18 @@ final class DataDirectoryTest {
   }
 
   @Test
+  void reopensADirectoryThatItRecreated() throws IOException {
+    try (DataDirectory disk = DataDirectory.open(root)) {
+      LocalFiles.deleteRecursively(root);
+      InventoryFile.createIfAbsent(disk.getJobPaths(job.getJob()), job);
+      Files.createFile(Files.createDirectory(root.resolve("artifacts")).resolve("a".repeat(64)));
+    }
+    try (DataDirectory disk = DataDirectory.open(root)) {
+      assertThat(disk.recoverJobs()).hasSize(1);
+    }
+  }
+
+  @Test
   void damagedInventoryYieldsOnlyRecordsThatWereWritten() throws IOException {
     Random random = new Random(4);
     try (DataDirectory disk = DataDirectory.open(root)) {

@@ -19,6 +19,9 @@ public sealed interface Event {
   /** Answered by exactly one {@link Command.Reply} or {@link Command.Reject}. */
   record RequestReceived(long requestId, Request<?> request) implements Event {}
 
+  /** Storage has lost this artifact, or holds other bytes under its name. */
+  record ArtifactLost(String sha256) implements Event {}
+
   /** The one result of a {@link Command.RunStorageOperation}. */
   record StorageCompleted(long operationId, StorageResult result) implements Event {}
 }

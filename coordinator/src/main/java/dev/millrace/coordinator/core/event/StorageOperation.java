@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core.event;
 
+import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.protocol.message.InputRange;
 import dev.millrace.protocol.message.JobKey;
@@ -20,26 +21,41 @@ public sealed interface StorageOperation {
   record PlanJob(JobKey job, JobRequest request) implements StorageOperation {}
 
   /**
+   * Compares storage with what an earlier submission of the same job pinned and, if it is
+   * committed, published. Writes nothing, and ends as Compared.
+   */
+  record CompareJob(JobKey job, JobEnded earlier) implements StorageOperation {}
+
+  /**
    * Checks input files against the manifest, and writes nothing. Ends as Done if they are
    * unchanged. It may run beside the job's other operations.
    */
   record VerifyInput(JobKey job, List<InputRange> ranges) implements StorageOperation {}
 
   /**
-   * Ends as Failed if the attempt directory has been deleted, and as Done if it exists. It may run
-   * beside the job's other operations.
+   * Ends as Published if the output is the directory with {@code outputIdentity}, as Failed if the
+   * attempt directory has been deleted, and else as Done. It may run beside the job's other
+   * operations.
    */
-  record VerifyStaging(JobKey job, JobPlan plan) implements StorageOperation {}
+  record VerifyStaging(JobKey job, JobPlan plan, String outputIdentity)
+      implements StorageOperation {}
+
+  /**
+   * Deletes the files in the attempt directory, which a successor would compute again. It does not
+   * wait for the log, which may need the space. Ends as Done.
+   */
+  record DeleteAttemptFiles(JobKey job, JobPlan plan) implements StorageOperation {}
 
   /**
    * Creates the staging and attempt directories, once, after their path and before the job is
-   * logged, so that no paused leader can recreate them after the job has ended. Ends as Done.
+   * logged, so that no paused leader can recreate them after the job has ended. Ends as Assembled,
+   * for an empty round 0.
    */
   record CreateStaging(JobKey job, JobPlan plan) implements StorageOperation {}
 
   /**
-   * Verifies the winners' files and moves them into the directory of {@code round}. Ends as Done or
-   * FilesLost.
+   * Verifies the winners' files and moves them into the directory of {@code round}. Ends as
+   * Assembled or FilesLost.
    *
    * <p>All leaders pass the same {@code parts} for one round, so a file in a round's directory is
    * never replaced or deleted, and a paused predecessor cannot disturb a later round.
@@ -49,10 +65,15 @@ public sealed interface StorageOperation {
       implements StorageOperation {}
 
   /** Renames the round's directory to the output. Ends as Published, Tombstoned or OutputExists. */
-  record PublishOutput(JobKey job, JobPlan plan, int round) implements StorageOperation {}
+  record PublishOutput(JobKey job, JobPlan plan, int round, String outputIdentity, long fileCount)
+      implements StorageOperation {}
 
-  /** Renames the round's directory to the tombstone. Ends as Tombstoned or Published. */
-  record TombstoneOutput(JobKey job, JobPlan plan, int round) implements StorageOperation {}
+  /**
+   * Renames the round's directory to the tombstone. Ends as Tombstoned, OldOutputDisplaced or
+   * Published.
+   */
+  record TombstoneOutput(JobKey job, JobPlan plan, int round, String outputIdentity)
+      implements StorageOperation {}
 
   /** Deletes the staging directory of an ended job or an abandoned submission. Ends as Done. */
   record DeleteStaging(JobKey job, String stagingUri) implements StorageOperation {}

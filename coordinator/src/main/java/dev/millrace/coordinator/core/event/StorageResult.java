@@ -9,6 +9,20 @@ public sealed interface StorageResult {
 
   record Planned(JobPlan plan) implements StorageResult {}
 
+  /** {@code outputIdentity} identifies the directory that is to become the output. */
+  record Assembled(String outputIdentity) implements StorageResult {}
+
+  /** The first difference between storage and an earlier job. */
+  record Compared(Difference difference) implements StorageResult {}
+
+  /** How storage differs from the record of a job. */
+  enum Difference {
+    NONE,
+    OUTPUT_DELETED,
+    OUTPUT_CHANGED,
+    INPUT_CHANGED
+  }
+
   /** Something that this job did not publish occupies the output path. */
   record OutputExists() implements StorageResult {}
 
@@ -20,6 +34,9 @@ public sealed interface StorageResult {
 
   /** The directory was renamed to the tombstone, now or earlier. */
   record Tombstoned() implements StorageResult {}
+
+  /** Like {@link Tombstoned}, but the output that the job replaced could not return to its path. */
+  record OldOutputDisplaced() implements StorageResult {}
 
   /** A transient failure. The operation may or may not have taken effect. */
   record Unavailable(String message) implements StorageResult {}

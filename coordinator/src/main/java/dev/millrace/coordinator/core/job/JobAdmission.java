@@ -1,13 +1,18 @@
 package dev.millrace.coordinator.core.job;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import dev.millrace.coordinator.core.event.Caller;
 import dev.millrace.coordinator.core.event.RejectionReason;
 import dev.millrace.coordinator.core.event.RequestRejectedException;
 import dev.millrace.coordinator.core.event.StorageOperation;
 import dev.millrace.coordinator.core.event.StorageResult;
+import dev.millrace.coordinator.core.job.ResubmissionPolicy.Action;
+import dev.millrace.coordinator.core.job.ResubmissionPolicy.EarlierState;
 import dev.millrace.coordinator.core.state.ClusterState;
 import dev.millrace.coordinator.core.state.CoreConfig;
+import dev.millrace.coordinator.core.state.HeapEstimates;
 import dev.millrace.coordinator.core.state.JobHistory;
 import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.LogicalClock;
@@ -19,11 +24,13 @@ import dev.millrace.protocol.log.JobSubmitted;
 import dev.millrace.protocol.message.Artifact;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.JobRequest;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -39,17 +46,24 @@ import org.jspecify.annotations.Nullable;
 public final class JobAdmission {
   private static final int SHUFFLE_SECRET_BYTES = 32;
 
+  /** Listing a million files takes a good part of this much heap. */
+  private static final long HEAP_BYTES_PER_LISTING = 1L << 30;
+
+  private static final int MIN_CONCURRENT_LISTINGS = 2;
+
   /**
    * A submission that is being planned, and the requests that wait for it.
    *
    * @param endedJobCount {@link JobHistory#getAddedCount} when it arrived
+   * @param laterSubmissions other requests with the job ID, which may see a later input
    */
   private record Candidate(
       JobKey key,
       JobRequest request,
       long submitEpochMillis,
       long endedJobCount,
-      List<Long> requestIds) {}
+      List<Long> requestIds,
+      List<Runnable> laterSubmissions) {}
 
   private final CoreConfig config;
   private final ClusterState state;
@@ -62,6 +76,9 @@ public final class JobAdmission {
 
   /** The plans of candidates whose staging directory is being created, by job ID. */
   private final Map<String, JobPlan> candidatePlans = new LinkedHashMap<>();
+
+  private final Queue<Runnable> queuedListings = new ArrayDeque<>();
+  private int runningListingCount;
 
   public JobAdmission(
       CoreConfig config,
@@ -81,20 +98,7 @@ public final class JobAdmission {
   }
 
   void submitJob(long requestId, Caller caller, JobRequest submitted) {
-    JobRequest request = RequestValidator.normalizeRequest(submitted, caller, config);
-    String jobId = request.getJobId();
-    Candidate planning = candidates.get(jobId);
-    JobRequest existing = planning != null ? planning.request() : findLoggedRequest(jobId);
-    if (existing == null) {
-      planJob(requestId, request);
-    } else if (!RequestValidator.isSameJob(existing, request)) {
-      throw new RequestRejectedException(
-          RejectionReason.CONFLICT, "Job ID " + jobId + " is already used by a different job");
-    } else if (planning != null) {
-      planning.requestIds().add(requestId);
-    } else {
-      queries.sendStatusWhenDurable(requestId, jobId);
-    }
+    routeSubmission(requestId, RequestValidator.normalizeRequest(submitted, caller, config));
   }
 
   /** Returns the SHA-256 of each artifact of a job that is active or being planned. */
@@ -107,16 +111,66 @@ public final class JobAdmission {
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
-  private @Nullable JobRequest findLoggedRequest(String jobId) {
+  private void routeSubmission(long requestId, JobRequest request) {
+    String jobId = request.getJobId();
+    Candidate planning = candidates.get(jobId);
     JobLedger active = state.findActiveJob(jobId);
-    if (active != null) {
-      return active.getRequest();
-    }
     JobEnded ended = state.getHistory().findJob(jobId);
-    return ended == null ? null : ended.getSubmission().getRequest();
+    try {
+      if (planning != null && planning.request().equals(request)) {
+        planning.requestIds().add(requestId);
+      } else if (planning != null) {
+        planning.laterSubmissions().add(() -> routeSubmission(requestId, request));
+      } else if (active != null) {
+        JobEnded.Builder earlier = JobEnded.newBuilder().setSubmission(active.getSubmission());
+        if (active.isFromEarlierRelease()) {
+          earlier.addAllInputFiles(active.getInputFiles());
+        }
+        resubmitJob(requestId, request, earlier.build(), EarlierState.ACTIVE);
+      } else if (ended != null) {
+        resubmitJob(
+            requestId,
+            request,
+            ended,
+            ended.getCommitted() ? EarlierState.COMMITTED : EarlierState.FAILED);
+      } else {
+        checkJobLimit();
+        planJob(addCandidate(requestId, request));
+      }
+    } catch (RequestRejectedException e) {
+      queries.sendRejection(e.toCommand(requestId));
+    }
   }
 
-  private void planJob(long requestId, JobRequest request) {
+  private void resubmitJob(
+      long requestId, JobRequest request, JobEnded earlier, EarlierState earlierState) {
+    var policy =
+        new ResubmissionPolicy(earlier.getSubmission().getRequest(), earlierState, request);
+    switch (policy.chooseAction()) {
+      case REATTACH -> queries.sendStatusWhenDurable(requestId, request.getJobId());
+      case RUN_AGAIN -> {
+        checkJobLimit();
+        planJob(addCandidate(requestId, request));
+      }
+      case COMPARE_WITH_STORAGE -> {
+        Candidate candidate = addCandidate(requestId, request);
+        runListing(
+            candidate,
+            new StorageOperation.CompareJob(earlier.getSubmission().getJob(), earlier),
+            result -> {
+              if (policy.chooseAction(((StorageResult.Compared) result).difference())
+                  == Action.RUN_AGAIN) {
+                planJob(candidate);
+              } else {
+                answerCandidate(
+                    candidate, id -> queries.sendStatusWhenDurable(id, request.getJobId()));
+              }
+            });
+      }
+    }
+  }
+
+  private void checkJobLimit() {
     if (state.getActiveJobs().size() + candidates.size() >= config.maxActiveJobs()) {
       throw new RequestRejectedException(
           RejectionReason.QUEUE_FULL,
@@ -124,6 +178,9 @@ public final class JobAdmission {
               + config.maxActiveJobs()
               + " queued and running jobs");
     }
+  }
+
+  private Candidate addCandidate(long requestId, JobRequest request) {
     JobKey key = JobKey.newBuilder().setHigh(random.nextLong()).setLow(random.nextLong()).build();
     Candidate candidate =
         new Candidate(
@@ -131,32 +188,58 @@ public final class JobAdmission {
             request,
             clock.getEpochMillis(),
             state.getHistory().getAddedCount(),
-            new ArrayList<>(List.of(requestId)));
+            new ArrayList<>(List.of(requestId)),
+            new ArrayList<>());
     candidates.put(request.getJobId(), candidate);
-    runStep(
+    return candidate;
+  }
+
+  private void planJob(Candidate candidate) {
+    runListing(
         candidate,
-        new StorageOperation.PlanJob(key, request),
+        new StorageOperation.PlanJob(candidate.key(), candidate.request()),
         result -> createStaging(candidate, ((StorageResult.Planned) result).plan()));
   }
 
-  /** Runs one operation, and refuses the submission if it or {@code onSuccess} fails. */
-  private void runStep(
+  /** Runs an operation that lists the input, of which few run at a time. */
+  private void runListing(
       Candidate candidate, StorageOperation operation, Consumer<StorageResult> onSuccess) {
-    dispatcher.startOperation(
-        candidate.request().getUser(),
-        operation,
-        result -> {
-          try {
-            requireSuccess(candidate.request(), result);
-            onSuccess.accept(result);
-          } catch (RequestRejectedException e) {
-            removeCandidate(candidate);
-            candidate.requestIds().forEach(id -> queries.sendRejection(e.toCommand(id)));
-            if (operation instanceof StorageOperation.CreateStaging(JobKey key, JobPlan plan)) {
-              registry.staging.sweepStaging(key, candidate.request().getUser(), plan);
-            }
-          }
-        });
+    queuedListings.add(
+        () ->
+            dispatcher.startOperation(
+                candidate.request().getUser(),
+                operation,
+                result -> {
+                  runningListingCount--;
+                  finishStep(candidate, operation, result, onSuccess);
+                  startListings();
+                }));
+    startListings();
+  }
+
+  private void startListings() {
+    long limit = Math.max(MIN_CONCURRENT_LISTINGS, config.heapBytes() / HEAP_BYTES_PER_LISTING);
+    while (runningListingCount < limit && !queuedListings.isEmpty()) {
+      runningListingCount++;
+      queuedListings.remove().run();
+    }
+  }
+
+  /** Refuses the submission if its operation or {@code onSuccess} has failed. */
+  private void finishStep(
+      Candidate candidate,
+      StorageOperation operation,
+      StorageResult result,
+      Consumer<StorageResult> onSuccess) {
+    try {
+      requireSuccess(candidate.request(), result);
+      onSuccess.accept(result);
+    } catch (RequestRejectedException e) {
+      if (operation instanceof StorageOperation.CreateStaging(JobKey key, JobPlan plan)) {
+        registry.staging.sweepStaging(key, candidate.request().getUser(), plan);
+      }
+      answerCandidate(candidate, id -> queries.sendRejection(e.toCommand(id)));
+    }
   }
 
   private static void requireSuccess(JobRequest request, StorageResult result) {
@@ -173,13 +256,16 @@ public final class JobAdmission {
     }
   }
 
-  private void removeCandidate(Candidate candidate) {
+  private void answerCandidate(Candidate candidate, Consumer<Long> sendAnswer) {
     candidates.remove(candidate.request().getJobId());
     candidatePlans.remove(candidate.request().getJobId());
+    candidate.requestIds().forEach(sendAnswer);
+    candidate.laterSubmissions().forEach(Runnable::run);
   }
 
   private void createStaging(Candidate candidate, JobPlan plan) {
     checkTaskLimit(plan);
+    checkHeapLimit(candidate.request(), plan);
     String ownerId = findOutputOwner(plan.getOutputUri(), candidate.endedJobCount());
     if (ownerId != null) {
       throw new RequestRejectedException(
@@ -190,15 +276,22 @@ public final class JobAdmission {
               + ownerId);
     }
     candidatePlans.put(candidate.request().getJobId(), plan);
+    String user = candidate.request().getUser();
+    var create = new StorageOperation.CreateStaging(candidate.key(), plan);
+    Consumer<StorageResult> onCreated =
+        result ->
+            admitJob(
+                candidate,
+                plan.toBuilder()
+                    .setOutputIdentity(((StorageResult.Assembled) result).outputIdentity())
+                    .build());
     registry.staging.trackStaging(
         candidate.key(),
-        candidate.request().getUser(),
+        user,
         plan,
         () ->
-            runStep(
-                candidate,
-                new StorageOperation.CreateStaging(candidate.key(), plan),
-                _ -> admitJob(candidate, plan)));
+            dispatcher.startOperation(
+                user, create, result -> finishStep(candidate, create, result, onCreated)));
   }
 
   /** A logged job that exhausted the heap would also stop every successor. */
@@ -225,12 +318,34 @@ public final class JobAdmission {
     }
   }
 
+  private void checkHeapLimit(JobRequest request, JobPlan plan) {
+    long jobBytes = HeapEstimates.estimateActiveJobBytes(request, plan);
+    long activeBytes = state.getActiveJobs().stream().mapToLong(JobLedger::estimateHeapBytes).sum();
+    for (Map.Entry<String, JobPlan> other : candidatePlans.entrySet()) {
+      activeBytes +=
+          HeapEstimates.estimateActiveJobBytes(
+              requireNonNull(candidates.get(other.getKey())).request(), other.getValue());
+    }
+    if (activeBytes + jobBytes > config.getMaxActiveBytes()) {
+      throw new RequestRejectedException(
+          jobBytes > config.getMaxActiveBytes()
+              ? RejectionReason.INVALID
+              : RejectionReason.QUEUE_FULL,
+          "The job's plan needs "
+              + (jobBytes >> 20)
+              + " MiB and the active jobs hold "
+              + (activeBytes >> 20)
+              + " MiB, but the coordinator's heap allows "
+              + (config.getMaxActiveBytes() >> 20)
+              + " MiB in total; use fewer input files or a larger heap");
+    }
+  }
+
   private static long countTasks(JobPlan plan) {
     return (long) plan.getSplitsCount() + plan.getReducerCount();
   }
 
   private void admitJob(Candidate candidate, JobPlan plan) {
-    removeCandidate(candidate);
     byte[] shuffleSecret = new byte[SHUFFLE_SECRET_BYTES];
     random.nextBytes(shuffleSecret);
     registry.submitJob(
@@ -242,9 +357,8 @@ public final class JobAdmission {
             .setSubmitEpochMillis(candidate.submitEpochMillis())
             .setShuffleSecret(ByteString.copyFrom(shuffleSecret))
             .build());
-    candidate
-        .requestIds()
-        .forEach(id -> queries.sendStatusWhenDurable(id, candidate.request().getJobId()));
+    answerCandidate(
+        candidate, id -> queries.sendStatusWhenDurable(id, candidate.request().getJobId()));
   }
 
   /** Also finds a job that committed, and so released its path, while this one was planned. */

@@ -1,5 +1,7 @@
 package dev.millrace.coordinator.core.job;
 
+import dev.millrace.coordinator.core.event.RejectionReason;
+import dev.millrace.coordinator.core.event.RequestRejectedException;
 import dev.millrace.coordinator.core.event.StorageOperation;
 import dev.millrace.coordinator.core.event.StorageResult;
 import dev.millrace.coordinator.core.scheduler.JobListener;
@@ -38,6 +40,7 @@ final class JobDriver implements JobListener {
   }
 
   private static final long TOMBSTONE_RETRY_DELAY_MILLIS = 5_000;
+  private static final long VERIFY_RETRY_DELAY_MILLIS = 1_000;
 
   final JobLedger ledger;
   final StorageSequence storage;
@@ -46,9 +49,18 @@ final class JobDriver implements JobListener {
   private final LogicalClock clock;
   private final EndListener endListener;
   private final Map<String, Long> milestoneMillis = new LinkedHashMap<>();
-  private boolean failed;
+  private boolean ended;
   private boolean verifyingStaging;
   private @Nullable String tombstoneFailure;
+
+  /**
+   * Whether storage has yet to show that a recovered job has not committed. The log may have been
+   * restored from a copy that was made before the commit.
+   */
+  private boolean mayHaveCommitted;
+
+  private @Nullable String deferredFailure;
+  private boolean foundCommitted;
 
   JobDriver(
       JobLedger ledger,
@@ -69,6 +81,9 @@ final class JobDriver implements JobListener {
     scheduler.addJob(ledger, this, recovered);
     if (!recovered) {
       onMilestone("started");
+    } else if (!ledger.isCommitDecided()) {
+      mayHaveCommitted = true;
+      verifyStaging();
     }
     if (ledger.isCommitDecided()) {
       publishOutput();
@@ -85,9 +100,39 @@ final class JobDriver implements JobListener {
 
   @Override
   public void onFailure(String message) {
-    if (!failed && !ledger.isCommitDecided()) {
-      failed = true;
-      endListener.onJobEnded(this, message);
+    if (!mayHaveCommitted) {
+      failJob(message);
+    } else if (deferredFailure == null) {
+      deferredFailure = message;
+    }
+  }
+
+  /** Fails the job, even while its storage is unavailable. */
+  void cancelJob(String message) {
+    if (mayHaveCommitted && verifyingStaging) {
+      throw new RequestRejectedException(
+          RejectionReason.UNAVAILABLE, "The coordinator is still recovering job " + ledger.getId());
+    }
+    failJob(message);
+  }
+
+  /** Fails the job, and deletes its attempts' files even before the log has room to say so. */
+  void failAndFreeSpace(String message) {
+    storage.runQuery(
+        new StorageOperation.DeleteAttemptFiles(ledger.getKey(), ledger.getPlan()), _ -> {});
+    failJob(message);
+  }
+
+  private void failJob(String message) {
+    if (!ledger.isCommitDecided()) {
+      endJob(message);
+    }
+  }
+
+  private void endJob(@Nullable String failure) {
+    if (!ended) {
+      ended = true;
+      endListener.onJobEnded(this, failure);
     }
   }
 
@@ -101,7 +146,7 @@ final class JobDriver implements JobListener {
             + Arrays.stream(cause.getStackTrace())
                 .map(frame -> "\n\tat " + frame)
                 .collect(Collectors.joining()));
-    onFailure(
+    failJob(
         "The coordinator failed to schedule the job, and its log has the stack trace: " + cause);
   }
 
@@ -115,14 +160,35 @@ final class JobDriver implements JobListener {
 
   @Override
   public void onStagingUnreachable() {
-    if (!verifyingStaging) {
+    verifyStaging();
+  }
+
+  private void verifyStaging() {
+    if (!verifyingStaging && !ended && !ledger.isCommitDecided()) {
       verifyingStaging = true;
       storage.runQuery(
-          new StorageOperation.VerifyStaging(ledger.getKey(), ledger.getPlan()),
-          result -> {
-            verifyingStaging = false;
-            onVerified(result);
-          });
+          new StorageOperation.VerifyStaging(
+              ledger.getKey(), ledger.getPlan(), ledger.getOutputIdentity()),
+          this::onStagingVerified);
+    }
+  }
+
+  private void onStagingVerified(StorageResult result) {
+    verifyingStaging = false;
+    if (result instanceof StorageResult.Unavailable) {
+      if (mayHaveCommitted) {
+        clock.scheduleTimer(VERIFY_RETRY_DELAY_MILLIS, this::verifyStaging);
+      }
+      return;
+    }
+    mayHaveCommitted = false;
+    if (result instanceof StorageResult.Published && !ledger.isCommitDecided()) {
+      foundCommitted = true;
+      endJob(null);
+    } else if (deferredFailure != null) {
+      failJob(deferredFailure);
+    } else {
+      onVerified(result);
     }
   }
 
@@ -134,6 +200,9 @@ final class JobDriver implements JobListener {
 
   @Override
   public void onTasksComplete() {
+    if (deferredFailure != null) {
+      return;
+    }
     onMilestone("tasksFinished");
     String mismatch = Reconciler.findMismatch(ledger.buildTotals().build());
     String violation = ledger.findViolation();
@@ -147,7 +216,12 @@ final class JobDriver implements JobListener {
   }
 
   JobTotals buildTotals() {
-    return ledger.buildTotals().putAllMilestoneMillis(milestoneMillis).build();
+    JobTotals.Builder totals = ledger.buildTotals().putAllMilestoneMillis(milestoneMillis);
+    if (foundCommitted) {
+      totals.addWarnings(
+          "The job's output was found committed, but the log is older than that commit, so its totals, counters and report may lack tasks.");
+    }
+    return totals.build();
   }
 
   /** Returns the storage error that the job is waiting on. */
@@ -183,11 +257,17 @@ final class JobDriver implements JobListener {
   }
 
   private void onAssembled(StorageResult result) {
-    if (result instanceof StorageResult.Done) {
+    if (deferredFailure != null) {
+      return;
+    }
+    if (result instanceof StorageResult.Assembled(String outputIdentity)) {
       onMilestone("assembled");
       outbox.appendRecord(
           LogRecord.newBuilder()
-              .setCommitDecided(CommitDecided.newBuilder().setJob(ledger.getKey())));
+              .setCommitDecided(
+                  CommitDecided.newBuilder()
+                      .setJob(ledger.getKey())
+                      .setOutputIdentity(outputIdentity)));
       publishOutput();
     } else if (result instanceof StorageResult.FilesLost(List<Integer> taskIndexes)) {
       outbox.logWarning(
@@ -205,7 +285,11 @@ final class JobDriver implements JobListener {
   private void publishOutput() {
     storage.runOperation(
         new StorageOperation.PublishOutput(
-            ledger.getKey(), ledger.getPlan(), ledger.getCommitRound()),
+            ledger.getKey(),
+            ledger.getPlan(),
+            ledger.getCommitRound(),
+            ledger.getOutputIdentity(),
+            ledger.getOutputFileCount()),
         result -> {
           if (result instanceof StorageResult.Published) {
             onPublished();
@@ -219,12 +303,17 @@ final class JobDriver implements JobListener {
   private void tombstoneOutput(String failure) {
     storage.runOperation(
         new StorageOperation.TombstoneOutput(
-            ledger.getKey(), ledger.getPlan(), ledger.getCommitRound()),
+            ledger.getKey(), ledger.getPlan(), ledger.getCommitRound(), ledger.getOutputIdentity()),
         result -> {
           if (result instanceof StorageResult.Published) {
             onPublished();
           } else if (result instanceof StorageResult.Tombstoned) {
-            endListener.onJobEnded(this, failure);
+            endJob(failure);
+          } else if (result instanceof StorageResult.OldOutputDisplaced) {
+            endJob(
+                failure
+                    + ". The previous output is now in "
+                    + ledger.getPlan().getDisplacedOutputUri());
           } else {
             tombstoneFailure = describeFailure(result);
             clock.scheduleTimer(TOMBSTONE_RETRY_DELAY_MILLIS, this::publishOutput);
@@ -234,7 +323,7 @@ final class JobDriver implements JobListener {
 
   private void onPublished() {
     onMilestone("published");
-    endListener.onJobEnded(this, null);
+    endJob(null);
   }
 
   private String describeFailure(StorageResult result) {

@@ -156,6 +156,10 @@ public final class JobQueries {
 
   private JobEnded getEndedJob(String jobId) {
     JobEnded job = state.getHistory().findJob(jobId);
+    if (job == null && state.findActiveJob(jobId) != null) {
+      throw new RequestRejectedException(
+          RejectionReason.UNAVAILABLE, "The submission of job " + jobId + " is not durable yet");
+    }
     if (job == null) {
       throw new RequestRejectedException(RejectionReason.NOT_FOUND, "No job has the ID " + jobId);
     }

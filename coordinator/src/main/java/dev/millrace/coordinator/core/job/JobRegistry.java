@@ -13,6 +13,7 @@ import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.log.JobSubmitted;
 import dev.millrace.protocol.log.LogRecord;
+import dev.millrace.protocol.message.JobKey;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -56,17 +57,32 @@ public final class JobRegistry {
   /** Resumes the jobs and the clean-up that a predecessor left unfinished. */
   public void recoverJobs() {
     staging.resumeDeletions();
-    List.copyOf(state.getActiveJobs()).forEach(ledger -> createDriver(ledger).startJob(true));
+    history.evictJobs();
+    List.copyOf(state.getActiveJobs())
+        .forEach(ledger -> runForJob(ledger.getKey(), () -> createDriver(ledger).startJob(true)));
   }
 
   /** Logs a new job, which starts and becomes visible to clients once the record is durable. */
   void submitJob(JobSubmitted submission) {
+    JobEnded earlierRun = state.getHistory().findJob(submission.getRequest().getJobId());
+    if (earlierRun != null) {
+      JobSubmitted earlier = earlierRun.getSubmission();
+      if (state.getHistory().hasStaging(earlier.getRequest().getJobId())) {
+        String user = earlier.getRequest().getUser();
+        staging.trackStaging(
+            earlier.getJob(),
+            user,
+            earlier.getPlan(),
+            () -> staging.sweepStaging(earlier.getJob(), user, earlier.getPlan()));
+      }
+      history.evictJob(earlierRun);
+    }
     outbox.appendRecord(LogRecord.newBuilder().setJobSubmitted(submission));
     JobLedger ledger = requireNonNull(state.findActiveJob(submission.getRequest().getJobId()));
     outbox.runWhenDurable(
         () -> {
           submittedCount++;
-          createDriver(ledger).startJob(false);
+          runForJob(ledger.getKey(), () -> createDriver(ledger).startJob(false));
           outbox.logInfo(
               "Job "
                   + ledger.getId()
@@ -76,6 +92,25 @@ public final class JobRegistry {
                   + ledger.getPlan().getReducerCount()
                   + " reducers");
         });
+  }
+
+  /** Runs {@code action}. If it throws, {@code job} fails and all other jobs go on. */
+  public void runForJob(JobKey job, Runnable action) {
+    try {
+      action.run();
+    } catch (RuntimeException e) {
+      JobDriver driver = findRunningDriver(job);
+      if (driver == null) {
+        throw e;
+      }
+      driver.onInternalError(e);
+    }
+  }
+
+  /** Returns the driver of a job that may still be failed. */
+  @Nullable JobDriver findRunningDriver(JobKey job) {
+    JobLedger ledger = state.findActiveJob(job);
+    return ledger == null || ledger.isCommitDecided() ? null : drivers.get(ledger.getId());
   }
 
   /** Returns the driver of a job whose submission is durable and whose end is not. */
@@ -154,6 +189,7 @@ public final class JobRegistry {
                     .setSubmission(submission)
                     .setPriority(ledger.getPriority())
                     .setCommitted(failure == null)
+                    .setOutputIdentity(failure == null ? ledger.getOutputIdentity() : "")
                     .setFailure(failure == null ? "" : failure)
                     .setEndEpochMillis(clock.getEpochMillis())
                     .setTotals(driver.buildTotals())

@@ -133,7 +133,7 @@ public final class RequestHandler {
           RejectionReason.CONFLICT,
           "Job " + jobId + " is publishing its output and can no longer be cancelled");
     }
-    driver.onFailure("The job was cancelled by " + caller.user());
+    driver.cancelJob("The job was cancelled by " + caller.user());
   }
 
   private void setPriority(Caller caller, String jobId, int priority) {

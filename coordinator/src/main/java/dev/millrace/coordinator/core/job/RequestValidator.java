@@ -25,6 +25,7 @@ final class RequestValidator {
     requireValid(request.getInputUrisCount() > 0, "The job names no input");
     requireValid(!request.getOutputUri().isEmpty(), "The job names no output directory");
     requireRange("The length of the job name", request.getName().length(), MAX_NAME_LENGTH);
+    requireRange("The length of the request ID", request.getRequestId().length(), MAX_NAME_LENGTH);
     requireRange("The number of reducers", request.getReducerCount(), config.maxReducerCount());
     requireRange("The maximum number of attempts", request.getMaxAttempts(), MAX_ATTEMPTS);
     requireValid(
@@ -79,6 +80,9 @@ final class RequestValidator {
   private static JobRequest clearSchedulingOptions(JobRequest request) {
     return request.toBuilder()
         .clearName()
+        .clearRequestId()
+        .clearOverwrite()
+        .clearAllowEmptyInput()
         .clearPriority()
         .clearDeadlineEpochMillis()
         .clearBackupsEnabled()

@@ -74,10 +74,14 @@ final class StagingCleaner {
             String user = submission.getRequest().getUser();
             trackStaging(job, user, plan, () -> sweepStaging(job, user, plan));
           }
-          outbox.appendRecord(
-              LogRecord.newBuilder()
-                  .setStagingDeleted(
-                      StagingDeleted.newBuilder().setJobId(submission.getRequest().getJobId())));
+          String jobId = submission.getRequest().getJobId();
+          JobEnded ended = state.getHistory().findJob(jobId);
+          if (ended != null
+              && ended.getSubmission().getJob().equals(job)) { // No later run has the ID.
+            outbox.appendRecord(
+                LogRecord.newBuilder()
+                    .setStagingDeleted(StagingDeleted.newBuilder().setJobId(jobId)));
+          }
           releaseWaiters(job);
           deletionListener.run();
         });

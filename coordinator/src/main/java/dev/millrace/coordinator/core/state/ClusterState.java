@@ -131,6 +131,10 @@ public final class ClusterState {
     return jobsById.get(jobId);
   }
 
+  public @Nullable JobLedger findActiveJob(JobKey key) {
+    return jobsByKey.get(key);
+  }
+
   public OutputReservations getReservations() {
     return reservations;
   }

@@ -22,7 +22,12 @@ public record CoreConfig(
   public static final CoreConfig DEFAULT =
       new CoreConfig(200, 10_000, 1_000, 2_000_000, 100_000, 1_000, 4L << 30);
 
-  /** Returns the limit on the plans and task results of all active jobs. */
+  /** Returns the size of all active jobs above which the one with the largest results fails. */
+  public long getMaxResultBytes() {
+    return heapBytes / 2;
+  }
+
+  /** Returns the size of all active jobs above which no further job is admitted. */
   public long getMaxActiveBytes() {
     return heapBytes / 3;
   }

@@ -204,8 +204,12 @@ public final class JobLedger {
 
   /** Returns the heap that the job retains now. */
   public long estimateHeapBytes() {
-    return HeapEstimates.estimateActiveJobBytes(getRequest(), getPlan())
-        + maps.getRecordBytes()
+    return HeapEstimates.estimateActiveJobBytes(getRequest(), getPlan()) + estimateResultBytes();
+  }
+
+  /** Returns the part of that heap which holds the winners. */
+  public long estimateResultBytes() {
+    return maps.getRecordBytes()
         + reduces.getRecordBytes()
         + HeapEstimates.OUTPUT_FILE_BYTES * getOutputFileCount();
   }

@@ -312,6 +312,10 @@ public final class ModelCluster {
         jobsByKey.put(plan.job(), jobsById.get(plan.request().getJobId()));
         yield new StorageResult.Planned(getJob(plan.job()).buildPlan());
       }
+      case StorageOperation.CompareJob _ ->
+          new StorageResult.Compared(StorageResult.Difference.NONE);
+      case StorageOperation.CreateStaging _, StorageOperation.AssembleOutput _ ->
+          new StorageResult.Assembled("identity");
       case StorageOperation.PublishOutput _ -> new StorageResult.Published();
       case StorageOperation.TombstoneOutput _ -> new StorageResult.Tombstoned();
       default -> new StorageResult.Done();

@@ -1,0 +1,110 @@
+package dev.millrace.coordinator.core.job;
+
+import dev.millrace.coordinator.core.state.CoreConfig;
+import dev.millrace.coordinator.core.state.LogicalClock;
+import dev.millrace.protocol.message.AttemptFailure;
+import dev.millrace.protocol.message.JobKey;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Fails a job that exhausts what all jobs share, storage or this heap, or whose files are lost. */
+public final class ResourceMonitor {
+  private static final long HEAP_CHECK_INTERVAL_MILLIS = 200;
+
+  /** Storage must be found full twice, at least this far apart, before a job is blamed. */
+  private static final long MIN_OVERFLOW_MILLIS = 3_000;
+
+  /** After this time without a report, a job no longer counts as filling storage. */
+  private static final long OVERFLOW_EXPIRY_MILLIS = 3_600_000;
+
+  /** A job's reports of full storage, with the one in which its files were largest. */
+  private record Overflow(long firstMillis, long lastMillis, AttemptFailure largest) {}
+
+  private final CoreConfig config;
+  private final LogicalClock clock;
+  private final JobRegistry registry;
+  private final Map<JobKey, Overflow> overflows = new LinkedHashMap<>();
+  private long nextHeapCheckMillis;
+
+  public ResourceMonitor(CoreConfig config, LogicalClock clock, JobRegistry registry) {
+    this.config = config;
+    this.clock = clock;
+    this.registry = registry;
+  }
+
+  /** Admission cannot foresee the size of task results, such as their counters. */
+  public void onTick() {
+    if (clock.getActiveMillis() < nextHeapCheckMillis) {
+      return;
+    }
+    nextHeapCheckMillis = clock.getActiveMillis() + HEAP_CHECK_INTERVAL_MILLIS;
+    List<JobDriver> drivers = listRunningDrivers();
+    if (drivers.stream().mapToLong(driver -> driver.ledger.estimateHeapBytes()).sum()
+        > config.getMaxResultBytes()) {
+      JobDriver largest =
+          Collections.max(
+              drivers, Comparator.comparingLong(driver -> driver.ledger.estimateResultBytes()));
+      largest.onFailure(
+          "The results of the job's tasks take "
+              + (largest.ledger.estimateResultBytes() >> 20)
+              + " MiB, which exhausts the coordinator's heap; use fewer counters, tasks or output files, or a larger heap");
+    }
+  }
+
+  /** Of the jobs that fill storage, fails the one with the most bytes. The others wait for it. */
+  public void onStorageOverflow(JobKey job, AttemptFailure failure) {
+    long nowMillis = clock.getActiveMillis();
+    overflows
+        .entrySet()
+        .removeIf(
+            entry ->
+                registry.findRunningDriver(entry.getKey()) == null
+                    || nowMillis - entry.getValue().lastMillis() > OVERFLOW_EXPIRY_MILLIS);
+    JobDriver driver = registry.findRunningDriver(job);
+    if (driver == null) {
+      return;
+    }
+    Overflow previous = overflows.getOrDefault(job, new Overflow(nowMillis, nowMillis, failure));
+    AttemptFailure largest =
+        failure.getOverflowingStagedBytes() > previous.largest().getOverflowingStagedBytes()
+            ? failure
+            : previous.largest();
+    overflows.put(job, new Overflow(previous.firstMillis(), nowMillis, largest));
+    if (nowMillis - previous.firstMillis() >= MIN_OVERFLOW_MILLIS
+        && overflows.values().stream()
+            .allMatch(
+                other ->
+                    other.largest().getOverflowingStagedBytes()
+                        <= largest.getOverflowingStagedBytes())) {
+      overflows.clear();
+      driver.failAndFreeSpace(
+          "The job's output does not fit into storage, of which its files took "
+              + largest.getOverflowingStagedBytes()
+              + " bytes: "
+              + largest.getMessage());
+    }
+  }
+
+  public void onArtifactLost(String sha256) {
+    for (JobDriver driver : listRunningDrivers()) {
+      driver.ledger.getRequest().getProgram().getArtifactsList().stream()
+          .filter(artifact -> artifact.getSha256().equals(sha256))
+          .findFirst()
+          .ifPresent(
+              artifact ->
+                  driver.onFailure(
+                      "The job's file "
+                          + artifact.getName()
+                          + " is missing or corrupt in the coordinator's state directory; submit the job again"));
+    }
+  }
+
+  private List<JobDriver> listRunningDrivers() {
+    return registry.getDrivers().stream()
+        .filter(driver -> registry.findRunningDriver(driver.ledger.getKey()) != null)
+        .toList();
+  }
+}

@@ -1,0 +1,99 @@
+package dev.millrace.coordinator.core.job;
+
+import dev.millrace.coordinator.core.event.RejectionReason;
+import dev.millrace.coordinator.core.event.RequestRejectedException;
+import dev.millrace.coordinator.core.event.StorageResult.Difference;
+import dev.millrace.protocol.message.JobRequest;
+import dev.millrace.protocol.message.OverwriteMode;
+
+/**
+ * Decides what a submission means whose job ID is taken. A submission without a request ID may be a
+ * retry of the earlier one, so it runs the job again only if it asks to overwrite.
+ */
+final class ResubmissionPolicy {
+  /** What to do with the submission. */
+  enum Action {
+    REATTACH,
+    COMPARE_WITH_STORAGE,
+    RUN_AGAIN
+  }
+
+  /** The state of the earlier job. */
+  enum EarlierState {
+    ACTIVE,
+    COMMITTED,
+    FAILED
+  }
+
+  private final JobRequest earlier;
+  private final EarlierState state;
+  private final JobRequest request;
+
+  ResubmissionPolicy(JobRequest earlier, EarlierState state, JobRequest request) {
+    this.earlier = earlier;
+    this.state = state;
+    this.request = request;
+  }
+
+  /** Returns the action, or throws the rejection. */
+  Action chooseAction() {
+    if (!earlier.getUser().equals(request.getUser())) {
+      throw createRejection("is already used by a different job");
+    }
+    boolean isSameJob = RequestValidator.isSameJob(earlier, request);
+    boolean hasRequestId = !request.getRequestId().isEmpty();
+    if (isSameJob && hasRequestId && request.getRequestId().equals(earlier.getRequestId())) {
+      return Action.REATTACH;
+    }
+    if (state == EarlierState.FAILED) {
+      return isSameJob && !hasRequestId ? Action.REATTACH : Action.RUN_AGAIN;
+    }
+    if (isSameJob) {
+      return Action.COMPARE_WITH_STORAGE;
+    }
+    if (state == EarlierState.COMMITTED
+        && isOverwriting()
+        && earlier.getOutputUri().equals(request.getOutputUri())) {
+      return Action.RUN_AGAIN;
+    }
+    throw createRejection("is already used by a different job");
+  }
+
+  /** Returns the action that follows the comparison with storage, or throws the rejection. */
+  Action chooseAction(Difference difference) {
+    if (difference == Difference.NONE) {
+      return Action.REATTACH;
+    }
+    if (state == EarlierState.ACTIVE) {
+      throw createRejection(
+          "is running, but its input has changed since it was submitted; cancel it, and then submit it again");
+    }
+    if (isOverwriting()
+        || (difference == Difference.OUTPUT_DELETED && !request.getRequestId().isEmpty())) {
+      return Action.RUN_AGAIN;
+    }
+    throw createRejection(
+        switch (difference) {
+          case INPUT_CHANGED ->
+              "has committed, but its input has changed since it was submitted; pass --overwrite to replace "
+                  + earlier.getOutputUri();
+          case OUTPUT_CHANGED ->
+              "has committed, but "
+                  + earlier.getOutputUri()
+                  + " has been changed or replaced since; pass --overwrite to replace it";
+          default ->
+              "has committed, but "
+                  + earlier.getOutputUri()
+                  + " no longer exists; submit it with a new requestId to run it again";
+        });
+  }
+
+  private boolean isOverwriting() {
+    return request.getOverwrite() != OverwriteMode.OVERWRITE_NONE;
+  }
+
+  private RequestRejectedException createRejection(String cause) {
+    return new RequestRejectedException(
+        RejectionReason.CONFLICT, "Job ID " + request.getJobId() + " " + cause);
+  }
+}

@@ -1,0 +1,41 @@
+package dev.millrace.storage.hdfs;
+
+import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.StorageUsage;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.hadoop.fs.FsStatus;
+import org.apache.hadoop.hdfs.DFSClient;
+
+/** Measures a directory after a write that HDFS may have refused for lack of room. */
+final class HdfsUsage {
+  private static final Pattern SPACE_QUOTA =
+      Pattern.compile("DiskSpace quota of .* is exceeded: quota = (\\d+) B");
+
+  /** The NameNode says the same when the DataNodes are full and when they are down. */
+  private static final String NO_DATANODE = "could only be";
+
+  private HdfsUsage() {}
+
+  static Optional<StorageUsage> measureUsage(
+      DFSClient client, StoragePath directory, String failure) throws IOException {
+    Matcher quota = SPACE_QUOTA.matcher(failure);
+    boolean isOverQuota = quota.find();
+    if (!isOverQuota && !failure.contains(NO_DATANODE)) {
+      return Optional.empty();
+    }
+    long directoryBytes =
+        client.getNamenode().getContentSummary(directory.path()).getSpaceConsumed();
+    if (isOverQuota) {
+      return Optional.of(new StorageUsage(directoryBytes, Long.parseLong(quota.group(1)), 0));
+    }
+    FsStatus status = client.getDiskStatus();
+    return status.getCapacity() == 0
+        ? Optional.empty()
+        : Optional.of(
+            new StorageUsage(
+                directoryBytes, status.getUsed() + status.getRemaining(), status.getRemaining()));
+  }
+}

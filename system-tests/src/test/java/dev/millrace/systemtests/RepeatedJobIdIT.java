@@ -1,0 +1,66 @@
+package dev.millrace.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.systemtests.client.CommandResult;
+import dev.millrace.systemtests.support.FileTrees;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Exit code 0 says that the output exists and reflects the input of that moment. */
+class RepeatedJobIdIT {
+  private final String jobId = "day-" + UUID.randomUUID();
+  @TempDir private Path directory;
+
+  @Test
+  void reattachesOnlyWhileInputAndOutputAreUnchanged() throws IOException {
+    addInput("early");
+    assertThat(runJob("cat").requireSuccess().stderr()).doesNotContain("Reattached");
+    assertThat(runJob("cat").requireSuccess().stderr()).contains("Reattached");
+
+    addInput("late");
+    assertRefused(runJob("cat"), "its input has changed");
+    FileTrees.deleteContents(getOutput());
+    assertRefused(runJob("cat"), "has been changed or replaced");
+    Files.delete(getOutput());
+    runJob("cat").requireSuccess();
+    assertThat(SharedCluster.readRows(getOutput())).containsExactly("early", "late");
+  }
+
+  @Test
+  void runsAFailedIdAgain() throws IOException {
+    addInput("row");
+    String mapper = "test -e '" + directory.resolve("repaired") + "' && cat";
+    assertThat(runJob(mapper).exitCode()).isEqualTo(1);
+    Files.createFile(directory.resolve("repaired"));
+    runJob(mapper).requireSuccess();
+    assertThat(SharedCluster.readRows(getOutput())).containsExactly("row");
+  }
+
+  private CommandResult runJob(String mapper, Object... options) throws IOException {
+    return SharedCluster.getClient()
+        .runCommand(
+            "run",
+            List.of("--job-id", jobId, "--mapper", mapper, "--max-attempts", 1, "--reducers", 0),
+            List.of("--input", directory.resolve("input"), "--output", getOutput()),
+            List.of(options));
+  }
+
+  private static void assertRefused(CommandResult result, String cause) {
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.stderr()).contains(cause);
+  }
+
+  private void addInput(String row) throws IOException {
+    Files.writeString(Files.createDirectories(directory.resolve("input")).resolve(row), row + "\n");
+  }
+
+  private Path getOutput() {
+    return directory.resolve("output");
+  }
+}

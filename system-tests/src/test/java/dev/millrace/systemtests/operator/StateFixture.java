@@ -1,0 +1,98 @@
+package dev.millrace.systemtests.operator;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
+import com.google.protobuf.UnknownFieldSet.Field;
+import dev.millrace.systemtests.support.FileTrees;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.zip.CRC32C;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+
+/**
+ * Unpacks a state directory that an earlier release wrote. Its log pins absolute paths, inodes and
+ * modification times, which are replaced without a schema, so that nothing else changes.
+ */
+record StateFixture(Path root) {
+  static final Path SOURCE = Path.of("src/test/resources/state-version-1");
+
+  private static final String PLACEHOLDER = "/placeholder/of/the/test/directory";
+  private static final int HEADER_BYTES = 12;
+  private static final int CHECKSUM_OFFSET = 8;
+
+  // The fields of InputRange in version 1.
+  private static final int URI_FIELD = 1;
+  private static final int FILE_ID_FIELD = 2;
+  private static final int MODIFICATION_TIME_FIELD = 4;
+
+  void unpackFiles() throws IOException {
+    try (var archive = new ZipInputStream(Files.newInputStream(SOURCE.resolve("files.zip")))) {
+      for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
+        Path file = root.resolve(entry.getName());
+        Files.createDirectories(file.getParent());
+        Files.copy(archive, file);
+      }
+    }
+    for (Path file : FileTrees.listFiles(root.resolve("state/log"))) {
+      byte[] content = Files.readAllBytes(file);
+      byte[] payload =
+          relocateValue(ByteString.copyFrom(content).substring(HEADER_BYTES)).toByteArray();
+      var checksum = new CRC32C();
+      checksum.update(payload);
+      Files.write(
+          file,
+          ByteBuffer.allocate(HEADER_BYTES + payload.length)
+              .put(content, 0, CHECKSUM_OFFSET)
+              .putInt((int) checksum.getValue())
+              .put(payload)
+              .array());
+    }
+  }
+
+  String relocateText(String text) {
+    return text.replace(PLACEHOLDER, root.toString());
+  }
+
+  private ByteString relocateValue(ByteString value) throws IOException {
+    String text = value.toStringUtf8();
+    if (!text.contains(PLACEHOLDER)) {
+      return value;
+    }
+    if (text.startsWith("/") || text.startsWith("file:") || text.startsWith("Map 0 failed")) {
+      return ByteString.copyFromUtf8(relocateText(text));
+    }
+    UnknownFieldSet message = UnknownFieldSet.parseFrom(value);
+    UnknownFieldSet.Builder relocated = message.toBuilder();
+    for (Map.Entry<Integer, Field> field : message.asMap().entrySet()) {
+      if (!field.getValue().getLengthDelimitedList().isEmpty()) {
+        Field.Builder values = Field.newBuilder();
+        for (ByteString element : field.getValue().getLengthDelimitedList()) {
+          values.addLengthDelimited(relocateValue(element));
+        }
+        relocated.addField(field.getKey(), values.build());
+      }
+    }
+    Path input = root.resolve("input/events.tsv");
+    if (message.hasField(MODIFICATION_TIME_FIELD)
+        && relocated
+            .build()
+            .getField(URI_FIELD)
+            .getLengthDelimitedList()
+            .equals(List.of(ByteString.copyFromUtf8("file://" + input)))) {
+      ByteString fileId = ByteString.copyFromUtf8(Files.getAttribute(input, "unix:ino").toString());
+      relocated.addField(FILE_ID_FIELD, Field.newBuilder().addLengthDelimited(fileId).build());
+      relocated.addField(
+          MODIFICATION_TIME_FIELD,
+          Field.newBuilder()
+              .addVarint(Files.getLastModifiedTime(input).to(TimeUnit.NANOSECONDS))
+              .build());
+    }
+    return relocated.build().toByteString();
+  }
+}

@@ -1,0 +1,104 @@
+package dev.millrace.systemtests.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.systemtests.SharedCluster;
+import dev.millrace.systemtests.client.CommandResult;
+import dev.millrace.systemtests.support.FileTrees;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.DFSClient;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Changes or fills the storage that the coordinator relies on. */
+class StorageChangesIT {
+  @TempDir private Path directory;
+
+  @Test
+  void findsACommitThatARestoredLogDoesNotHave() throws Exception {
+    var job = new GatedJob(directory, "job");
+    try (var cluster = new StartedCluster(directory.resolve("cluster"))) {
+      cluster.startNodes("--workers", 1);
+      cluster.runCommand(job.createArguments(), "--detach").requireSuccess();
+      job.waitUntilStarted();
+      Path state = cluster.directory().resolve("state");
+      FileTrees.copyFiles(state, directory.resolve("backup"));
+      job.openGate();
+      cluster.runCommand("wait", "job").requireSuccess();
+      cluster.runClusterCommand("stop");
+      FileTrees.deleteContents(state);
+      FileTrees.copyFiles(directory.resolve("backup"), state);
+
+      cluster.startNodes();
+      assertThat(cluster.runCommand("wait", "job").requireSuccess().stdout())
+          .contains("found committed");
+      assertThat(SharedCluster.readRows(job.getOutputDirectory()))
+          .containsExactlyInAnyOrder("a\t1", "b\t2");
+    }
+  }
+
+  @Test
+  void reportsADeletedInputDirectoryAsChangedInput() throws Exception {
+    try (var cluster = new StartedCluster(directory.resolve("cluster"))) {
+      cluster.startNodes("--workers", 0);
+      Path input =
+          Files.writeString(
+              Files.createDirectory(directory.resolve("input")).resolve("file"), "a\n");
+      cluster
+          .runCommand(
+              "run",
+              List.of("--job-id", "job", "--mapper", "cat", "--detach"),
+              List.of("--input", input, "--output", directory.resolve("output")))
+          .requireSuccess();
+      Files.delete(input);
+      Files.delete(input.getParent());
+      cluster.startNodes("--workers", 1);
+      assertThat(cluster.runCommand("wait", "job").stderr())
+          .contains("no longer exists")
+          .doesNotContain("share");
+    }
+  }
+
+  @Test
+  void refusesTheStateDirectoryUnderAnotherNameAndFailsAJobThatFillsAQuota() throws Exception {
+    try (var cluster = new StartedCluster(directory.resolve("cluster"))) {
+      String root =
+          cluster
+              .startNodes("--workers", 1, "--storage", "hdfs", "--datanodes", 1)
+              .get("hdfsUri")
+              .asText();
+      Path input = Files.writeString(directory.resolve("input"), "a\n");
+      for (String output :
+          List.of(
+              root.replace("127.0.0.1", "localhost") + "/_millrace/log/batch-250",
+              root + "/.reserved/raw/_millrace/log/batch-250")) {
+        CommandResult refusal =
+            cluster.runCommand("run", "--mapper", "cat", "--input", input, "--output", output);
+        assertThat(refusal.exitCode()).isEqualTo(2);
+        assertThat(refusal.stderr()).containsPattern("state directory|inside /.reserved");
+      }
+
+      try (var hdfs = new DFSClient(URI.create(root), new Configuration())) {
+        hdfs.mkdirs("/small", null, true);
+        hdfs.getNamenode().setQuota("/small", Long.MAX_VALUE, 130L << 20, null);
+        CommandResult overflow =
+            cluster.runCommand(
+                "run",
+                "--mapper",
+                "yes " + "x".repeat(1_000) + " | head -c 200000000",
+                "--reducers",
+                0,
+                "--input",
+                input,
+                "--output",
+                root + "/small/output");
+        assertThat(overflow.stderr()).contains("does not fit into storage");
+        assertThat(hdfs.getNamenode().getContentSummary("/small").getSpaceConsumed()).isZero();
+      }
+    }
+  }
+}

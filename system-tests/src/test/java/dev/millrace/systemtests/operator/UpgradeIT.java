@@ -1,0 +1,107 @@
+package dev.millrace.systemtests.operator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.millrace.systemtests.SharedCluster;
+import dev.millrace.systemtests.client.CommandResult;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Starts a cluster on the state directory of release 0.1.0. */
+class UpgradeIT {
+  private static final String TOKEN_OF_ANA =
+      "millrace_da62c880763fad78efec3660045c2b8ad6f1caed771886a4e70e86c5e34c8cea";
+  private static final String REVOKED_TOKEN =
+      "millrace_c94716b8cc78aaa477279375e58bd08bd9243d26bcc0de1a44538bfe9c9f6679";
+
+  @TempDir private Path directory;
+
+  @Test
+  void opensVersion1WholeAndResumesItsJobs() throws Exception {
+    var fixture = new StateFixture(directory);
+    fixture.unpackFiles();
+    Files.createFile(directory.resolve("gate"));
+    try (var cluster = new StartedCluster(directory.resolve("cluster"))) {
+      cluster.startNodes(
+          "--workers",
+          1,
+          "--set",
+          "coordinator.state-uri=" + directory.resolve("state"),
+          "--set",
+          "security.shared-identity=true");
+      cluster.runCommand("wait", "reducing").requireSuccess();
+      cluster.runCommand("wait", "mapping").requireSuccess();
+      SharedCluster.assertSameFiles(
+          directory.resolve("output/reducing"), directory.resolve("output/committed"));
+      assertThat(SharedCluster.readRows(directory.resolve("output/mapping")))
+          .containsExactlyInAnyOrderElementsOf(
+              IntStream.range(0, 8).mapToObj(key -> "key" + key + "\t" + (324 + 3 * key)).toList());
+      assertThat(SharedCluster.listNames(directory.resolve("output")))
+          .containsExactly("committed", "mapping", "reducing");
+      assertThat(cluster.runCommand("logs", "reducing").stdout())
+          .as("finished reducers do not run again")
+          .containsOnlyOnce("started REDUCE 0");
+
+      // The second round reads a log that has batches of both versions.
+      assertHistoryIsWhole(cluster, fixture);
+      cluster.runClusterCommand("stop");
+      cluster.startNodes();
+      assertHistoryIsWhole(cluster, fixture);
+    }
+  }
+
+  private void assertHistoryIsWhole(StartedCluster cluster, StateFixture fixture)
+      throws IOException {
+    JsonNode expected =
+        new ObjectMapper()
+            .readTree(
+                fixture.relocateText(
+                    Files.readString(StateFixture.SOURCE.resolve("committed-report.json"))));
+    JsonNode actual = cluster.queryJson("report", "committed");
+    for (String pointer :
+        List.of(
+            "/inputFiles",
+            "/partitions",
+            "/reconciliation",
+            "/status/state",
+            "/status/endEpochMillis",
+            "/status/totals/outputBytes",
+            "/status/phaseMillis")) {
+      assertContains(actual.at(pointer), expected.at(pointer));
+    }
+    cluster.runCommand("verify", "committed").requireSuccess();
+    assertThat(cluster.runCommand("logs", "committed").stdout()).contains("started REDUCE 2");
+    assertThat(cluster.runCommand("status", "failed").stdout()).contains("exited with status 7");
+    assertThat(cluster.runCommand("logs", "failed").stdout()).contains("rejected");
+    assertThat(listJobsWithToken(cluster, TOKEN_OF_ANA).exitCode()).isZero();
+    assertThat(listJobsWithToken(cluster, REVOKED_TOKEN).exitCode()).isNotZero();
+  }
+
+  /** Later releases may add members to an object. */
+  private static void assertContains(JsonNode actual, JsonNode expected) {
+    assertThat(expected.isMissingNode()).isFalse();
+    if (expected.isObject()) {
+      expected
+          .properties()
+          .forEach(member -> assertContains(actual.path(member.getKey()), member.getValue()));
+    } else if (expected.isArray()) {
+      assertThat(actual).hasSameSizeAs(expected);
+      IntStream.range(0, expected.size())
+          .forEach(index -> assertContains(actual.get(index), expected.get(index)));
+    } else {
+      assertThat(actual).isEqualTo(expected);
+    }
+  }
+
+  private CommandResult listJobsWithToken(StartedCluster cluster, String token) throws IOException {
+    return cluster.runCommand(
+        "jobs", "--token-file", Files.writeString(directory.resolve("token"), token));
+  }
+}
