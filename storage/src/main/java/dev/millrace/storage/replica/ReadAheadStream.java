@@ -170,7 +170,7 @@ final class ReadAheadStream extends BulkInputStream {
   }
 
   private boolean isOverdue(ReadRequest request, long nowNanos) {
-    return reader.history.isOverdue(request.byteCount, nowNanos - request.startNanos);
+    return reader.history.isOverdue(nowNanos - request.startNanos);
   }
 
   /**
@@ -246,7 +246,7 @@ final class ReadAheadStream extends BulkInputStream {
     notifyAll();
     long nowNanos = System.nanoTime();
     if (unit.isComplete()) {
-      reader.history.recordFinishedRequest(request.byteCount, nowNanos - request.startNanos);
+      reader.history.recordFinishedRequest(nowNanos - request.startNanos);
       unit.extent.currentReplica = request.replica;
       removeRequest(request);
     }

@@ -5,44 +5,36 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
-/** What one process's recent requests show about the usual rate and slow servers. Thread-safe. */
+/** What one process's recent requests show about usual durations and slow servers. Thread-safe. */
 final class ReadHistory {
-  private static final int SAMPLE_COUNT = 15;
-  private static final double INITIAL_BYTES_PER_SECOND = 25e6;
-
-  /** With these bounds a silent server is left after 0.14 to 0.5 s, whatever came before. */
-  private static final double MIN_BYTES_PER_SECOND = 5e6;
-
-  private static final double MAX_BYTES_PER_SECOND = 50e6;
-  private static final int OVERDUE_FACTOR = 4;
-  private static final long GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  private static final long GRACE_BYTES = 512 << 10;
+  private static final int SAMPLE_COUNT = 32;
+  private static final int OVERDUE_FACTOR = 3;
+  private static final long MIN_OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+  private static final long MAX_OVERDUE_NANOS = TimeUnit.MILLISECONDS.toNanos(1_400);
   private static final long AVOIDANCE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  private final double[] rates = new double[SAMPLE_COUNT];
+  private final long[] durationsNanos = new long[SAMPLE_COUNT];
   private final Map<String, Long> slowSinceNanosByServer = new HashMap<>();
   private int nextSampleIndex;
-  private double usualBytesPerSecond = INITIAL_BYTES_PER_SECOND;
+  private long overdueNanos = MAX_OVERDUE_NANOS;
 
   ReadHistory() {
-    Arrays.fill(rates, INITIAL_BYTES_PER_SECOND);
+    Arrays.fill(durationsNanos, MAX_OVERDUE_NANOS);
   }
 
-  synchronized void recordFinishedRequest(long byteCount, long elapsedNanos) {
-    if (byteCount >= GRACE_BYTES) { // The time of a smaller request is mostly latency.
-      rates[nextSampleIndex] = byteCount * 1e9 / Math.max(1, elapsedNanos);
-      nextSampleIndex = (nextSampleIndex + 1) % SAMPLE_COUNT;
-      double[] sorted = rates.clone();
-      Arrays.sort(sorted);
-      usualBytesPerSecond =
-          Math.clamp(sorted[SAMPLE_COUNT / 2], MIN_BYTES_PER_SECOND, MAX_BYTES_PER_SECOND);
-    }
+  /**
+   * A saturated disk delivers in bursts: most requests find their bytes read ahead, and the others
+   * wait for its whole queue. The longest recent request is therefore the measure, not the median.
+   */
+  synchronized void recordFinishedRequest(long elapsedNanos) {
+    durationsNanos[nextSampleIndex] = elapsedNanos;
+    nextSampleIndex = (nextSampleIndex + 1) % SAMPLE_COUNT;
+    long longestNanos = Arrays.stream(durationsNanos).max().orElseThrow();
+    overdueNanos = Math.clamp(OVERDUE_FACTOR * longestNanos, MIN_OVERDUE_NANOS, MAX_OVERDUE_NANOS);
   }
 
-  /** Returns whether a request has delivered far less than one at the usual rate would have. */
-  synchronized boolean isOverdue(long byteCount, long elapsedNanos) {
-    return elapsedNanos - GRACE_NANOS
-        > OVERDUE_FACTOR * (byteCount + GRACE_BYTES) * 1e9 / usualBytesPerSecond;
+  synchronized boolean isOverdue(long elapsedNanos) {
+    return elapsedNanos > overdueNanos;
   }
 
   synchronized void recordSlowServer(String server, long nowNanos) {

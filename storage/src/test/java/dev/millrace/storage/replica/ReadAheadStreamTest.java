@@ -84,11 +84,11 @@ class ReadAheadStreamTest {
 
   @Test
   void leavesASlowReplicaAndAvoidsItInTheNextStream() throws IOException {
-    Replica slow = createReplica("slow", Tier.LOCAL, (_, _) -> LockSupport.parkNanos(400_000_000));
+    Replica slow = createReplica("slow", Tier.LOCAL, (_, _) -> LockSupport.parkNanos(800_000_000));
     Replica remote = createHealthyReplica("remote", Tier.REMOTE);
     assertReadsContent(slow, remote);
     long slowBytes = getByteCount("slow");
-    assertThat(slowBytes).isLessThan(1 << 20);
+    assertThat(slowBytes).isLessThan(WINDOW_BYTES / 8);
     assertReadsContent(slow, remote);
     assertThat(getByteCount("slow")).isEqualTo(slowBytes);
   }
@@ -144,7 +144,7 @@ class ReadAheadStreamTest {
           if (random.nextInt(10) == 0) {
             throw new IOException("connection reset");
           }
-          LockSupport.parkNanos(random.nextInt(100) == 0 ? 300_000_000 : 0);
+          LockSupport.parkNanos(random.nextInt(100) == 0 ? 400_000_000 : 0);
         };
     List<Replica> replicas =
         List.of(
