@@ -9,7 +9,6 @@ import dev.millrace.cli.submit.PreparedProgram;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.engine.format.InputFormat;
-import dev.millrace.engine.output.OutputCompression;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.python.PythonProgram;
 import java.io.IOException;
@@ -22,6 +21,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -57,11 +57,7 @@ public final class ProgramOptions {
   @Option(names = "--header", description = "The first line of each input file holds column names.")
   private boolean hasHeader;
 
-  @Option(
-      names = "--output-compression",
-      paramLabel = "FORMAT",
-      description = "none, gzip, zstd or bzip2. Default: none.")
-  private OutputCompression outputCompression = OutputCompression.NONE;
+  @Mixin private final OutputFileOptions outputFiles = new OutputFileOptions();
 
   @ArgGroup(exclusive = false, validate = false, heading = "%nStreaming jobs, instead of JOB:%n")
   private @Nullable CommandOptions commands;
@@ -152,7 +148,7 @@ public final class ProgramOptions {
     }
     return new PreparedProgram(
         name,
-        outputCompression.addToSettings(settings.withHeader(hasHeader)).values(),
+        outputFiles.addToSettings(settings.withHeader(hasHeader)).values(),
         parameters,
         files.toArtifacts(commands != null));
   }

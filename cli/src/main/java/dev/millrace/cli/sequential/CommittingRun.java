@@ -3,26 +3,35 @@ package dev.millrace.cli.sequential;
 import dev.millrace.cli.support.OutputPaths;
 import dev.millrace.cli.support.Watchdog;
 import dev.millrace.engine.format.SplitInput;
+import dev.millrace.engine.format.output.OutputOptions;
+import dev.millrace.engine.format.output.TaskOutput;
+import dev.millrace.engine.memory.TaskMemory;
 import dev.millrace.engine.output.BadRecordWriter;
-import dev.millrace.engine.output.OutputCompression;
-import dev.millrace.engine.output.OutputWriter;
 import dev.millrace.engine.program.JobSettings;
+import dev.millrace.engine.program.TaskContext;
+import dev.millrace.engine.scratch.ScratchSpace;
 import dev.millrace.engine.sequential.SequentialRunner;
 import dev.millrace.storage.StagingLayout;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 
 /** Runs a whole job sequentially into a staging directory, and publishes that with one rename. */
 final class CommittingRun {
+  private static final long MEMORY_BYTES = 64 << 20;
+
   private final SequentialJob job;
   private final Storage storage;
   private final StagingLayout layout;
-  private final OutputCompression compression;
+  private final OutputOptions options;
+  private final TaskMemory memory = new TaskMemory(MEMORY_BYTES);
+  private final Set<StoragePath> partitionDirectories = new HashSet<>();
   private final int reducerCount;
   private boolean stagingDeleted;
 
@@ -32,8 +41,7 @@ final class CommittingRun {
     String outputUri = Objects.requireNonNull(job.definition.outputUri());
     StoragePath output = OutputPaths.requireAvailable(storage, StoragePath.parse(outputUri));
     layout = new StagingLayout(output, UUID.randomUUID());
-    compression =
-        OutputCompression.fromSettings(new JobSettings(job.definition.program().settings()));
+    options = OutputOptions.fromSettings(new JobSettings(job.definition.program().settings()));
     reducerCount = job.getReducerCount();
   }
 
@@ -47,8 +55,8 @@ final class CommittingRun {
         mapSplit(runner, splitIndex);
       }
       for (int partitionIndex = 0; partitionIndex < reducerCount; partitionIndex++) {
-        try (OutputWriter part = createPart(partitionIndex)) {
-          runner.reducePartition(partitionIndex, part);
+        try (TaskOutput part = createPart(partitionIndex)) {
+          runner.reducePartition(partitionIndex, part.getSink());
           part.finish();
         }
       }
@@ -68,8 +76,8 @@ final class CommittingRun {
       if (reducerCount > 0) {
         runner.mapSplit(splitIndex, input, badRecords);
       } else {
-        try (OutputWriter part = createPart(splitIndex)) {
-          runner.mapSplitToRows(splitIndex, input, badRecords, part);
+        try (TaskOutput part = createPart(splitIndex)) {
+          runner.mapSplitToRows(splitIndex, input, badRecords, part.getSink());
           part.finish();
         }
       }
@@ -77,9 +85,24 @@ final class CommittingRun {
     }
   }
 
-  private OutputWriter createPart(int index) {
-    String name = StagingLayout.formatPartName(index) + compression.getFileSuffix();
-    return new OutputWriter(storage, getPartDirectory().resolve(name), compression);
+  private TaskOutput createPart(int index) {
+    var context =
+        new TaskContext(index, reducerCount, job.getScratchDirectory().resolve("partitions"));
+    return new TaskOutput(
+        storage,
+        options,
+        (relativePath, _) -> locatePart(relativePath),
+        context,
+        new ScratchSpace(context, Long.MAX_VALUE),
+        memory);
+  }
+
+  private StoragePath locatePart(String relativePath) throws StorageException {
+    StoragePath file = getPartDirectory().resolve(relativePath);
+    if (relativePath.contains("/") && partitionDirectories.add(file.getParent())) {
+      storage.createDirectories(file.getParent());
+    }
+    return file;
   }
 
   /** Excludes the shutdown hook, which could otherwise delete parts just before the rename. */
@@ -93,6 +116,9 @@ final class CommittingRun {
       storage.syncDirectory(getBadRecordDirectory());
       storage.publishIfAbsent(getBadRecordDirectory(), layout.getBadRecordDirectory());
       badRecordsUri = layout.getBadRecordDirectory().toString();
+    }
+    for (StoragePath directory : partitionDirectories) {
+      storage.syncDirectory(directory);
     }
     storage.syncDirectory(getPartDirectory());
     storage.publishIfAbsent(getPartDirectory(), layout.outputDirectory());

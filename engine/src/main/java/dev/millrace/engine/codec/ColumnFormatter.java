@@ -6,6 +6,8 @@ import dev.millrace.engine.codec.RowBuffer.BrokenRowException;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** Formats encoded keys or values of one type as output columns, without creating their objects. */
 public final class ColumnFormatter {
@@ -20,6 +22,7 @@ public final class ColumnFormatter {
       };
 
   private final DataType[] columns;
+  private final List<EncodedColumn> encodedColumns;
   private final Encoding encoding;
   private final boolean allowsTabs;
   private final Decoder decoder = new Decoder();
@@ -28,6 +31,29 @@ public final class ColumnFormatter {
     this.columns = type.getColumns().toArray(new DataType[0]);
     this.encoding = encoding;
     this.allowsTabs = type.kind() != Kind.RECORD;
+    this.encodedColumns =
+        IntStream.range(0, columns.length)
+            .mapToObj(index -> new EncodedColumn(columns[index], encoding, isLast(index)))
+            .toList();
+  }
+
+  public List<EncodedColumn> getEncodedColumns() {
+    return encodedColumns;
+  }
+
+  /** Adds the columns to {@code row} as they are encoded. */
+  public void addColumns(byte[] bytes, int offset, int length, EncodedRow row) {
+    addLeadingColumns(bytes, offset, length, columns.length, row);
+  }
+
+  public void addLeadingColumns(
+      byte[] bytes, int offset, int length, int columnCount, EncodedRow row) {
+    decoder.reset(bytes, offset, length);
+    for (int index = 0; index < columnCount; index++) {
+      int start = decoder.getPosition();
+      int end = isLast(index) ? offset + length : skipColumn(columns[index]);
+      row.addColumn(encodedColumns.get(index), bytes, start, end);
+    }
   }
 
   public void appendColumns(byte[] bytes, int offset, int length, RowBuffer row) {
@@ -38,7 +64,7 @@ public final class ColumnFormatter {
       byte[] bytes, int offset, int length, int columnCount, RowBuffer row) {
     decoder.reset(bytes, offset, length);
     for (int index = 0; index < columnCount; index++) {
-      appendColumn(columns[index], isLast(index), row);
+      appendColumn(columns[index], encoding, isLast(index), allowsTabs, decoder, row);
     }
   }
 
@@ -49,7 +75,7 @@ public final class ColumnFormatter {
     for (int index = 0; index < columns.length; index++) {
       int start = decoder.getPosition();
       try {
-        appendColumn(columns[index], isLast(index), row);
+        appendColumn(columns[index], encoding, isLast(index), allowsTabs, decoder, row);
       } catch (BrokenRowException _) {
         decoder.reset(bytes, start, offset + length - start);
         int end = isLast(index) ? decoder.skipLastBytes() : skipColumn(columns[index]) - 1;
@@ -69,7 +95,7 @@ public final class ColumnFormatter {
   }
 
   /** Reads a scalar whose text has no character that would need an escape in any format. */
-  static String readToken(DataType type, Encoding encoding, Decoder decoder) {
+  public static String readToken(DataType type, Encoding encoding, Decoder decoder) {
     return switch (type.kind()) {
       case FLOAT -> Float.toString((float) decoder.readDouble());
       case DOUBLE -> Double.toString(decoder.readDouble());
@@ -105,9 +131,15 @@ public final class ColumnFormatter {
     return decoder.getPosition();
   }
 
-  private void appendColumn(DataType type, boolean isLast, RowBuffer row) {
+  static void appendColumn(
+      DataType type,
+      Encoding encoding,
+      boolean isLast,
+      boolean allowsTabs,
+      Decoder decoder,
+      RowBuffer row) {
     switch (type.kind()) {
-      case TEXT, STRING -> appendText(type, isLast, row);
+      case TEXT, STRING -> appendText(type, isLast, allowsTabs, decoder, row);
       case BYTES ->
           row.appendToken(
               HexFormat.of().formatHex(isLast ? decoder.readLastBytes() : decoder.readBytes()));
@@ -117,7 +149,7 @@ public final class ColumnFormatter {
           row.appendToken(readToken(type, encoding, decoder));
       case OPTIONAL -> {
         if (decoder.readElementMarker()) {
-          appendColumn(type.getElementType(), false, row);
+          appendColumn(type.getElementType(), encoding, false, allowsTabs, decoder, row);
         } else {
           row.appendToken("");
         }
@@ -130,7 +162,8 @@ public final class ColumnFormatter {
     }
   }
 
-  private void appendText(DataType type, boolean isLast, RowBuffer row) {
+  private static void appendText(
+      DataType type, boolean isLast, boolean allowsTabs, Decoder decoder, RowBuffer row) {
     byte[] source = decoder.getBytes();
     int start = decoder.getPosition();
     int end;

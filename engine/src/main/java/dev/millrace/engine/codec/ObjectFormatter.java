@@ -57,6 +57,19 @@ public final class ObjectFormatter {
     }
   }
 
+  /** Adds an object's columns with their types, which its class must therefore declare. */
+  public void addColumns(@Nullable Object object, EncodedRow row) {
+    Object value = Encoders.checkNotNull(object, VALUE_NAME);
+    if (value instanceof Optional<?> || value instanceof List<?> || isGeneric(value.getClass())) {
+      throw new IllegalArgumentException(
+          "this output needs the type of each column, which a generic value loses at run time;"
+              + " write it as a component of a record without type parameters");
+    }
+    TypeFormat format = findFormat(value);
+    int length = format.codec().encode(value, scratch, 0);
+    format.formatter().addColumns(scratch.getBytes(), 0, length, row);
+  }
+
   /** Appends the content of an Optional as one column. */
   private void appendElement(@Nullable Object element, boolean allowsTabs, RowBuffer row) {
     if (element == null) {

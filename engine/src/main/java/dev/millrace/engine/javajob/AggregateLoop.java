@@ -2,9 +2,10 @@ package dev.millrace.engine.javajob;
 
 import dev.millrace.engine.codec.ColumnFormatter;
 import dev.millrace.engine.codec.Decoder;
+import dev.millrace.engine.codec.EncodedRow;
 import dev.millrace.engine.codec.Encoding;
 import dev.millrace.engine.codec.RowBuffer;
-import dev.millrace.engine.codec.RowBuffer.BrokenRowException;
+import dev.millrace.engine.codec.TableSink;
 import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.program.SortedRecords;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ final class AggregateLoop implements Runnable {
   private final @Nullable KeyPartitioner partitioner;
   private final ColumnFormatter valueFormatter;
   private final RowBuffer rows = new RowBuffer();
+  private final EncodedRow tableRow = new EncodedRow();
 
   AggregateLoop(JobInstance instance, SortedRecords input, RowSink sink) {
     JobCode code = instance.code;
@@ -29,6 +31,9 @@ final class AggregateLoop implements Runnable {
 
   @Override
   public void run() {
+    if (sink instanceof TableSink table) {
+      table.declareColumns(cursor.getGroupColumns(), valueFormatter.getEncodedColumns());
+    }
     while (cursor.nextGroup()) {
       writeGroup();
       if (rows.isFull()) {
@@ -41,20 +46,35 @@ final class AggregateLoop implements Runnable {
 
   private void writeGroup() {
     Decoder value = cursor.foldGroup();
+    checkPartition();
+    try {
+      if (sink instanceof TableSink table) {
+        instance.context.checkCancelled();
+        tableRow.clear();
+        cursor.addGroupColumns(tableRow);
+        valueFormatter.addColumns(
+            value.getBytes(), value.getPosition(), value.getRemainingLength(), tableRow);
+        table.writeRow(tableRow);
+      } else {
+        cursor.appendGroupColumns(rows);
+        valueFormatter.appendColumns(
+            value.getBytes(), value.getPosition(), value.getRemainingLength(), rows);
+        rows.endRow();
+      }
+    } catch (IllegalArgumentException exception) {
+      throw UserErrors.createRowFailure(cursor.describeKey(), exception);
+    }
+  }
+
+  private void checkPartition() {
     try {
       if (partitioner != null) {
         partitioner.checkPartition(
             cursor.getKeyBytes(), cursor.getKeyLength(), instance.getTaskIndex());
       }
-      cursor.appendGroupColumns(rows);
-      valueFormatter.appendColumns(
-          value.getBytes(), value.getPosition(), value.getRemainingLength(), rows);
-    } catch (BrokenRowException exception) {
-      throw UserErrors.createRowFailure(cursor.describeKey(), exception);
     } catch (RuntimeException exception) {
       throw instance.guard.toFailure(
           "getPartition failed for key " + cursor.describeKey(), exception);
     }
-    rows.endRow();
   }
 }

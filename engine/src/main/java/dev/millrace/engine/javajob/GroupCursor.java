@@ -4,6 +4,8 @@ import dev.millrace.engine.aggregate.ValueFolder;
 import dev.millrace.engine.codec.ColumnFormatter;
 import dev.millrace.engine.codec.DataType;
 import dev.millrace.engine.codec.Decoder;
+import dev.millrace.engine.codec.EncodedColumn;
+import dev.millrace.engine.codec.EncodedRow;
 import dev.millrace.engine.codec.RowBuffer;
 import dev.millrace.engine.program.Aggregates;
 import dev.millrace.engine.program.SortedRecords;
@@ -170,6 +172,14 @@ final class GroupCursor {
     return folder != null
         ? decoder.reset(folder.getValueBytes(), 0, foldedLength)
         : decoder.reset(input.getValueBytes(), input.getValueOffset(), input.getValueLength());
+  }
+
+  List<EncodedColumn> getGroupColumns() {
+    return keyFormatter.getEncodedColumns().subList(0, groupColumnCount);
+  }
+
+  void addGroupColumns(EncodedRow row) {
+    keyFormatter.addLeadingColumns(key, 0, keyLength, groupColumnCount, row);
   }
 
   void appendGroupColumns(RowBuffer row) {

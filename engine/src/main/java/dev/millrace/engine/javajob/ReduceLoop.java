@@ -8,6 +8,7 @@ import dev.millrace.api.TextAccess;
 import dev.millrace.engine.codec.Codec;
 import dev.millrace.engine.codec.ObjectFormatter;
 import dev.millrace.engine.codec.RowBuffer;
+import dev.millrace.engine.codec.TableSink;
 import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.program.TaskContext;
@@ -27,6 +28,7 @@ final class ReduceLoop implements Runnable, Output {
   private final GroupCursor cursor;
   private final ValuesFactory valuesFactory;
   private final ObjectFormatter formatter;
+  private final @Nullable TableOutput tableOutput;
   private final RowBuffer rows = new RowBuffer();
 
   /** Formatted at the group's first row: a key without rows need not be writable. */
@@ -46,6 +48,10 @@ final class ReduceLoop implements Runnable, Output {
     this.cursor = new GroupCursor(guard, input, code, code.jobClass.hasSecondarySort());
     this.valuesFactory = code.groupValues.createInstance(cursor, code.valueCodec);
     this.formatter = new ObjectFormatter(code.outputCodecs);
+    this.tableOutput =
+        sink instanceof TableSink table
+            ? new TableOutput(instance, cursor, formatter, table)
+            : null;
   }
 
   @Override
@@ -64,7 +70,10 @@ final class ReduceLoop implements Runnable, Output {
         partitioner.checkPartition(
             cursor.getKeyBytes(), cursor.getKeyLength(), context.getTaskIndex());
       }
-      job.reduce(keyCodec.decode(cursor.openKey()), valuesFactory.createValues(), this);
+      job.reduce(
+          keyCodec.decode(cursor.openKey()),
+          valuesFactory.createValues(),
+          tableOutput == null ? this : tableOutput);
     } catch (Throwable thrown) {
       throw guard.toFailure("reduce failed for key " + cursor.describeKey(), thrown);
     }

@@ -43,7 +43,7 @@ public enum OutputCompression {
     return format.getFileSuffix();
   }
 
-  OutputStream openCompressor(OutputStream destination) throws IOException {
+  public OutputStream openCompressor(OutputStream destination) throws IOException {
     return switch (this) {
       case NONE -> destination;
       case GZIP -> new GZIPOutputStream(new BufferedOutputStream(destination), GZIP_BUFFER_BYTES);

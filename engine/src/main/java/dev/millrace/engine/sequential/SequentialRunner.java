@@ -1,5 +1,6 @@
 package dev.millrace.engine.sequential;
 
+import dev.millrace.engine.codec.TableSink;
 import dev.millrace.engine.program.BadRecordSink;
 import dev.millrace.engine.program.FinishedTasks;
 import dev.millrace.engine.program.InputSource;
@@ -12,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,7 +66,7 @@ public final class SequentialRunner implements Closeable {
       int splitIndex, InputSource input, BadRecordSink badRecords, RowSink output)
       throws IOException {
     TaskContext context = startTask(splitIndex, badRecords);
-    program.mapToRows(context, input, countRows(output));
+    countRows(output, sink -> program.mapToRows(context, input, sink));
     finishTask(context);
   }
 
@@ -74,7 +76,8 @@ public final class SequentialRunner implements Closeable {
     }
     sortedRecords.selectPartition(partitionIndex);
     TaskContext context = startTask(partitionIndex, (_, _, _, _) -> {});
-    program.reduce(context, sortedRecords, countRows(output));
+    ReferenceRecords records = sortedRecords;
+    countRows(output, sink -> program.reduce(context, records, sink));
     finishTask(context);
   }
 
@@ -105,10 +108,17 @@ public final class SequentialRunner implements Closeable {
     LocalTrees.deleteTree(context.getScratchDirectory());
   }
 
-  private RowSink countRows(RowSink output) {
-    return (bytes, offset, length, rowCount) -> {
-      output.writeRows(bytes, offset, length, rowCount);
-      outputRecordCount += rowCount;
-    };
+  private void countRows(RowSink output, Consumer<RowSink> task) {
+    if (output instanceof TableSink table) {
+      long earlierCount = table.getRowCount();
+      task.accept(table);
+      outputRecordCount += table.getRowCount() - earlierCount;
+      return;
+    }
+    task.accept(
+        (bytes, offset, length, rowCount) -> {
+          output.writeRows(bytes, offset, length, rowCount);
+          outputRecordCount += rowCount;
+        });
   }
 }

@@ -10,7 +10,28 @@ import org.jspecify.annotations.Nullable;
 public final class HiveNames {
   private static final String NULL_VALUE = "__HIVE_DEFAULT_PARTITION__";
 
+  private static final String ESCAPED_CHARACTERS = "\"#%'*/:=?\\\u007F{[]^";
+
   private HiveNames() {}
+
+  /**
+   * Returns the part of a directory's name after {@code =}. Empty text becomes null, as in Hive.
+   */
+  public static String formatValue(byte @Nullable [] text) {
+    if (text == null || text.length == 0) {
+      return NULL_VALUE;
+    }
+    Utf8.checkValid(text, 0, text.length);
+    var escaped = new StringBuilder();
+    for (char character : new String(text, UTF_8).toCharArray()) {
+      if (character < ' ' || ESCAPED_CHARACTERS.indexOf(character) >= 0) {
+        escaped.append('%').append(HexFormat.of().withUpperCase().toHexDigits((byte) character));
+      } else {
+        escaped.append(character);
+      }
+    }
+    return NULL_VALUE.contentEquals(escaped) ? "%5F" + escaped.substring(1) : escaped.toString();
+  }
 
   /** Returns a directory's value, or null for Hive's spelling of null. */
   static @Nullable String parseValue(String escaped) {

@@ -1,16 +1,18 @@
 package dev.millrace.engine.task;
 
+import dev.millrace.engine.format.output.OutputOptions;
+import dev.millrace.engine.format.output.TaskOutput;
 import dev.millrace.engine.input.StorageFailures;
-import dev.millrace.engine.output.OutputCompression;
 import dev.millrace.engine.output.OutputSummary;
-import dev.millrace.engine.output.OutputWriter;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.engine.scratch.ScratchSpace;
 import dev.millrace.engine.task.TaskResult.StagedFile;
 import dev.millrace.storage.StagingLayout;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
+import java.util.List;
 import java.util.function.Supplier;
 
 /** The steps that map attempts and reduce attempts share. */
@@ -31,25 +33,37 @@ final class Attempts {
     }
   }
 
-  /** Returns the staged file of rows. Its suffix tells the commit how to name the part file. */
-  static StoragePath getRowFile(TaskDefinition definition) {
-    return appendSuffix(
-        definition.stagedFile(),
-        OutputCompression.fromSettings(definition.settings()).getFileSuffix());
-  }
-
   static StoragePath appendSuffix(StoragePath path, String suffix) {
     return path.withPath(path.path() + suffix);
   }
 
-  static OutputWriter createOutput(TaskDefinition definition, Storage storage) {
-    return new OutputWriter(
-        storage, getRowFile(definition), OutputCompression.fromSettings(definition.settings()));
+  static TaskOutput createOutput(
+      TaskDefinition definition,
+      TaskResources resources,
+      TaskContext context,
+      ScratchSpace scratch) {
+    return new TaskOutput(
+        resources.storage(),
+        OutputOptions.fromSettings(definition.settings()),
+        (_, index) -> appendSuffix(definition.stagedFile(), index == 0 ? "" : "." + index),
+        context,
+        scratch,
+        resources.memory());
   }
 
-  static StagedFile describeFile(StoragePath path, OutputSummary summary) {
+  static List<StagedFile> finishOutput(TaskOutput output) {
+    return output.finish().stream()
+        .map(file -> describeFile(file.location(), file.relativePath(), file.summary()))
+        .toList();
+  }
+
+  static StagedFile describeFile(StoragePath location, String relativePath, OutputSummary summary) {
     return new StagedFile(
-        path.getName(), summary.lengthBytes(), summary.crc32c(), summary.recordCount());
+        location.getName(),
+        relativePath,
+        summary.lengthBytes(),
+        summary.crc32c(),
+        summary.recordCount());
   }
 
   private static void checkShared(Storage storage, StoragePath attemptDirectory) {

@@ -1,9 +1,9 @@
 package dev.millrace.engine.task;
 
 import dev.millrace.engine.format.SplitInput;
+import dev.millrace.engine.format.output.TaskOutput;
 import dev.millrace.engine.merge.SpillSet;
 import dev.millrace.engine.output.BadRecordWriter;
-import dev.millrace.engine.output.OutputWriter;
 import dev.millrace.engine.program.CsvEvidence;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.SortedRecords;
@@ -89,12 +89,13 @@ public final class MapTask implements Task {
 
   private TaskResult mapToRows() {
     var timer = new PhaseTimer();
-    try (OutputWriter output = Attempts.createOutput(definition, resources.storage())) {
-      definition.program().mapToRows(context, input, output);
+    var scratch = new ScratchSpace(context, resources.scratchLimitBytes());
+    try (TaskOutput output = Attempts.createOutput(definition, resources, context, scratch)) {
+      definition.program().mapToRows(context, input, output.getSink());
       StagedFile skipped = finishBadRecords();
       inputCheck.awaitSuccess();
       timer.endPhase("map");
-      StagedFile rows = Attempts.describeFile(Attempts.getRowFile(definition), output.finish());
+      List<StagedFile> rows = Attempts.finishOutput(output);
       timer.endPhase("sync");
       return createResult(
           new MapOutputWriter.Summary(0, ShuffleTotals.ZERO, 0), rows, skipped, timer);
@@ -116,7 +117,7 @@ public final class MapTask implements Task {
       timer.endPhase("sort");
       MapOutputWriter.Summary summary = writeSegments(records, scratch);
       timer.endPhase(program.hasCombiner() ? "combine" : "write");
-      return createResult(summary, null, skipped, timer);
+      return createResult(summary, List.of(), skipped, timer);
     }
   }
 
@@ -138,13 +139,13 @@ public final class MapTask implements Task {
   private @Nullable StagedFile finishBadRecords() {
     return badRecords
         .finish()
-        .map(summary -> Attempts.describeFile(badRecordFile, summary))
+        .map(summary -> Attempts.describeFile(badRecordFile, "", summary))
         .orElse(null);
   }
 
   private TaskResult createResult(
       MapOutputWriter.Summary segments,
-      @Nullable StagedFile rows,
+      List<StagedFile> rows,
       @Nullable StagedFile skipped,
       PhaseTimer timer) {
     var summary =

@@ -1,7 +1,7 @@
 package dev.millrace.engine.task;
 
+import dev.millrace.engine.format.output.TaskOutput;
 import dev.millrace.engine.merge.SegmentStore;
-import dev.millrace.engine.output.OutputWriter;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.scratch.ScratchSpace;
@@ -9,16 +9,17 @@ import dev.millrace.engine.segment.FingerprintFunction;
 import dev.millrace.engine.segment.SegmentSink;
 import dev.millrace.engine.task.TaskResult.ReduceSummary;
 import dev.millrace.engine.task.TaskResult.StagedFile;
-import dev.millrace.storage.Storage;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Reduces one partition. {@link #run} waits until every map's segment has been accepted. */
 public final class ReduceTask implements Task, SegmentSink {
 
   private final TaskDefinition definition;
-  private final Storage storage;
+  private final TaskResources resources;
+  private final ScratchSpace scratch;
   private final int mapCount;
 
   private final TaskContext context;
@@ -33,12 +34,12 @@ public final class ReduceTask implements Task, SegmentSink {
       int mapCount,
       FingerprintFunction fingerprint) {
     this.definition = definition;
-    this.storage = resources.storage();
+    this.resources = resources;
     this.mapCount = mapCount;
 
     int partition = definition.taskIndex();
     context = new TaskContext(partition, definition.partitionCount(), resources.scratchDirectory());
-    var scratch = new ScratchSpace(context, resources.scratchLimitBytes());
+    scratch = new ScratchSpace(context, resources.scratchLimitBytes());
 
     segments =
         new SegmentStore(
@@ -54,7 +55,7 @@ public final class ReduceTask implements Task, SegmentSink {
   @Override
   public TaskResult run() {
     try (segments) {
-      return Attempts.runAttempt(definition, storage, context, this::reducePartition);
+      return Attempts.runAttempt(definition, resources.storage(), context, this::reducePartition);
     }
   }
 
@@ -81,16 +82,16 @@ public final class ReduceTask implements Task, SegmentSink {
   private TaskResult reducePartition() {
     var timer = new PhaseTimer();
     // Other threads are fetching while storage creates the file.
-    try (OutputWriter output = Attempts.createOutput(definition, storage)) {
+    try (TaskOutput output = Attempts.createOutput(definition, resources, context, scratch)) {
       segments.awaitSegments();
       timer.endPhase("fetch");
       var input = new ReduceInput(segments.mergeSegments(), context, consumedRecordCount);
       timer.endPhase("merge");
-      definition.program().reduce(context, input, output);
+      definition.program().reduce(context, input, output.getSink());
       ReduceSummary summary = input.createSummary(segments.getTotals(), definition.program());
       checkAllConsumed(consumedRecordCount.get());
       timer.endPhase("reduce");
-      StagedFile rows = Attempts.describeFile(Attempts.getRowFile(definition), output.finish());
+      List<StagedFile> rows = Attempts.finishOutput(output);
       timer.endPhase("sync");
       return new TaskResult(summary, rows, context.getCounters(), timer.getPhaseNanos());
     }

@@ -10,9 +10,8 @@ import dev.millrace.storage.StoragePath;
  *
  * @param taskIndex the index of the split or of the partition
  * @param partitionCount the number of reducers; 0 for a map-only job
- * @param stagedFile a path in the job's attempt directory that no other attempt uses. Suffixes are
- *     appended to it: that of the output compression for rows, and {@code .bad} for skipped
- *     records.
+ * @param stagedFile a path in the job's attempt directory that no other attempt uses. It names the
+ *     first file of rows. Further files add {@code .1} and so on, and skipped records {@code .bad}.
  */
 public record TaskDefinition(
     JobProgram program,

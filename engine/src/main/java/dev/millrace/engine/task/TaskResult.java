@@ -9,11 +9,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The result of a successful attempt.
  *
- * @param output the rows of a reduce, or of a map in a map-only job
+ * @param outputs the rows of a reduce, or of a map in a map-only job
  */
 public record TaskResult(
     Summary summary,
-    @Nullable StagedFile output,
+    List<StagedFile> outputs,
     Map<String, Long> counters,
     Map<String, Long> phaseNanos) {
   /** The part of a result that depends on the kind of task. */
@@ -51,6 +51,10 @@ public record TaskResult(
       long heaviestKeyRecords)
       implements Summary {}
 
-  /** A synced and closed file in the job's attempt directory. */
-  public record StagedFile(String name, long length, int crc32c, long recordCount) {}
+  /**
+   * A synced and closed file in the job's attempt directory.
+   *
+   * @param path relative to the output directory; empty for a file of bad records
+   */
+  public record StagedFile(String name, String path, long length, int crc32c, long recordCount) {}
 }

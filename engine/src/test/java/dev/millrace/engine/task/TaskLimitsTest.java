@@ -243,9 +243,9 @@ class TaskLimitsTest {
     TaskResult result =
         worker.createMap(createNumberingProgram(1, 3, 2), 0, directory.resolve("unused")).run();
 
-    assertThat(Files.readString(worker.directory.resolve(result.output().name())))
+    assertThat(Files.readString(worker.directory.resolve(result.outputs().getFirst().name())))
         .isEqualTo("key0\t0\nkey1\t1\nkey0\t2\n");
-    assertThat(result.output().recordCount()).isEqualTo(3);
+    assertThat(result.outputs().getFirst().recordCount()).isEqualTo(3);
   }
 
   private static ScriptedProgram createKeyReader(int callCount) {

@@ -95,9 +95,7 @@ final class TaskMessages {
         AttemptResult.newBuilder()
             .putAllCounters(result.counters())
             .putAllPhaseNanos(result.phaseNanos());
-    if (result.output() != null) {
-      message.addOutputs(toStagedFile(result.output()));
-    }
+    result.outputs().forEach(file -> message.addOutputs(toStagedFile(file)));
     return switch (result.summary()) {
       case TaskResult.MapSummary map -> message.setMap(toMapResult(map));
       case TaskResult.ReduceSummary reduce ->
@@ -142,6 +140,7 @@ final class TaskMessages {
   private static StagedFile toStagedFile(TaskResult.StagedFile file) {
     return StagedFile.newBuilder()
         .setName(file.name())
+        .setPath(file.path())
         .setLength(file.length())
         .setCrc32C(file.crc32c())
         .setRecordCount(file.recordCount())

@@ -11,14 +11,14 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** The rows that write_fixtures.py gives to the writers, computed from their indexes. */
-final class FixtureRows {
+public final class FixtureRows {
   static final int ROW_COUNT = 1300;
 
   record Point(int x, Optional<String> label) {}
 
   record Attribute(String key, long value) {}
 
-  record Row(
+  public record Row(
       int id,
       long bigNumber,
       Optional<Text> name,

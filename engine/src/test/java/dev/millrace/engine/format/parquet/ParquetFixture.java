@@ -23,12 +23,12 @@ import java.util.List;
 import java.util.Objects;
 
 /** Reads the files of write_fixtures.py, and others, into records. */
-final class ParquetFixture {
+public final class ParquetFixture {
   static final Storage STORAGE = new RoutingStorage();
 
   private ParquetFixture() {}
 
-  static byte[] readResource(String name) throws IOException {
+  public static byte[] readResource(String name) throws IOException {
     try (InputStream input = ParquetFixture.class.getResourceAsStream(name + ".parquet")) {
       return Objects.requireNonNull(input, name).readAllBytes();
     }

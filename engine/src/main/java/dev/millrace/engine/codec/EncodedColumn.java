@@ -1,0 +1,22 @@
+package dev.millrace.engine.codec;
+
+/**
+ * How one column of an {@link EncodedRow} is encoded.
+ *
+ * @param isLast whether text has the unterminated form of a key's or a value's last column
+ */
+public record EncodedColumn(DataType type, Encoding encoding, boolean isLast) {
+  /** Returns whether a writer of this column can write {@code other} too. */
+  boolean isInterchangeable(EncodedColumn other) {
+    return encoding == other.encoding && isLast == other.isLast && haveSameShape(type, other.type);
+  }
+
+  private static boolean haveSameShape(DataType first, DataType second) {
+    return (first.equals(second) || (isText(first) && isText(second)))
+        && first.name().equals(second.name());
+  }
+
+  static boolean isText(DataType type) {
+    return type.kind() == DataType.Kind.TEXT || type.kind() == DataType.Kind.STRING;
+  }
+}

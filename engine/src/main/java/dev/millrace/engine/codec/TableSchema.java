@@ -1,0 +1,39 @@
+package dev.millrace.engine.codec;
+
+import dev.millrace.engine.table.ColumnNames;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The columns of a task's output, with distinct names. */
+public record TableSchema(List<String> names, List<EncodedColumn> columns) {
+  /**
+   * Names each column after its record component, or {@code key} or {@code value}. Names that
+   * collide become their whole paths, such as {@code key_id}, and if those collide are numbered.
+   */
+  static TableSchema nameColumns(List<EncodedColumn> columns) {
+    List<String> names = new ArrayList<>();
+    columns.forEach(column -> names.add(column.type().getSimpleName()));
+    for (int index : findCollisions(names)) {
+      names.set(index, columns.get(index).type().name().replace('.', '_'));
+    }
+    for (List<Integer> indexes = findCollisions(names);
+        !indexes.isEmpty();
+        indexes = findCollisions(names)) {
+      for (int ordinal = 0; ordinal < indexes.size(); ordinal++) {
+        int index = indexes.get(ordinal);
+        names.set(index, names.get(index) + "_" + (ordinal + 1));
+      }
+    }
+    return new TableSchema(List.copyOf(names), List.copyOf(columns));
+  }
+
+  private static List<Integer> findCollisions(List<String> names) {
+    List<String> normalized = names.stream().map(ColumnNames::normalizeName).toList();
+    return IntStream.range(0, names.size())
+        .filter(index -> Collections.frequency(normalized, normalized.get(index)) > 1)
+        .boxed()
+        .toList();
+  }
+}

@@ -1,0 +1,101 @@
+package dev.millrace.engine.format.output;
+
+import dev.millrace.engine.codec.RowWriter;
+import dev.millrace.engine.codec.TableSchema;
+import dev.millrace.engine.format.parquet.writer.ParquetWriter;
+import dev.millrace.engine.output.OutputCompression;
+import dev.millrace.engine.program.JobSettings;
+import dev.millrace.engine.program.RowSink;
+import dev.millrace.engine.table.ColumnNames;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * How a job's rows become files.
+ *
+ * @param compression of whole files, or in Parquet of pages
+ * @param partitionColumns the columns whose values name directories, from the outermost
+ */
+public record OutputOptions(
+    OutputFormat format,
+    OutputCompression compression,
+    boolean hasHeader,
+    List<String> partitionColumns) {
+  private static final String FORMAT = "output.format";
+  private static final String HEADER = "output.header";
+  private static final String PARTITION_COLUMNS = "output.partition-by";
+
+  /** Readers skip a directory whose name starts with an underscore or a dot. */
+  private static final Pattern COLUMN_NAME = Pattern.compile("\\p{L}[\\p{L}\\p{N}_]*");
+
+  /** Throws IllegalArgumentException, with a message for the user, if the options conflict. */
+  public OutputOptions {
+    partitionColumns = List.copyOf(partitionColumns);
+    if (hasHeader && (format == OutputFormat.JSON || format == OutputFormat.PARQUET)) {
+      throw new IllegalArgumentException("--output-header applies only to tsv and csv");
+    }
+    if (format == OutputFormat.PARQUET && compression == OutputCompression.BZIP2) {
+      throw new IllegalArgumentException(
+          "--output-compression for parquet must be zstd, gzip or none");
+    }
+    Set<String> normalizedNames = new HashSet<>();
+    for (String name : partitionColumns) {
+      if (!COLUMN_NAME.matcher(name).matches()) {
+        throw new IllegalArgumentException(
+            "--partition-by needs a column name that starts with a letter, not \"" + name + "\"");
+      }
+      if (!normalizedNames.add(ColumnNames.normalizeName(name))) {
+        throw new IllegalArgumentException("--partition-by names the column " + name + " twice");
+      }
+    }
+  }
+
+  public static OutputOptions fromSettings(JobSettings settings) {
+    return new OutputOptions(
+        settings.getValue(FORMAT).map(OutputFormat::valueOf).orElse(OutputFormat.TSV),
+        OutputCompression.fromSettings(settings),
+        settings.isEnabled(HEADER),
+        settings
+            .getValue(PARTITION_COLUMNS)
+            .map(names -> List.of(names.split(",")))
+            .orElse(List.of()));
+  }
+
+  /** Adds the options that differ from the defaults. */
+  public JobSettings addToSettings(JobSettings settings) {
+    settings = compression.addToSettings(settings);
+    if (format != OutputFormat.TSV) {
+      settings = settings.withValue(FORMAT, format.name());
+    }
+    if (hasHeader) {
+      settings = settings.withValue(HEADER, "true");
+    }
+    return partitionColumns.isEmpty()
+        ? settings
+        : settings.withValue(PARTITION_COLUMNS, String.join(",", partitionColumns));
+  }
+
+  /** Returns whether a program's own tab-separated rows are not already the output. */
+  boolean needsColumns() {
+    return format != OutputFormat.TSV || hasHeader || !partitionColumns.isEmpty();
+  }
+
+  OutputCompression getFileCompression() {
+    return format == OutputFormat.PARQUET ? OutputCompression.NONE : compression;
+  }
+
+  String getFileSuffix() {
+    return format.fileSuffix + getFileCompression().getFileSuffix();
+  }
+
+  RowWriter createWriter(TableSchema schema, RowSink file) {
+    return switch (format) {
+      case TSV -> new TsvWriter(schema, hasHeader, file);
+      case CSV -> new CsvWriter(schema, hasHeader, file);
+      case JSON -> new JsonWriter(schema, file);
+      case PARQUET -> new ParquetWriter(schema, compression, file);
+    };
+  }
+}

@@ -1,0 +1,49 @@
+package dev.millrace.engine.format.output;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.millrace.engine.codec.EncodedColumn;
+import dev.millrace.engine.codec.EncodedRow;
+import dev.millrace.engine.codec.ObjectFormatter;
+import dev.millrace.engine.codec.RowBuffer;
+import dev.millrace.engine.codec.RowWriter;
+import dev.millrace.engine.codec.TableSchema;
+import dev.millrace.engine.program.RowSink;
+import java.util.List;
+
+/** Writes rows as the default format does, after an optional header. */
+final class TsvWriter implements RowWriter {
+  private final RowSink file;
+  private final RowBuffer rows = new RowBuffer();
+
+  /** Without a header, a value that is one text may hold several columns, such as a whole line. */
+  private final int tabbedColumnIndex;
+
+  TsvWriter(TableSchema schema, boolean hasHeader, RowSink file) {
+    this.file = file;
+    List<EncodedColumn> columns = schema.columns();
+    boolean endsWithScalar =
+        !columns.isEmpty() && columns.getLast().type().name().equals(ObjectFormatter.VALUE_NAME);
+    tabbedColumnIndex = endsWithScalar && !hasHeader ? columns.size() - 1 : -1;
+    if (hasHeader) {
+      byte[] header = (String.join("\t", schema.names()) + "\n").getBytes(UTF_8);
+      file.writeRows(header, 0, header.length, 0);
+    }
+  }
+
+  @Override
+  public void writeRow(EncodedRow row) {
+    for (int index = 0; index < row.getColumnCount(); index++) {
+      row.appendTsv(index, index == tabbedColumnIndex, rows);
+    }
+    rows.endRow();
+    if (rows.isFull()) {
+      rows.flushTo(file);
+    }
+  }
+
+  @Override
+  public void finish() {
+    rows.flushTo(file);
+  }
+}

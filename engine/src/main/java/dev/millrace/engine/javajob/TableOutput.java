@@ -1,0 +1,73 @@
+package dev.millrace.engine.javajob;
+
+import dev.millrace.api.Counter;
+import dev.millrace.api.Output;
+import dev.millrace.engine.codec.EncodedRow;
+import dev.millrace.engine.codec.ObjectFormatter;
+import dev.millrace.engine.codec.TableSink;
+import dev.millrace.engine.program.TaskFailure;
+
+/** Passes the rows of a reduce call to an output with named columns. */
+final class TableOutput implements Output {
+  private final JobInstance instance;
+  private final GroupCursor cursor;
+  private final ObjectFormatter formatter;
+  private final TableSink sink;
+  private final EncodedRow row = new EncodedRow();
+
+  TableOutput(JobInstance instance, GroupCursor cursor, ObjectFormatter formatter, TableSink sink) {
+    this.instance = instance;
+    this.cursor = cursor;
+    this.formatter = formatter;
+    this.sink = sink;
+  }
+
+  @Override
+  public void write() {
+    writeRow();
+  }
+
+  @Override
+  public void write(long value) {
+    writeRow(value);
+  }
+
+  @Override
+  public void write(Object value) {
+    writeRow(value);
+  }
+
+  @Override
+  public void write(Object first, Object second, Object... remaining) {
+    var values = new Object[2 + remaining.length];
+    values[0] = first;
+    values[1] = second;
+    System.arraycopy(remaining, 0, values, 2, remaining.length);
+    writeRow(values);
+  }
+
+  @Override
+  public Counter getCounter(String name) {
+    return instance.counters.getCounter(name);
+  }
+
+  /** Records any failure, because user code may catch it and the row may be half written. */
+  private void writeRow(Object... values) {
+    instance.guard.checkAccess();
+    try {
+      row.clear();
+      cursor.addGroupColumns(row);
+      for (Object value : values) {
+        formatter.addColumns(value, row);
+      }
+      sink.writeRow(row);
+    } catch (IllegalArgumentException exception) {
+      TaskFailure failure = UserErrors.createRowFailure(cursor.describeKey(), exception);
+      instance.guard.recordFailure(failure);
+      throw failure;
+    } catch (RuntimeException | Error thrown) {
+      instance.guard.recordFailure(thrown);
+      throw thrown;
+    }
+  }
+}
