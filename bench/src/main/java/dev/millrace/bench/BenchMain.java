@@ -7,6 +7,7 @@ import dev.millrace.bench.coordinator.SchedulerCommand;
 import dev.millrace.bench.faults.FaultScheduleCommand;
 import dev.millrace.bench.faults.FaultsCommand;
 import dev.millrace.bench.faults.NightCommand;
+import dev.millrace.bench.program.LibrariesCommand;
 import dev.millrace.bench.program.ProgramCommand;
 import dev.millrace.bench.shuffle.EncryptionCommand;
 import dev.millrace.bench.soak.SoakCommand;
@@ -24,6 +25,7 @@ import picocli.CommandLine.ScopeType;
       CompareCommand.class,
       SoakCommand.class,
       ProgramCommand.class,
+      LibrariesCommand.class,
       ClusterCommand.class,
       PlotCommand.class,
       FaultsCommand.class,

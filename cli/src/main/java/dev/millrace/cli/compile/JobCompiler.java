@@ -1,5 +1,6 @@
 package dev.millrace.cli.compile;
 
+import dev.millrace.api.Mapper;
 import dev.millrace.cli.support.TemporaryDirectory;
 import dev.millrace.engine.bytecode.JarClasses;
 import dev.millrace.engine.bytecode.JobWarnings;
@@ -14,6 +15,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
 
 /** Compiles a job if necessary, finds its class, and checks it without running any of its code. */
@@ -21,12 +24,40 @@ public final class JobCompiler {
 
   private JobCompiler() {}
 
+  /** Returns {@code jars}, and then the jars that the {@code //DEPS} lines of {@code file} need. */
+  public static List<Path> resolveLibraries(Path file, List<Path> jars)
+      throws IOException, JobCompileException {
+    List<Path> libraries = new ArrayList<>(jars);
+    for (Path jar : jars) {
+      try {
+        new ZipFile(jar.toFile()).close();
+      } catch (IOException exception) {
+        throw new JobCompileException(
+            "cannot read the jar " + jar + ": " + IoErrors.getReason(exception), exception);
+      }
+    }
+    if (file.toString().endsWith(".java") && Files.isRegularFile(file)) {
+      List<String> coordinates = JobSource.readFile(file).listDependencies();
+      if (!coordinates.isEmpty()) {
+        Path mavenDirectory = Path.of(System.getProperty("user.home"), ".m2");
+        libraries.addAll(DependencyResolver.resolveJars(coordinates, mavenDirectory));
+      }
+    }
+    return libraries;
+  }
+
+  /** Prepares a job without libraries. */
+  public static CompiledJob compileJob(Path file, @Nullable String className)
+      throws JobCompileException {
+    return compileJob(file, className, List.of());
+  }
+
   /**
    * Prepares a {@code .java} or {@code .jar} file. The same source always gives the same jar.
    *
    * @param className the job's class; needed only if the file holds several jobs
    */
-  public static CompiledJob compileJob(Path file, @Nullable String className)
+  public static CompiledJob compileJob(Path file, @Nullable String className, List<Path> libraries)
       throws JobCompileException {
     if (!Files.isRegularFile(file)) {
       throw new JobCompileException(
@@ -34,15 +65,15 @@ public final class JobCompiler {
     }
     try {
       if (file.toString().endsWith(".jar")) {
-        return checkJar(file, file, className);
+        return checkJar(file, libraries, file, className);
       }
       if (!file.toString().endsWith(".java")) {
         throw new JobCompileException("job file " + file + " must end in .java, .jar or .py");
       }
-      byte[] content = SourceCompiler.compileToJar(file);
+      byte[] content = SourceCompiler.compileToJar(JobSource.readFile(file), libraries);
       try (var directory = TemporaryDirectory.create()) {
         Path jar = Files.write(directory.getPath().resolve("job.jar"), content);
-        return checkJar(jar, file, className);
+        return checkJar(jar, libraries, file, className);
       }
     } catch (IOException | IllegalArgumentException exception) {
       throw new JobCompileException(
@@ -50,12 +81,14 @@ public final class JobCompiler {
     }
   }
 
-  private static CompiledJob checkJar(Path jar, Path jobFile, @Nullable String requestedName)
+  private static CompiledJob checkJar(
+      Path jar, List<Path> libraries, Path jobFile, @Nullable String requestedName)
       throws IOException, JobCompileException {
     JarClasses classes = JarClasses.readJar(jar, name -> !name.startsWith("META-INF/"));
-    String className = selectJobClass(classes, jobFile, requestedName);
+    List<Path> classPath = Stream.concat(Stream.of(jar), libraries.stream()).toList();
+    String className = selectJobClass(listJobClasses(classes, classPath), jobFile, requestedName);
     JobClass jobClass;
-    try (var loader = new JobClassLoader(List.of(jar))) {
+    try (var loader = new JobClassLoader(classPath)) {
       jobClass = JobClass.inspect(loader.loadClass(className));
     } catch (IllegalArgumentException exception) {
       throw new JobCompileException(
@@ -73,15 +106,35 @@ public final class JobCompiler {
         Files.readAllBytes(jar), className, jobClass.isMapOnly(), jobClass.aggregates(), warnings);
   }
 
-  private static String selectJobClass(
-      JarClasses classes, Path jobFile, @Nullable String requestedName) throws JobCompileException {
+  private static List<String> listJobClasses(JarClasses classes, List<Path> classPath)
+      throws IOException {
     List<String> jobNames = new ArrayList<>();
-    for (ClassModel model : classes.getClasses()) {
-      String name = model.thisClass().asInternalName();
-      if (!model.flags().has(AccessFlag.ABSTRACT) && classes.implementsJob(name)) {
-        jobNames.add(name.replace('/', '.'));
+    try (var loader = new JobClassLoader(classPath)) {
+      for (ClassModel model : classes.getClasses()) {
+        String name = model.thisClass().asInternalName();
+        String binaryName = name.replace('/', '.');
+        if (!model.flags().has(AccessFlag.ABSTRACT)
+            && (classes.implementsJob(name)
+                || (classPath.size() > 1 && inheritsMapper(binaryName, loader)))) {
+          jobNames.add(binaryName);
+        }
       }
     }
+    return jobNames;
+  }
+
+  /** Finds a job whose superclass is in a library. */
+  private static boolean inheritsMapper(String className, ClassLoader loader) {
+    try {
+      return Mapper.class.isAssignableFrom(loader.loadClass(className));
+    } catch (ClassNotFoundException | LinkageError _) {
+      return false;
+    }
+  }
+
+  private static String selectJobClass(
+      List<String> jobNames, Path jobFile, @Nullable String requestedName)
+      throws JobCompileException {
     if (jobNames.isEmpty()) {
       throw new JobCompileException(
           jobFile + " has no class that implements dev.millrace.api.Job or Mapper");

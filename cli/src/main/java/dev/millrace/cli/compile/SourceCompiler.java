@@ -8,14 +8,14 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.StringWriter;
 import java.net.URI;
-import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDateTime;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.zip.CRC32;
@@ -23,6 +23,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import javax.tools.FileObject;
 import javax.tools.ForwardingJavaFileManager;
+import javax.tools.ForwardingJavaFileObject;
 import javax.tools.JavaCompiler;
 import javax.tools.JavaFileObject;
 import javax.tools.SimpleJavaFileObject;
@@ -30,10 +31,10 @@ import javax.tools.StandardJavaFileManager;
 import javax.tools.StandardLocation;
 import javax.tools.ToolProvider;
 
-/** Compiles one source file against the API, in memory, to a reproducible jar. */
+/** Compiles a source file and those that it refers to, in memory, to a reproducible jar. */
 final class SourceCompiler {
   private static final List<String> OPTIONS =
-      List.of("-g", "-proc:none", "-implicit:none", "-nowarn", "-Xlint:none", "-Xmaxerrs", "5");
+      List.of("-g", "-proc:none", "-nowarn", "-Xlint:none", "-Xmaxerrs", "5");
 
   private static final LocalDateTime ENTRY_TIME = LocalDateTime.of(2000, 1, 1, 0, 0);
 
@@ -54,7 +55,7 @@ final class SourceCompiler {
 
     @Override
     public CharSequence getCharContent(boolean ignoreEncodingErrors) {
-      return content.startsWith("\uFEFF") ? content.substring(1) : content;
+      return content;
     }
 
     /** As with the java launcher, a public class need not be named after its file. */
@@ -64,12 +65,47 @@ final class SourceCompiler {
     }
   }
 
+  /** Another source file of the job, which may also start with a byte order mark. */
+  private static final class SiblingFile extends ForwardingJavaFileObject<JavaFileObject> {
+    SiblingFile(JavaFileObject file) {
+      super(file);
+    }
+
+    JavaFileObject getOriginal() {
+      return fileObject;
+    }
+
+    @Override
+    public CharSequence getCharContent(boolean ignoreEncodingErrors) throws IOException {
+      return JobSource.removeByteOrderMark(super.getCharContent(ignoreEncodingErrors).toString());
+    }
+  }
+
   private static final class ClassCollector
       extends ForwardingJavaFileManager<StandardJavaFileManager> {
     private final SortedMap<String, ByteArrayOutputStream> classFiles = new TreeMap<>();
 
     ClassCollector(StandardJavaFileManager fileManager) {
       super(fileManager);
+    }
+
+    @Override
+    public Iterable<JavaFileObject> list(
+        Location location, String packageName, Set<JavaFileObject.Kind> kinds, boolean recurse)
+        throws IOException {
+      Iterable<JavaFileObject> files = super.list(location, packageName, kinds, recurse);
+      if (location != StandardLocation.SOURCE_PATH) {
+        return files;
+      }
+      List<JavaFileObject> siblings = new ArrayList<>();
+      files.forEach(file -> siblings.add(new SiblingFile(file)));
+      return siblings;
+    }
+
+    @Override
+    public String inferBinaryName(Location location, JavaFileObject file) {
+      return super.inferBinaryName(
+          location, file instanceof SiblingFile sibling ? sibling.getOriginal() : file);
     }
 
     @Override
@@ -88,35 +124,33 @@ final class SourceCompiler {
 
   private SourceCompiler() {}
 
-  static byte[] compileToJar(Path source) throws IOException, JobCompileException {
+  static byte[] compileToJar(JobSource source, List<Path> libraries)
+      throws IOException, JobCompileException {
     JavaCompiler compiler = ToolProvider.getSystemJavaCompiler();
     if (compiler == null) {
       throw new JobCompileException(
-          "compiling " + source + " needs a JDK, but this Java runtime has no compiler");
+          "compiling " + source.path() + " needs a JDK, but this Java runtime has no compiler");
     }
-    try (StandardJavaFileManager fileManager =
-        compiler.getStandardFileManager(null, Locale.ROOT, StandardCharsets.UTF_8)) {
-      fileManager.setLocationFromPaths(
-          StandardLocation.CLASS_PATH, List.of(Distribution.findClassPathEntry(Job.class)));
-      var collector = new ClassCollector(fileManager);
-      var diagnostics = new StringWriter();
-      if (!compiler
-          .getTask(diagnostics, collector, null, OPTIONS, null, List.of(readSource(source)))
-          .call()) {
-        throw new JobCompileException(
-            "cannot compile " + source + "\n" + diagnostics.toString().stripTrailing());
+    List<Path> classPath = new ArrayList<>(List.of(Distribution.findClassPathEntry(Job.class)));
+    classPath.addAll(libraries);
+    var diagnostics = new StringWriter();
+    // Alone first, so that an unrelated Text.java in the same directory shadows no import.
+    for (List<Path> sourcePath : List.of(List.<Path>of(), List.of(source.findSourceRoot()))) {
+      try (StandardJavaFileManager fileManager =
+          compiler.getStandardFileManager(null, Locale.ROOT, StandardCharsets.UTF_8)) {
+        fileManager.setLocationFromPaths(StandardLocation.CLASS_PATH, classPath);
+        fileManager.setLocationFromPaths(StandardLocation.SOURCE_PATH, sourcePath);
+        var collector = new ClassCollector(fileManager);
+        var files = List.of(new SourceFile(source.path(), source.content()));
+        diagnostics = new StringWriter();
+        if (compiler.getTask(diagnostics, collector, null, OPTIONS, null, files).call()) {
+          collector.classFiles.put(OwnClasses.SOURCE_JAR_MARKER, new ByteArrayOutputStream());
+          return writeJar(collector.classFiles);
+        }
       }
-      collector.classFiles.put(OwnClasses.SOURCE_JAR_MARKER, new ByteArrayOutputStream());
-      return writeJar(collector.classFiles);
     }
-  }
-
-  private static SourceFile readSource(Path source) throws IOException, JobCompileException {
-    try {
-      return new SourceFile(source, Files.readString(source));
-    } catch (CharacterCodingException exception) {
-      throw new JobCompileException(source + " is not valid UTF-8", exception);
-    }
+    throw new JobCompileException(
+        "cannot compile " + source.path() + "\n" + diagnostics.toString().stripTrailing());
   }
 
   /** Entries are stored, because deflated bytes depend on the version of zlib. */

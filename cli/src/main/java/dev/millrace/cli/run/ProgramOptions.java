@@ -44,9 +44,17 @@ public final class ProgramOptions {
 
   @Option(
       names = "--file",
-      paramLabel = "FILE",
-      description = "A script or side file to ship to the workers.")
-  private List<Path> sideFiles = new ArrayList<>();
+      paramLabel = "URI",
+      description = "A script or side file to ship to the workers: a local path or an hdfs: URI.")
+  private List<String> sideFiles = new ArrayList<>();
+
+  @Option(
+      names = "--jars",
+      paramLabel = "JAR",
+      arity = "1..*",
+      split = ",",
+      description = "Libraries of a Java job: local paths or hdfs: URIs.")
+  private List<String> jars = new ArrayList<>();
 
   @Option(
       names = "--input-format",
@@ -67,8 +75,11 @@ public final class ProgramOptions {
 
   /** Validates the program and compiles it into {@code workDirectory}. */
   public PreparedProgram prepareProgram(Path workDirectory) throws IOException {
-    var files = new ShippedFiles();
-    sideFiles.forEach(files::addFile);
+    var files = new ShippedFiles(workDirectory);
+    sideFiles.forEach(uri -> files.addFile(files.fetchFile("--file", uri)));
+    if (!jars.isEmpty() && (jobFile == null || isPythonJob())) {
+      throw new CommandException(ExitCode.USAGE, "--jars applies only to a Java job");
+    }
     if (jobFile == null && commands != null && className == null) {
       return createProgram("streaming", commands.createSettings().toSettings(), files);
     }
@@ -126,8 +137,10 @@ public final class ProgramOptions {
   private PreparedProgram prepareJavaJob(Path source, ShippedFiles files, Path workDirectory)
       throws IOException {
     CompiledJob compiled;
+    List<Path> libraries = jars.stream().map(uri -> files.fetchFile("--jars", uri)).toList();
     try {
-      compiled = JobCompiler.compileJob(source, className);
+      libraries = JobCompiler.resolveLibraries(source, libraries);
+      compiled = JobCompiler.compileJob(source, className, libraries);
     } catch (JobCompileException e) {
       throw new CommandException(ExitCode.USAGE, e.getMessage(), e);
     }
@@ -136,10 +149,10 @@ public final class ProgramOptions {
     files.addFile(
         Files.write(workDirectory.resolve(JobSettings.JAR_ARTIFACT_NAME), compiled.jar()));
     String name = compiled.className().substring(compiled.className().lastIndexOf('.') + 1);
-    return createProgram(
-        name,
-        compiled.aggregates().addToSettings(JobSettings.forJavaJob(compiled.className())),
-        files);
+    JobSettings settings =
+        JobSettings.forJavaJob(compiled.className())
+            .withLibraryNames(files.addLibraries(libraries));
+    return createProgram(name, compiled.aggregates().addToSettings(settings), files);
   }
 
   private PreparedProgram createProgram(String name, JobSettings settings, ShippedFiles files) {

@@ -1,10 +1,17 @@
 package dev.millrace.cli.run;
 
+import dev.millrace.cli.submit.DataOptions;
 import dev.millrace.cli.submit.LocalArtifact;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
+import dev.millrace.protocol.config.UserPaths;
+import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.routing.RoutingStorage;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -12,6 +19,46 @@ import java.util.TreeMap;
 /** Collects the files that travel with a job, each under a distinct name. */
 public final class ShippedFiles {
   private final Map<String, Path> pathsByName = new TreeMap<>();
+  private final Path downloadDirectory;
+
+  public ShippedFiles(Path downloadDirectory) {
+    this.downloadDirectory = downloadDirectory;
+  }
+
+  /** Returns the local file at {@code uri}, or a downloaded copy of the same name. */
+  public Path fetchFile(String option, String uri) {
+    if (!uri.matches("(?i)[a-z]+:/.*")) {
+      try {
+        return UserPaths.parsePath(uri);
+      } catch (IllegalArgumentException e) {
+        throw new CommandException(ExitCode.USAGE, "invalid " + option + ": " + e.getMessage(), e);
+      }
+    }
+    StoragePath source = StoragePath.parse(DataOptions.resolveUri(option, uri));
+    if (source.isLocal()) {
+      return Path.of(source.path());
+    }
+    try (var storage = new RoutingStorage();
+        InputStream content = storage.openFile(source, 0)) {
+      Path copy =
+          Files.createTempDirectory(downloadDirectory, "download-").resolve(source.getName());
+      Files.copy(content, copy);
+      return copy;
+    } catch (IOException e) {
+      throw new CommandException(
+          ExitCode.USAGE, "cannot ship " + source + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Returns the jars' names, which are numbered because two groups may use one file name. */
+  List<String> addLibraries(List<Path> jars) {
+    List<String> names = new ArrayList<>();
+    for (Path jar : jars) {
+      names.add("millrace-library-" + names.size() + "-" + jar.getFileName());
+      addFile(names.getLast(), jar);
+    }
+    return names;
+  }
 
   public void addFile(Path path) {
     addFile(String.valueOf(path.getFileName()), path);

@@ -6,16 +6,9 @@ import dev.millrace.cli.submit.DataOptions;
 import dev.millrace.cli.submit.JobDefinition;
 import dev.millrace.cli.submit.PreparedProgram;
 import dev.millrace.cli.submit.SubmitOptions;
-import dev.millrace.cli.support.CommandException;
-import dev.millrace.cli.support.ExitCode;
 import dev.millrace.cli.support.OptionChecks;
 import dev.millrace.cli.support.TemporaryDirectory;
 import dev.millrace.engine.program.JobSettings;
-import dev.millrace.storage.StoragePath;
-import dev.millrace.storage.routing.RoutingStorage;
-import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -101,26 +94,13 @@ public final class StreamingCommand implements Callable<Integer> {
   }
 
   private ShippedFiles collectFiles(Path workDirectory) {
-    var shipped = new ShippedFiles();
+    var shipped = new ShippedFiles(workDirectory);
     for (String file : files) {
       String[] uriAndName = file.split("#", 2);
-      StoragePath source = StoragePath.parse(DataOptions.resolveUri("-files", uriAndName[0]));
+      Path source = shipped.fetchFile("-files", uriAndName[0]);
       shipped.addFile(
-          uriAndName.length > 1 ? uriAndName[1] : source.getName(),
-          source.isLocal() ? Path.of(source.path()) : downloadFile(source, workDirectory));
+          uriAndName.length > 1 ? uriAndName[1] : String.valueOf(source.getFileName()), source);
     }
     return shipped;
-  }
-
-  private static Path downloadFile(StoragePath source, Path workDirectory) {
-    try (var storage = new RoutingStorage();
-        InputStream content = storage.openFile(source, 0)) {
-      Path copy = Files.createTempDirectory(workDirectory, "download-").resolve(source.getName());
-      Files.copy(content, copy);
-      return copy;
-    } catch (IOException e) {
-      throw new CommandException(
-          ExitCode.USAGE, "cannot ship " + source + ": " + e.getMessage(), e);
-    }
   }
 }

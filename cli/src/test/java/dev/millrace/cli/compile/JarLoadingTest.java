@@ -45,7 +45,8 @@ class JarLoadingTest {
             directory.resolve("WordCount.java"),
             "import java.util.*; " + JobCompilerTest.createSource(members, statement));
     return Files.write(
-        directory.resolve(JobSettings.JAR_ARTIFACT_NAME), SourceCompiler.compileToJar(source));
+        directory.resolve(JobSettings.JAR_ARTIFACT_NAME),
+        SourceCompiler.compileToJar(JobSource.readFile(source), List.of()));
   }
 
   private StateAnalysis analyzeJob(String members, String statement)
@@ -56,7 +57,7 @@ class JarLoadingTest {
   /** Maps one line as a separate job; returns its counters. */
   private Map<String, Long> runJob(Map<String, String> parameters) {
     try (JobProgram program = loadProgram(parameters)) {
-      return runTask(program);
+      return runTask(program, directory);
     }
   }
 
@@ -64,7 +65,7 @@ class JarLoadingTest {
     return loader.loadProgram(JobSettings.forJavaJob("WordCount"), parameters, directory);
   }
 
-  private Map<String, Long> runTask(JobProgram program) {
+  static Map<String, Long> runTask(JobProgram program, Path directory) {
     var context = new TaskContext(0, 1, directory);
     var chunks =
         new ArrayDeque<>(
@@ -85,7 +86,7 @@ class JarLoadingTest {
 
   private List<Long> collectTaskValues() {
     try (JobProgram program = loadProgram(Map.of())) {
-      return Stream.generate(() -> runTask(program).get("value")).limit(3).toList();
+      return Stream.generate(() -> runTask(program, directory).get("value")).limit(3).toList();
     }
   }
 

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.stream.Stream;
 import java.util.zip.ZipException;
 
 /**
@@ -47,8 +48,12 @@ public final class JavaProgramLoader {
   }
 
   public synchronized JobProgram loadProgram(
-      String className, Map<String, String> parameters, Path artifactDirectory) {
-    return translateFailures(className, () -> loadJar(className, parameters, artifactDirectory));
+      String className,
+      List<String> libraryNames,
+      Map<String, String> parameters,
+      Path artifactDirectory) {
+    return translateFailures(
+        className, () -> loadJar(className, libraryNames, parameters, artifactDirectory));
   }
 
   /**
@@ -93,16 +98,18 @@ public final class JavaProgramLoader {
   }
 
   private JobProgram loadJar(
-      String className, Map<String, String> parameters, Path artifactDirectory)
+      String className,
+      List<String> libraryNames,
+      Map<String, String> parameters,
+      Path artifactDirectory)
       throws IOException, ClassNotFoundException {
     Path jar = artifactDirectory.resolve(JobSettings.JAR_ARTIFACT_NAME);
-    if (Files.size(jar) > MAX_ANALYZED_JAR_BYTES) {
+    if (!libraryNames.isEmpty() || Files.size(jar) > MAX_ANALYZED_JAR_BYTES) {
+      List<Path> jars =
+          Stream.concat(Stream.of(jar), libraryNames.stream().map(artifactDirectory::resolve))
+              .toList();
       return new ReloadingProgram(
-          JobClassPath.forJars(List.of(jar), className),
-          className,
-          true,
-          parameters,
-          artifactDirectory);
+          JobClassPath.forJars(jars, className), className, true, parameters, artifactDirectory);
     }
     var key = Map.entry(className, ByteBuffer.wrap(Files.readAllBytes(jar)));
     JobCode code = cachedCode.get(key);

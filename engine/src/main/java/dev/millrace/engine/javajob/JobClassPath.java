@@ -17,7 +17,7 @@ import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.security.CodeSigner;
 import java.security.CodeSource;
-import java.util.Collection;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -84,8 +84,10 @@ final class JobClassPath {
   /** Opens {@code jars}, of which the first holds the job. */
   static JobClassPath forJars(List<Path> jars, String jobClassName) throws IOException {
     var ownClasses = OwnClasses.forJar(jars.getFirst(), jobClassName);
-    Collection<ClassModel> models =
-        JarClasses.readJar(jars.getFirst(), ownClasses::contains).getClasses();
+    List<ClassModel> models = new ArrayList<>();
+    for (Path jar : jars) {
+      models.addAll(JarClasses.readJar(jar, ownClasses::contains).getClasses());
+    }
     URL[] urls = JobClassLoader.toUrls(jars);
     return new JobClassPath(
         urls,

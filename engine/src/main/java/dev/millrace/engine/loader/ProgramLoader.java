@@ -38,7 +38,8 @@ public final class ProgramLoader {
       JobSettings settings, Map<String, String> parameters, Path artifactDirectory) {
     Optional<String> className = settings.getJobClassName();
     if (className.isPresent()) {
-      return javaLoader.loadProgram(className.get(), parameters, artifactDirectory);
+      return javaLoader.loadProgram(
+          className.get(), settings.getLibraryNames(), parameters, artifactDirectory);
     }
     if (PythonProgram.isPythonJob(settings)) {
       return new PythonProgram(settings, parameters, artifactDirectory);

@@ -1,6 +1,7 @@
 package dev.millrace.engine.program;
 
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -15,6 +16,7 @@ public record JobSettings(Map<String, String> values) {
   public static final String JAR_ARTIFACT_NAME = "millrace-job.jar";
 
   private static final String JOB_CLASS = "java.class";
+  private static final String LIBRARIES = "java.libraries";
   private static final String HEADER = "input.header";
 
   public JobSettings {
@@ -29,6 +31,24 @@ public record JobSettings(Map<String, String> values) {
   /** Returns the class of a Java job, or empty for a streaming job. */
   public Optional<String> getJobClassName() {
     return getValue(JOB_CLASS);
+  }
+
+  /** Returns the artifact names of a Java job's library jars, in class path order. */
+  public List<String> getLibraryNames() {
+    return getNames(LIBRARIES);
+  }
+
+  public JobSettings withLibraryNames(List<String> names) {
+    return withNames(LIBRARIES, names);
+  }
+
+  /** Returns a list of file names, which cannot contain a slash. */
+  public List<String> getNames(String key) {
+    return getValue(key).map(names -> List.of(names.split("/"))).orElse(List.of());
+  }
+
+  public JobSettings withNames(String key, List<String> names) {
+    return names.isEmpty() ? this : withValue(key, String.join("/", names));
   }
 
   /** Returns whether the first line of each input file holds column names. */

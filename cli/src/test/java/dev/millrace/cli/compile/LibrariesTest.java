@@ -1,0 +1,164 @@
+package dev.millrace.cli.compile;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.engine.loader.ProgramLoader;
+import dev.millrace.engine.program.JobProgram;
+import dev.millrace.engine.program.JobSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class LibrariesTest {
+  private static final String JOB =
+      """
+      package com.acme.jobs;
+      import dev.millrace.api.*;
+      public class Count implements SumJob<String, Long> {
+        %s
+        public void map(Line line, Emitter<String, Long> output) throws Exception {
+          output.getCounter("value").add(%s);
+        }
+      }
+      """;
+
+  @TempDir Path directory;
+
+  private Path writeFile(String path, String content) throws IOException {
+    Files.createDirectories(directory.resolve(path).getParent());
+    return Files.writeString(directory.resolve(path), content);
+  }
+
+  private Path compileLibrary(String source) throws Exception {
+    var library = new JobSource(directory.resolve("library/Library.java"), source);
+    return Files.write(
+        directory.resolve("library.jar"), SourceCompiler.compileToJar(library, List.of()));
+  }
+
+  /** Returns the counter of each of three tasks that share an executor. */
+  private List<Long> runTasks(String jobSource, Path... libraries) throws Exception {
+    Path source = writeFile("src/com/acme/jobs/Count.java", jobSource);
+    CompiledJob job = JobCompiler.compileJob(source, null, List.of(libraries));
+    Files.write(directory.resolve(JobSettings.JAR_ARTIFACT_NAME), job.jar());
+    JobSettings settings =
+        JobSettings.forJavaJob(job.className())
+            .withLibraryNames(
+                Stream.of(libraries).map(jar -> jar.getFileName().toString()).toList());
+    List<Long> values = new ArrayList<>();
+    try (JobProgram program = new ProgramLoader().loadProgram(settings, Map.of(), directory)) {
+      for (int taskIndex = 0; taskIndex < 3; taskIndex++) {
+        values.add(JarLoadingTest.runTask(program, directory).get("value"));
+      }
+    }
+    return values;
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "static long count; | return ++count; | ; | 101 | 201 | 301",
+        "static { System.setProperty(\"library\", \"1\"); } static long count; | return count += Long.getLong(\"library\"); | ; | 101 | 201 | 301",
+        "; | return Class.forName(\"com.acme.jobs.Count\") == job.getClass() ? 1 : 0; | ; | 101 | 101 | 101",
+        "static boolean isTaken; public static void register() { if (isTaken) throw new IllegalStateException(); isTaken = true; } | return 1; | static { org.other.Library.register(); } | 101 | 101 | 101"
+      })
+  void librariesAreKeptAndOwnClassesStartFresh(
+      String libraryMembers,
+      String libraryCode,
+      String jobMembers,
+      long first,
+      long second,
+      long third)
+      throws Exception {
+    Path library =
+        compileLibrary(
+            "package org.other; public class Library { %s public static long call(Object job) throws Exception { %s } }"
+                .formatted(libraryMembers, libraryCode));
+    String job =
+        JOB.formatted(
+            "static long count; " + jobMembers, "100 * org.other.Library.call(this) + ++count");
+    assertThat(runTasks(job, library)).containsExactly(first, second, third);
+  }
+
+  @Test
+  void jobMayExtendAClassOfALibrary() throws Exception {
+    Path library =
+        compileLibrary(
+            JOB.formatted("", "7")
+                .replace("com.acme.jobs", "org.other")
+                .replace("Count ", "Base "));
+    assertThat(
+            runTasks(
+                "package com.acme.jobs; public class Count extends org.other.Base {}", library))
+        .containsOnly(7L);
+  }
+
+  @Test
+  void siblingSourcesAreOwnClassesInAnyPackage() throws Exception {
+    writeFile(
+        "src/com/acme/jobs/Rates.java",
+        "\uFEFFpackage com.acme.jobs; class Rates { static int get() { return 10; } }");
+    writeFile(
+        "src/util/Calls.java", "package util; public class Calls { public static int count; }");
+    writeFile("src/com/acme/jobs/Broken.java", "not Java");
+    assertThat(runTasks(JOB.formatted("", "Rates.get() + ++util.Calls.count"))).containsOnly(11L);
+  }
+
+  @Test
+  void unrelatedSiblingDoesNotShadowTheApi() throws Exception {
+    writeFile("src/com/acme/jobs/Line.java", "package com.acme.jobs; class Line {}");
+    assertThat(runTasks(JOB.formatted("", "1"))).containsOnly(1L);
+  }
+
+  @Test
+  void readsDependencyLines() throws Exception {
+    var source =
+        new JobSource(Path.of("A.java"), "//DEPS a.b:c:1, d:e:2-jre // why\r\n  //DEPS f:g:3\n");
+    assertThat(source.listDependencies()).containsExactly("a.b:c:1", "d:e:2-jre", "f:g:3");
+    assertThatThrownBy(new JobSource(Path.of("A.java"), "//DEPS gson")::listDependencies)
+        .hasMessage("A.java: //DEPS needs group:artifact:version, but has 'gson'");
+  }
+
+  @Test
+  void resolvesRunTimeDependenciesThroughTheMirrorInTheSettings() throws Exception {
+    String dependency =
+        "<dependency><groupId>test</groupId><artifactId>%s</artifactId><version>1</version>%s</dependency>";
+    publishArtifact(
+        "top",
+        dependency.formatted("needed", "<scope>runtime</scope>")
+            + dependency.formatted("absent", "<scope>test</scope>")
+            + dependency.formatted("unused", "<optional>true</optional>"));
+    publishArtifact("needed", "");
+    writeFile(
+        "m2/settings.xml",
+        "<settings><mirrors><mirror><id>own</id><mirrorOf>*</mirrorOf><url>%s</url></mirror></mirrors></settings>"
+            .formatted(directory.resolve("mirror").toUri()));
+    Path userDirectory = directory.resolve("m2");
+    assertThat(DependencyResolver.resolveJars(List.of("test:top:1"), userDirectory))
+        .containsExactly(
+            userDirectory.resolve("repository/test/top/1/top-1.jar"),
+            userDirectory.resolve("repository/test/needed/1/needed-1.jar"));
+    assertThatThrownBy(() -> DependencyResolver.resolveJars(List.of("test:top:2"), userDirectory))
+        .isInstanceOf(JobCompileException.class)
+        .hasMessageContainingAll("cannot resolve //DEPS", "test:top:pom:2");
+  }
+
+  private void publishArtifact(String name, String dependencies) throws IOException {
+    String prefix = "mirror/test/%s/1/%s-1".formatted(name, name);
+    writeFile(prefix + ".jar", "");
+    writeFile(
+        prefix + ".pom",
+        ("<project><modelVersion>4.0.0</modelVersion><groupId>test</groupId><artifactId>%s</artifactId>"
+                + "<version>1</version><dependencies>%s</dependencies></project>")
+            .formatted(name, dependencies));
+  }
+}
