@@ -1,8 +1,8 @@
 package dev.millrace.storage;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -19,9 +19,6 @@ public record InputManifest(
     Map<StoragePath, List<LocatedStatus.Block>> blocks) {
   public static final int MAX_FILE_COUNT = 1_000_000;
 
-  /** Three replicas, each by name and by address. */
-  private static final int MAX_HOSTS_PER_SPLIT = 6;
-
   /**
    * Lists {@code inputs}: files, directories (recursively) and globs.
    *
@@ -37,12 +34,9 @@ public record InputManifest(
     return files.stream().mapToLong(InputFile::length).sum();
   }
 
-  /**
-   * Returns names and addresses of the hosts that store the most bytes of {@code split}, best
-   * first.
-   */
-  public List<String> findHosts(InputSplit split) {
-    Map<String, Long> bytesByHost = new LinkedHashMap<>();
+  /** Returns the parts of blocks that {@code split} covers, in reading order. */
+  public List<LocatedStatus.Block> findBlocks(InputSplit split) {
+    List<LocatedStatus.Block> parts = new ArrayList<>();
     for (InputSplit.Range range : split.ranges()) {
       List<LocatedStatus.Block> fileBlocks = blocks.getOrDefault(range.file().path(), List.of());
       long rangeEnd = range.offset() + range.length();
@@ -50,19 +44,15 @@ public record InputManifest(
           index < fileBlocks.size() && fileBlocks.get(index).offset() < rangeEnd;
           index++) {
         LocatedStatus.Block block = fileBlocks.get(index);
-        long overlap =
-            Math.min(rangeEnd, block.offset() + block.length())
-                - Math.max(range.offset(), block.offset());
-        block.hosts().forEach(host -> bytesByHost.merge(host, overlap, Long::sum));
+        long offset = Math.max(range.offset(), block.offset());
+        parts.add(
+            new LocatedStatus.Block(
+                offset,
+                Math.min(rangeEnd, block.offset() + block.length()) - offset,
+                block.hosts()));
       }
     }
-    long mostBytes = bytesByHost.values().stream().reduce(0L, Math::max);
-    return bytesByHost.entrySet().stream()
-        .filter(entry -> entry.getValue() * 2 >= mostBytes)
-        .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
-        .limit(MAX_HOSTS_PER_SPLIT)
-        .map(Map.Entry::getKey)
-        .toList();
+    return parts;
   }
 
   private static int findBlockIndex(List<LocatedStatus.Block> blocks, long offset) {

@@ -9,6 +9,9 @@ import java.util.List;
  * @param openForWriting whether storage knows of a writer that has not closed the file
  */
 public record LocatedStatus(FileStatus status, List<Block> blocks, boolean openForWriting) {
-  /** A byte range of a file, and the names and addresses of the hosts with an intact replica. */
-  public record Block(long offset, long length, List<String> hosts) {}
+  /** A byte range of a file, and the hosts with an intact replica. */
+  public record Block(long offset, long length, List<Host> hosts) {}
+
+  /** A machine that stores blocks. */
+  public record Host(String name, String address, String rack) {}
 }

@@ -10,7 +10,6 @@ public final class SplitPlanner {
   private static final long MIN_DEFAULT_SPLIT_BYTES = 4L << 20;
   private static final long HDFS_BLOCK_BYTES = 128L << 20;
   private static final int PREFERRED_SPLIT_COUNT = 64;
-  private static final int MAX_DEFAULT_SPLIT_COUNT = 100_000;
   private static final int MAX_DEFAULT_REDUCER_COUNT = 2_000;
   private static final int MAX_FILES_PER_SPLIT = 500;
 
@@ -21,13 +20,11 @@ public final class SplitPlanner {
 
   private SplitPlanner() {}
 
-  /** Returns a power of two, so that splits and HDFS blocks share their boundaries. */
+  /** Returns a power of two, so that no split spans two HDFS blocks of the usual size. */
   public static long computeDefaultSplitBytes(List<InputFile> files) {
     long cost = files.stream().mapToLong(SplitPlanner::estimateCostBytes).sum();
     long bytes =
-        Math.max(
-            Math.clamp(cost / PREFERRED_SPLIT_COUNT, MIN_DEFAULT_SPLIT_BYTES, HDFS_BLOCK_BYTES),
-            cost / MAX_DEFAULT_SPLIT_COUNT);
+        Math.clamp(cost / PREFERRED_SPLIT_COUNT, MIN_DEFAULT_SPLIT_BYTES, HDFS_BLOCK_BYTES);
     return Long.highestOneBit(bytes - 1) << 1;
   }
 

@@ -83,7 +83,12 @@ class HdfsStorageTest extends StorageContract {
     InputManifest manifest = InputManifest.pinInputs(storage, List.of(root));
     assertThat(SplitPlanner.planSplits(manifest.files(), 1 << 20))
         .hasSize(3)
-        .allSatisfy(split -> assertThat(manifest.findHosts(split)).containsExactly("127.0.0.1"));
+        .allSatisfy(
+            split ->
+                assertThat(manifest.findBlocks(split))
+                    .flatMap(LocatedStatus.Block::hosts)
+                    .containsOnly(
+                        new LocatedStatus.Host("127.0.0.1", "127.0.0.1", "/default-rack")));
   }
 
   /** Also fails if a new Hadoop version breaks the block reader, so that reads use the fallback. */

@@ -52,7 +52,7 @@ class SplitPlannerTest {
     assertDefaults(createFiles(1, 0), 4, 1);
     assertDefaults(createFiles(64, 125_000_000), 128, 16);
     assertDefaults(createFiles(200, 1L << 30), 128, 200);
-    assertDefaults(createFiles(40_000, 1L << 30), 512, 2_000);
+    assertDefaults(createFiles(40_000, 1L << 30), 128, 2_000);
   }
 
   @Test

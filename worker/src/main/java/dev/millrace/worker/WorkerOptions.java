@@ -3,7 +3,6 @@ package dev.millrace.worker;
 import dev.millrace.protocol.config.ConfigKeys;
 import dev.millrace.protocol.config.HostPort;
 import dev.millrace.protocol.config.NodeConfig;
-import dev.millrace.worker.process.ProcFiles;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
@@ -20,7 +19,6 @@ public record WorkerOptions(
     Path keyDirectory,
     Path dataDirectory,
     int slotCount,
-    int hostProcessorCount,
     long taskMemoryBytes,
     Optional<Long> scratchLimitBytes,
     HostPort bindAddress,
@@ -45,7 +43,6 @@ public record WorkerOptions(
         config
             .find(ConfigKeys.WORKER_SLOTS)
             .orElseGet(() -> NodeConfig.computeDefaultSlotCount(taskMemoryBytes)),
-        config.find(ConfigKeys.WORKER_HOST_PROCESSORS).orElseGet(ProcFiles::countProcessors),
         taskMemoryBytes,
         config.find(ConfigKeys.WORKER_SCRATCH_LIMIT),
         new HostPort(config.get(ConfigKeys.BIND_HOST), config.get(ConfigKeys.WORKER_PORT)),

@@ -70,7 +70,6 @@ public final class WorkerServer implements AutoCloseable {
             .setIsolatesUsers(options.isolatesUsers())
             .setIncarnation(new SecureRandom().nextLong())
             .setHost(options.advertisedHost())
-            .setHostProcessorCount(options.hostProcessorCount())
             .setShufflePort(
                 options.advertisedPort() != 0 ? options.advertisedPort() : shuffleServer.getPort())
             .setSlotCount(options.slotCount())

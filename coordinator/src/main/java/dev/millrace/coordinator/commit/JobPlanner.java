@@ -1,14 +1,18 @@
 package dev.millrace.coordinator.commit;
 
 import dev.millrace.protocol.log.JobPlan;
+import dev.millrace.protocol.log.PlannedBlock;
 import dev.millrace.protocol.log.PlannedSplit;
+import dev.millrace.protocol.log.StorageHost;
 import dev.millrace.protocol.message.InputRange;
 import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.storage.InputManifest;
 import dev.millrace.storage.InputSplit;
+import dev.millrace.storage.LocatedStatus;
 import dev.millrace.storage.SplitPlanner;
 import dev.millrace.storage.StoragePath;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -31,9 +35,19 @@ final class JobPlanner {
                     ? request.getReducerCount()
                     : SplitPlanner.computeDefaultReducerCount(manifest.files()));
     Map<StoragePath, String> uris = new HashMap<>(); // The ranges of one file share one string.
+    Map<LocatedStatus.Host, Integer> hostIndexes = new LinkedHashMap<>();
     for (InputSplit split : splits) {
-      PlannedSplit.Builder planned =
-          PlannedSplit.newBuilder().addAllHosts(manifest.findHosts(split));
+      PlannedSplit.Builder planned = PlannedSplit.newBuilder();
+      for (LocatedStatus.Block block : manifest.findBlocks(split)) {
+        PlannedBlock.Builder plannedBlock = PlannedBlock.newBuilder().setLength(block.length());
+        block
+            .hosts()
+            .forEach(
+                host ->
+                    plannedBlock.addHostIndexes(
+                        hostIndexes.computeIfAbsent(host, _ -> hostIndexes.size())));
+        planned.addBlocks(plannedBlock);
+      }
       for (InputSplit.Range range : split.ranges()) {
         planned.addRanges(
             InputRange.newBuilder()
@@ -45,6 +59,13 @@ final class JobPlanner {
                 .setLength(range.length()));
       }
       plan.addSplits(planned);
+    }
+    for (LocatedStatus.Host host : hostIndexes.keySet()) {
+      plan.addStorageHosts(
+          StorageHost.newBuilder()
+              .setName(host.name())
+              .setAddress(host.address())
+              .setRack(host.rack()));
     }
     return plan;
   }

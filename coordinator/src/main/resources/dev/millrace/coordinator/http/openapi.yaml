@@ -262,10 +262,12 @@ components:
         backups: {type: integer, format: int64}
         backupsWon: {type: integer, format: int64}
         reruns: {type: integer, format: int64}
+        verifications: {type: integer, format: int64}
         slotMillis: {type: integer, format: int64}
         backupSlotMillis: {type: integer, format: int64}
         localInputBytes: {type: integer, format: int64}
         remoteInputBytes: {type: integer, format: int64}
+        inputBytesByHost: {type: object, additionalProperties: {type: integer, format: int64}}
     AttemptLog:
       type: object
       properties:
@@ -279,7 +281,7 @@ components:
       enum: [STARTING, MAPPING, FETCHING, REDUCING, FINISHING]
     AttemptReason:
       type: string
-      enum: [FIRST, RETRY, RERUN, BACKUP, SLOW_SOURCE]
+      enum: [FIRST, RETRY, RERUN, BACKUP, SLOW_SOURCE, VERIFICATION]
     AttemptState:
       type: string
       enum: [RUNNING, SUCCEEDED, FAILED, LOST, OUTPUT_LOST, PREEMPTED, CANCELLED]

@@ -33,7 +33,7 @@ class BackupTest {
   }
 
   @Test
-  void aWorkerThatOnlyOneJobFoundSlowIsUsedByTheNext() {
+  void aWorkerThatHasRecoveredIsUsedByTheNextJob() {
     victim.cpuSlowdown = 10;
     cluster.runJob(job);
     victim.cpuSlowdown = 1;
@@ -43,29 +43,12 @@ class BackupTest {
   }
 
   @Test
-  void aWorkerThatTwoJobsFoundSlowStaysSuspect() {
+  void aSlowWorkerStaysSuspectAndDoesNotDelayTheNextJob() {
     victim.cpuSlowdown = 10;
     cluster.runJob(job);
-    cluster.runJob(new ModelJob("second", 50, 10));
-    victim.receivedStarts.clear();
-    cluster.runJob(new ModelJob("third", 10, 10));
+    long elapsedMillis = cluster.runJob(new ModelJob("later", 10, 10)).summary().elapsedMillis();
 
-    assertThat(victim.receivedStarts).isEmpty();
-    assertThat(getVictimState()).isEqualTo(WorkerView.State.SUSPECT);
-  }
-
-  @Test
-  void aJobThatDoesNotUseTheSlowDiskDoesNotClearTheFinding() {
-    ModelJob background = new ModelJob("background", 1_000, 1);
-    background.request.setPriority(1);
-    ModelJob diskBound = new ModelJob("disk-bound", 20, 1);
-    diskBound.mapDiskMillis = 500;
-    diskBound.reduceCpuMillis = 30_000;
-    victim.diskSlowdown = 10;
-    cluster.submitJob(background);
-    cluster.submitJob(diskBound);
-    cluster.runFor(20_000);
-
+    assertThat(elapsedMillis).as("two waves of each stage on nine workers").isLessThan(4_300);
     assertThat(getVictimState()).isEqualTo(WorkerView.State.SUSPECT);
   }
 
@@ -104,10 +87,14 @@ class BackupTest {
   }
 
   @Test
-  void aSlowSourceIsUsedAgainByTheNextJob() {
+  void aSlowLinkIsKnownToTheNextJobAndForgottenAfterAMinute() {
     job.segmentBytes = 1 << 20;
     victim.linkSlowdown = 100;
     assertThat(cluster.runJob(job).attempts().backups()).isPositive();
+    ModelJob later = new ModelJob("later", 50, 9);
+    later.segmentBytes = job.segmentBytes;
+    assertThat(cluster.runJob(later).attempts().backups()).isZero();
+    cluster.runFor(61_000);
 
     assertThat(cluster.sendRequest(new Request.GetMetrics()).suspectWorkers()).isZero();
   }

@@ -27,58 +27,17 @@ class HostTest {
   private final ModelJob job = new ModelJob("job", 100, 20);
 
   @Test
-  void aSaturatedHostUsesOnlyTheWorkersThatItsProcessorsNeed() {
-    List<ModelWorker> workers = cluster.addHost(20, 4);
+  void everyWorkerOfAHostIsUsed() {
+    List<ModelWorker> workers = cluster.addHost(20);
     cluster.runJob(job);
 
-    assertThat(listUsedWorkers()).isEqualTo(workers.subList(0, 5));
-  }
-
-  @Test
-  void aModeratelyOversubscribedHostUsesAllWorkers() {
-    cluster.addHost(8, 2);
-    cluster.runJob(job);
-
-    assertThat(listUsedWorkers()).hasSize(8);
-  }
-
-  @Test
-  void sparesAreUsedOnlyWhileTasksLeaveTheProcessorsIdle() {
-    List<ModelWorker> workers = cluster.addHost(20, 4);
-    workers.forEach(worker -> worker.hostUtilization = 0.05);
-    assertThat(cluster.runJob(job).summary().elapsedMillis()).isLessThan(8_500);
-    assertThat(listUsedWorkers()).hasSize(20);
-
-    workers.forEach(worker -> worker.hostUtilization = 1);
-    cluster.runJob(new ModelJob("saturating", 100, 1));
-    workers.forEach(worker -> worker.receivedStarts.clear());
-    cluster.runJob(new ModelJob("later", 20, 1));
-    assertThat(listUsedWorkers()).isEqualTo(workers.subList(0, 5));
-  }
-
-  @Test
-  void aRaisedSlotLimitKeepsRisingWhileAQuarterOfTheProcessorsIdle() {
-    List<ModelWorker> workers = cluster.addHost(20, 4);
-    workers.forEach(worker -> worker.hostUtilization = 0.5);
-    cluster.scheduleAction(1_700, () -> workers.forEach(worker -> worker.hostUtilization = 0.75));
-    cluster.runJob(job);
-
-    assertThat(listUsedWorkers()).hasSize(20);
-  }
-
-  @Test
-  void aSpareReplacesALostWorker() {
-    List<ModelWorker> workers = cluster.addHost(20, 4);
-    cluster.scheduleAction(2_500, workers.getFirst()::killProcess);
-    cluster.runJob(job);
-
-    assertThat(listUsedWorkers()).isEqualTo(workers.subList(0, 6));
+    assertThat(listUsedWorkers()).isEqualTo(workers);
   }
 
   @ParameterizedTest
   @EnumSource(names = {"PATH_NOT_SHARED", "WORKER_FAULT", "STORAGE_UNAVAILABLE"})
-  void aJobFinishesIfOnlyTheLastSpareCanRunIt(FailureCause cause) {
-    String lastId = cluster.addHost(20, 4).getLast().id;
+  void aJobFinishesIfOnlyTheLastWorkerCanRunIt(FailureCause cause) {
+    String lastId = cluster.addHost(20).getLast().id;
     ModelJob small = new ModelJob("small", 4, 1);
     small.outcomeEditor =
         (workerId, ended) -> {
@@ -115,7 +74,7 @@ class HostTest {
   @Test
   void diskFaultsOnEveryHostExceedTheAvoidanceLimitByOneHostAtMost() {
     for (int index = 0; index < 5; index++) {
-      cluster.addHost(30, 30);
+      cluster.addHost(30);
     }
     ModelJob large = new ModelJob("large", 600, 1);
     large.noise = 0.1;
@@ -129,20 +88,6 @@ class HostTest {
 
     assertThat(cluster.sendRequest(new Request.GetMetrics()).suspectWorkers())
         .isBetween(23, 22 + 30);
-  }
-
-  @Test
-  void theWarmWorkersStayActiveAfterAFailover() {
-    List<ModelWorker> workers = cluster.addHost(20, 4);
-    cluster.runJob(job);
-    workers.subList(0, 5).forEach(worker -> worker.paused = true);
-    cluster.restartCoordinator();
-    cluster.runFor(100);
-    workers.forEach(worker -> worker.paused = false);
-    cluster.runFor(100);
-    cluster.runJob(new ModelJob("later", 20, 1));
-
-    assertThat(listUsedWorkers()).isEqualTo(workers.subList(0, 5));
   }
 
   @Test
@@ -164,7 +109,7 @@ class HostTest {
   @Test
   void allOutputsOfAHostWithASlowLinkRerunTogether() {
     for (int index = 0; index < 5; index++) {
-      cluster.addHost(4, 4);
+      cluster.addHost(4);
     }
     job.segmentBytes = 1 << 20;
     cluster.scheduleAction(
@@ -182,14 +127,14 @@ class HostTest {
   @Test
   void outputReplicasAvoidASilentHostAndAreOtherwiseLeftToStorage() {
     cluster.addWorkers(20, 1);
-    job.splitHosts = index -> List.of("host-" + index % 20, "host-" + (index + 1) % 20);
+    job.blockHosts = index -> List.of("host-" + index % 20, "host-" + (index + 1) % 20);
     cluster.runJob(job);
     assertThat(listReduceStarts()).hasSize(20).allMatch(start -> start.getReplicaHostsCount() == 0);
 
     cluster.workers.forEach(worker -> worker.receivedStarts.clear());
     cluster.workers.getFirst().paused = true;
     ModelJob later = new ModelJob("later", 100, 10);
-    later.splitHosts = job.splitHosts;
+    later.blockHosts = job.blockHosts;
     cluster.runJob(later);
     assertThat(listReduceStarts())
         .isNotEmpty()
@@ -204,7 +149,7 @@ class HostTest {
   @Test
   void aRerunAvoidsTheReplicaOnALostHost() {
     cluster.addWorkers(20, 1);
-    job.splitHosts = index -> List.of("host-" + index % 20, "host-" + (index + 1) % 20);
+    job.blockHosts = index -> List.of("host-" + index % 20, "host-" + (index + 1) % 20);
     cluster.submitJob(job);
     cluster.runFor(3_500);
     cluster.workers.getFirst().killProcess();
@@ -227,7 +172,7 @@ class HostTest {
   void aMapWhoseLastReplicaIsBehindTheSlowLinkIsNotRerun() {
     cluster.addWorkers(21, 1);
     cluster.workers.getLast().killProcess();
-    job.splitHosts = index -> List.of("host-" + index % 20, "host-20");
+    job.blockHosts = index -> List.of("host-" + index % 20, "host-20");
     job.segmentBytes = 100 << 10;
     cluster.workers.getFirst().linkSlowdown = 100;
     cluster.runJob(job);
@@ -248,7 +193,7 @@ class HostTest {
     assertThat(cluster.sendRequest(new Request.GetMetrics()).suspectWorkers()).isOne();
 
     ModelJob later = new ModelJob("later", 20, 0);
-    later.splitHosts = index -> List.of("host-" + (19 - index));
+    later.blockHosts = index -> List.of("host-" + (19 - index));
     cluster.runJob(later);
     assertThat(cluster.getTimeline(later))
         .filteredOn(attempt -> attempt.taskIndex() == 19)
@@ -261,8 +206,8 @@ class HostTest {
     cluster.addWorkers(10, 1);
     ModelJob skewed = new ModelJob("skewed", 10, 10);
     skewed.splitBytes = 20 << 20;
-    skewed.splitHosts = index -> List.of("host-" + Math.max(1, index));
-    skewed.remoteReadMillis = 20_000;
+    skewed.blockHosts = index -> List.of("host-" + Math.max(1, index));
+    cluster.workers.getFirst().inboundSlowdown = 100;
 
     assertThat(cluster.runJob(skewed).summary().elapsedMillis()).isLessThan(6_000);
     assertThat(cluster.getTimeline(skewed))
@@ -275,7 +220,7 @@ class HostTest {
   void mapsThatHaveLostAReplicaRunFirst() {
     cluster.addWorkers(3, 1);
     ModelJob large = new ModelJob("large", 200, 1);
-    large.splitHosts = index -> List.of("host-1", index % 10 == 0 ? "host-0" : "host-2");
+    large.blockHosts = index -> List.of("host-1", index % 10 == 0 ? "host-0" : "host-2");
     cluster.submitJob(large);
     cluster.runFor(1_500);
     cluster.workers.getFirst().killProcess();
@@ -287,23 +232,6 @@ class HostTest {
                 .filter(index -> index % 10 == 0)
                 .distinct())
         .hasSize(20);
-  }
-
-  @Test
-  void aRestartedHostOfStorageGetsTasksOnlyAfterItsStartUp() {
-    cluster.addWorkers(20, 1);
-    ModelJob large = new ModelJob("large", 1_000, 1);
-    large.splitHosts = index -> List.of("host-" + index % 20, "host-" + (index + 1) % 20);
-    ModelWorker victim = cluster.workers.getFirst();
-    victim.killProcess();
-    cluster.submitJob(large);
-    cluster.runFor(2_000);
-    victim.restartProcess(false);
-    cluster.runFor(19_000);
-    assertThat(victim.receivedStarts).isEmpty();
-
-    cluster.awaitCommit(large);
-    assertThat(victim.receivedStarts).isNotEmpty();
   }
 
   private List<ModelWorker> listUsedWorkers() {

@@ -75,20 +75,22 @@ class LargeCopyTest {
   @Test
   void aSlowMirrorMakesNoSourceSuspect() {
     cluster.copyWriteRate = worker -> worker.equals(victim) ? 100 : Double.POSITIVE_INFINITY;
-
-    assertNoSuspectDuringMaps();
+    assertNoSuspectSourceDuringMaps(victim.id);
   }
 
   @Test
   void aSlowdownOfAllLinksMakesNoSourceSuspect() {
     cluster.scheduleAction(8_000, () -> cluster.linkBytesPerMilli /= 5);
 
-    assertNoSuspectDuringMaps();
+    assertNoSuspectSourceDuringMaps("none");
   }
 
-  private void assertNoSuspectDuringMaps() {
+  private void assertNoSuspectSourceDuringMaps(String slowMirrorId) {
     cluster.submitJob(job);
     cluster.runFor(23_000);
-    assertThat(cluster.sendRequest(new Request.GetMetrics()).suspectWorkers()).isZero();
+    assertThat(cluster.sendRequest(new Request.ListWorkers()))
+        .filteredOn(worker -> worker.problem() != null)
+        .allMatch(
+            worker -> worker.id().equals(slowMirrorId) && worker.problem().contains("receives"));
   }
 }

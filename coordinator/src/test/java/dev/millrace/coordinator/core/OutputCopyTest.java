@@ -15,11 +15,11 @@ import org.junit.jupiter.api.Test;
 class OutputCopyTest {
   private final ModelCluster cluster = new ModelCluster(CoreConfig.DEFAULT, 1);
   private final ModelJob job = new ModelJob("job", 100, 20);
-  private final List<ModelWorker> firstHost = cluster.addHost(4, 4);
+  private final List<ModelWorker> firstHost = cluster.addHost(4);
 
   OutputCopyTest() {
     for (int index = 1; index < 5; index++) {
-      cluster.addHost(4, 4);
+      cluster.addHost(4);
     }
     job.copiesSucceed = true;
   }

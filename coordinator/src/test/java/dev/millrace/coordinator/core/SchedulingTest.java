@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -77,8 +78,18 @@ class SchedulingTest {
   void mapsRunWhereTheirBlocksAre() {
     ModelJob job = new ModelJob("job", 240, 1);
     SplittableRandom random = new SplittableRandom(1);
-    job.splitHosts =
-        _ -> random.ints(0, 12).distinct().limit(2).mapToObj(index -> "host-" + index).toList();
+    job.blockHosts =
+        Stream.generate(
+                    () ->
+                        random
+                            .ints(0, 12)
+                            .distinct()
+                            .limit(2)
+                            .mapToObj(index -> "host-" + index)
+                            .toList())
+                .limit(job.mapCount)
+                .toList()
+            ::get;
     job.noise = 0.1;
 
     assertThat(cluster.runJob(job).attempts().localInputBytes())
@@ -88,7 +99,8 @@ class SchedulingTest {
   @Test
   void inputOnOneHostDoesNotIdleTheOthers() {
     ModelJob job = new ModelJob("job", 120, 0);
-    job.splitHosts = _ -> List.of("host-0");
+    job.blockHosts = _ -> List.of("host-0");
+    cluster.linkBytesPerMilli = 1_250_000;
 
     assertThat(cluster.runJob(job).summary().elapsedMillis()).isLessThan(12_500);
   }

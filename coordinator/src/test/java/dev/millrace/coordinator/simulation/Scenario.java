@@ -36,7 +36,7 @@ record Scenario(
     return new Scenario(seed, workerCount, workerCount, true, StepFault.NONE, -1, false);
   }
 
-  /** Puts enough workers on each of 1 to 4 hosts that some are spare. */
+  /** Puts several workers on each of 1 to 4 hosts. */
   static Scenario withSharedHosts(long seed) {
     int hostCount = 1 + Math.floorMod(seed, 4);
     return new Scenario(seed, 7 * hostCount, hostCount, true, StepFault.NONE, -1, false);

@@ -7,7 +7,6 @@ import dev.millrace.protocol.message.AttemptResult;
 import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.CopyEnded;
 import dev.millrace.protocol.message.CopyOutput;
-import dev.millrace.protocol.message.CpuTimes;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.Heartbeat;
 import dev.millrace.protocol.message.JobKey;
@@ -242,12 +241,6 @@ final class SimulatedWorker {
       disconnect();
     } else {
       Heartbeat.Builder heartbeat = Heartbeat.newBuilder().setFreeDiskBytes(1L << 40);
-      // The host is idle for the first half of each 8 s, and saturated for the second.
-      long nowMillis = loop.getMillis();
-      heartbeat.setHostCpuTimes(
-          CpuTimes.newBuilder()
-              .setTotal(nowMillis)
-              .setIdle(nowMillis / 8_000 * 4_000 + Math.min(nowMillis % 8_000, 4_000)));
       attempts.values().forEach(attempt -> heartbeat.addAttempts(attempt.reportProgress()));
       sendMessage(WorkerMessage.newBuilder().setHeartbeat(heartbeat));
     }
@@ -265,7 +258,6 @@ final class SimulatedWorker {
                       .setWorkerId(id)
                       .setIncarnation(incarnation)
                       .setHost(host)
-                      .setHostProcessorCount(1)
                       .setStartedAttemptCount(startedAttemptCount)
                       .setSlotCount(slotCount)
                       .addAllRunning(attempts.keySet())

@@ -82,10 +82,6 @@ public final class ConfigKeys {
   public static final ConfigKey<Integer> WORKER_SLOTS =
       registerKey(ofInteger("worker.slots", null, 1, 1024));
 
-  /** The processors that all workers of this host share. If absent, all of the machine's. */
-  public static final ConfigKey<Integer> WORKER_HOST_PROCESSORS =
-      registerKey(ofInteger("worker.host-processors", null, 1, 100_000));
-
   /** The heap of one executor, and also the limit for a task's child processes. */
   public static final ConfigKey<Long> WORKER_TASK_MEMORY =
       registerKey(ofBytes("worker.task-memory", "1g", 32L << 20));

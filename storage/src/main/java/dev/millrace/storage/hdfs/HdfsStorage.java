@@ -307,11 +307,14 @@ public final class HdfsStorage implements Storage {
   }
 
   private static LocatedStatus.Block convertBlock(LocatedBlock block) {
-    Set<String> hosts = new LinkedHashSet<>();
+    Set<LocatedStatus.Host> hosts = new LinkedHashSet<>();
     if (!block.isCorrupt()) {
       for (DatanodeInfo node : block.getLocations()) {
-        hosts.add(node.getHostName().intern());
-        hosts.add(node.getIpAddr().intern());
+        hosts.add(
+            new LocatedStatus.Host(
+                node.getHostName().intern(),
+                node.getIpAddr().intern(),
+                node.getNetworkLocation().intern()));
       }
     }
     return new LocatedStatus.Block(

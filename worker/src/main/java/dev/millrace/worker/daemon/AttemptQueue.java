@@ -4,6 +4,8 @@ import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.StartAttempt;
+import dev.millrace.protocol.message.TransferKind;
+import dev.millrace.protocol.message.TransferTotal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -18,16 +20,19 @@ final class AttemptQueue {
   private final JobInstaller installer;
   private final SlotPool pool;
   private final List<Slot> slots;
+  private final TransferMeter transfers;
   private final Deque<LocalAttempt> queuedAttempts = new ArrayDeque<>();
 
   AttemptQueue(
       JobTable jobs,
       JobInstaller installer,
+      TransferMeter transfers,
       int slotCount,
       boolean isolatesUsers,
       Function<Slot.Listener, Slot> slotFactory) {
     this.jobs = jobs;
     this.installer = installer;
+    this.transfers = transfers;
     pool =
         new SlotPool(slotCount, isolatesUsers, () -> slotFactory.apply(this::handleEndedAttempt));
     slots = pool.getSlots();
@@ -57,6 +62,11 @@ final class AttemptQueue {
       prepareJob(job);
       assignAttempts();
     }
+  }
+
+  /** Adds what the running attempts have transferred since the previous call to the meter. */
+  void measureTransfers() {
+    listAttempts().forEach(this::measureTransfers);
   }
 
   void cancelAttempt(AttemptId id) {
@@ -121,10 +131,22 @@ final class AttemptQueue {
 
   private void handleEndedAttempt(LocalAttempt attempt, AttemptEnded ended) {
     assignAttempts(); // First, because the executor is idle until it gets the next attempt.
-    jobs.recordEndedAttempt(attempt.job, ended);
+    measureTransfers(attempt);
+    // The status needs only the reads, and a reducer has a total for each worker.
+    List<TransferTotal> reads =
+        ended.getTransfersList().stream()
+            .filter(total -> total.getKind() == TransferKind.BLOCK_READ)
+            .toList();
+    jobs.recordEndedAttempt(
+        attempt.job, ended.toBuilder().clearTransfers().addAllTransfers(reads).build());
     if (attempt.job.activeAttemptCount > 0 && !attempt.job.isRemoved) {
       prepareJob(attempt.job);
     }
+  }
+
+  private void measureTransfers(LocalAttempt attempt) {
+    transfers.addGrowth(attempt.measuredTransfers, attempt.progress.getTransfersList());
+    attempt.measuredTransfers = attempt.progress.getTransfersList();
   }
 
   private void assignAttempts() {

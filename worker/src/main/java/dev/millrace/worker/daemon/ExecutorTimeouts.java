@@ -13,6 +13,10 @@ final class ExecutorTimeouts {
 
   private long silentMillis;
 
+  long getSilentMillis() {
+    return silentMillis;
+  }
+
   void resetSilence() {
     silentMillis = 0;
   }

@@ -4,6 +4,8 @@ import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.AttemptProgress;
 import dev.millrace.protocol.message.StartAttempt;
+import dev.millrace.protocol.message.TransferTotal;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An attempt that is queued on this worker or occupies a slot. */
@@ -11,6 +13,9 @@ final class LocalAttempt {
   final LocalJob job;
   final StartAttempt start;
   AttemptProgress progress;
+
+  /** The totals that the {@link TransferMeter} has counted. */
+  List<TransferTotal> measuredTransfers = List.of();
 
   /** When it got a slot. */
   long assignedNanos;

@@ -159,6 +159,13 @@ final class Slot {
     }
   }
 
+  /** Returns for how long the executor has not reported on its attempt. */
+  int getSilentMillis() {
+    return attempt != null && attempt.isSent
+        ? (int) Math.min(timeouts.getSilentMillis(), Integer.MAX_VALUE)
+        : 0;
+  }
+
   void assignAttempt(LocalAttempt assigned) {
     attempt = assigned;
     assigned.assignedNanos = System.nanoTime();
@@ -368,7 +375,8 @@ final class Slot {
         AttemptResult.Builder result = report.getResult().toBuilder();
         long loadNanos = result.getPhaseNanosOrDefault("startup", 0);
         result.putPhaseNanos("startup", loadNanos + current.sentNanos - current.assignedNanos);
-        endAttempt(AttemptEnded.newBuilder().setResult(result));
+        endAttempt(
+            AttemptEnded.newBuilder().setResult(result).setBlockedNanos(report.getBlockedNanos()));
       }
       case FAILURE -> {
         if (state == State.KILLED) {

@@ -22,7 +22,6 @@ import dev.millrace.worker.disk.DataDirectory;
 import dev.millrace.worker.disk.UserDirectories;
 import dev.millrace.worker.process.ExecutorLauncher;
 import dev.millrace.worker.process.HeapTrimmer;
-import dev.millrace.worker.process.ProcFiles;
 import dev.millrace.worker.shuffle.server.ShuffleServer;
 import java.io.IOException;
 import java.util.List;
@@ -56,6 +55,7 @@ public final class WorkerDaemon implements AutoCloseable {
           Thread.ofPlatform().daemon().name("disk").factory(),
           new ThreadPoolExecutor.DiscardPolicy());
   private final HeapTrimmer heapTrimmer = new HeapTrimmer(HEAP_SLACK_BYTES);
+  private final TransferMeter transfers = new TransferMeter();
   private final JobTable jobs;
   private final AttemptQueue attempts;
   private final CredentialRefresher credentials;
@@ -84,6 +84,7 @@ public final class WorkerDaemon implements AutoCloseable {
         new AttemptQueue(
             jobs,
             new JobInstaller(this, jobs, disk.createArtifactCache(), downloader, userDirectories),
+            transfers,
             identity.getSlotCount(),
             identity.getIsolatesUsers(),
             listener -> new Slot(this, launcher, link, listener));
@@ -142,13 +143,13 @@ public final class WorkerDaemon implements AutoCloseable {
       slot.advanceTime(elapsedMillis);
       LocalAttempt attempt = slot.getAttempt();
       if (attempt != null) {
-        heartbeat.addAttempts(attempt.progress);
+        heartbeat.addAttempts(
+            attempt.progress.toBuilder().clearTransfers().setSilentMillis(slot.getSilentMillis()));
         credentials.requestIfDue(attempt.job);
       }
     }
-    if (heartbeat.getAttemptsCount() > 0) {
-      heartbeat.setHostCpuTimes(ProcFiles.readCpuTimes());
-    }
+    attempts.measureTransfers();
+    heartbeat.addAllTransfers(transfers.takeIncrements());
     link.sendHeartbeat(heartbeat.build());
     jobs.startDeferredDiskWork();
     return heartbeat.getAttemptsCount();

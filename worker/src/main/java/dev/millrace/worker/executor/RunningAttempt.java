@@ -123,7 +123,10 @@ final class RunningAttempt implements PartitionFetcher.Listener {
 
   void reportProgress(@Nullable TaskProgress progress) {
     AttemptProgress.Builder message =
-        AttemptProgress.newBuilder().setAttempt(getId()).addAllTransfers(listTransfers());
+        AttemptProgress.newBuilder()
+            .setAttempt(getId())
+            .addAllTransfers(listTransfers())
+            .setBlockedNanos(readMeter.getBlockedNanos());
     PartitionFetcher currentFetcher = fetcher;
     if (currentFetcher != null) {
       currentFetcher.addProgress(message);
@@ -147,7 +150,7 @@ final class RunningAttempt implements PartitionFetcher.Listener {
 
   /** Sends the rest of the task's output and then {@code outcome}, unless one was sent before. */
   void reportOutcome(ExecutorReport.Builder outcome) {
-    outcome.addAllTransfers(listTransfers());
+    outcome.addAllTransfers(listTransfers()).setBlockedNanos(readMeter.getBlockedNanos());
     synchronized (this) {
       if (!ended) {
         reportOutput(taskOutput.takeAll());

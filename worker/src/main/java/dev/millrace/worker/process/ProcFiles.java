@@ -2,7 +2,6 @@ package dev.millrace.worker.process;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.millrace.protocol.message.CpuTimes;
 import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -21,12 +20,6 @@ public final class ProcFiles {
   private static final Pattern PRIVATE_MEMORY =
       Pattern.compile("(?:Pss_Anon|Pss_Shmem|SwapPss): +([0-9]+) kB");
 
-  // The first line of /proc/stat; see proc_stat(5). Later columns repeat parts of the first eight.
-  private static final int CPU_TIME_COUNT = 8;
-  private static final int IDLE_INDEX = 3;
-  private static final int IO_WAIT_INDEX = 4;
-  private static final Pattern NUMBER = Pattern.compile("[0-9]{1,18}");
-  private static final Pattern PROCESSOR_LINE = Pattern.compile("(?m)^cpu[0-9]");
   private static final int MAX_HEAD_BYTES = 2048;
 
   private ProcFiles() {}
@@ -57,28 +50,6 @@ public final class ProcFiles {
         .results()
         .mapToLong(match -> Long.parseLong(match.group(1)) << 10)
         .sum();
-  }
-
-  /** Returns the number of the machine's processors, whatever this process may use, or 0. */
-  public static int countProcessors() {
-    return (int) PROCESSOR_LINE.matcher(readFile("stat", Integer.MAX_VALUE)).results().count();
-  }
-
-  /** Returns the times of all processors since boot. Waiting for I/O counts as idle. */
-  public static CpuTimes readCpuTimes() {
-    long[] times =
-        NUMBER
-            .matcher(readFile("stat", MAX_HEAD_BYTES))
-            .results()
-            .limit(CPU_TIME_COUNT)
-            .mapToLong(match -> Long.parseLong(match.group()))
-            .toArray();
-    return times.length < CPU_TIME_COUNT
-        ? CpuTimes.getDefaultInstance()
-        : CpuTimes.newBuilder()
-            .setTotal(Arrays.stream(times).sum())
-            .setIdle(times[IDLE_INDEX] + times[IO_WAIT_INDEX])
-            .build();
   }
 
   private static List<Long> listProcesses(Predicate<Long> filter) {

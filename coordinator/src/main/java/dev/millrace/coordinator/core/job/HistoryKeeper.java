@@ -3,7 +3,7 @@ package dev.millrace.coordinator.core.job;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.coordinator.core.event.Command;
-import dev.millrace.coordinator.core.scheduler.FinalTimeline;
+import dev.millrace.coordinator.core.graph.FinalTimeline;
 import dev.millrace.coordinator.core.scheduler.JobActivity;
 import dev.millrace.coordinator.core.scheduler.Scheduler;
 import dev.millrace.coordinator.core.state.CoreConfig;

@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core.scheduler;
 
+import dev.millrace.coordinator.core.graph.AttemptTally;
 import dev.millrace.coordinator.core.view.AttemptCounts;
 import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.coordinator.core.view.TaskCounts;

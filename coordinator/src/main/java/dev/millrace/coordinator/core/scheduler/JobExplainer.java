@@ -1,10 +1,16 @@
 package dev.millrace.coordinator.core.scheduler;
 
+import dev.millrace.coordinator.core.cluster.BoundedScan;
+import dev.millrace.coordinator.core.cluster.Cluster;
+import dev.millrace.coordinator.core.graph.Attempt;
+import dev.millrace.coordinator.core.graph.Job;
+import dev.millrace.coordinator.core.graph.Stage;
+import dev.millrace.coordinator.core.recovery.FetchFailurePolicy;
+import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.PartitionSkew;
 import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.coordinator.core.view.TaskCounts;
 import dev.millrace.protocol.message.FailureCause;
-import dev.millrace.protocol.message.TaskKind;
 import java.util.Collections;
 import java.util.Locale;
 
@@ -13,137 +19,152 @@ final class JobExplainer {
   /** The maps' part of the progress figure of a job that has reducers. */
   private static final double MAP_PROGRESS_WEIGHT = 0.7;
 
-  private JobExplainer() {}
+  private final LogicalClock clock;
+  private final Cluster cluster;
+  private final FetchFailurePolicy fetchFailures;
 
-  static JobActivity describeJob(Job job, WorkerPool workers, long nowMillis) {
-    double mapWeight = job.maps.feedsReducers ? MAP_PROGRESS_WEIGHT : 1;
+  JobExplainer(LogicalClock clock, Cluster cluster, FetchFailurePolicy fetchFailures) {
+    this.clock = clock;
+    this.cluster = cluster;
+    this.fetchFailures = fetchFailures;
+  }
+
+  JobActivity describeJob(Job job) {
+    long nowMillis = clock.getActiveMillis();
+    double mapWeight = job.getMaps().feedsReducers() ? MAP_PROGRESS_WEIGHT : 1;
     double progress =
-        mapWeight * computeFinishedFraction(job.maps)
-            + (1 - mapWeight) * computeFinishedFraction(job.reduces);
+        mapWeight * computeFinishedFraction(job.getMaps())
+            + (1 - mapWeight) * computeFinishedFraction(job.getReduces());
     return new JobActivity(
-        countTasks(job.maps),
-        countTasks(job.reduces),
+        countTasks(job.getMaps()),
+        countTasks(job.getReduces()),
         progress,
-        RemainingTime.estimateForJob(job, workers.getSlotCount(), nowMillis),
-        explainWait(job, workers, nowMillis),
-        job.tally.toView(),
-        job.timeline.listRecentFailures());
+        RemainingTime.estimateForJob(job, cluster.getSlotCount(), nowMillis),
+        explainWait(job, nowMillis),
+        job.getTally().toView(),
+        job.getTimeline().listRecentFailures());
   }
 
   private static TaskCounts countTasks(Stage stage) {
-    return new TaskCounts(stage.tasks.size(), stage.running.size(), stage.durableWinnerCount);
+    return new TaskCounts(
+        stage.getTaskCount(), stage.getRunningCount(), stage.getDurableWinnerCount());
   }
 
   private static double computeFinishedFraction(Stage stage) {
-    return stage.tasks.isEmpty()
+    return stage.getTasks().isEmpty()
         ? 1
         : Math.min(
             1,
-            (stage.winners.getWinnerCount() + estimateRunningProgress(stage)) / stage.tasks.size());
+            (stage.getWinners().getWinnerCount() + estimateRunningProgress(stage))
+                / stage.getTaskCount());
   }
 
   /** Returns the work that running attempts have done, in tasks, from a sample of the oldest. */
   static double estimateRunningProgress(Stage stage) {
-    return stage.running.stream()
+    return stage.getRunning().stream()
         .limit(BoundedScan.LIMIT)
-        .filter(attempt -> attempt.reason != AttemptReason.BACKUP)
+        .filter(attempt -> attempt.getReason() != AttemptReason.BACKUP)
         .mapToDouble(
             attempt ->
-                attempt.progress == null
-                    ? 0
-                    : switch (attempt.progress.getPhase()) {
-                      case MAPPING, REDUCING -> attempt.progress.getFraction();
-                      case FINISHING -> 1;
-                      case STARTING, FETCHING, UNRECOGNIZED -> 0;
-                    })
+                switch (attempt.getProgress().getPhase()) {
+                  case MAPPING, REDUCING -> attempt.getProgress().getFraction();
+                  case FINISHING -> 1;
+                  case STARTING, FETCHING, UNRECOGNIZED -> 0;
+                })
         .sum();
   }
 
-  private static String explainWait(Job job, WorkerPool workers, long nowMillis) {
-    if (workers.getWorkerCount() == 0) {
+  private String explainWait(Job job, long nowMillis) {
+    if (cluster.getWorkerCount() == 0) {
       return "workers: none is connected";
     }
-    if (job.hold != Job.Hold.NONE) {
+    if (job.getHold() != Job.Hold.NONE) {
       return "workers to register with the new leading coordinator";
     }
-    if (job.infrastructureFailure != null) {
-      boolean isStorage = job.infrastructureFailure.getCause() == FailureCause.STORAGE_UNAVAILABLE;
+    if (job.getInfrastructureFailure() != null) {
+      boolean isStorage =
+          job.getInfrastructureFailure().getCause() == FailureCause.STORAGE_UNAVAILABLE;
       return (isStorage ? "storage, which is unavailable: " : "a retry after a worker fault: ")
-          + job.infrastructureFailure.getMessage().lines().findFirst().orElse("");
+          + job.getInfrastructureFailure().getMessage().lines().findFirst().orElse("");
     }
-    if (job.unsharedWorkerCount == workers.getWorkerCount()) {
+    if (job.getExcludedWorkerCount() == cluster.getWorkerCount()) {
       return "a worker that shares the job's file: paths";
     }
     Stage runnable = job.findRunnableStage();
     if (runnable != null && job.countRunningAttempts() == 0) {
-      return explainIdleJob(runnable, workers);
+      return explainIdleJob(runnable);
     }
-    if (job.maps.feedsReducers && job.maps.winners.isComplete() && !job.maps.running.isEmpty()) {
+    if (job.getMaps().feedsReducers()
+        && job.getMaps().getWinners().isComplete()
+        && !job.getMaps().getRunning().isEmpty()) {
       return job.countAwaitedMaps() + " lost or slow map output(s) to be recomputed";
     }
-    Stage stage = job.maps.winners.isComplete() ? job.reduces : job.maps;
-    if (stage.pending.size() > stage.backedUpTasks.size()) {
-      return "more slots: " + describeBacklog(stage, workers);
+    Stage stage = job.getMaps().getWinners().isComplete() ? job.getReduces() : job.getMaps();
+    if (stage.getPending().size()
+        > stage.getRunning().stream()
+            .limit(BoundedScan.LIMIT)
+            .filter(attempt -> attempt.getTask().isBackupRequested())
+            .count()) {
+      return "more slots: " + describeBacklog(stage);
     }
-    return stage.running.isEmpty()
+    return stage.getRunning().isEmpty()
         ? "the output to be published"
-        : stage.running.size()
+        : stage.getRunningCount()
             + " running attempt(s); "
-            + describeAttempt(stage.running.getFirst(), nowMillis);
+            + describeAttempt(stage.getRunning().getFirst(), nowMillis);
   }
 
-  private static String explainIdleJob(Stage runnable, WorkerPool workers) {
-    if (workers.getHealthyCount() == 0) {
+  private String explainIdleJob(Stage runnable) {
+    if (cluster.getHealthyWorkerCount() == 0) {
       return "workers: all are draining or suspect";
     }
-    long failedCount = runnable.job.tally.toView().failed();
-    return failedCount > 0 && !workers.idle.getHosts().isEmpty()
+    long failedCount = runnable.getJob().getTally().getFailed();
+    return failedCount > 0 && cluster.getIdleWorkers().getHostCount() > 0
         ? "the retry delay after " + failedCount + " failed attempt(s)"
-        : "a free slot: " + describeBacklog(runnable, workers);
+        : "a free slot: " + describeBacklog(runnable);
   }
 
-  private static String describeBacklog(Stage stage, WorkerPool workers) {
-    return stage.pending.size()
-        + (stage.kind == TaskKind.MAP ? " map(s)" : " reduce(s)")
+  private String describeBacklog(Stage stage) {
+    return stage.getPending().size()
+        + (stage.isMap() ? " map(s)" : " reduce(s)")
         + " queued, and the job holds "
-        + Math.min(stage.job.countRunningAttempts(), workers.getSlotCount())
+        + Math.min(stage.getJob().countRunningAttempts(), cluster.getSlotCount())
         + " of "
-        + workers.getSlotCount()
+        + cluster.getSlotCount()
         + " slots";
   }
 
-  private static String describeAttempt(Attempt attempt, long nowMillis) {
+  private String describeAttempt(Attempt attempt, long nowMillis) {
     String description =
         "the oldest is "
-            + attempt.task.toString().toLowerCase(Locale.ROOT)
+            + attempt.getTask().toString().toLowerCase(Locale.ROOT)
             + " on worker "
-            + attempt.worker.id
+            + attempt.getWorker().getId()
             + " ("
-            + (nowMillis - attempt.startMillis) / 1000
+            + (nowMillis - attempt.getStartMillis()) / 1000
             + " s)";
-    if (attempt.worker.silent) {
+    if (attempt.getWorker().isSilent()) {
       return description + ", whose heartbeats have stopped";
     }
-    if (attempt.failingSources != null) {
+    if (!fetchFailures.getFailingSources(attempt).isEmpty()) {
       return description
           + ", which has failed to fetch from worker "
-          + Collections.min(attempt.failingSources.keySet());
+          + Collections.min(fetchFailures.getFailingSources(attempt));
     }
-    if (attempt.straggling) {
+    if (attempt.isStraggling()) {
       return description + ", which is slower than its peers";
     }
-    Job job = attempt.job;
-    if (attempt.task.stage.kind == TaskKind.REDUCE
-        && attempt.progress != null
+    Job job = attempt.getJob();
+    if (!attempt.getStage().isMap()
         && PartitionSkew.isSkewed(
-            attempt.progress.getSizeBytes(),
-            job.ledger.getStoredShuffleBytes(),
-            job.reduces.tasks.size())) {
+            attempt.getProgress().getSizeBytes(),
+            job.getLedger().getStoredShuffleBytes(),
+            job.getReduces().getTaskCount())) {
       return description
           + ", whose partition is skewed: it has "
-          + attempt.progress.getSizeBytes()
+          + attempt.getProgress().getSizeBytes()
           + " of the job's "
-          + job.ledger.getStoredShuffleBytes()
+          + job.getLedger().getStoredShuffleBytes()
           + " shuffled bytes";
     }
     return description;

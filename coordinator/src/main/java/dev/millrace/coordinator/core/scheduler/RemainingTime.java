@@ -1,5 +1,9 @@
 package dev.millrace.coordinator.core.scheduler;
 
+import dev.millrace.coordinator.core.cluster.BoundedScan;
+import dev.millrace.coordinator.core.graph.DurationModel;
+import dev.millrace.coordinator.core.graph.Job;
+import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.protocol.message.AttemptPhase;
 import org.jspecify.annotations.Nullable;
 
@@ -23,28 +27,32 @@ public record RemainingTime(long millis, boolean isMeasured) {
     // Running attempts include the maps that are queued at a worker.
     int heldSlotCount = Math.min(job.countRunningAttempts(), clusterSlotCount);
     int slotCount = Math.max(1, heldSlotCount);
-    int mapCount = job.maps.feedsReducers ? job.countAwaitedMaps() : countUnfinishedTasks(job.maps);
-    boolean areReducesMeasured = hasRepresentativeDuration(job.reduces, nowMillis);
-    if (!(hasRepresentativeDuration(job.maps, nowMillis)
+    int mapCount =
+        job.getMaps().feedsReducers()
+            ? job.countAwaitedMaps()
+            : countUnfinishedTasks(job.getMaps());
+    boolean areReducesMeasured = hasRepresentativeDuration(job.getReduces(), nowMillis);
+    if (!(hasRepresentativeDuration(job.getMaps(), nowMillis)
         || (mapCount == 0 && areReducesMeasured))) {
       return null;
     }
-    double mapTaskMillis = (double) job.maps.durations.getTypicalMillis();
-    double reduceTaskMillis = (double) job.reduces.durations.getTypicalMillis();
-    if (!areReducesMeasured && job.maps.feedsReducers) {
+    double mapTaskMillis = (double) job.getMaps().getDurations().getTypicalMillis();
+    double reduceTaskMillis = (double) job.getReduces().getDurations().getTypicalMillis();
+    if (!areReducesMeasured && job.getMaps().feedsReducers()) {
       reduceTaskMillis =
           REDUCE_COST_FACTOR
-              * job.ledger.getShuffleRatio()
+              * job.getLedger().getShuffleRatio()
               * mapTaskMillis
-              * job.maps.tasks.size()
-              / job.reduces.tasks.size();
+              * job.getMaps().getTaskCount()
+              / job.getReduces().getTaskCount();
     }
-    double mapMillis = estimateStageMillis(job.maps, mapCount, mapTaskMillis, slotCount, nowMillis);
+    double mapMillis =
+        estimateStageMillis(job.getMaps(), mapCount, mapTaskMillis, slotCount, nowMillis);
     double reduceMillis =
         estimateFetchMillis(job, slotCount)
             + estimateStageMillis(
-                job.reduces,
-                countUnfinishedTasks(job.reduces),
+                job.getReduces(),
+                countUnfinishedTasks(job.getReduces()),
                 reduceTaskMillis,
                 slotCount,
                 nowMillis);
@@ -56,26 +64,28 @@ public record RemainingTime(long millis, boolean isMeasured) {
   }
 
   private static boolean hasRepresentativeDuration(Stage stage, long nowMillis) {
-    DurationModel durations = stage.durations;
+    DurationModel durations = stage.getDurations();
     return durations.hasWarmSample()
         || durations.getFinishedMillis() >= WARM_UP_MILLIS
         || (durations.getTypicalMillis() > 0
-            && !stage.running.isEmpty()
-            && stage.running.getFirst().computeStepMillis(nowMillis) >= WARM_UP_MILLIS);
+            && !stage.getRunning().isEmpty()
+            && stage.getRunning().getFirst().getProgress().getStepMillis(nowMillis)
+                >= WARM_UP_MILLIS);
   }
 
   private static double estimateFetchMillis(Job job, int slotCount) {
     double fetchedFraction =
-        job.fetchingReducers.stream()
+        job.getFetchingReducers().stream()
             .limit(BoundedScan.LIMIT)
-            .mapToDouble(attempt -> attempt.progress == null ? 0 : attempt.progress.getFraction())
+            .mapToDouble(attempt -> attempt.getProgress().getFraction())
             .average()
             .orElse(0);
     double fetchCount =
-        job.reduces.pending.size() + job.fetchingReducers.size() * (1 - fetchedFraction);
-    return (double) job.fetchDurations.getTypicalMillis()
+        job.getReduces().getPending().size()
+            + job.getFetchingReducers().size() * (1 - fetchedFraction);
+    return (double) job.getFetchDurations().getTypicalMillis()
         * fetchCount
-        / Math.clamp(countUnfinishedTasks(job.reduces), 1, slotCount);
+        / Math.clamp(countUnfinishedTasks(job.getReduces()), 1, slotCount);
   }
 
   /** A stage ends no sooner than a large task, such as a skewed partition, that it is running. */
@@ -87,19 +97,17 @@ public record RemainingTime(long millis, boolean isMeasured) {
     double waveCount =
         Math.max(0, taskCount - JobExplainer.estimateRunningProgress(stage))
             / Math.min(taskCount, slotCount);
-    return stage.running.stream()
+    return stage.getRunning().stream()
         .limit(BoundedScan.LIMIT)
         .mapToDouble(
             attempt ->
-                attempt.progress == null
-                        || attempt.straggling
-                        || attempt.progress.getPhase() == AttemptPhase.FETCHING
+                attempt.isStraggling() || attempt.getProgress().getPhase() == AttemptPhase.FETCHING
                     ? 0
-                    : attempt.progress.estimateRemainingMillis(nowMillis))
+                    : attempt.getProgress().estimateRemainingMillis(nowMillis))
         .reduce(waveCount * taskMillis, Math::max);
   }
 
   private static int countUnfinishedTasks(Stage stage) {
-    return stage.tasks.size() - stage.winners.getWinnerCount();
+    return stage.getTaskCount() - stage.getWinners().getWinnerCount();
   }
 }

@@ -2,13 +2,34 @@ package dev.millrace.coordinator.core.scheduler;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.millrace.coordinator.core.cluster.Cluster;
+import dev.millrace.coordinator.core.cluster.Host;
+import dev.millrace.coordinator.core.cluster.HostEstimator;
+import dev.millrace.coordinator.core.cluster.LivenessMonitor;
+import dev.millrace.coordinator.core.cluster.Worker;
+import dev.millrace.coordinator.core.graph.Attempt;
+import dev.millrace.coordinator.core.graph.FinalTimeline;
+import dev.millrace.coordinator.core.graph.Job;
+import dev.millrace.coordinator.core.graph.JobListener;
+import dev.millrace.coordinator.core.graph.ProgressTracker;
+import dev.millrace.coordinator.core.graph.Task;
+import dev.millrace.coordinator.core.graph.TaskGraph;
+import dev.millrace.coordinator.core.recovery.BackupPolicy;
+import dev.millrace.coordinator.core.recovery.CostRule;
+import dev.millrace.coordinator.core.recovery.FailoverGrace;
+import dev.millrace.coordinator.core.recovery.FetchFailurePolicy;
+import dev.millrace.coordinator.core.recovery.InventoryAdopter;
+import dev.millrace.coordinator.core.recovery.RetryPolicy;
+import dev.millrace.coordinator.core.recovery.SlowSourcePolicy;
+import dev.millrace.coordinator.core.recovery.WinnerSelector;
+import dev.millrace.coordinator.core.scheduling.JobQueue;
+import dev.millrace.coordinator.core.scheduling.TaskAssigner;
+import dev.millrace.coordinator.core.shuffle.OutputCatalog;
 import dev.millrace.coordinator.core.state.ClusterState;
 import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
-import dev.millrace.coordinator.core.view.AttemptReason;
-import dev.millrace.coordinator.core.view.AttemptState;
 import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.coordinator.core.view.WorkerView;
 import dev.millrace.protocol.message.AttemptEnded;
@@ -20,19 +41,11 @@ import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.LocationRequest;
 import dev.millrace.protocol.message.OutputLost;
 import dev.millrace.protocol.message.Ping;
-import dev.millrace.protocol.message.RemoveJob;
 import dev.millrace.protocol.message.WorkerMessage;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.SequencedSet;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The entry point of this package: it routes worker messages and ticks to the policies. */
+/** The entry point of scheduling: it routes worker messages and ticks to the policies. */
 public final class Scheduler {
   /** What remains of a job's scheduling state after its end. */
   public record RemovedJob(JobActivity activity, FinalTimeline timeline) {}
@@ -43,20 +56,24 @@ public final class Scheduler {
   private final ClusterState state;
   private final Outbox outbox;
   private final LogicalClock clock;
-  private final Map<JobKey, Job> jobs = new LinkedHashMap<>();
-  private final WorkerPool workers;
+  private final Cluster cluster;
   private final LivenessMonitor liveness;
-  private final JobQueue queue;
-  private final AttemptTracker attempts;
-  private final OutputTracker outputs;
+  private final HostEstimator estimator;
+  private final TaskGraph graph;
+  private final ProgressTracker progress;
+  private final OutputCatalog catalog;
   private final RetryPolicy retries;
   private final WinnerSelector winners;
-  private final WorkerMembership membership;
-  private final FetchFailureJudge fetchFailures;
-  private final Speculator speculator;
+  private final InventoryAdopter inventories;
+  private final FetchFailurePolicy fetchFailures;
+  private final CostRule costs;
+  private final BackupPolicy backups;
+  private final SlowSourcePolicy slowSources;
   private final FailoverGrace grace;
+  private final JobQueue queue;
   private final TaskAssigner assigner;
-  private long jobCount;
+  private final WorkerMembership membership;
+  private final JobExplainer explainer;
   private long lastSweepMillis;
   private boolean passDue;
   private boolean exhaustivePassDue;
@@ -65,65 +82,52 @@ public final class Scheduler {
     this.state = state;
     this.outbox = outbox;
     this.clock = clock;
-    workers = new WorkerPool(outbox, clock);
-    liveness = new LivenessMonitor(config, clock, workers);
-    queue = new JobQueue(clock, workers);
-    attempts = new AttemptTracker(state.getLeader().getEpoch(), outbox, clock, workers, queue);
-    outputs = new OutputTracker(outbox, clock, workers, attempts);
-    retries = new RetryPolicy(outbox, clock, workers, attempts);
-    winners = new WinnerSelector(outbox, attempts, outputs, retries);
+    cluster = new Cluster(outbox, clock);
+    liveness = new LivenessMonitor(config, clock, cluster);
+    estimator = new HostEstimator(clock, cluster);
+    graph = new TaskGraph(state.getLeader().getEpoch(), outbox, clock, cluster);
+    progress = new ProgressTracker(clock, cluster, estimator, graph);
+    catalog = new OutputCatalog(outbox, clock, cluster, estimator, graph);
+    retries = new RetryPolicy(outbox, clock, cluster, graph);
+    winners = new WinnerSelector(outbox, clock, graph, catalog, retries);
+    inventories = new InventoryAdopter(outbox, graph, catalog, winners);
+    fetchFailures = new FetchFailurePolicy(clock, cluster, graph, catalog);
+    costs = new CostRule(cluster);
+    backups = new BackupPolicy(clock, cluster, graph, costs);
+    slowSources = new SlowSourcePolicy(cluster, liveness, graph, catalog, costs);
+    grace = new FailoverGrace(config, clock, graph);
+    queue = new JobQueue(clock, cluster);
+    assigner = new TaskAssigner(clock, cluster, estimator, graph, catalog, queue);
     membership =
-        new WorkerMembership(state, outbox, jobs, workers, liveness, attempts, outputs, winners);
-    fetchFailures = new FetchFailureJudge(clock, workers, attempts, outputs);
-    speculator = new Speculator(clock, workers, liveness, attempts, outputs);
-    grace = new FailoverGrace(config, clock, attempts, queue);
-    assigner = new TaskAssigner(clock, workers, queue, attempts);
+        new WorkerMembership(state, outbox, cluster, liveness, graph, catalog, fetchFailures);
+    explainer = new JobExplainer(clock, cluster, fetchFailures);
+    graph.addListener(catalog);
+    graph.addListener(queue);
   }
 
   /** Adds a job that is new, or {@code recovered} from the log of a previous leader. */
   public void addJob(JobLedger ledger, JobListener listener, boolean recovered) {
-    Job job = new Job(ledger, listener, jobCount++);
-    jobs.put(ledger.getKey(), job);
-    passDue = true;
-    job.possiblySharedMillis = clock.getActiveMillis();
+    Job job = graph.addJob(ledger, listener, recovered ? Job.Hold.ALL_TASKS : Job.Hold.NONE);
+    catalog.addJob(job);
     if (recovered) {
-      grace.holdJob(job);
+      grace.addJob(job);
     }
-    // The largest splits go first, so that the last wave is short.
-    List<Task> tasks = new ArrayList<>(job.maps.tasks);
-    tasks.sort(Comparator.comparingLong(task -> -task.inputBytes));
-    tasks.addAll(job.reduces.tasks);
-    for (Task task : tasks) {
-      task.nextReason = task.hasWinner() ? AttemptReason.RERUN : AttemptReason.FIRST;
-      attempts.refreshTask(task);
-    }
+    passDue = true;
   }
 
   /** Stops a job's attempts and deletes its files on all connected workers. */
   public RemovedJob removeJob(JobKey key) {
-    Job job = requireNonNull(jobs.remove(key));
-    SequencedSet<Long> connectionIds =
-        new LinkedHashSet<>(); // Workers with a slot to free go first.
-    for (Stage stage : List.of(job.maps, job.reduces)) {
-      stage.running.forEach(attempt -> connectionIds.add(attempt.worker.connectionId));
-      List.copyOf(stage.running)
-          .forEach(
-              attempt -> attempts.endAttempt(attempt, AttemptState.CANCELLED, "The job ended"));
-    }
-    for (Participant participant : job.participants.values()) {
-      participant.worker.participants.remove(participant);
-      workers.endFindings(participant);
-      connectionIds.add(participant.worker.connectionId);
-    }
-    outbox.broadcastMessage(
-        connectionIds.iterator(),
-        CoordinatorMessage.newBuilder().setRemoveJob(RemoveJob.newBuilder().setJob(key)).build());
+    Job job = getJob(key);
+    graph.removeJob(job);
+    catalog.removeJob(job);
+    retries.removeJob(job);
+    winners.removeJob(job);
+    fetchFailures.removeJob(job);
+    costs.removeJob(job);
     grace.removeJob(job);
     queue.removeJob(job);
     passDue = true;
-    return new RemovedJob(
-        JobExplainer.describeJob(job, workers, clock.getActiveMillis()),
-        job.timeline.toFinalTimeline(clock));
+    return new RemovedJob(explainer.describeJob(job), job.getTimeline().toFinalTimeline(clock));
   }
 
   /** Revokes the winners whose files storage has lost. */
@@ -133,30 +137,29 @@ public final class Scheduler {
   }
 
   public void onPriorityChanged(JobKey key) {
-    queue.markChanged(getJob(key));
+    queue.onJobChanged(getJob(key));
     passDue = true;
   }
 
   public void onDrainChanged(String workerId) {
-    Worker worker = workers.findById(workerId);
+    Worker worker = cluster.findWorker(workerId);
     if (worker != null) {
-      worker.draining = state.isDraining(workerId);
-      workers.reindexHealth(worker);
+      cluster.setDraining(worker, state.isDraining(workerId));
       passDue = true;
     }
   }
 
   public void onMessage(long connectionId, WorkerMessage message) {
     passDue |= !message.hasHeartbeat();
-    Worker worker = workers.findByConnection(connectionId);
+    Worker worker = cluster.findByConnection(connectionId);
     if (worker == null) {
       // Other messages were in flight when this leader closed the connection.
       Worker admitted =
           message.hasRegister()
-              ? membership.registerWorker(
-                  connectionId, message.getRegister(), clock.getActiveMillis())
+              ? membership.registerWorker(connectionId, message.getRegister())
               : null;
       if (admitted != null) {
+        inventories.adoptInventory(admitted, message.getRegister());
         grace.onRegistration(admitted);
       }
       return;
@@ -169,7 +172,7 @@ public final class Scheduler {
       case OUTPUT_LOST -> onOutputLost(worker, message.getOutputLost());
       case COPY_ENDED -> onCopyEnded(worker, message.getCopyEnded());
       case LOCATION_REQUEST -> onLocationRequest(worker, message.getLocationRequest());
-      // A repeated registration is stale, and the server handles artifacts and task logs.
+      // A repeated registration is stale, and the server handles the others.
       case REGISTER,
           INVENTORY_PART,
           ARTIFACT_REQUEST,
@@ -181,7 +184,7 @@ public final class Scheduler {
 
   /** A closed connection almost always means a dead process, so recovery starts at once. */
   public void onConnectionClosed(long connectionId) {
-    Worker worker = workers.findByConnection(connectionId);
+    Worker worker = cluster.findByConnection(connectionId);
     if (worker != null) {
       membership.removeWorker(worker, "its connection closed");
       passDue = true;
@@ -189,37 +192,22 @@ public final class Scheduler {
   }
 
   public void onTick() {
-    long nowMillis = clock.getActiveMillis();
     liveness.checkWorkers(
         worker -> membership.disconnectWorker(worker, "its heartbeats timed out"));
-    workers.expireProblems();
-    jobs.values().forEach(job -> job.locations.broadcastChanges(outbox, nowMillis, false));
+    cluster.expireFaultsAndLosses();
+    estimator.updateEstimates(liveness.getHeartbeatIntervalMillis());
+    catalog.broadcastLocations();
     passDue = true;
-    if (nowMillis - lastSweepMillis >= SWEEP_INTERVAL_MILLIS) {
-      lastSweepMillis = nowMillis;
+    if (clock.getActiveMillis() - lastSweepMillis >= SWEEP_INTERVAL_MILLIS) {
+      lastSweepMillis = clock.getActiveMillis();
       exhaustivePassDue = true;
-      grace.releaseJobs();
-      liveness.getSilentOutliers().forEach(speculator::onSilence);
-      speculator.relocateOutputsOfSlowWorkers();
-      for (String host : workers.hosts.takeDegradedHosts()) {
-        jobs.values()
-            .forEach(
-                job ->
-                    job.maps.pending.onHostDegraded(host, workers.hosts.healthyWorkers.getHosts()));
-      }
-      for (Job job : List.copyOf(jobs.values())) {
-        if (job.reducersWaitingSinceMillis >= 0) {
-          queue.markChanged(job); // The rank of waiting reducers depends on the time.
-        }
-        outputs.checkTransfers(job);
-        retries.checkPathsShared(job);
-      }
+      runSweep();
     }
   }
 
   /** Runs one scheduling pass for all events since the previous call. */
   public void assignTasks() {
-    outputs.broadcastLastLocations();
+    catalog.broadcastLastLocations();
     if (passDue) {
       assigner.runPass(exhaustivePassDue);
       passDue = false;
@@ -228,115 +216,139 @@ public final class Scheduler {
   }
 
   public JobActivity describeJob(JobKey key) {
-    return JobExplainer.describeJob(getJob(key), workers, clock.getActiveMillis());
+    return explainer.describeJob(getJob(key));
   }
 
   public List<AttemptView> buildTimeline(JobKey key) {
-    return getJob(key).timeline.listAttempts();
+    return getJob(key).getTimeline().listAttempts();
   }
 
   public List<WorkerView> listWorkers() {
-    return Stream.concat(
-            workers.getWorkers().stream().map(WorkerViews::describeWorker),
-            membership.getLostWorkers().values().stream())
-        .sorted(Comparator.comparing(WorkerView::id))
-        .toList();
+    return membership.listWorkers();
   }
 
   public @Nullable WorkerView findWorker(String workerId) {
-    Worker worker = workers.findById(workerId);
-    return worker != null
-        ? WorkerViews.describeWorker(worker)
-        : membership.getLostWorkers().get(workerId);
+    return membership.findWorker(workerId);
+  }
+
+  /** Lists the hosts that are down, are starting, or have a slow disk or link. */
+  public List<String> listUnhealthyHosts() {
+    return cluster.listHostsUnfitForWrites().stream().map(Host::getName).toList();
   }
 
   public ClusterActivity describeCluster() {
     int busySlots =
-        workers.getWorkers().stream()
-            .mapToInt(worker -> Math.min(worker.attempts.size(), worker.slotCount))
+        cluster.getWorkers().stream()
+            .mapToInt(worker -> Math.min(worker.getAssignedSlotCount(), worker.getSlotCount()))
             .sum();
     long pendingTasks =
-        jobs.values().stream()
-            .mapToLong(job -> job.maps.pending.size() + job.reduces.pending.size())
+        graph.listJobs().stream()
+            .mapToLong(
+                job -> job.getMaps().getPending().size() + job.getReduces().getPending().size())
             .sum();
     return new ClusterActivity(
-        workers.getWorkerCount(),
-        workers.getSuspectCount(),
-        workers.getSlotCount(),
+        cluster.getWorkerCount(),
+        cluster.getSuspectWorkers().size(),
+        cluster.getSlotCount(),
         busySlots,
         pendingTasks,
         membership.getLostCount(),
         fetchFailures.getReportCount(),
-        attempts.clusterTally.toView());
+        graph.getTally().toView());
   }
 
   private Job getJob(JobKey key) {
-    return requireNonNull(jobs.get(key));
+    return requireNonNull(graph.findJob(key));
+  }
+
+  private void runSweep() {
+    grace.releaseJobs();
+    for (Worker worker :
+        cluster.getSuspectWorkers().stream().filter(liveness::isProbablyDead).toList()) {
+      checkAttempts(worker, true);
+    }
+    slowSources.checkSources();
+    cluster.takeNewlyUnhealthyHosts().forEach(graph::onHostUnhealthy);
+    queue.refreshTimedRanks();
+    for (Job job : graph.listJobs()) {
+      job.runIsolated(() -> retries.checkPathsShared(job));
+      job.runIsolated(() -> winners.checkCompletion(job));
+    }
   }
 
   private void onHeartbeat(Worker worker, Heartbeat heartbeat) {
-    worker.freeDiskBytes = heartbeat.getFreeDiskBytes();
-    if (heartbeat.hasHostCpuTimes()) {
-      workers.recordCpuTimes(worker, heartbeat.getHostCpuTimes());
-    }
+    worker.recordFreeDisk(heartbeat.getFreeDiskBytes());
     outbox.sendMessage(
-        worker.connectionId,
+        worker.getConnectionId(),
         CoordinatorMessage.newBuilder()
             .setPing(
                 Ping.newBuilder()
-                    .setHeartbeatIntervalMillis(liveness.getHeartbeatIntervalMillis(worker))));
+                    .setHeartbeatIntervalMillis(liveness.getHeartbeatIntervalMillis())));
+    heartbeat.getTransfersList().forEach(increment -> estimator.recordTransfer(worker, increment));
     for (AttemptProgress report : heartbeat.getAttemptsList()) {
-      Attempt attempt = worker.findAttempt(report.getAttempt());
+      Attempt attempt = graph.findAttempt(worker, report.getAttempt());
       if (attempt != null && attempt.isRunning()) {
-        speculator.onProgress(attempt, report);
+        attempt
+            .getJob()
+            .runIsolated(
+                () ->
+                    progress.onProgress(
+                        attempt, report, slowSources.hasSlowSource(attempt.getJob())));
       }
     }
-    assigner.unblockQueuedMaps(worker);
-    // Heartbeats omit attempts that are queued, behind a slow attempt or a starting executor.
-    for (Attempt attempt : worker.attempts) {
-      if (attempt.isRunning() && attempt.isStarting()) {
-        speculator.onProgress(attempt, AttemptProgress.getDefaultInstance());
+    assigner.onHeartbeat(worker);
+    checkAttempts(worker, false);
+  }
+
+  /** Includes the attempts that are queued at the worker, which its heartbeats omit. */
+  private void checkAttempts(Worker worker, boolean isWorkerDead) {
+    for (Attempt attempt : graph.listAttempts(worker)) {
+      if (attempt.isRunning()) {
+        attempt.getJob().runIsolated(() -> backups.checkAttempt(attempt, isWorkerDead));
       }
     }
   }
 
   private void onAttemptEnded(Worker worker, AttemptEnded ended) {
-    Attempt attempt = worker.findAttempt(ended.getAttempt());
+    Attempt attempt = graph.findAttempt(worker, ended.getAttempt());
     if (attempt == null) {
       return;
     }
-    attempts.releaseSlot(attempt);
+    graph.releaseSlot(attempt);
+    progress.countReads(attempt, ended);
+    fetchFailures.removeAttempt(attempt);
     if (!attempt.isRunning()) {
       return;
     }
-    if (!ended.hasResult()) {
+    if (ended.hasResult()) {
+      cluster.clearFault(worker, Worker.Fault.LOCAL_FAILURE);
+      assigner.onSuccess(attempt);
+      progress.onSuccess(attempt, ended);
+      winners.onSuccess(attempt, ended.getResult());
+    } else {
       retries.onFailure(attempt, ended.getFailure());
-      return;
     }
-    retries.onSuccess(attempt);
-    assigner.onSuccess(attempt);
-    speculator.onSuccess(attempt, ended);
-    winners.onSuccess(attempt, ended.getResult());
+    winners.checkCompletion(attempt.getJob());
   }
 
   private void onOutputLost(Worker worker, OutputLost lost) {
-    Task task = membership.findTask(lost.getAttempt());
-    if (task != null && outputs.onOutputLost(task, worker, lost)) {
-      workers.reportProblem(worker, Worker.Problem.FAULTY);
+    Task task = graph.findTask(lost.getAttempt());
+    if (task != null && catalog.onOutputLost(task, worker, lost)) {
+      cluster.reportFault(worker, Worker.Fault.LOCAL_FAILURE);
     }
   }
 
   private void onCopyEnded(Worker worker, CopyEnded ended) {
-    Task task = membership.findTask(ended.getAttempt());
+    Task task = graph.findTask(ended.getAttempt());
     if (task != null) {
-      outputs.onCopyEnded(task, worker, ended);
+      catalog.onCopyEnded(task, worker, ended);
     }
   }
 
   private void onLocationRequest(Worker worker, LocationRequest request) {
-    Job job = jobs.get(request.getJob());
+    Job job = graph.findJob(request.getJob());
     if (job != null) {
-      job.locations.answerRequest(outbox, attempts.joinJob(job, worker), request);
+      catalog.onLocationRequest(job, worker, request);
     }
   }
 }

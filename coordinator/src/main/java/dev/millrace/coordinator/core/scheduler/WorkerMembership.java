@@ -1,62 +1,62 @@
 package dev.millrace.coordinator.core.scheduler;
 
+import dev.millrace.coordinator.core.cluster.Cluster;
+import dev.millrace.coordinator.core.cluster.LivenessMonitor;
+import dev.millrace.coordinator.core.cluster.Resource;
+import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.event.Command;
+import dev.millrace.coordinator.core.graph.TaskGraph;
+import dev.millrace.coordinator.core.recovery.FetchFailurePolicy;
+import dev.millrace.coordinator.core.shuffle.OutputCatalog;
+import dev.millrace.coordinator.core.shuffle.OutputHolder;
 import dev.millrace.coordinator.core.state.ClusterState;
 import dev.millrace.coordinator.core.state.Outbox;
-import dev.millrace.coordinator.core.view.AttemptState;
 import dev.millrace.coordinator.core.view.WorkerView;
-import dev.millrace.protocol.message.AttemptEnded;
-import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.CoordinatorMessage;
-import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.Refused;
 import dev.millrace.protocol.message.Register;
 import dev.millrace.protocol.message.Registered;
-import dev.millrace.protocol.message.RemoveJob;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.List;
 import java.util.SequencedMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Admits workers, adopts their inventories, and writes off what a lost worker held. */
+/** Admits workers, writes off what a lost worker held, and describes both kinds. */
 final class WorkerMembership {
   private static final int MAX_SLOT_COUNT = 4_096;
   private static final int MAX_LOST_WORKER_VIEWS = 1_000;
 
   private final ClusterState state;
   private final Outbox outbox;
-  private final Map<JobKey, Job> jobs;
-  private final WorkerPool workers;
+  private final Cluster cluster;
   private final LivenessMonitor liveness;
-  private final AttemptTracker attempts;
-  private final OutputTracker outputs;
-  private final WinnerSelector winners;
+  private final TaskGraph graph;
+  private final OutputCatalog catalog;
+  private final FetchFailurePolicy fetchFailures;
+
+  /** The last views of workers that were lost and have not returned. */
   private final SequencedMap<String, WorkerView> lostWorkers = new LinkedHashMap<>();
+
   private long lostCount;
 
   WorkerMembership(
       ClusterState state,
       Outbox outbox,
-      Map<JobKey, Job> jobs,
-      WorkerPool workers,
+      Cluster cluster,
       LivenessMonitor liveness,
-      AttemptTracker attempts,
-      OutputTracker outputs,
-      WinnerSelector winners) {
+      TaskGraph graph,
+      OutputCatalog catalog,
+      FetchFailurePolicy fetchFailures) {
     this.state = state;
     this.outbox = outbox;
-    this.jobs = jobs;
-    this.workers = workers;
+    this.cluster = cluster;
     this.liveness = liveness;
-    this.attempts = attempts;
-    this.outputs = outputs;
-    this.winners = winners;
-  }
-
-  /** Returns the last views of workers that were lost and have not returned. */
-  Map<String, WorkerView> getLostWorkers() {
-    return lostWorkers;
+    this.graph = graph;
+    this.catalog = catalog;
+    this.fetchFailures = fetchFailures;
   }
 
   long getLostCount() {
@@ -64,8 +64,8 @@ final class WorkerMembership {
   }
 
   /** Returns the admitted worker, or null if the registration was refused. */
-  @Nullable Worker registerWorker(long connectionId, Register register, long nowMillis) {
-    Worker previous = workers.findById(register.getWorkerId());
+  @Nullable Worker registerWorker(long connectionId, Register register) {
+    Worker previous = cluster.findWorker(register.getWorkerId());
     String refusal = findRefusal(register, previous);
     if (refusal != null) {
       outbox.sendMessage(
@@ -77,11 +77,10 @@ final class WorkerMembership {
     if (previous != null) {
       disconnectWorker(previous, "it opened a new connection");
     }
-    Worker worker = new Worker(connectionId, register, nowMillis);
-    worker.draining = state.isDraining(worker.id);
-    workers.addWorker(worker);
+    Worker worker =
+        cluster.addWorker(connectionId, register, state.isDraining(register.getWorkerId()));
     liveness.onMessage(worker);
-    lostWorkers.remove(worker.id);
+    lostWorkers.remove(worker.getId());
     outbox.sendMessage(
         connectionId,
         CoordinatorMessage.newBuilder()
@@ -90,39 +89,42 @@ final class WorkerMembership {
                     .setClusterId(state.getLeader().getClusterId())
                     .setEpoch(state.getLeader().getEpoch())
                     .setHeartbeatIntervalMillis(liveness.getHeartbeatIntervalMillis())));
-    adoptInventory(worker, register);
     return worker;
   }
 
   void disconnectWorker(Worker worker, String cause) {
-    outbox.emitCommand(new Command.Disconnect(worker.connectionId));
+    outbox.emitCommand(new Command.Disconnect(worker.getConnectionId()));
     removeWorker(worker, cause);
   }
 
   /** Writes off a worker's attempts and outputs. If it returns, its registration restores them. */
   void removeWorker(Worker worker, String cause) {
-    String message = "Worker " + worker.id + " was lost: " + cause;
+    String message = "Worker " + worker.getId() + " was lost: " + cause;
     outbox.logWarning(message);
-    workers.removeWorker(worker);
+    cluster.removeWorker(worker);
     liveness.removeWorker(worker);
-    for (Attempt attempt : worker.attempts) {
-      if (attempt.isRunning()) {
-        attempts.endAttempt(attempt, AttemptState.LOST, message);
-      }
-    }
-    worker.attempts.clear();
-    for (Participant participant : worker.participants) {
-      outputs.removeHolder(participant, message);
-      participant.job.participants.remove(worker);
-      participant.job.warmWorkers.remove(worker);
-      participant.job.unsharedWorkerCount -= participant.pathsNotShared ? 1 : 0;
-    }
-    worker.participants.clear();
+    fetchFailures.removeWorker(worker);
+    List<OutputHolder> holders = catalog.listHolders(worker);
+    graph.removeWorker(worker, message);
+    holders.forEach(
+        holder -> holder.getJob().runIsolated(() -> catalog.removeHolder(holder, message)));
     lostCount++;
-    lostWorkers.put(worker.id, WorkerViews.describeLostWorker(worker, cause));
+    lostWorkers.put(worker.getId(), buildView(worker, WorkerView.State.LOST, 0, cause));
     if (lostWorkers.size() > MAX_LOST_WORKER_VIEWS) {
       lostWorkers.pollFirstEntry();
     }
+  }
+
+  List<WorkerView> listWorkers() {
+    return Stream.concat(
+            cluster.getWorkers().stream().map(this::describeWorker), lostWorkers.values().stream())
+        .sorted(Comparator.comparing(WorkerView::id))
+        .toList();
+  }
+
+  @Nullable WorkerView findWorker(String workerId) {
+    Worker worker = cluster.findWorker(workerId);
+    return worker != null ? describeWorker(worker) : lostWorkers.get(workerId);
   }
 
   private static @Nullable String findRefusal(Register register, @Nullable Worker previous) {
@@ -131,73 +133,48 @@ final class WorkerMembership {
         || register.getSlotCount() > MAX_SLOT_COUNT) {
       return "A worker needs an ID and from 1 to " + MAX_SLOT_COUNT + " slots";
     }
-    if (previous != null && previous.incarnation != register.getIncarnation() && !previous.silent) {
-      return "A running worker on " + previous.host + " already has the ID " + previous.id;
+    if (previous != null
+        && previous.getIncarnation() != register.getIncarnation()
+        && !previous.isSilent()) {
+      return "A running worker on "
+          + previous.getSource().getHost()
+          + " already has the ID "
+          + previous.getId();
     }
     return null;
   }
 
-  private void adoptInventory(Worker worker, Register register) {
-    for (JobKey key : register.getJobsList()) {
-      Job job = jobs.get(key);
-      if (job == null) {
-        outbox.sendMessage(
-            worker.connectionId,
-            CoordinatorMessage.newBuilder().setRemoveJob(RemoveJob.newBuilder().setJob(key)));
-      } else {
-        attempts.joinJob(job, worker);
-      }
+  private WorkerView describeWorker(Worker worker) {
+    int outputCount =
+        catalog.listHolders(worker).stream().mapToInt(OutputHolder::getOutputCount).sum();
+    WorkerView.State viewState;
+    if (worker.isDraining()) {
+      viewState =
+          worker.getAssignedSlotCount() == 0 && outputCount == 0
+              ? WorkerView.State.DRAINED
+              : WorkerView.State.DRAINING;
+    } else {
+      viewState = worker.isSuspect() ? WorkerView.State.SUSPECT : WorkerView.State.HEALTHY;
     }
-    // Maps come first, because a reduce counts only once its maps have winners.
-    register.getFinishedList().stream()
-        .filter(AttemptEnded::hasResult)
-        .sorted(Comparator.comparingInt(ended -> ended.getAttempt().getKindValue()))
-        .forEachOrdered(ended -> adoptFinishedAttempt(worker, ended));
-    register.getRunningList().forEach(id -> adoptRunningAttempt(worker, id));
+    return buildView(worker, viewState, outputCount, worker.describeProblem());
   }
 
-  private void adoptFinishedAttempt(Worker worker, AttemptEnded ended) {
-    Task task = findTask(ended.getAttempt());
-    if (task == null) {
-      return;
-    }
-    if (!task.hasWinner() && !ended.getIsCopy()) {
-      Attempt attempt = attempts.adoptAttempt(ended.getAttempt(), task, worker);
-      attempts.releaseSlot(attempt);
-      winners.onSuccess(attempt, ended.getResult());
-    } else if (task.stage.feedsReducers) {
-      winners.onInventoryOutput(task, worker, ended);
-    }
-  }
-
-  private void adoptRunningAttempt(Worker worker, AttemptId id) {
-    Task task = findTask(id);
-    if (task == null) {
-      attempts.sendCancel(worker, id);
-      return;
-    }
-    boolean reportedAsFinished =
-        (task.output != null && task.output.id.equals(id))
-            || (task.hasWinner()
-                && task.stage.winners.getWinner(task.index).getAttempt().equals(id));
-    if (reportedAsFinished || worker.findAttempt(id) != null) {
-      return;
-    }
-    Attempt previous = task.stage.job.timeline.findAttempt(id);
-    Attempt attempt = attempts.adoptAttempt(id, task, worker);
-    if (previous != null && previous.state != AttemptState.LOST) {
-      attempts.cancelAttempt(
-          attempt,
-          AttemptState.CANCELLED,
-          "The attempt was cancelled before its worker reconnected");
-    } else if (!task.needsResult() || attempt.job.ledger.isComplete()) {
-      attempts.cancelAttempt(attempt, AttemptState.CANCELLED, "Another attempt finished first");
-    }
-  }
-
-  /** Returns the task of an attempt, or null if its job is not active. */
-  @Nullable Task findTask(AttemptId id) {
-    Job job = jobs.get(id.getJob());
-    return job == null ? null : job.findTask(id);
+  private static WorkerView buildView(
+      Worker worker, WorkerView.State viewState, int outputCount, @Nullable String problem) {
+    return new WorkerView(
+        worker.getId(),
+        worker.getSource().getHost(),
+        worker.getSource().getPort(),
+        viewState,
+        worker.getSlotCount(),
+        worker.isConnected() ? Math.min(worker.getAssignedSlotCount(), worker.getSlotCount()) : 0,
+        outputCount,
+        worker.getTaskMemoryBytes(),
+        worker.getFreeDiskBytes(),
+        worker.getLastHeardEpochMillis(),
+        worker.getSucceededCount(),
+        worker.getFailedCount(),
+        Arrays.stream(Resource.values()).mapToDouble(worker::getSpeed).reduce(1, Math::min),
+        problem);
   }
 }

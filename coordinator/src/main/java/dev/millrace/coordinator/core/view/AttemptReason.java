@@ -10,5 +10,7 @@ public enum AttemptReason {
   /** It races a slow attempt. */
   BACKUP,
   /** It recomputes a map output that a slow worker holds. */
-  SLOW_SOURCE
+  SLOW_SOURCE,
+  /** It repeats another attempt, so that their digests can be compared. */
+  VERIFICATION
 }

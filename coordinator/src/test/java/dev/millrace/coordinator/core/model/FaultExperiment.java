@@ -5,12 +5,9 @@ import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.coordinator.core.view.JobStatus;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -52,35 +49,9 @@ class FaultExperiment {
       return;
     }
     for (Workload workload : Workload.values()) {
-      double healthyMillis = 0;
+      RunTable table = new RunTable(workload.name(), SEED_COUNT);
       for (Faults faults : Faults.values()) {
-        List<JobStatus> runs =
-            IntStream.range(0, SEED_COUNT)
-                .parallel()
-                .mapToObj(seed -> runJob(workload, faults, seed, _ -> {}))
-                .sorted(Comparator.comparingLong(run -> run.summary().elapsedMillis()))
-                .toList();
-        double medianMillis = (double) runs.get(SEED_COUNT / 2).summary().elapsedMillis();
-        double worstMillis = (double) runs.getLast().summary().elapsedMillis();
-        healthyMillis = faults == Faults.NONE ? medianMillis : healthyMillis;
-        System.out.printf(
-            Locale.ROOT,
-            "%-12s %-20s median %5.1f s (%.2fx), worst %5.1f s (%.2fx, %s), backup work %.1f%%%n",
-            workload,
-            faults,
-            medianMillis / 1000,
-            medianMillis / healthyMillis,
-            worstMillis / 1000,
-            worstMillis / healthyMillis,
-            runs.getLast().summary().id(),
-            runs.stream()
-                .mapToDouble(
-                    run ->
-                        100.0
-                            * (double) run.attempts().backupSlotMillis()
-                            / (double) run.attempts().slotMillis())
-                .average()
-                .orElseThrow());
+        table.printRow(faults.name(), seed -> runJob(workload, faults, seed, _ -> {}));
       }
     }
   }

@@ -10,9 +10,11 @@ import dev.millrace.protocol.message.FetchFailed;
 import dev.millrace.protocol.message.MapResult;
 import dev.millrace.protocol.message.ReduceResult;
 import dev.millrace.protocol.message.ShuffleTotals;
-import dev.millrace.protocol.message.SourceWait;
 import dev.millrace.protocol.message.StagedFile;
+import dev.millrace.protocol.message.StartAttempt;
 import dev.millrace.protocol.message.TaskKind;
+import dev.millrace.protocol.message.TransferKind;
+import dev.millrace.protocol.message.TransferTotal;
 import dev.millrace.protocol.message.WorkerMessage;
 import java.util.ArrayDeque;
 import java.util.BitSet;
@@ -24,7 +26,7 @@ import java.util.Map;
 /** An attempt on a {@link ModelWorker}: it fetches if it is a reduce, computes, then writes. */
 final class ModelAttempt {
   private static final int FETCH_CONCURRENCY = 8;
-  private static final int MAX_REPORTED_WAITS = 4;
+
   private static final long FAILURE_REPORT_INTERVAL_MILLIS = 1_000;
   private static final long STALLED_FETCH_MILLIS = 400;
 
@@ -43,6 +45,7 @@ final class ModelAttempt {
   private final BitSet fetchedMaps = new BitSet();
   private final Map<ModelWorker, Fetch> fetches = new LinkedHashMap<>();
   private final Map<ModelWorker, Fetch> queuedFetches = new LinkedHashMap<>();
+  private final ModelReader reader;
   private final double cpuMillis;
   private AttemptPhase phase;
   private double phaseWorkMillis;
@@ -50,32 +53,43 @@ final class ModelAttempt {
   private long fingerprint;
   private long fetchMillis;
   private long elapsedMillis;
+  private double blockedMillis;
+  private long frozenMillis = -1;
 
-  ModelAttempt(ModelCluster cluster, ModelWorker worker, AttemptId id, boolean cold) {
+  ModelAttempt(ModelCluster cluster, ModelWorker worker, StartAttempt start, boolean cold) {
     this.cluster = cluster;
     this.worker = worker;
-    this.id = id;
+    id = start.getAttempt();
     job = cluster.getJob(id.getJob());
+    reader = new ModelReader(cluster, worker, job, start);
     phase = isMap() ? AttemptPhase.MAPPING : AttemptPhase.FETCHING;
     double baseMillis =
         isMap()
             ? job.mapCpuMillis + (cold ? job.warmUpMillis : 0)
             : job.reduceCpuMillis * (id.getTaskIndex() == 0 ? job.skew : 1);
-    if (isMap() && !job.splitHosts.apply(id.getTaskIndex()).contains(worker.host)) {
-      baseMillis += job.remoteReadMillis;
-    }
     cpuMillis = baseMillis * Math.exp(job.noise * cluster.random.nextGaussian());
   }
 
   /** Advances by one step, and returns whether the attempt has finished. */
   boolean advanceTime(int stepMillis) {
     elapsedMillis += stepMillis;
+    if (frozenMillis >= 0) {
+      frozenMillis += stepMillis;
+      return false;
+    }
     if (phase == AttemptPhase.FETCHING) {
       fetchMillis = elapsedMillis;
       advanceFetches(stepMillis);
       phase = fetchedMaps.cardinality() == job.mapCount ? AttemptPhase.REDUCING : phase;
     } else if (phase != AttemptPhase.FINISHING) {
-      phaseWorkMillis += stepMillis / worker.cpuSlowdown;
+      double readFraction =
+          isMap() ? reader.advanceTime(stepMillis, phaseWorkMillis / cpuMillis) : 1;
+      double workMillis =
+          Math.min(
+              stepMillis / worker.cpuSlowdown,
+              readFraction < 1 ? readFraction * cpuMillis - phaseWorkMillis : stepMillis);
+      blockedMillis += stepMillis - workMillis * worker.cpuSlowdown;
+      phaseWorkMillis += workMillis;
       if (phaseWorkMillis >= cpuMillis) {
         phase = AttemptPhase.FINISHING;
         phaseWorkMillis = 0;
@@ -85,6 +99,14 @@ final class ModelAttempt {
     }
     return phase == AttemptPhase.FINISHING
         && phaseWorkMillis >= (isMap() ? job.mapDiskMillis : job.reduceDiskMillis);
+  }
+
+  void freeze() {
+    frozenMillis = 0;
+  }
+
+  List<TransferTotal> listReads() {
+    return reader.listTotals();
   }
 
   /** The worker has discarded its location list. */
@@ -103,6 +125,8 @@ final class ModelAttempt {
         AttemptProgress.newBuilder()
             .setAttempt(id)
             .setPhase(phase)
+            .setBlockedNanos((long) (blockedMillis * 1e6))
+            .setSilentMillis((int) Math.max(0, frozenMillis))
             .setFetchedMapCount(fetchedMaps.cardinality());
     if (phase == AttemptPhase.FETCHING) {
       progress.setProcessedBytes(totalBytes);
@@ -114,15 +138,6 @@ final class ModelAttempt {
                   ? totalBytes
                   : (long) ((double) totalBytes * phaseWorkMillis / cpuMillis));
     }
-    fetches.entrySet().stream()
-        .limit(MAX_REPORTED_WAITS)
-        .forEach(
-            entry ->
-                progress.addSourceWaits(
-                    SourceWait.newBuilder()
-                        .setWorkerId(entry.getKey().id)
-                        .setElapsedMillis((int) entry.getValue().elapsedMillis)
-                        .setReceivedBytes((long) entry.getValue().receivedBytes)));
     return progress.build();
   }
 
@@ -155,7 +170,12 @@ final class ModelAttempt {
               .setCrc32C((int) fingerprint));
     }
     AttemptEnded.Builder ended =
-        AttemptEnded.newBuilder().setAttempt(id).setResult(result).setElapsedMillis(elapsedMillis);
+        AttemptEnded.newBuilder()
+            .setAttempt(id)
+            .setResult(result)
+            .setElapsedMillis(elapsedMillis)
+            .setBlockedNanos((long) (blockedMillis * 1e6))
+            .addAllTransfers(listReads());
     job.outcomeEditor.accept(worker.id, ended);
     return ended.build();
   }
@@ -188,21 +208,14 @@ final class ModelAttempt {
       ModelWorker source = ready.get(cluster.random.nextInt(ready.size()));
       fetches.put(source, queuedFetches.remove(source));
     }
-    double inboundShare = cluster.inboundRate.applyAsDouble(worker) / Math.max(1, fetches.size());
     fetches
         .entrySet()
-        .removeIf(
-            entry ->
-                advanceFetch(
-                    entry.getKey(), entry.getValue(), locations, inboundShare, stepMillis));
+        .removeIf(entry -> advanceFetch(entry.getKey(), entry.getValue(), locations, stepMillis));
   }
 
   private boolean advanceFetch(
-      ModelWorker source,
-      Fetch fetch,
-      ModelWorker.Locations locations,
-      double inboundShare,
-      int stepMillis) {
+      ModelWorker source, Fetch fetch, ModelWorker.Locations locations, int stepMillis) {
+
     fetch.maps.removeIf(
         map -> fetchedMaps.get(map.getTaskIndex()) || !locations.isCurrent(map, source));
     if (fetch.maps.isEmpty()) {
@@ -218,7 +231,15 @@ final class ModelAttempt {
                     FetchFailed.newBuilder().setReporter(id).setSourceWorkerId(source.id)));
       }
     } else {
-      double bytes = stepMillis * Math.min(inboundShare, source.claimOutboundShare());
+      double remainingBytes =
+          (double) (fetch.maps.size() * job.getSegmentBytes(id.getTaskIndex()))
+              - fetch.segmentOffsetBytes
+              + 1;
+      double bytes =
+          source.equals(worker)
+              ? remainingBytes
+              : source.sendBytes(worker, Math.max(1, remainingBytes));
+      worker.addTransfer(TransferKind.SHUFFLE_FETCH, source, bytes, stepMillis);
       fetch.receivedBytes += bytes;
       fetch.segmentOffsetBytes += bytes;
       while (!fetch.maps.isEmpty()

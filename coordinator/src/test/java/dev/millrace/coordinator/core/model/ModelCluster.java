@@ -60,11 +60,17 @@ public final class ModelCluster {
   public BiPredicate<ModelWorker, ModelWorker> isFetchBlocked = (_, _) -> false;
 
   public double linkBytesPerMilli = 100_000;
+  public double diskBytesPerMilli = Double.POSITIVE_INFINITY;
+
+  /** The number of blocks that each host's page cache holds. */
+  public int cachedBlockCount;
 
   // The bytes that a worker can fetch, serve, and store as copies in each millisecond.
   ToDoubleFunction<ModelWorker> inboundRate = worker -> linkBytesPerMilli / worker.linkSlowdown;
   ToDoubleFunction<ModelWorker> outboundRate =
-      worker -> linkBytesPerMilli / Math.max(worker.linkSlowdown, worker.diskSlowdown / 2);
+      worker ->
+          linkBytesPerMilli
+              / Math.max(worker.linkSlowdown, hasDiskLimit() ? 1 : worker.diskSlowdown / 2);
   public ToDoubleFunction<ModelWorker> copyWriteRate = _ -> Double.POSITIVE_INFINITY;
 
   public boolean logStalled;
@@ -73,6 +79,7 @@ public final class ModelCluster {
   final SplittableRandom random;
   private final CoreConfig config;
   private final Map<String, ModelWorker> workersById = new HashMap<>();
+  private final Map<String, ModelWorker> firstWorkersByHost = new HashMap<>();
   private final Map<Long, ModelWorker> connections = new HashMap<>();
   private final Map<String, ModelJob> jobsById = new HashMap<>();
   private final Map<JobKey, ModelJob> jobsByKey = new HashMap<>();
@@ -107,10 +114,10 @@ public final class ModelCluster {
   }
 
   /** Adds one host with {@code workerCount} single-slot workers, and returns them. */
-  public List<ModelWorker> addHost(int workerCount, int processorCount) {
+  public List<ModelWorker> addHost(int workerCount) {
     String host = "host-" + workers.size();
     List<ModelWorker> added = Stream.generate(() -> addWorker(host, 1)).limit(workerCount).toList();
-    added.forEach(worker -> worker.hostProcessorCount = processorCount);
+
     runFor(4 * STEP_MILLIS);
     return added;
   }
@@ -119,6 +126,7 @@ public final class ModelCluster {
     ModelWorker worker = new ModelWorker(this, "worker-" + workers.size(), host, slotCount);
     workers.add(worker);
     workersById.put(worker.id, worker);
+    firstWorkersByHost.putIfAbsent(host, worker);
     return worker;
   }
 
@@ -219,6 +227,15 @@ public final class ModelCluster {
     return awaitCommit(job);
   }
 
+  /** Returns the worker whose disk and link serve the blocks of {@code host}. */
+  ModelWorker getStorageWorker(String host) {
+    return firstWorkersByHost.get(host);
+  }
+
+  boolean hasDiskLimit() {
+    return Double.isFinite(diskBytesPerMilli);
+  }
+
   ModelJob getJob(JobKey key) {
     return jobsByKey.get(key);
   }
@@ -269,6 +286,7 @@ public final class ModelCluster {
       unconfirmedRecords.addAll(effects.records());
       effects.commands().forEach(this::executeCommand);
     }
+    workers.forEach(worker -> worker.startStep(STEP_MILLIS));
     workers.forEach(worker -> worker.advanceTime(STEP_MILLIS));
   }
 

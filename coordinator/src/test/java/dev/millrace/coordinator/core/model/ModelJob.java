@@ -5,8 +5,11 @@ import dev.millrace.protocol.log.PlannedSplit;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.InputRange;
 import dev.millrace.protocol.message.JobRequest;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 
 /** A job's request, and the cost and behavior of its tasks. Tests set the fields directly. */
@@ -23,9 +26,6 @@ public final class ModelJob {
   public double reduceCpuMillis = 1_000;
   public double reduceDiskMillis = 20;
 
-  /** The extra time of a map that does not run on one of {@link #splitHosts}. */
-  public double remoteReadMillis;
-
   /** The extra CPU time of the first map on each worker. */
   public double warmUpMillis;
 
@@ -39,7 +39,16 @@ public final class ModelJob {
   public boolean copiesSucceed;
 
   public boolean deterministic = true;
-  public IntFunction<List<String>> splitHosts = _ -> List.of();
+
+  /** Jobs with the same name and block size read the same blocks. */
+  public String inputName = "input";
+
+  public int blocksPerSplit = 1;
+
+  /** The replicas of each block, by its index in the whole input. */
+  public IntFunction<List<String>> blockHosts = _ -> List.of();
+
+  public Function<String, String> hostRacks = _ -> "rack";
 
   /** Replaces an attempt's outcome; the first argument is the worker's ID. */
   public BiConsumer<String, AttemptEnded.Builder> outcomeEditor = (_, _) -> {};
@@ -66,18 +75,38 @@ public final class ModelJob {
     return partition == 0 ? skew * segmentBytes : segmentBytes;
   }
 
+  long getBlockBytes() {
+    return splitBytes / blocksPerSplit;
+  }
+
   JobPlan buildPlan() {
+    Map<String, Integer> hostIndexes = new LinkedHashMap<>();
     JobPlan.Builder plan =
         JobPlan.newBuilder().setReducerCount(reducerCount).setOutputUri(request.getOutputUri());
     for (int index = 0; index < mapCount; index++) {
-      plan.addSplits(
-          PlannedSplit.newBuilder()
-              .addAllHosts(splitHosts.apply(index))
+      PlannedSplit.Builder split =
+          plan.addSplitsBuilder()
               .addRanges(
                   InputRange.newBuilder()
-                      .setUri("file:/input/" + index)
-                      .setFileLength(splitBytes)
-                      .setLength(splitBytes)));
+                      .setUri("file:/" + inputName)
+                      .setFileLength(mapCount * splitBytes)
+                      .setOffset(index * splitBytes)
+                      .setLength(splitBytes));
+      for (int block = index * blocksPerSplit; block < (index + 1) * blocksPerSplit; block++) {
+        List<Integer> indexes =
+            blockHosts.apply(block).stream()
+                .map(host -> hostIndexes.computeIfAbsent(host, _ -> hostIndexes.size()))
+                .toList();
+        if (!indexes.isEmpty()) {
+          split.addBlocksBuilder().setLength(getBlockBytes()).addAllHostIndexes(indexes);
+        }
+      }
+    }
+    for (String host : hostIndexes.keySet()) {
+      plan.addStorageHostsBuilder()
+          .setName(host)
+          .setAddress("address-of-" + host)
+          .setRack(hostRacks.apply(host));
     }
     return plan.build();
   }

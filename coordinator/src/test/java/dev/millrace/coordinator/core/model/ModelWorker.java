@@ -9,7 +9,6 @@ import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.CopyEnded;
 import dev.millrace.protocol.message.CopyOutput;
-import dev.millrace.protocol.message.CpuTimes;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.Heartbeat;
 import dev.millrace.protocol.message.JobKey;
@@ -18,6 +17,8 @@ import dev.millrace.protocol.message.LocationHint;
 import dev.millrace.protocol.message.OutputLost;
 import dev.millrace.protocol.message.Register;
 import dev.millrace.protocol.message.StartAttempt;
+import dev.millrace.protocol.message.TransferKind;
+import dev.millrace.protocol.message.TransferTotal;
 import dev.millrace.protocol.message.WorkerMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -58,13 +60,13 @@ public final class ModelWorker {
   public double diskSlowdown = 1;
   public double linkSlowdown = 1;
 
-  /** The CPU utilization that its heartbeats report for its host. */
-  public double hostUtilization = 1;
+  public double outboundSlowdown = 1;
+  public double inboundSlowdown = 1;
 
   /** Every command to start an attempt that it has received. */
   public final List<StartAttempt> receivedStarts = new ArrayList<>();
 
-  int hostProcessorCount;
+  final SharedRate disk = new SharedRate();
 
   /** A paused worker keeps its connection open, and neither works nor sends. */
   public boolean paused;
@@ -89,9 +91,14 @@ public final class ModelWorker {
   private long connectionId = -1;
   private int heartbeatIntervalMillis = 200;
   private long nextHeartbeatMillis;
-  private double idleMillis;
-  private int outboundCount;
-  private int previousOutboundCount;
+  private final SharedRate outbound = new SharedRate();
+  private final SharedRate inbound = new SharedRate();
+
+  /** How much of each block the page cache holds, the least recently read first. */
+  private final SequencedMap<String, Double> cachedBytesByBlock = new LinkedHashMap<>();
+
+  /** What has arrived since the last heartbeat. */
+  private final Map<String, TransferTotal.Builder> transfers = new LinkedHashMap<>();
 
   ModelWorker(ModelCluster cluster, String id, String host, int slotCount) {
     this.cluster = cluster;
@@ -161,16 +168,61 @@ public final class ModelWorker {
     return locations.computeIfAbsent(job, _ -> new Locations());
   }
 
-  /** Returns one request's share of the outbound bandwidth in this step. */
-  double claimOutboundShare() {
-    outboundCount++;
-    return cluster.outboundRate.applyAsDouble(this) / Math.max(1, previousOutboundCount);
+  /** Stops the first running attempt, as if its executor had been suspended. */
+  public void freezeExecutor() {
+    attempts.getFirst().freeze();
+  }
+
+  /** Returns the bytes that one request for map output moves to {@code receiver} in this step. */
+  double sendBytes(ModelWorker receiver, double maxBytes) {
+    double byteCount =
+        Math.min(maxBytes, Math.min(outbound.getShare(), receiver.inbound.getShare()));
+    outbound.addUse(byteCount);
+    receiver.inbound.addUse(byteCount);
+    return byteCount;
+  }
+
+  /** Returns the bytes of a block that {@code reader} gets in this step. */
+  double serveBlock(String blockId, double offset, double maxBytes, ModelWorker reader) {
+    double cachedBytes = cachedBytesByBlock.getOrDefault(blockId, 0.0);
+    double byteCount = Math.min(maxBytes, Math.max(0, cachedBytes - offset) + disk.getShare());
+    byteCount = reader.host.equals(host) ? byteCount : sendBytes(reader, byteCount);
+    double diskBytes = Math.min(byteCount, offset + byteCount - cachedBytes);
+    if (diskBytes > 0) {
+      disk.addUse(diskBytes);
+    }
+    cachedBytesByBlock.putLast(blockId, Math.max(cachedBytes, offset + byteCount));
+    if (cachedBytesByBlock.size() > cluster.cachedBlockCount) {
+      cachedBytesByBlock.pollFirstEntry();
+    }
+    return byteCount;
+  }
+
+  boolean isCached(String blockId) {
+    return cachedBytesByBlock.containsKey(blockId);
+  }
+
+  void addTransfer(TransferKind kind, ModelWorker peer, double byteCount, int waitMillis) {
+    TransferTotal.Builder total =
+        transfers.computeIfAbsent(
+            kind + peer.id,
+            _ ->
+                TransferTotal.newBuilder()
+                    .setKind(kind)
+                    .setPeerHost(peer.host)
+                    .setPeerWorkerId(peer.id));
+    total
+        .setByteCount(total.getByteCount() + (long) byteCount)
+        .setWaitNanos(total.getWaitNanos() + waitMillis * 1_000_000L);
+  }
+
+  void startStep(int stepMillis) {
+    disk.startStep(stepMillis * cluster.diskBytesPerMilli / diskSlowdown);
+    outbound.startStep(stepMillis * cluster.outboundRate.applyAsDouble(this) / outboundSlowdown);
+    inbound.startStep(stepMillis * cluster.inboundRate.applyAsDouble(this) / inboundSlowdown);
   }
 
   void advanceTime(int stepMillis) {
-    idleMillis += stepMillis * (1 - hostUtilization);
-    previousOutboundCount = outboundCount;
-    outboundCount = 0;
     if (!isServing()) {
       return;
     }
@@ -192,14 +244,13 @@ public final class ModelWorker {
           WorkerMessage.newBuilder()
               .setHeartbeat(
                   Heartbeat.newBuilder()
-                      .setHostCpuTimes(
-                          CpuTimes.newBuilder()
-                              .setTotal(cluster.getNowMillis())
-                              .setIdle((long) idleMillis))
+                      .addAllTransfers(
+                          transfers.values().stream().map(TransferTotal.Builder::build).toList())
                       .addAllAttempts(
                           listRunningAttempts().stream()
                               .map(ModelAttempt::buildProgress)
                               .toList())));
+      transfers.clear();
     }
   }
 
@@ -218,11 +269,11 @@ public final class ModelWorker {
     if (!source.isServing() || cluster.isFetchBlocked.test(this, source)) {
       return;
     }
-    double ownRate =
-        Math.min(
-            cluster.inboundRate.applyAsDouble(this),
-            cluster.copyWriteRate.applyAsDouble(this) / receivedBytesByCopy.size());
-    double bytes = stepMillis * Math.min(ownRate, source.claimOutboundShare());
+    double bytes =
+        source.sendBytes(
+            this,
+            stepMillis * cluster.copyWriteRate.applyAsDouble(this) / receivedBytesByCopy.size());
+    addTransfer(TransferKind.SHUFFLE_FETCH, source, bytes, stepMillis);
     if (receivedBytesByCopy.merge(copy, bytes, Double::sum)
         >= (double) entry.getResult().getMap().getStoredBytes()) {
       receivedBytesByCopy.remove(copy);
@@ -257,7 +308,6 @@ public final class ModelWorker {
                     .setIncarnation(incarnation)
                     .setHost(host)
                     .setSlotCount(slotCount)
-                    .setHostProcessorCount(hostProcessorCount)
                     .setStartedAttemptCount(startedAttemptCount)
                     .addAllRunning(attempts.stream().map(attempt -> attempt.id).toList())
                     .addAllFinished(finished.values())
@@ -273,7 +323,9 @@ public final class ModelWorker {
         assertThat(jobs).contains(attempt.getJob());
         startedAttemptCount++;
         receivedStarts.add(message.getStartAttempt());
-        attempts.add(new ModelAttempt(cluster, this, attempt, warmJobs.add(attempt.getJob())));
+        attempts.add(
+            new ModelAttempt(
+                cluster, this, message.getStartAttempt(), warmJobs.add(attempt.getJob())));
       }
       case CANCEL_ATTEMPT -> cancelAttempts(message.getCancelAttempt().getAttempt()::equals);
       case COPY_OUTPUT -> startCopy(message.getCopyOutput());
@@ -339,6 +391,7 @@ public final class ModelWorker {
             attempt,
             AttemptEnded.newBuilder()
                 .setAttempt(attempt.id)
+                .addAllTransfers(attempt.listReads())
                 .setFailure(AttemptFailure.newBuilder().setCause(FailureCause.CANCELLED))
                 .build());
       }

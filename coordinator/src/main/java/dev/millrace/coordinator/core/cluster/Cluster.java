@@ -1,0 +1,289 @@
+package dev.millrace.coordinator.core.cluster;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.millrace.coordinator.core.state.LogicalClock;
+import dev.millrace.coordinator.core.state.Outbox;
+import dev.millrace.protocol.log.StorageHost;
+import dev.millrace.protocol.message.Register;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The connected workers and their hosts, indexed by health and free slots. */
+public final class Cluster {
+  /** With fewer hosts, a slow one cannot be told from the others. */
+  private static final int MIN_COMPARABLE_HOSTS = 3;
+
+  /** HDFS gives up on a silent DataNode after 10.5 minutes by default. */
+  private static final long LOST_HOST_MILLIS = 660_000;
+
+  private static final long FAULT_DURATION_MILLIS = 60_000;
+  private static final double MAX_FAULTY_FRACTION = 0.15;
+
+  private final Outbox outbox;
+  private final LogicalClock clock;
+  private final Map<Long, Worker> workersByConnection = new HashMap<>();
+  private final Map<String, Worker> workersById = new LinkedHashMap<>();
+
+  /** A host that stores blocks appears under its name and its address. */
+  private final Map<String, Host> hostsByAlias = new HashMap<>();
+
+  /** When each host lost its last worker, in that order. */
+  private final SequencedMap<Host, Long> lostHosts = new LinkedHashMap<>();
+
+  private final SequencedSet<Host> healthyHosts = new LinkedHashSet<>();
+  private final SequencedSet<Host> newlyUnhealthyHosts = new LinkedHashSet<>();
+
+  /** The hosts that are, or since the last listing have been, unfit for writes. */
+  private final Set<Host> possiblyUnfitHosts = new LinkedHashSet<>();
+
+  private final Set<Worker> healthyWorkers = new HashSet<>();
+  private final Set<Worker> suspectWorkers = new LinkedHashSet<>();
+
+  /** Ordered by expiry. */
+  private final SequencedSet<Worker> faultyWorkers = new LinkedHashSet<>();
+
+  private final IdleWorkers idleWorkers = new IdleWorkers();
+  private int slotCount;
+  private int healthySlotCount;
+
+  /** The number of hosts that have a worker. */
+  private int hostCount;
+
+  public Cluster(Outbox outbox, LogicalClock clock) {
+    this.outbox = outbox;
+    this.clock = clock;
+  }
+
+  public IdleWorkers getIdleWorkers() {
+    return idleWorkers;
+  }
+
+  public int getSlotCount() {
+    return slotCount;
+  }
+
+  public int getHealthySlotCount() {
+    return healthySlotCount;
+  }
+
+  public int getHostCount() {
+    return hostCount;
+  }
+
+  public @Nullable Worker findByConnection(long connectionId) {
+    return workersByConnection.get(connectionId);
+  }
+
+  public @Nullable Worker findWorker(String workerId) {
+    return workersById.get(workerId);
+  }
+
+  public @Nullable Host findHost(String nameOrAddress) {
+    return hostsByAlias.get(nameOrAddress);
+  }
+
+  public Collection<Worker> getWorkers() {
+    return Collections.unmodifiableCollection(workersById.values());
+  }
+
+  public Set<Worker> getSuspectWorkers() {
+    return Collections.unmodifiableSet(suspectWorkers);
+  }
+
+  /** Returns the hosts that have a healthy worker. */
+  public Set<Host> getHealthyHosts() {
+    return Collections.unmodifiableSet(healthyHosts);
+  }
+
+  public <R> @Nullable R scanHealthyHosts(Function<Host, @Nullable R> probe) {
+    return BoundedScan.findRotating(healthyHosts, probe);
+  }
+
+  public int getWorkerCount() {
+    return workersById.size();
+  }
+
+  public int getHealthyWorkerCount() {
+    return healthyWorkers.size();
+  }
+
+  public boolean hasComparableHosts() {
+    return hostCount >= MIN_COMPARABLE_HOSTS;
+  }
+
+  /** Returns the workers that share the fate of {@code worker}, itself included. */
+  public List<Worker> getFailureDomain(Worker worker) {
+    return hasComparableHosts() ? worker.getHost().getWorkers() : List.of(worker);
+  }
+
+  /** Lists the hosts that are down, are starting, or have a slow disk or link. */
+  public List<Host> listHostsUnfitForWrites() {
+    possiblyUnfitHosts.removeIf(host -> host.isFitForWrites(clock.getActiveMillis()));
+    return hasComparableHosts() ? List.copyOf(possiblyUnfitHosts) : List.of();
+  }
+
+  /** Returns the hosts that have lost their last healthy worker since the previous call. */
+  public List<Host> takeNewlyUnhealthyHosts() {
+    List<Host> hosts = List.copyOf(newlyUnhealthyHosts);
+    newlyUnhealthyHosts.clear();
+    return hosts;
+  }
+
+  /** Returns the host of a DataNode, whose workers may use its name or its address. */
+  public Host addStorageHost(StorageHost storage) {
+    Host host = hostsByAlias.get(storage.getName());
+    if (host == null) {
+      Host addressed = hostsByAlias.get(storage.getAddress());
+      host = addressed == null ? new Host(storage.getName()) : addressed;
+      hostsByAlias.put(storage.getName(), host);
+    }
+    hostsByAlias.putIfAbsent(storage.getAddress(), host);
+    host.markAsStorage(storage.getRack());
+    return host;
+  }
+
+  public Worker addWorker(long connectionId, Register register, boolean isDraining) {
+    Host host = hostsByAlias.computeIfAbsent(register.getHost(), Host::new);
+    Worker worker = new Worker(connectionId, register, host, clock.getActiveMillis());
+    hostCount += host.getWorkers().isEmpty() ? 1 : 0;
+    host.addWorker(worker, clock.getActiveMillis());
+    lostHosts.remove(host);
+    workersByConnection.put(connectionId, worker);
+    workersById.put(worker.getId(), worker);
+    slotCount += worker.getSlotCount();
+    worker.setDraining(isDraining);
+    reindexHost(host);
+    return worker;
+  }
+
+  public void removeWorker(Worker worker) {
+    worker.markDisconnected();
+    workersByConnection.remove(worker.getConnectionId());
+    workersById.remove(worker.getId());
+    faultyWorkers.remove(worker);
+    slotCount -= worker.getSlotCount();
+    Host host = worker.getHost();
+    host.removeWorker(worker);
+    if (host.getWorkers().isEmpty()) {
+      hostCount--;
+      lostHosts.putLast(host, clock.getActiveMillis());
+    }
+    reindexWorker(worker);
+  }
+
+  public void setDraining(Worker worker, boolean isDraining) {
+    worker.setDraining(isDraining);
+    reindexWorker(worker);
+  }
+
+  public void addAssignedSlots(Worker worker, int count) {
+    worker.addAssignedSlots(count);
+    idleWorkers.reindexWorker(worker);
+  }
+
+  /**
+   * Avoids a worker until the fault is cleared or expires, and returns true, unless too many are
+   * avoided already: a fault that affects much of the cluster is not the workers' own.
+   */
+  public boolean reportFault(Worker worker, Worker.Fault fault) {
+    boolean isNew = worker.getFault() == null;
+    // Only other hosts' workers count, so the limit is exceeded by one host at most.
+    if (isNew
+        && faultyWorkers.size()
+                - getFailureDomain(worker).stream().filter(faultyWorkers::contains).count()
+            >= MAX_FAULTY_FRACTION * getWorkerCount()) {
+      return false;
+    }
+    worker.setFault(fault, clock.getActiveMillis() + FAULT_DURATION_MILLIS);
+    faultyWorkers.addLast(worker);
+    reindexWorker(worker);
+    if (isNew) {
+      logProblem(worker);
+    }
+    return true;
+  }
+
+  /** Clears {@code fault} if it is the one that the worker has. */
+  public void clearFault(Worker worker, Worker.Fault fault) {
+    if (worker.getFault() == fault) {
+      worker.setFault(null, 0);
+      faultyWorkers.remove(worker);
+      reindexWorker(worker);
+    }
+  }
+
+  public void expireFaultsAndLosses() {
+    long nowMillis = clock.getActiveMillis();
+    while (!faultyWorkers.isEmpty()
+        && faultyWorkers.getFirst().getFaultExpiryMillis() <= nowMillis) {
+      clearFault(faultyWorkers.getFirst(), requireNonNull(faultyWorkers.getFirst().getFault()));
+    }
+    while (!lostHosts.isEmpty()
+        && lostHosts.firstEntry().getValue() + LOST_HOST_MILLIS <= nowMillis) {
+      Host host = lostHosts.pollFirstEntry().getKey();
+      host.forgetLoss();
+      possiblyUnfitHosts.remove(host);
+      if (!host.isStorage()) {
+        hostsByAlias.remove(host.getName());
+      }
+    }
+  }
+
+  void setSilent(Worker worker, boolean isSilent) {
+    worker.setSilent(isSilent);
+    reindexWorker(worker);
+  }
+
+  /** Must follow each change of whether one of the host's resources is slow. */
+  void reindexHost(Host host) {
+    possiblyUnfitHosts.add(host);
+    for (Worker worker : host.getWorkers()) {
+      Resource previous = worker.getSlowResource();
+      worker.updateSlowResource();
+      reindexWorker(worker);
+      if (worker.getSlowResource() != null && worker.getSlowResource() != previous) {
+        logProblem(worker);
+      }
+    }
+  }
+
+  private void reindexWorker(Worker worker) {
+    Host host = worker.getHost();
+    if (worker.isHealthy() ? healthyWorkers.add(worker) : healthyWorkers.remove(worker)) {
+      int change = worker.isHealthy() ? 1 : -1;
+      healthySlotCount += change * worker.getSlotCount();
+      host.addHealthyWorkers(change);
+      if (host.hasHealthyWorker()) {
+        healthyHosts.add(host);
+      } else {
+        healthyHosts.remove(host);
+        newlyUnhealthyHosts.add(host);
+      }
+    }
+    if (worker.isSuspect()) {
+      suspectWorkers.add(worker);
+    } else {
+      suspectWorkers.remove(worker);
+    }
+    if (host.isDown()) {
+      possiblyUnfitHosts.add(host);
+    }
+    idleWorkers.reindexWorker(worker);
+  }
+
+  private void logProblem(Worker worker) {
+    outbox.logWarning("Avoiding worker " + worker.getId() + ": " + worker.describeProblem());
+  }
+}

@@ -1,0 +1,127 @@
+package dev.millrace.coordinator.core.cluster;
+
+import dev.millrace.coordinator.core.state.CoreConfig;
+import dev.millrace.coordinator.core.state.LogicalClock;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.function.Consumer;
+
+/**
+ * Detects workers that stop sending. A short silence only suspends assignments and allows backups;
+ * the worker is lost after the configured timeout.
+ */
+public final class LivenessMonitor {
+  private static final int MAX_HEARTBEATS_PER_MILLI = 5;
+  private static final int MAX_SCALED_INTERVAL_MILLIS = 800;
+  private static final int SILENT_HEARTBEAT_COUNT = 6;
+  private static final double GAP_SMOOTHING = 0.01;
+
+  /** One silent process on a live host is more often starved of CPU than dead. */
+  private static final long MIN_PROCESS_SILENCE_MILLIS = 2_500;
+
+  /** Lengthens the timeout while many workers are silent, which points at overload or our link. */
+  private static final int MASS_SILENCE_TIMEOUT_FACTOR = 3;
+
+  private static final int MIN_MASS_SILENCE_COUNT = 3;
+
+  /** The cluster counts as overloaded after this part of the workers were silent and came back. */
+  private static final double OVERLOAD_RECOVERED_FRACTION = 0.06;
+
+  private static final long OVERLOAD_MILLIS = 20_000;
+
+  private final CoreConfig config;
+  private final LogicalClock clock;
+  private final Cluster cluster;
+
+  // Both are ordered by the time of the last message.
+  private final SequencedSet<Worker> responsive = new LinkedHashSet<>();
+  private final SequencedSet<Worker> silent = new LinkedHashSet<>();
+
+  /** The moving mean of the time between a worker's messages, which grows under overload. */
+  private double meanGapMillis;
+
+  private final ReportWindow recoveredWorkers = new ReportWindow(OVERLOAD_MILLIS);
+  private long overloadUntilMillis;
+
+  public LivenessMonitor(CoreConfig config, LogicalClock clock, Cluster cluster) {
+    this.config = config;
+    this.clock = clock;
+    this.cluster = cluster;
+  }
+
+  public int getHeartbeatIntervalMillis() {
+    return Math.max(
+        config.heartbeatIntervalMillis(),
+        Math.min(cluster.getWorkerCount() / MAX_HEARTBEATS_PER_MILLI, MAX_SCALED_INTERVAL_MILLIS));
+  }
+
+  public void onMessage(Worker worker) {
+    long nowMillis = clock.getActiveMillis();
+    if (worker.getLastHeardEpochMillis() != 0) {
+      meanGapMillis += GAP_SMOOTHING * ((double) getSilenceMillis(worker) - meanGapMillis);
+    }
+    worker.recordMessage(clock);
+    responsive.addLast(worker);
+    if (worker.isSilent()) {
+      silent.remove(worker);
+      cluster.setSilent(worker, false);
+      // A worker that is known to be slow says nothing about the load of the others.
+      if (!worker.isSuspect()
+          && recoveredWorkers.addReport(worker, nowMillis)
+              >= Math.max(
+                  MIN_MASS_SILENCE_COUNT, OVERLOAD_RECOVERED_FRACTION * cluster.getWorkerCount())) {
+        overloadUntilMillis = nowMillis + OVERLOAD_MILLIS;
+      }
+    }
+  }
+
+  public void removeWorker(Worker worker) {
+    responsive.remove(worker);
+    silent.remove(worker);
+  }
+
+  /** Marks workers as silent, and passes those that have timed out to {@code onTimeout}. */
+  public void checkWorkers(Consumer<Worker> onTimeout) {
+    double silenceMillis =
+        Math.min(
+            SILENT_HEARTBEAT_COUNT * Math.max(getHeartbeatIntervalMillis(), meanGapMillis),
+            config.workerTimeoutMillis());
+    while (!responsive.isEmpty() && getSilenceMillis(responsive.getFirst()) > silenceMillis) {
+      Worker worker = responsive.removeFirst();
+      silent.add(worker);
+      cluster.setSilent(worker, true);
+    }
+    long timeoutMillis =
+        (long) config.workerTimeoutMillis() * (isOverloaded() ? MASS_SILENCE_TIMEOUT_FACTOR : 1);
+    while (!silent.isEmpty() && getSilenceMillis(silent.getFirst()) > timeoutMillis) {
+      onTimeout.accept(silent.removeFirst());
+    }
+  }
+
+  /**
+   * Returns whether a worker is silent and is not expected to answer soon. Overload explains up to
+   * half of the timeout, and a silent majority explains any silence.
+   */
+  public boolean isProbablyDead(Worker worker) {
+    long silenceMillis = getSilenceMillis(worker);
+    return worker.isSilent()
+        && !isMajoritySilent()
+        && (!isOverloaded() || silenceMillis > config.workerTimeoutMillis() / 2)
+        && (silenceMillis > MIN_PROCESS_SILENCE_MILLIS
+            || !cluster.hasComparableHosts()
+            || worker.getHost().isDown());
+  }
+
+  /** Returns whether so many workers are or were silent that overload is the likely cause. */
+  public boolean isOverloaded() {
+    return clock.getActiveMillis() < overloadUntilMillis || isMajoritySilent();
+  }
+
+  private boolean isMajoritySilent() {
+    return silent.size() >= MIN_MASS_SILENCE_COUNT && silent.size() > responsive.size();
+  }
+
+  private long getSilenceMillis(Worker worker) {
+    return clock.getActiveMillis() - worker.getLastHeardMillis();
+  }
+}

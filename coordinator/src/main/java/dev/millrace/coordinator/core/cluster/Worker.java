@@ -1,0 +1,251 @@
+package dev.millrace.coordinator.core.cluster;
+
+import dev.millrace.coordinator.core.state.LogicalClock;
+import dev.millrace.protocol.message.Register;
+import dev.millrace.protocol.message.ShuffleSource;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One registration of a worker process. A worker that reconnects gets a new instance. */
+public final class Worker {
+  /** A failure, as opposed to slowness, for which a connected worker is avoided. */
+  public enum Fault {
+    UNREACHABLE("reducers cannot fetch from it"),
+    CANNOT_FETCH("its reducers cannot fetch map output"),
+    LOCAL_FAILURE("its disk, executor or access to storage failed");
+
+    private final String description;
+
+    Fault(String description) {
+      this.description = description;
+    }
+  }
+
+  private final long connectionId;
+  private final String id;
+  private final long incarnation;
+  private final Host host;
+  private final ShuffleSource source;
+  private final int slotCount;
+  private final long taskMemoryBytes;
+
+  /** When it registered without having run any attempt, or -1. */
+  private final long coldStartMillis;
+
+  private final Map<Resource, Gauge> ownGauges = new EnumMap<>(Resource.class);
+
+  private boolean isConnected = true;
+  private boolean isDraining;
+
+  /** It has missed several heartbeats, but has not timed out yet. */
+  private boolean isSilent;
+
+  /** The first resource that it depends on and that is slow. */
+  private @Nullable Resource slowResource;
+
+  private @Nullable Fault fault;
+  private long faultExpiryMillis;
+
+  /** The slots of its running and queued attempts, which can exceed {@link #slotCount}. */
+  private int assignedSlotCount;
+
+  private long lastHeardMillis;
+  private long lastHeardEpochMillis;
+  private long freeDiskBytes;
+  private long succeededCount;
+  private long failedCount;
+
+  Worker(long connectionId, Register register, Host host, long nowMillis) {
+    this.connectionId = connectionId;
+    this.host = host;
+    id = register.getWorkerId();
+    incarnation = register.getIncarnation();
+    source =
+        ShuffleSource.newBuilder()
+            .setWorkerId(id)
+            .setHost(register.getHost())
+            .setPort(register.getShufflePort())
+            .build();
+    slotCount = register.getSlotCount();
+    taskMemoryBytes = register.getTaskMemoryBytes();
+    coldStartMillis =
+        register.hasStartedAttemptCount() && register.getStartedAttemptCount() == 0
+            ? nowMillis
+            : -1;
+  }
+
+  public long getConnectionId() {
+    return connectionId;
+  }
+
+  public String getId() {
+    return id;
+  }
+
+  public long getIncarnation() {
+    return incarnation;
+  }
+
+  public Host getHost() {
+    return host;
+  }
+
+  public ShuffleSource getSource() {
+    return source;
+  }
+
+  public int getSlotCount() {
+    return slotCount;
+  }
+
+  public long getTaskMemoryBytes() {
+    return taskMemoryBytes;
+  }
+
+  public long getColdStartMillis() {
+    return coldStartMillis;
+  }
+
+  public boolean isConnected() {
+    return isConnected;
+  }
+
+  public boolean isDraining() {
+    return isDraining;
+  }
+
+  public boolean isSilent() {
+    return isSilent;
+  }
+
+  public @Nullable Resource getSlowResource() {
+    return slowResource;
+  }
+
+  public @Nullable Fault getFault() {
+    return fault;
+  }
+
+  long getFaultExpiryMillis() {
+    return faultExpiryMillis;
+  }
+
+  public int getAssignedSlotCount() {
+    return assignedSlotCount;
+  }
+
+  public long getLastHeardMillis() {
+    return lastHeardMillis;
+  }
+
+  public long getLastHeardEpochMillis() {
+    return lastHeardEpochMillis;
+  }
+
+  public long getFreeDiskBytes() {
+    return freeDiskBytes;
+  }
+
+  public long getSucceededCount() {
+    return succeededCount;
+  }
+
+  public long getFailedCount() {
+    return failedCount;
+  }
+
+  /** Returns whether it may be given attempts at all. */
+  public boolean isUsable() {
+    return isConnected && !isDraining && !isSilent;
+  }
+
+  public boolean isHealthy() {
+    return isUsable() && !isSuspect();
+  }
+
+  public boolean isSuspect() {
+    return isConnected && (isSilent || fault != null || slowResource != null);
+  }
+
+  public boolean hasFreeSlot() {
+    return assignedSlotCount < slotCount;
+  }
+
+  /** Returns the speed of a resource relative to the cluster's median: 1 unless it is slow. */
+  public double getSpeed(Resource resource) {
+    return getSlowerGauge(resource).getSpeed();
+  }
+
+  public boolean isSlow(Resource resource) {
+    return getSlowerGauge(resource).isSlow();
+  }
+
+  /** Returns the bytes in a millisecond that a slow disk or link last delivered. */
+  public double getSlowRate(Resource resource) {
+    return getSlowerGauge(resource).getRate();
+  }
+
+  /** Says why it is suspect, or returns null. */
+  public @Nullable String describeProblem() {
+    if (isSilent) {
+      return "its heartbeats have stopped";
+    }
+    if (fault != null) {
+      return fault.description;
+    }
+    return slowResource == null ? null : slowResource.getSlownessDescription();
+  }
+
+  public void recordFreeDisk(long byteCount) {
+    freeDiskBytes = byteCount;
+  }
+
+  public void countSuccess() {
+    succeededCount++;
+  }
+
+  public void countFailure() {
+    failedCount++;
+  }
+
+  Gauge getOwnGauge(Resource resource) {
+    return ownGauges.computeIfAbsent(resource, _ -> new Gauge(resource, host));
+  }
+
+  void updateSlowResource() {
+    slowResource = Arrays.stream(Resource.values()).filter(this::isSlow).findFirst().orElse(null);
+  }
+
+  void recordMessage(LogicalClock clock) {
+    lastHeardMillis = clock.getActiveMillis();
+    lastHeardEpochMillis = clock.getEpochMillis();
+  }
+
+  void markDisconnected() {
+    isConnected = false;
+  }
+
+  void setDraining(boolean draining) {
+    isDraining = draining;
+  }
+
+  void setSilent(boolean silent) {
+    isSilent = silent;
+  }
+
+  void setFault(@Nullable Fault newFault, long expiryMillis) {
+    fault = newFault;
+    faultExpiryMillis = expiryMillis;
+  }
+
+  void addAssignedSlots(int count) {
+    assignedSlotCount += count;
+  }
+
+  private Gauge getSlowerGauge(Resource resource) {
+    Gauge own = ownGauges.get(resource);
+    return own != null && own.isSlow() ? own : host.getGauge(resource);
+  }
+}

@@ -1,0 +1,204 @@
+package dev.millrace.coordinator.core.graph;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.millrace.coordinator.core.cluster.Worker;
+import dev.millrace.coordinator.core.state.LogicalClock;
+import dev.millrace.coordinator.core.view.AttemptReason;
+import dev.millrace.coordinator.core.view.AttemptState;
+import dev.millrace.coordinator.core.view.AttemptView;
+import dev.millrace.protocol.message.AttemptId;
+import org.jspecify.annotations.Nullable;
+
+/** One execution of a task on a worker. */
+public final class Attempt {
+  private static final int MAX_MESSAGE_LENGTH = 4_000;
+
+  private final AttemptId id;
+  private final Task task;
+  private final AttemptReason reason;
+  private JobWorker jobWorker;
+  private AttemptState state = AttemptState.RUNNING;
+  private long startMillis;
+  private long startEpochMillis;
+  private long endEpochMillis;
+  private @Nullable String message;
+
+  /** It was found in a registration, so it began before {@link #startMillis}. */
+  private boolean isAdopted;
+
+  /** Its executor has not run a task of this stage, so it pays for JIT compilation. */
+  private boolean isCold;
+
+  /** It waits at its worker for a map that is about to end. */
+  private boolean isSentAhead;
+
+  /** A new attempt is expected to finish sooner. */
+  private boolean isStraggling;
+
+  /** Exists only while it runs. */
+  private @Nullable ProgressMeter progress;
+
+  Attempt(AttemptId id, Task task, JobWorker jobWorker, AttemptReason reason, long epochMillis) {
+    this.id = id;
+    this.task = task;
+    this.jobWorker = jobWorker;
+    this.reason = reason;
+    startEpochMillis = epochMillis;
+  }
+
+  public AttemptId getId() {
+    return id;
+  }
+
+  public Task getTask() {
+    return task;
+  }
+
+  public AttemptReason getReason() {
+    return reason;
+  }
+
+  public JobWorker getJobWorker() {
+    return jobWorker;
+  }
+
+  public AttemptState getState() {
+    return state;
+  }
+
+  public long getStartMillis() {
+    return startMillis;
+  }
+
+  public long getStartEpochMillis() {
+    return startEpochMillis;
+  }
+
+  public long getEndEpochMillis() {
+    return endEpochMillis;
+  }
+
+  public boolean isAdopted() {
+    return isAdopted;
+  }
+
+  public boolean isCold() {
+    return isCold;
+  }
+
+  public boolean isSentAhead() {
+    return isSentAhead;
+  }
+
+  public boolean isStraggling() {
+    return isStraggling;
+  }
+
+  public Job getJob() {
+    return task.getJob();
+  }
+
+  public Stage getStage() {
+    return task.getStage();
+  }
+
+  public Worker getWorker() {
+    return jobWorker.getWorker();
+  }
+
+  /** Requires a running attempt. */
+  public ProgressMeter getProgress() {
+    return requireNonNull(progress);
+  }
+
+  public boolean isRunning() {
+    return state == AttemptState.RUNNING;
+  }
+
+  /** Returns whether it is a running reducer that may still need map output. */
+  public boolean isFetching() {
+    return !getStage().isMap() && getJob().getFetchingReducers().contains(this);
+  }
+
+  public boolean isSpeculative() {
+    return reason == AttemptReason.BACKUP || reason == AttemptReason.SLOW_SOURCE;
+  }
+
+  /** Returns the durations of the peers' step (map, fetch or reduce) that it is in. */
+  public DurationModel getStepDurations() {
+    return isFetching() ? getJob().getFetchDurations() : getStage().getDurations();
+  }
+
+  /** Returns the length of a running attempt's input, as far as it is known. */
+  public long getSizeBytes() {
+    return getStage().isMap() ? task.getInputBytes() : getProgress().getSizeBytes();
+  }
+
+  public void markStraggling() {
+    isStraggling = true;
+  }
+
+  /** Records for the timeline that its result was lost, replaced or revoked. */
+  public void markOutputLost(String cause) {
+    if (state == AttemptState.SUCCEEDED) {
+      state = AttemptState.OUTPUT_LOST;
+      message = cause;
+    }
+  }
+
+  /** Records for the timeline that its worker has returned with its result. */
+  public void markOutputRestored() {
+    if (state == AttemptState.OUTPUT_LOST) {
+      state = AttemptState.SUCCEEDED;
+      message = null;
+    }
+  }
+
+  public AttemptView toView() {
+    return new AttemptView(
+        id.getKind(),
+        task.getIndex(),
+        id.getEpoch(),
+        id.getNumber(),
+        getWorker().getId(),
+        reason,
+        state,
+        startEpochMillis,
+        isRunning() ? null : endEpochMillis,
+        progress == null ? null : progress.getPhase(),
+        progress == null ? 0 : progress.getFetchedMapCount(),
+        message);
+  }
+
+  void start(long nowMillis, boolean sentAhead) {
+    startMillis = nowMillis;
+    progress = new ProgressMeter(nowMillis);
+    isSentAhead = sentAhead;
+    isCold = isAdopted || jobWorker.countFinishedAttempts(getStage()) < getWorker().getSlotCount();
+  }
+
+  /** Binds it to the registration that lists it. */
+  void adopt(JobWorker registered) {
+    jobWorker = registered;
+    isAdopted = true;
+    isStraggling = false;
+    state = AttemptState.RUNNING;
+    message = null;
+  }
+
+  /** It has waited at its worker until now. */
+  void takeSlot(LogicalClock clock) {
+    startMillis = clock.getActiveMillis();
+    startEpochMillis = clock.getEpochMillis();
+    progress = new ProgressMeter(startMillis);
+    isSentAhead = false;
+  }
+
+  void end(AttemptState endState, @Nullable String text, long epochMillis) {
+    state = endState;
+    message = text == null ? null : text.substring(0, Math.min(text.length(), MAX_MESSAGE_LENGTH));
+    endEpochMillis = epochMillis;
+    progress = null;
+  }
+}

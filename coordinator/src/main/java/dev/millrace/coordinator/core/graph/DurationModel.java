@@ -1,0 +1,61 @@
+package dev.millrace.coordinator.core.graph;
+
+/** Estimates how long one step of a job's attempts (map, fetch or reduce) takes when healthy. */
+public final class DurationModel {
+  /** A wider spread between peers than this raises the estimate, so noise makes no stragglers. */
+  private static final double NORMAL_SPREAD = 1.25;
+
+  /** Durations, and the sizes of the tasks that they belong to. */
+  private static final class Samples {
+    private final SampleWindow millis = new SampleWindow();
+    private final SampleWindow bytes = new SampleWindow();
+
+    private void addSample(double durationMillis, long sizeBytes) {
+      millis.addSample(Math.max(1, durationMillis));
+      if (sizeBytes > 0) {
+        bytes.addSample((double) sizeBytes);
+      }
+    }
+
+    /** A smaller task is not expected to be faster, because part of the duration is fixed. */
+    private double estimateMillis(long sizeBytes) {
+      return Math.max(millis.getMedian(), millis.getUpperQuantile() / NORMAL_SPREAD)
+          * (bytes.isEmpty() ? 1 : Math.max(1, (double) sizeBytes / bytes.getMedian()));
+    }
+  }
+
+  private final Samples warm = new Samples();
+  private final Samples cold = new Samples();
+
+  /** Also holds extrapolations from running attempts, so it follows the cluster's current load. */
+  private final Samples recent = new Samples();
+
+  void addFinishedStep(long durationMillis, long sizeBytes, boolean wasCold) {
+    (wasCold ? cold : warm).addSample((double) durationMillis, sizeBytes);
+    recent.addSample((double) durationMillis, sizeBytes);
+  }
+
+  void addProjection(double durationMillis, long sizeBytes) {
+    recent.addSample(durationMillis, sizeBytes);
+  }
+
+  public boolean hasWarmSample() {
+    return !warm.millis.isEmpty();
+  }
+
+  /** Returns the median duration, or 0 if nothing is known yet. */
+  public long getTypicalMillis() {
+    return (long) (warm.millis.isEmpty() ? recent : warm).millis.getMedian();
+  }
+
+  /** Returns the duration of finished steps, without extrapolations, or 0 if there are none. */
+  public double getFinishedMillis() {
+    return Math.max(warm.estimateMillis(0), cold.estimateMillis(0));
+  }
+
+  /** Returns a cautious estimate for a task of {@code sizeBytes}, or 0 if nothing is known yet. */
+  public double estimateMillis(long sizeBytes, boolean isCold) {
+    double warmMillis = Math.max(warm.estimateMillis(sizeBytes), recent.estimateMillis(sizeBytes));
+    return isCold ? Math.max(warmMillis, cold.estimateMillis(sizeBytes)) : warmMillis;
+  }
+}

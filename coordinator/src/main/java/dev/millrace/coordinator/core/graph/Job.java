@@ -1,0 +1,274 @@
+package dev.millrace.coordinator.core.graph;
+
+import dev.millrace.coordinator.core.cluster.BoundedScan;
+import dev.millrace.coordinator.core.cluster.Cluster;
+import dev.millrace.coordinator.core.cluster.Worker;
+import dev.millrace.coordinator.core.state.JobLedger;
+import dev.millrace.protocol.message.AttemptFailure;
+import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.TaskKind;
+import dev.millrace.protocol.message.VerifyMode;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** An active job. */
+public final class Job {
+  /** Which of a recovered job's tasks must not start until the workers have registered. */
+  public enum Hold {
+    ALL_TASKS,
+    FINISHED_MAPS,
+    NONE
+  }
+
+  private static final long SMALL_JOB_INPUT_BYTES = 128L << 20;
+
+  private final JobLedger ledger;
+  private final JobListener listener;
+
+  /** Unique, and ascending in submission order. */
+  private final long sequence;
+
+  private final InputLayout input;
+  private final Stage maps;
+  private final Stage reduces;
+  private final DurationModel fetchDurations = new DurationModel();
+  private final Colocation colocation = new Colocation();
+  private final Timeline timeline;
+  private final AttemptTally tally = new AttemptTally();
+  private final ArtifactTree artifactTree = new ArtifactTree();
+  private final Map<Worker, JobWorker> jobWorkers = new LinkedHashMap<>();
+  private final SequencedSet<Attempt> fetchingReducers = new LinkedHashSet<>();
+
+  private Hold hold = Hold.NONE;
+
+  /** The maps whose output reducers can fetch, even if only from a slow worker. */
+  private int availableOutputCount;
+
+  private int replacingOutputCount;
+
+  /** When its first attempt succeeded. */
+  private long firstResultMillis = Long.MAX_VALUE;
+
+  /** The latest failure that spent no attempt, until an attempt succeeds. */
+  private @Nullable AttemptFailure infrastructureFailure;
+
+  /** The number of its workers that do not share its paths. */
+  private int excludedWorkerCount;
+
+  private boolean isRemoved;
+
+  Job(JobLedger ledger, JobListener listener, long sequence, Cluster cluster) {
+    this.ledger = ledger;
+    this.listener = listener;
+    this.sequence = sequence;
+    input = new InputLayout(ledger.getPlan(), cluster);
+    maps = new Stage(this, ledger, input, TaskKind.MAP);
+    reduces = new Stage(this, ledger, input, TaskKind.REDUCE);
+    timeline = new Timeline(ledger);
+  }
+
+  public JobLedger getLedger() {
+    return ledger;
+  }
+
+  public JobListener getListener() {
+    return listener;
+  }
+
+  public long getSequence() {
+    return sequence;
+  }
+
+  public InputLayout getInput() {
+    return input;
+  }
+
+  public Stage getMaps() {
+    return maps;
+  }
+
+  public Stage getReduces() {
+    return reduces;
+  }
+
+  public DurationModel getFetchDurations() {
+    return fetchDurations;
+  }
+
+  public Colocation getColocation() {
+    return colocation;
+  }
+
+  public Timeline getTimeline() {
+    return timeline;
+  }
+
+  public AttemptTally getTally() {
+    return tally;
+  }
+
+  ArtifactTree getArtifactTree() {
+    return artifactTree;
+  }
+
+  public Hold getHold() {
+    return hold;
+  }
+
+  public int getAvailableOutputCount() {
+    return availableOutputCount;
+  }
+
+  public int getReplacingOutputCount() {
+    return replacingOutputCount;
+  }
+
+  public long getFirstResultMillis() {
+    return firstResultMillis;
+  }
+
+  public @Nullable AttemptFailure getInfrastructureFailure() {
+    return infrastructureFailure;
+  }
+
+  public int getExcludedWorkerCount() {
+    return excludedWorkerCount;
+  }
+
+  public boolean isRemoved() {
+    return isRemoved;
+  }
+
+  public @Nullable JobWorker findJobWorker(Worker worker) {
+    return jobWorkers.get(worker);
+  }
+
+  public Collection<JobWorker> getJobWorkers() {
+    return Collections.unmodifiableCollection(jobWorkers.values());
+  }
+
+  /** Returns the running reduce attempts that are not known to have fetched all of their input. */
+  public SequencedSet<Attempt> getFetchingReducers() {
+    return Collections.unmodifiableSequencedSet(fetchingReducers);
+  }
+
+  /** Probes some fetching reducers, and all of them over repeated calls. */
+  public <R> @Nullable R scanFetchingReducers(Function<Attempt, @Nullable R> probe) {
+    return BoundedScan.findRotating(fetchingReducers, probe);
+  }
+
+  /** Returns the task that a worker's message names, or null if the job has no such task. */
+  public @Nullable Task findTask(AttemptId id) {
+    List<Task> tasks =
+        switch (id.getKind()) {
+          case MAP -> maps.getTasks();
+          case REDUCE -> reduces.getTasks();
+          case UNRECOGNIZED -> List.of();
+        };
+    return id.getTaskIndex() >= 0 && id.getTaskIndex() < tasks.size()
+        ? tasks.get(id.getTaskIndex())
+        : null;
+  }
+
+  /** Returns whether some map has no output to fetch, not even from a slow worker. */
+  public boolean isOutputMissing() {
+    return availableOutputCount < maps.getTaskCount();
+  }
+
+  /** Returns the number of maps that reducers have to wait for. */
+  public int countAwaitedMaps() {
+    return maps.getTaskCount() - availableOutputCount + replacingOutputCount;
+  }
+
+  /** Returns false while every unfinished reduce has already fetched all of its input. */
+  public boolean needsMapOutput() {
+    return !maps.getWinners().isComplete()
+        || !reduces.getPending().isEmpty()
+        || !fetchingReducers.isEmpty();
+  }
+
+  /** Returns the stage from which the job's next attempt comes, or null if it needs no slot. */
+  public @Nullable Stage findRunnableStage() {
+    if (hold == Hold.ALL_TASKS) {
+      return null;
+    }
+    if (needsMapOutput() && !maps.getPending().isEmpty()) {
+      return maps;
+    }
+    return reduces.getPending().isEmpty() ? null : reduces;
+  }
+
+  public boolean isSmall() {
+    return ledger.getPlannedInputBytes() <= SMALL_JOB_INPUT_BYTES;
+  }
+
+  public boolean hasBackupsEnabled() {
+    return ledger.getRequest().getBackupsEnabled();
+  }
+
+  public VerifyMode getVerifyMode() {
+    return ledger.getRequest().getVerify();
+  }
+
+  public int countRunningAttempts() {
+    return maps.getRunningCount() + reduces.getRunningCount();
+  }
+
+  public void recordInfrastructureFailure(AttemptFailure failure) {
+    infrastructureFailure = failure;
+  }
+
+  /** Runs {@code action} unless the job has ended. An exception in it fails only this job. */
+  public void runIsolated(Runnable action) {
+    try {
+      if (!isRemoved) {
+        action.run();
+      }
+    } catch (RuntimeException e) {
+      listener.onInternalError(e);
+    }
+  }
+
+  void recordSuccess(long nowMillis) {
+    infrastructureFailure = null;
+    firstResultMillis = Math.min(firstResultMillis, nowMillis);
+  }
+
+  void setHold(Hold newHold) {
+    hold = newHold;
+  }
+
+  void markRemoved() {
+    isRemoved = true;
+  }
+
+  void addJobWorker(JobWorker jobWorker) {
+    jobWorkers.put(jobWorker.getWorker(), jobWorker);
+  }
+
+  void removeJobWorker(JobWorker jobWorker) {
+    jobWorkers.remove(jobWorker.getWorker());
+    excludedWorkerCount -= jobWorker.isExcluded() ? 1 : 0;
+  }
+
+  void countExcludedWorker() {
+    excludedWorkerCount++;
+  }
+
+  /** Returns whether that is a change. */
+  boolean setFetching(Attempt reducer, boolean isFetching) {
+    return isFetching ? fetchingReducers.add(reducer) : fetchingReducers.remove(reducer);
+  }
+
+  void countOutputs(Task.OutputState state, int count) {
+    availableOutputCount += state == Task.OutputState.MISSING ? 0 : count;
+    replacingOutputCount += state == Task.OutputState.REPLACING ? count : 0;
+  }
+}

@@ -1,0 +1,93 @@
+package dev.millrace.coordinator.core.graph;
+
+import dev.millrace.coordinator.core.cluster.Worker;
+
+/** The state of one job on one worker. It exists once the worker has been sent DefineJob. */
+public final class JobWorker {
+  private static final long MIN_BACKOFF_MILLIS = 50;
+  private static final long MAX_BACKOFF_MILLIS = 3_000;
+  private static final int MAX_BACKOFF_DOUBLINGS = 10;
+
+  private final Job job;
+  private final Worker worker;
+  private int runningReducerCount;
+  private int fetchingReducerCount;
+  private int finishedMapCount;
+  private int finishedReduceCount;
+
+  /** The job's attempts that failed here since the last one that succeeded. */
+  private int consecutiveFailureCount;
+
+  private long backoffUntilMillis;
+
+  /** The worker does not share the job's paths. */
+  private boolean isExcluded;
+
+  JobWorker(Job job, Worker worker) {
+    this.job = job;
+    this.worker = worker;
+  }
+
+  public Job getJob() {
+    return job;
+  }
+
+  public Worker getWorker() {
+    return worker;
+  }
+
+  public int getRunningReducerCount() {
+    return runningReducerCount;
+  }
+
+  public int getConsecutiveFailureCount() {
+    return consecutiveFailureCount;
+  }
+
+  public boolean isExcluded() {
+    return isExcluded;
+  }
+
+  public int countFinishedAttempts(Stage stage) {
+    return stage.isMap() ? finishedMapCount : finishedReduceCount;
+  }
+
+  public boolean acceptsAttempts(long nowMillis) {
+    return !isExcluded && backoffUntilMillis <= nowMillis;
+  }
+
+  /** Backs off, so that a crash loop leaves the slots to other jobs. */
+  public void recordFailure(long nowMillis) {
+    worker.countFailure();
+    int doublings = Math.min(consecutiveFailureCount++, MAX_BACKOFF_DOUBLINGS);
+    backoffUntilMillis = nowMillis + Math.min(MIN_BACKOFF_MILLIS << doublings, MAX_BACKOFF_MILLIS);
+  }
+
+  public void exclude() {
+    if (!isExcluded) {
+      isExcluded = true;
+      job.countExcludedWorker();
+    }
+  }
+
+  void recordSuccess(Stage stage, long nowMillis) {
+    worker.countSuccess();
+    job.recordSuccess(nowMillis);
+    consecutiveFailureCount = 0;
+    if (stage.isMap()) {
+      finishedMapCount++;
+    } else {
+      finishedReduceCount++;
+    }
+  }
+
+  void addRunningReducers(int count) {
+    runningReducerCount += count;
+  }
+
+  /** Returns the new number. */
+  int addFetchingReducers(int count) {
+    fetchingReducerCount += count;
+    return fetchingReducerCount;
+  }
+}

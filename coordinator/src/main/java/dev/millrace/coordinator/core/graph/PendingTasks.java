@@ -1,0 +1,129 @@
+package dev.millrace.coordinator.core.graph;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.millrace.coordinator.core.cluster.BoundedScan;
+import dev.millrace.coordinator.core.cluster.Host;
+import dev.millrace.coordinator.core.view.AttemptReason;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The tasks of one stage that wait for a slot, indexed by the hosts that store their input. */
+public final class PendingTasks {
+  private static final class HostTasks {
+    private final TaskQueue queue = new TaskQueue();
+    private int count;
+  }
+
+  private final TaskQueue all = new TaskQueue();
+
+  /** Tasks that no healthy worker could read locally at some time since they were queued. */
+  private final TaskQueue withoutLocalWorker = new TaskQueue();
+
+  private final Map<Host, HostTasks> tasksByHost = new HashMap<>();
+  private final SequencedSet<Host> hosts = new LinkedHashSet<>();
+  private int count;
+
+  PendingTasks() {}
+
+  public TaskQueue getAll() {
+    return all;
+  }
+
+  public TaskQueue getWithoutLocalWorker() {
+    return withoutLocalWorker;
+  }
+
+  public boolean isEmpty() {
+    return count == 0;
+  }
+
+  public int size() {
+    return count;
+  }
+
+  /** Returns the number of hosts to which some pending task is local. */
+  public int getHostCount() {
+    return hosts.size();
+  }
+
+  public <R> @Nullable R scanHosts(Function<Host, @Nullable R> probe) {
+    return BoundedScan.findRotating(hosts, probe);
+  }
+
+  public int countLocalTasks(Host host) {
+    HostTasks local = tasksByHost.get(host);
+    return local == null ? 0 : local.count;
+  }
+
+  /** Applies {@link TaskQueue#findBest} to the tasks that are local to {@code host}. */
+  public @Nullable Task findBestLocalTask(Host host, ToDoubleFunction<Task> scorer) {
+    HostTasks local = tasksByHost.get(host);
+    return local == null ? null : local.queue.findBest(scorer);
+  }
+
+  /** Queues a task unless it is queued. Repeated attempts go before first attempts. */
+  void addTask(Task task) {
+    if (task.isPending()) {
+      return;
+    }
+    task.setPending(true);
+    count++;
+    boolean isRepeated = task.getNextReason() != AttemptReason.FIRST;
+    all.addTask(task, isRepeated);
+    if (!hasLocalWorker(task)) {
+      withoutLocalWorker.addTask(task, isRepeated);
+    }
+    for (Host host : task.getLocalHosts()) {
+      HostTasks local = tasksByHost.computeIfAbsent(host, _ -> new HostTasks());
+      local.queue.addTask(task, isRepeated);
+      if (local.count++ == 0) {
+        hosts.add(host);
+      }
+    }
+  }
+
+  void removeTask(Task task) {
+    if (task.isPending()) {
+      task.setPending(false);
+      count--;
+      for (Host host : task.getLocalHosts()) {
+        if (--requireNonNull(tasksByHost.get(host)).count == 0) {
+          tasksByHost.remove(host);
+          hosts.remove(host);
+        }
+      }
+    }
+  }
+
+  /**
+   * Notes that {@code host} has no healthy worker any more. Its tasks move to the front on their
+   * other hosts, which now have more than their share, and whose loss would leave no replica.
+   */
+  void onHostUnhealthy(Host host) {
+    HostTasks local = tasksByHost.get(host);
+    for (Task task : local == null ? List.<Task>of() : local.queue.listTasks().reversed()) {
+      if (!hasLocalWorker(task)) {
+        withoutLocalWorker.addTask(task, true);
+      }
+      for (Host other : task.getLocalHosts()) {
+        requireNonNull(tasksByHost.get(other)).queue.addTask(task, true);
+      }
+    }
+  }
+
+  private static boolean hasLocalWorker(Task task) {
+    for (Host host : task.getLocalHosts()) {
+      if (host.hasHealthyWorker()) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

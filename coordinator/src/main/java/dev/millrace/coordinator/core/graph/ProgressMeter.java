@@ -1,0 +1,155 @@
+package dev.millrace.coordinator.core.graph;
+
+import dev.millrace.protocol.message.AttemptPhase;
+import dev.millrace.protocol.message.AttemptProgress;
+import java.util.concurrent.TimeUnit;
+
+/** Measures a running attempt: the time of its current step, and its speed in its current phase. */
+public final class ProgressMeter {
+  private static final long MIN_WINDOW_MILLIS = 500;
+
+  private AttemptPhase phase = AttemptPhase.STARTING;
+  private int fetchedMapCount;
+
+  /** The length of the attempt's input, extrapolated while it is being fetched. */
+  private long sizeBytes;
+
+  /** The finished part of the current phase, from 0 to 1. */
+  private double fraction;
+
+  /** How long the whole phase takes at the latest measured speed, or 0. */
+  private double phaseMillis;
+
+  /** When a fetching reducer last received anything. */
+  private long lastReceiptMillis;
+
+  /** For how long its executor has not reported to its worker. */
+  private long silentMillis;
+
+  /** For how long it has waited for storage. */
+  private long blockedMillis;
+
+  private long stepStartMillis;
+  private long lastReportMillis;
+  private long lastAdvanceMillis;
+  private long windowStartMillis;
+  private double windowStartFraction;
+  private long processedBytes;
+
+  ProgressMeter(long startMillis) {
+    stepStartMillis = startMillis;
+    lastReportMillis = startMillis;
+    lastReceiptMillis = startMillis;
+    lastAdvanceMillis = startMillis;
+    windowStartMillis = startMillis;
+  }
+
+  public AttemptPhase getPhase() {
+    return phase;
+  }
+
+  public int getFetchedMapCount() {
+    return fetchedMapCount;
+  }
+
+  public long getSizeBytes() {
+    return sizeBytes;
+  }
+
+  public double getFraction() {
+    return fraction;
+  }
+
+  public double getPhaseMillis() {
+    return phaseMillis;
+  }
+
+  public long getLastReceiptMillis() {
+    return lastReceiptMillis;
+  }
+
+  public long getSilentMillis() {
+    return silentMillis;
+  }
+
+  long getBlockedMillis() {
+    return blockedMillis;
+  }
+
+  /** Returns the time of the current step (map, fetch or reduce), without waits for other tasks. */
+  public long getStepMillis(long nowMillis) {
+    return nowMillis - stepStartMillis;
+  }
+
+  /** Returns the time left in the phase. A stalled attempt is expected to stall as long again. */
+  public double estimateRemainingMillis(long nowMillis) {
+    return Math.max((1 - fraction) * phaseMillis, (double) (nowMillis - lastAdvanceMillis));
+  }
+
+  /** Returns how long the whole step takes at the latest measured speed. */
+  public double projectStepMillis(long nowMillis) {
+    return Math.max(
+        phaseMillis, (double) getStepMillis(nowMillis) + estimateRemainingMillis(nowMillis));
+  }
+
+  /**
+   * Applies a heartbeat, and returns whether it completed a measurement of the speed.
+   *
+   * @param isWaiting whether the attempt has been waiting for other tasks since the previous one
+   */
+  boolean recordProgress(
+      AttemptProgress report, boolean isWaiting, int mapCount, long windowMillis, long nowMillis) {
+    stepStartMillis += isWaiting ? nowMillis - lastReportMillis : 0;
+    lastReportMillis = nowMillis;
+    silentMillis = report.getSilentMillis();
+    blockedMillis = TimeUnit.NANOSECONDS.toMillis(report.getBlockedNanos());
+    if (report.getFetchedMapCount() > fetchedMapCount
+        || report.getProcessedBytes() > processedBytes) {
+      lastReceiptMillis = nowMillis;
+    }
+    processedBytes = Math.max(processedBytes, report.getProcessedBytes());
+    fetchedMapCount = report.getFetchedMapCount();
+    boolean isFetching = report.getPhase() == AttemptPhase.FETCHING;
+    if (isFetching && fetchedMapCount > 0) {
+      sizeBytes = (long) ((double) report.getProcessedBytes() / divide(fetchedMapCount, mapCount));
+    } else if (report.getTotalBytes() > 0) {
+      sizeBytes = report.getTotalBytes();
+    }
+    double reported =
+        isFetching
+            ? divide(fetchedMapCount, mapCount)
+            : divide(report.getProcessedBytes(), report.getTotalBytes());
+    if (isWaiting || report.getPhase() != phase || reported < fraction) {
+      phase = report.getPhase();
+      fraction = reported;
+      lastAdvanceMillis = nowMillis;
+      startWindow(0, nowMillis);
+      return false;
+    }
+    if (reported == fraction) {
+      return false;
+    }
+    fraction = reported;
+    lastAdvanceMillis = nowMillis;
+    if (nowMillis - windowStartMillis < Math.max(MIN_WINDOW_MILLIS, windowMillis)) {
+      return false;
+    }
+    startWindow(
+        (double) (nowMillis - windowStartMillis) / (fraction - windowStartFraction), nowMillis);
+    return true;
+  }
+
+  void startStep(long startMillis) {
+    stepStartMillis = startMillis;
+  }
+
+  private void startWindow(double measuredPhaseMillis, long nowMillis) {
+    phaseMillis = measuredPhaseMillis;
+    windowStartMillis = nowMillis;
+    windowStartFraction = fraction;
+  }
+
+  private static double divide(long part, long whole) {
+    return whole <= 0 ? 0 : Math.clamp((double) part / (double) whole, 0, 1);
+  }
+}

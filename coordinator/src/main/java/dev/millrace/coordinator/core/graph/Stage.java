@@ -1,0 +1,115 @@
+package dev.millrace.coordinator.core.graph;
+
+import dev.millrace.coordinator.core.state.JobLedger;
+import dev.millrace.coordinator.core.state.Outbox;
+import dev.millrace.coordinator.core.state.WinnerTable;
+import dev.millrace.protocol.message.TaskKind;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.stream.IntStream;
+
+/** A job's maps, or its reduces. */
+public final class Stage {
+  private final Job job;
+  private final TaskKind kind;
+  private final WinnerTable winners;
+  private final List<Task> tasks;
+  private final PendingTasks pending = new PendingTasks();
+
+  /** Of whole maps, or of reduces after their fetch. */
+  private final DurationModel durations = new DurationModel();
+
+  /** The part of {@link #durations} that was not spent waiting for storage. */
+  private final DurationModel computeDurations = new DurationModel();
+
+  private final SequencedSet<Attempt> running = new LinkedHashSet<>();
+  private final boolean feedsReducers;
+  private int durableWinnerCount;
+
+  Stage(Job job, JobLedger ledger, InputLayout input, TaskKind kind) {
+    this.job = job;
+    this.kind = kind;
+    winners = ledger.getWinners(kind);
+    feedsReducers = kind != ledger.getOutputKind();
+    durableWinnerCount = winners.getWinnerCount();
+    tasks =
+        IntStream.range(0, winners.getTaskCount())
+            .mapToObj(
+                index ->
+                    kind == TaskKind.MAP
+                        ? new Task(
+                            this, index, ledger.getSplitBytes(index), input.findLocalHosts(index))
+                        : new Task(this, index, 0, List.of()))
+            .toList();
+  }
+
+  public Job getJob() {
+    return job;
+  }
+
+  public TaskKind getKind() {
+    return kind;
+  }
+
+  public WinnerTable getWinners() {
+    return winners;
+  }
+
+  public List<Task> getTasks() {
+    return tasks;
+  }
+
+  public PendingTasks getPending() {
+    return pending;
+  }
+
+  public DurationModel getDurations() {
+    return durations;
+  }
+
+  DurationModel getComputeDurations() {
+    return computeDurations;
+  }
+
+  public int getDurableWinnerCount() {
+    return durableWinnerCount;
+  }
+
+  public boolean isMap() {
+    return kind == TaskKind.MAP;
+  }
+
+  /** Returns whether its tasks write map output, as opposed to files of the job's output. */
+  public boolean feedsReducers() {
+    return feedsReducers;
+  }
+
+  public int getTaskCount() {
+    return tasks.size();
+  }
+
+  /** Returns the running attempts in start order. */
+  public SequencedSet<Attempt> getRunning() {
+    return Collections.unmodifiableSequencedSet(running);
+  }
+
+  public int getRunningCount() {
+    return running.size();
+  }
+
+  /** Makes the status show the current winners once they are durable. */
+  public void updateDurableCount(Outbox outbox) {
+    int winnerCount = winners.getWinnerCount();
+    outbox.runWhenDurable(() -> durableWinnerCount = winnerCount);
+  }
+
+  void addRunning(Attempt attempt) {
+    running.add(attempt);
+  }
+
+  void removeRunning(Attempt attempt) {
+    running.remove(attempt);
+  }
+}

@@ -1,0 +1,229 @@
+package dev.millrace.coordinator.core.graph;
+
+import dev.millrace.coordinator.core.cluster.Host;
+import dev.millrace.coordinator.core.cluster.Worker;
+import dev.millrace.coordinator.core.view.AttemptReason;
+import dev.millrace.protocol.log.WinnerChosen;
+import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.ShuffleSource;
+import dev.millrace.protocol.message.VerifyMode;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** One map or reduce of a job. */
+public final class Task {
+  /** Whether reducers can fetch a map's output. */
+  public enum OutputState {
+    MISSING,
+    AVAILABLE,
+    /** It is available, but the map runs again because its holder is slow or unreachable. */
+    REPLACING
+  }
+
+  /** The digest of a result that still has to be confirmed by another attempt. */
+  public record UnconfirmedResult(AttemptId attempt, long digest) {}
+
+  private static final int MAX_REMEMBERED_ATTEMPTS = 32;
+
+  private final Stage stage;
+  private final int index;
+
+  /** The length of a map's split; 0 for a reduce. */
+  private final long inputBytes;
+
+  /** The hosts that store most of a map's split. */
+  private final List<Host> localHosts;
+
+  /** The latest attempts, the oldest first. Like the next two lists, it is immutable. */
+  private List<Attempt> attempts = List.of();
+
+  private List<Attempt> running = List.of();
+
+  /** Workers on which the task failed or was slow, and which it therefore prefers to avoid. */
+  private List<ShuffleSource> avoidedWorkers = List.of();
+
+  private OutputState outputState = OutputState.MISSING;
+
+  /** Why the next attempt will be started. */
+  private AttemptReason nextReason = AttemptReason.FIRST;
+
+  private @Nullable UnconfirmedResult unconfirmedResult;
+  private int nextAttemptNumber;
+  private boolean isBackupRequested;
+  private boolean isPending;
+
+  /** It prefers the worker of its job's {@link Colocation}. */
+  private boolean isColocated;
+
+  Task(Stage stage, int index, long inputBytes, List<Host> localHosts) {
+    this.stage = stage;
+    this.index = index;
+    this.inputBytes = inputBytes;
+    this.localHosts = localHosts;
+  }
+
+  public Stage getStage() {
+    return stage;
+  }
+
+  public int getIndex() {
+    return index;
+  }
+
+  public long getInputBytes() {
+    return inputBytes;
+  }
+
+  public List<Host> getLocalHosts() {
+    return localHosts;
+  }
+
+  public List<Attempt> getRunning() {
+    return running;
+  }
+
+  public List<ShuffleSource> getAvoidedWorkers() {
+    return avoidedWorkers;
+  }
+
+  public OutputState getOutputState() {
+    return outputState;
+  }
+
+  public AttemptReason getNextReason() {
+    return nextReason;
+  }
+
+  public @Nullable UnconfirmedResult getUnconfirmedResult() {
+    return unconfirmedResult;
+  }
+
+  public boolean isBackupRequested() {
+    return isBackupRequested;
+  }
+
+  public boolean isPending() {
+    return isPending;
+  }
+
+  public boolean isColocated() {
+    return isColocated;
+  }
+
+  public Job getJob() {
+    return stage.getJob();
+  }
+
+  public boolean hasWinner() {
+    return stage.getWinners().hasWinner(index);
+  }
+
+  public WinnerChosen getWinner() {
+    return stage.getWinners().getWinner(index);
+  }
+
+  /** Returns whether a successful attempt would be of use. */
+  public boolean needsResult() {
+    return !hasWinner() || (stage.feedsReducers() && outputState != OutputState.AVAILABLE);
+  }
+
+  /** Returns whether two attempts must agree before one wins. */
+  public boolean needsConfirmation() {
+    return !hasWinner() && getJob().getVerifyMode() == VerifyMode.VERIFY_ALL;
+  }
+
+  public @Nullable Attempt findAttempt(AttemptId id) {
+    return attempts.stream().filter(attempt -> attempt.getId().equals(id)).findAny().orElse(null);
+  }
+
+  /** Returns the number of attempts that this leader has started. */
+  public int getStartedCount() {
+    return nextAttemptNumber;
+  }
+
+  public void avoidWorker(Worker worker) {
+    avoidedWorkers =
+        Stream.concat(
+                avoidedWorkers.stream()
+                    .filter(avoided -> !avoided.getWorkerId().equals(worker.getId())),
+                Stream.of(worker.getSource()))
+            .toList();
+  }
+
+  @Override
+  public String toString() {
+    return (stage.isMap() ? "Map " : "Reduce ") + index;
+  }
+
+  /** Returns whether it has fewer running attempts than it should. */
+  boolean needsAttempt() {
+    int requiredCount = needsConfirmation() && unconfirmedResult == null ? 2 : 1;
+    return needsResult() && (running.size() < requiredCount || isBackupRequested);
+  }
+
+  int takeAttemptNumber() {
+    return nextAttemptNumber++;
+  }
+
+  void rememberAttempt(Attempt attempt) {
+    attempts =
+        append(
+            attempts.size() < MAX_REMEMBERED_ATTEMPTS
+                ? attempts
+                : attempts.subList(1, attempts.size()),
+            attempt);
+  }
+
+  void addRunning(Attempt attempt) {
+    running = append(running, attempt);
+    isBackupRequested = false;
+    if (needsConfirmation()) {
+      nextReason = AttemptReason.VERIFICATION;
+    }
+  }
+
+  void removeRunning(Attempt attempt) {
+    running =
+        running.size() == 1
+            ? List.of()
+            : running.stream().filter(other -> !other.equals(attempt)).toList();
+    if (running.isEmpty()) {
+      isBackupRequested = false;
+      nextReason = AttemptReason.RETRY;
+    }
+  }
+
+  void requestBackup() {
+    isBackupRequested = true;
+    nextReason = AttemptReason.BACKUP;
+  }
+
+  void setNextReason(AttemptReason reason) {
+    nextReason = reason;
+  }
+
+  void setOutputState(OutputState state) {
+    getJob().countOutputs(outputState, -1);
+    outputState = state;
+    getJob().countOutputs(outputState, 1);
+  }
+
+  void setUnconfirmedResult(@Nullable UnconfirmedResult result) {
+    unconfirmedResult = result;
+  }
+
+  void setPending(boolean pending) {
+    isPending = pending;
+  }
+
+  void markColocated() {
+    isColocated = true;
+  }
+
+  private static List<Attempt> append(List<Attempt> list, Attempt attempt) {
+    return list.isEmpty()
+        ? List.of(attempt)
+        : Stream.concat(list.stream(), Stream.of(attempt)).toList();
+  }
+}

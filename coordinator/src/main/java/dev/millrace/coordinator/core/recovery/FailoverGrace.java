@@ -1,0 +1,72 @@
+package dev.millrace.coordinator.core.recovery;
+
+import dev.millrace.coordinator.core.cluster.Worker;
+import dev.millrace.coordinator.core.graph.Job;
+import dev.millrace.coordinator.core.graph.TaskGraph;
+import dev.millrace.coordinator.core.state.CoreConfig;
+import dev.millrace.coordinator.core.state.LogicalClock;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Holds back recovered jobs until the workers have registered, so that a new leader repeats neither
+ * running nor finished tasks.
+ *
+ * <p>Unfinished tasks are released when registrations stop arriving. Finished maps, whose rerun
+ * would be pure waste, wait longer if a worker that the log names is still absent.
+ */
+public final class FailoverGrace {
+  private static final long QUIET_MILLIS = 600;
+  private static final long ABSENT_WORKER_QUIET_MILLIS = 3_000;
+
+  private final CoreConfig config;
+  private final LogicalClock clock;
+  private final TaskGraph graph;
+  private final Set<Job> heldJobs = new LinkedHashSet<>();
+  private final Set<String> absentWorkerIds = new HashSet<>();
+  private int returnedWorkerCount;
+  private long startMillis = Long.MAX_VALUE;
+  private long lastRegistrationMillis = -1;
+
+  public FailoverGrace(CoreConfig config, LogicalClock clock, TaskGraph graph) {
+    this.config = config;
+    this.clock = clock;
+    this.graph = graph;
+  }
+
+  /** Requires a job that was added with {@link Job.Hold#ALL_TASKS}. */
+  public void addJob(Job job) {
+    heldJobs.add(job);
+    Stream.of(job.getMaps(), job.getReduces())
+        .flatMap(stage -> stage.getWinners().streamWinners())
+        .forEach(winner -> absentWorkerIds.add(winner.getWorkerId()));
+  }
+
+  public void removeJob(Job job) {
+    heldJobs.remove(job);
+  }
+
+  public void onRegistration(Worker worker) {
+    lastRegistrationMillis = clock.getActiveMillis();
+    returnedWorkerCount += absentWorkerIds.remove(worker.getId()) ? 1 : 0;
+  }
+
+  public void releaseJobs() {
+    startMillis = Math.min(startMillis, clock.getActiveMillis());
+    if (heldJobs.isEmpty() || lastRegistrationMillis < 0) {
+      return;
+    }
+    long quietMillis = clock.getActiveMillis() - lastRegistrationMillis;
+    boolean settled = quietMillis >= QUIET_MILLIS && returnedWorkerCount >= absentWorkerIds.size();
+    if ((settled && (absentWorkerIds.isEmpty() || quietMillis >= ABSENT_WORKER_QUIET_MILLIS))
+        || clock.getActiveMillis() - startMillis >= config.workerTimeoutMillis()) {
+      heldJobs.forEach(job -> graph.setHold(job, Job.Hold.NONE));
+      heldJobs.clear();
+      absentWorkerIds.clear();
+    } else if (settled) {
+      heldJobs.forEach(job -> graph.setHold(job, Job.Hold.FINISHED_MAPS));
+    }
+  }
+}

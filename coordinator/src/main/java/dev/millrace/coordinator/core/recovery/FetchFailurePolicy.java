@@ -1,0 +1,238 @@
+package dev.millrace.coordinator.core.recovery;
+
+import dev.millrace.coordinator.core.cluster.Cluster;
+import dev.millrace.coordinator.core.cluster.ReportWindow;
+import dev.millrace.coordinator.core.cluster.Worker;
+import dev.millrace.coordinator.core.graph.Attempt;
+import dev.millrace.coordinator.core.graph.Colocation;
+import dev.millrace.coordinator.core.graph.Job;
+import dev.millrace.coordinator.core.graph.ProgressMeter;
+import dev.millrace.coordinator.core.graph.Task;
+import dev.millrace.coordinator.core.graph.TaskGraph;
+import dev.millrace.coordinator.core.shuffle.OutputCatalog;
+import dev.millrace.coordinator.core.shuffle.OutputHolder;
+import dev.millrace.coordinator.core.shuffle.StoredOutput;
+import dev.millrace.coordinator.core.state.LogicalClock;
+import dev.millrace.coordinator.core.view.AttemptReason;
+import dev.millrace.coordinator.core.view.AttemptState;
+import dev.millrace.protocol.message.FetchFailed;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Decides from failed fetches whether the source or the reducer is at fault.
+ *
+ * <p>The maps of a source that several workers cannot reach rerun together. A reducer that is stuck
+ * alone is moved, and if that does not help, the source's maps rerun. Tasks that keep being
+ * escalated join the job's {@link Colocation}.
+ *
+ * <p>An overloaded cluster also fails fetches, and every reaction adds load. So a failure counts
+ * only if it is long relative to the reducer's whole fetch, only a reducer that receives nothing is
+ * stuck, timeouts double as a job replaces sources, and an output stays until its rerun finishes.
+ */
+public final class FetchFailurePolicy {
+  private static final int QUORUM = 3;
+  private static final int MIN_QUORUM = 2;
+  private static final long REPORT_WINDOW_MILLIS = 3_000;
+  private static final long MIN_FAILURE_MILLIS = 900;
+  private static final long MIN_STUCK_MILLIS = 3_500;
+  private static final int MAX_REDUCER_MOVES = 2;
+  private static final int MAX_RERUNS_BEFORE_COLOCATION = 2;
+  private static final int MIN_SOURCES_PER_DOUBLING = 20;
+  private static final int MAX_TIMEOUT_DOUBLINGS = 4;
+
+  /** A reducer that fails on more sources than this, and on most workers, is not counted. */
+  private static final int MAX_CREDIBLE_SOURCES = 2;
+
+  private static final class JobFailures {
+    /** For each fetching reducer, its reports by the ID of the source. */
+    private final Map<Attempt, Map<String, ReportWindow>> reportsByReducer = new HashMap<>();
+
+    /** How often a stuck fetch has moved a reduce, or has discarded a map's output. */
+    private final Map<Task, Integer> escalationCounts = new HashMap<>();
+
+    private int replacedSourceCount;
+
+    private int getEscalationCount(Task task) {
+      return escalationCounts.getOrDefault(task, 0);
+    }
+
+    /** Returns the new count. */
+    private int countEscalation(Task task) {
+      return escalationCounts.merge(task, 1, Integer::sum);
+    }
+  }
+
+  private final LogicalClock clock;
+  private final Cluster cluster;
+  private final TaskGraph graph;
+  private final OutputCatalog catalog;
+  private final Map<Job, JobFailures> failuresByJob = new HashMap<>();
+  private final Map<Worker, ReportWindow> reportersBySource = new HashMap<>();
+  private long reportCount;
+
+  public FetchFailurePolicy(
+      LogicalClock clock, Cluster cluster, TaskGraph graph, OutputCatalog catalog) {
+    this.clock = clock;
+    this.cluster = cluster;
+    this.graph = graph;
+    this.catalog = catalog;
+  }
+
+  public long getReportCount() {
+    return reportCount;
+  }
+
+  public void removeJob(Job job) {
+    failuresByJob.remove(job);
+  }
+
+  public void removeWorker(Worker worker) {
+    reportersBySource.remove(worker);
+  }
+
+  public void removeAttempt(Attempt attempt) {
+    JobFailures failures = failuresByJob.get(attempt.getJob());
+    if (failures != null) {
+      failures.reportsByReducer.remove(attempt);
+    }
+  }
+
+  /** Returns the IDs of the workers from which a fetching reducer has failed to fetch. */
+  public Set<String> getFailingSources(Attempt reducer) {
+    JobFailures failures = failuresByJob.get(reducer.getJob());
+    return failures == null || !reducer.isFetching()
+        ? Set.of()
+        : failures.reportsByReducer.getOrDefault(reducer, Map.of()).keySet();
+  }
+
+  public void onFetchFailed(Worker worker, FetchFailed report) {
+    reportCount++;
+    Attempt reducer = graph.findAttempt(worker, report.getReporter());
+    Worker source = cluster.findWorker(report.getSourceWorkerId());
+    if (reducer == null || source == null || !reducer.isFetching()) {
+      return;
+    }
+    Job job = reducer.getJob();
+    OutputHolder holder = catalog.findHolder(job, source);
+    if (holder == null
+        || holder.listOutputs().stream().allMatch(output -> output.task().needsResult())) {
+      return;
+    }
+    long nowMillis = clock.getActiveMillis();
+    JobFailures failures = getFailures(job);
+    ReportWindow ownReports =
+        failures
+            .reportsByReducer
+            .computeIfAbsent(reducer, _ -> new HashMap<>())
+            .computeIfAbsent(source.getId(), _ -> new ReportWindow(REPORT_WINDOW_MILLIS));
+    ownReports.addReport(worker, nowMillis);
+    ProgressMeter meter = reducer.getProgress();
+    long failingMillis = ownReports.getDurationMillis(nowMillis);
+    long stalledMillis = Math.min(failingMillis, nowMillis - meter.getLastReceiptMillis());
+    long projectedFetchMillis =
+        meter.getStepMillis(nowMillis)
+            * job.getAvailableOutputCount()
+            / Math.max(1, meter.getFetchedMapCount());
+    // It doubles each time a fifth of the job's workers have been replaced.
+    int timeoutFactor =
+        1
+            << Math.min(
+                failures.replacedSourceCount
+                    / Math.max(MIN_SOURCES_PER_DOUBLING, job.getJobWorkers().size() / 5),
+                MAX_TIMEOUT_DOUBLINGS);
+    String message = "Cannot fetch from worker " + source.getId() + ": " + report.getMessage();
+    if (failingMillis >= timeoutFactor * Math.max(MIN_FAILURE_MILLIS, projectedFetchMillis / 3)
+        && isConfirmedByQuorum(reducer, source)) {
+      reportersBySource.remove(source);
+      replaceOutputs(holder, false, message);
+    } else if (stalledMillis
+        >= Math.max(timeoutFactor * MIN_STUCK_MILLIS, meter.getStepMillis(nowMillis) / 2)) {
+      ownReports.clear();
+      escalateStuckFetch(reducer, holder, message);
+    }
+  }
+
+  private boolean isConfirmedByQuorum(Attempt reducer, Worker source) {
+    Job job = reducer.getJob();
+    boolean isCredible =
+        reducer.getWorker().getFault() != Worker.Fault.CANNOT_FETCH
+            && getFailingSources(reducer).size()
+                <= Math.max(MAX_CREDIBLE_SOURCES, cluster.getWorkerCount() / 2);
+    int quorum =
+        Math.clamp(
+            Math.min(catalog.countFetchingWorkers(job), cluster.getWorkerCount() - 1),
+            MIN_QUORUM,
+            QUORUM);
+    return isCredible
+        && !source.equals(job.getColocation().getWorker())
+        && reportersBySource
+                .computeIfAbsent(source, _ -> new ReportWindow(REPORT_WINDOW_MILLIS))
+                .addReport(reducer.getWorker(), clock.getActiveMillis())
+            >= quorum
+        && cluster.reportFault(source, Worker.Fault.UNREACHABLE);
+  }
+
+  private void escalateStuckFetch(Attempt reducer, OutputHolder holder, String message) {
+    JobFailures failures = getFailures(reducer.getJob());
+    Colocation colocation = reducer.getJob().getColocation();
+    Worker common = colocation.getWorker();
+    Task task = reducer.getTask();
+    if (holder.getWorker().equals(reducer.getWorker())) {
+      // It cannot reach its own shuffle server, so it is of no use for colocation either.
+      if (reducer.getWorker().equals(common)) {
+        colocation.setWorker(null);
+      }
+      replaceOutputs(holder, false, message);
+    } else if (holder.getWorker().equals(common) && holder.getWorker().isUsable()) {
+      colocation.addTask(task, clock.getActiveMillis());
+      graph.cancelAttempt(reducer, AttemptState.PREEMPTED, message);
+    } else if (!task.isColocated()
+        && failures.getEscalationCount(task)
+            < Math.min(MAX_REDUCER_MOVES, cluster.getWorkerCount() - 1)) {
+      task.avoidWorker(reducer.getWorker());
+      if (getFailingSources(reducer).size() > MAX_CREDIBLE_SOURCES) {
+        failures.countEscalation(task);
+        cluster.reportFault(reducer.getWorker(), Worker.Fault.CANNOT_FETCH);
+      } else {
+        // If it fails again, the source is at fault.
+        failures.escalationCounts.put(task, MAX_REDUCER_MOVES);
+      }
+      graph.cancelAttempt(reducer, AttemptState.PREEMPTED, message);
+    } else {
+      // The first time, the maps rerun in parallel on any other worker.
+      boolean colocates =
+          failures.countEscalation(task) > MAX_REDUCER_MOVES + 1
+              && holder.listOutputs().stream()
+                  .anyMatch(output -> failures.getEscalationCount(output.task()) > 0);
+      if (colocates && (common == null || !common.isUsable())) {
+        colocation.setWorker(reducer.getWorker());
+      }
+      replaceOutputs(holder, colocates || task.isColocated(), message);
+    }
+  }
+
+  private void replaceOutputs(OutputHolder holder, boolean colocates, String message) {
+    Job job = holder.getJob();
+    JobFailures failures = getFailures(job);
+    cluster.reportFault(holder.getWorker(), Worker.Fault.UNREACHABLE);
+    failures.replacedSourceCount++;
+    for (StoredOutput output : holder.listOutputs()) {
+      Task map = output.task();
+      if (failures.countEscalation(map) > MAX_RERUNS_BEFORE_COLOCATION || colocates) {
+        job.getColocation().addTask(map, clock.getActiveMillis());
+      }
+      map.avoidWorker(holder.getWorker());
+      if (job.getLedger().hasNondeterministicMaps()) {
+        catalog.loseOutput(output, message); // A different version is accepted only for a lost one.
+      } else if (!catalog.trySwitchToCopy(map, message) && !map.needsResult()) {
+        graph.setOutputState(map, Task.OutputState.REPLACING, AttemptReason.RERUN);
+      }
+    }
+  }
+
+  private JobFailures getFailures(Job job) {
+    return failuresByJob.computeIfAbsent(job, _ -> new JobFailures());
+  }
+}

@@ -1,0 +1,106 @@
+package dev.millrace.coordinator.core.recovery;
+
+import dev.millrace.coordinator.core.cluster.Worker;
+import dev.millrace.coordinator.core.graph.Attempt;
+import dev.millrace.coordinator.core.graph.Job;
+import dev.millrace.coordinator.core.graph.Task;
+import dev.millrace.coordinator.core.graph.TaskGraph;
+import dev.millrace.coordinator.core.shuffle.OutputCatalog;
+import dev.millrace.coordinator.core.shuffle.StoredOutput;
+import dev.millrace.coordinator.core.state.Outbox;
+import dev.millrace.coordinator.core.view.AttemptState;
+import dev.millrace.protocol.message.AttemptEnded;
+import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.CoordinatorMessage;
+import dev.millrace.protocol.message.JobKey;
+import dev.millrace.protocol.message.Register;
+import dev.millrace.protocol.message.RemoveJob;
+import dev.millrace.protocol.message.TaskKind;
+import java.util.List;
+
+/** Adopts the attempts and outputs that a registration lists, as far as they are still of use. */
+public final class InventoryAdopter {
+  private final Outbox outbox;
+  private final TaskGraph graph;
+  private final OutputCatalog catalog;
+  private final WinnerSelector winners;
+
+  public InventoryAdopter(
+      Outbox outbox, TaskGraph graph, OutputCatalog catalog, WinnerSelector winners) {
+    this.outbox = outbox;
+    this.graph = graph;
+    this.catalog = catalog;
+    this.winners = winners;
+  }
+
+  public void adoptInventory(Worker worker, Register register) {
+    for (JobKey key : register.getJobsList()) {
+      Job job = graph.findJob(key);
+      if (job == null) {
+        outbox.sendMessage(
+            worker.getConnectionId(),
+            CoordinatorMessage.newBuilder().setRemoveJob(RemoveJob.newBuilder().setJob(key)));
+      } else {
+        graph.joinJob(job, worker);
+      }
+    }
+    // Maps come first, because a reduce counts only once its maps have winners.
+    for (TaskKind kind : List.of(TaskKind.MAP, TaskKind.REDUCE)) {
+      for (AttemptEnded ended : register.getFinishedList()) {
+        Task task =
+            ended.hasResult() && ended.getAttempt().getKind() == kind
+                ? graph.findTask(ended.getAttempt())
+                : null;
+        if (task != null) {
+          task.getJob().runIsolated(() -> adoptFinishedAttempt(worker, task, ended));
+        }
+      }
+    }
+    for (AttemptId id : register.getRunningList()) {
+      Task task = graph.findTask(id);
+      if (task == null) {
+        graph.sendCancel(worker, id);
+      } else {
+        task.getJob().runIsolated(() -> adoptRunningAttempt(worker, task, id));
+      }
+    }
+  }
+
+  private void adoptFinishedAttempt(Worker worker, Task task, AttemptEnded ended) {
+    if (!task.hasWinner() && !ended.getIsCopy()) {
+      Attempt attempt = graph.adoptAttempt(ended.getAttempt(), task, worker);
+      graph.releaseSlot(attempt);
+      winners.onSuccess(attempt, ended.getResult());
+    } else if (task.getStage().feedsReducers()) {
+      // A superseded version never becomes the winner again.
+      if (task.hasWinner()
+          && ended.getResult().getMap().getDigest()
+              == task.getWinner().getResult().getMap().getDigest()) {
+        catalog.restoreOutput(task, worker, ended);
+      } else {
+        graph.sendCancel(worker, ended.getAttempt());
+      }
+    }
+  }
+
+  private void adoptRunningAttempt(Worker worker, Task task, AttemptId id) {
+    StoredOutput output = catalog.findOutput(task);
+    boolean isFinished =
+        (output != null && output.id().equals(id))
+            || (task.hasWinner() && task.getWinner().getAttempt().equals(id));
+    if (isFinished || graph.findAttempt(worker, id) != null) {
+      return;
+    }
+    Attempt previous = task.findAttempt(id);
+    boolean wasCancelled = previous != null && previous.getState() != AttemptState.LOST;
+    Attempt attempt = graph.adoptAttempt(id, task, worker);
+    if (wasCancelled) {
+      graph.cancelAttempt(
+          attempt,
+          AttemptState.CANCELLED,
+          "The attempt was cancelled before its worker reconnected");
+    } else if (!task.needsResult() || task.getJob().getLedger().isComplete()) {
+      graph.cancelAttempt(attempt, AttemptState.CANCELLED, "Another attempt finished first");
+    }
+  }
+}

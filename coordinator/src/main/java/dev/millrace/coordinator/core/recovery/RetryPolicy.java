@@ -1,0 +1,208 @@
+package dev.millrace.coordinator.core.recovery;
+
+import dev.millrace.coordinator.core.cluster.Cluster;
+import dev.millrace.coordinator.core.cluster.Worker;
+import dev.millrace.coordinator.core.graph.Attempt;
+import dev.millrace.coordinator.core.graph.Job;
+import dev.millrace.coordinator.core.graph.Task;
+import dev.millrace.coordinator.core.graph.TaskGraph;
+import dev.millrace.coordinator.core.state.LogicalClock;
+import dev.millrace.coordinator.core.state.Outbox;
+import dev.millrace.coordinator.core.view.AttemptState;
+import dev.millrace.protocol.log.AttemptSpent;
+import dev.millrace.protocol.log.LogRecord;
+import dev.millrace.protocol.message.AttemptFailure;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Decides what a failed attempt costs its task, its worker and its job. */
+public final class RetryPolicy {
+  private static final int SUSPECT_STORAGE_FAILURES = 3;
+
+  /**
+   * A signal or a write to a job's file is not the task's fault, unless it follows the task around.
+   */
+  private static final int FREE_AMBIGUOUS_FAILURES = 8;
+
+  // The same holds for worker faults, which must also outlast a temporary lack of disk space.
+  private static final int FREE_WORKER_FAULTS = 50;
+  private static final long FREE_WORKER_FAULT_MILLIS = 1_800_000;
+
+  // How long a job waits for a worker that shares its paths, before and after one has run a task.
+  private static final long UNSHARED_TIMEOUT_MILLIS = 3_000;
+  private static final long UNSHARED_AFTER_PROGRESS_TIMEOUT_MILLIS = 120_000;
+
+  private static final class TaskFailures {
+    private int ambiguousCount;
+    private int workerFaultCount;
+    private long firstWorkerFaultMillis;
+  }
+
+  private static final class JobFailures {
+    private final Map<Task, TaskFailures> failuresByTask = new HashMap<>();
+    private String unsharedMessage = "";
+
+    /** Since when every worker is known to lack the job's paths, or -1. */
+    private long unsharedSinceMillis = -1;
+  }
+
+  private final Outbox outbox;
+  private final LogicalClock clock;
+  private final Cluster cluster;
+  private final TaskGraph graph;
+  private final Map<Job, JobFailures> failuresByJob = new HashMap<>();
+
+  public RetryPolicy(Outbox outbox, LogicalClock clock, Cluster cluster, TaskGraph graph) {
+    this.outbox = outbox;
+    this.clock = clock;
+    this.cluster = cluster;
+    this.graph = graph;
+  }
+
+  public void removeJob(Job job) {
+    failuresByJob.remove(job);
+  }
+
+  /** Ends a running attempt that reported {@code failure}. This may end the job. */
+  public void onFailure(Attempt attempt, AttemptFailure failure) {
+    Job job = attempt.getJob();
+    String message = failure.getMessage();
+    graph.endAttempt(attempt, AttemptState.FAILED, failure.getCause() + ": " + message);
+    attempt.getJobWorker().recordFailure(clock.getActiveMillis());
+    if (!attempt.getTask().needsResult()) {
+      return; // It only verified a winner.
+    }
+    switch (failure.getCause()) {
+      case USER_CODE, EXECUTOR_EXIT, MEMORY_LIMIT, SCRATCH_LIMIT, NO_PROGRESS, UNRECOGNIZED ->
+          spendAttempt(attempt, message);
+      case EXECUTOR_KILLED, ARTIFACT_MODIFIED -> {
+        if (++getTaskFailures(attempt).ambiguousCount > FREE_AMBIGUOUS_FAILURES) {
+          spendAttempt(attempt, message);
+        } else {
+          attempt.getTask().avoidWorker(attempt.getWorker());
+        }
+      }
+      case INVALID_JOB -> job.getListener().onFailure(message);
+      case INPUT_CHANGED -> onInputChanged(attempt, message);
+      case PATH_NOT_SHARED -> {
+        excludeWorker(attempt, message);
+        job.getListener().onStagingUnreachable();
+      }
+      case STORAGE_UNAVAILABLE -> {
+        // The failure is null if an attempt has succeeded elsewhere since the previous one.
+        if (job.getInfrastructureFailure() == null
+            && attempt.getJobWorker().getConsecutiveFailureCount() >= SUSPECT_STORAGE_FAILURES) {
+          cluster.reportFault(attempt.getWorker(), Worker.Fault.LOCAL_FAILURE);
+        }
+        job.recordInfrastructureFailure(failure);
+        job.getListener().onStagingUnreachable();
+      }
+      case WORKER_FAULT -> {
+        job.recordInfrastructureFailure(failure);
+        cluster.reportFault(attempt.getWorker(), Worker.Fault.LOCAL_FAILURE);
+        countWorkerFault(attempt, message);
+      }
+      case CANCELLED -> {} // The worker is shutting down.
+    }
+  }
+
+  /** Fails a job whose paths no connected worker has shared for some time. */
+  public void checkPathsShared(Job job) {
+    JobFailures failures = failuresByJob.get(job);
+    if (failures == null) {
+      return;
+    }
+    long timeoutMillis =
+        job.getMaps().getWinners().getWinnerCount() == 0
+            ? UNSHARED_TIMEOUT_MILLIS
+            : UNSHARED_AFTER_PROGRESS_TIMEOUT_MILLIS;
+    if (job.getExcludedWorkerCount() == 0
+        || job.getExcludedWorkerCount() < cluster.getWorkerCount()
+        || job.getLedger().isComplete()) {
+      failures.unsharedSinceMillis = -1;
+    } else if (failures.unsharedSinceMillis < 0) {
+      failures.unsharedSinceMillis = clock.getActiveMillis();
+    } else if (clock.getActiveMillis() - failures.unsharedSinceMillis > timeoutMillis) {
+      job.getListener()
+          .onFailure(
+              "No worker shares the job's file: paths with the coordinator; use a shared mount or HDFS. "
+                  + failures.unsharedMessage);
+    }
+  }
+
+  /** Charges one attempt to the task's retry limit, and fails the job at the limit. */
+  void spendAttempt(Attempt attempt, String message) {
+    Task task = attempt.getTask();
+    AttemptSpent previous = task.getStage().getWinners().getSpentAttempts(task.getIndex());
+    int spentCount = previous.getSpentCount() + 1;
+    if (spentCount >= attempt.getJob().getLedger().getRequest().getMaxAttempts()) {
+      attempt
+          .getJob()
+          .getListener()
+          .onFailure(
+              task
+                  + " failed "
+                  + (spentCount == 1 ? "on" : spentCount + " times, last on")
+                  + " worker "
+                  + attempt.getWorker().getId()
+                  + ": "
+                  + message);
+      return;
+    }
+    task.avoidWorker(attempt.getWorker());
+    outbox.appendRecord(
+        LogRecord.newBuilder()
+            .setAttemptSpent(
+                previous.toBuilder().setAttempt(attempt.getId()).setSpentCount(spentCount)));
+  }
+
+  /** Records for the job's report that a map's rerun had a different digest. */
+  void markNondeterministic(Attempt attempt) {
+    AttemptSpent previous =
+        attempt.getStage().getWinners().getSpentAttempts(attempt.getTask().getIndex());
+    outbox.appendRecord(
+        LogRecord.newBuilder()
+            .setAttemptSpent(
+                previous.toBuilder().setAttempt(attempt.getId()).setNondeterministic(true)));
+  }
+
+  private void countWorkerFault(Attempt attempt, String message) {
+    TaskFailures failures = getTaskFailures(attempt);
+    if (failures.workerFaultCount++ == 0) {
+      failures.firstWorkerFaultMillis = clock.getActiveMillis();
+    }
+    if (failures.workerFaultCount > FREE_WORKER_FAULTS
+        && clock.getActiveMillis() - failures.firstWorkerFaultMillis > FREE_WORKER_FAULT_MILLIS) {
+      spendAttempt(attempt, message);
+    }
+  }
+
+  private void onInputChanged(Attempt attempt, String message) {
+    Job job = attempt.getJob();
+    int index = attempt.getTask().getIndex();
+    if (attempt.getStage().isMap()
+        && job.getLedger().getPlan().getSplits(index).getRangesList().stream()
+            .anyMatch(range -> range.getUri().startsWith("file:"))) {
+      excludeWorker(attempt, message);
+      job.getListener().onInputMismatch(index);
+    } else {
+      job.getListener().onFailure(message);
+    }
+  }
+
+  private void excludeWorker(Attempt attempt, String message) {
+    attempt.getJobWorker().exclude();
+    getJobFailures(attempt).unsharedMessage =
+        "Worker " + attempt.getWorker().getId() + " reported: " + message;
+  }
+
+  private JobFailures getJobFailures(Attempt attempt) {
+    return failuresByJob.computeIfAbsent(attempt.getJob(), _ -> new JobFailures());
+  }
+
+  private TaskFailures getTaskFailures(Attempt attempt) {
+    return getJobFailures(attempt)
+        .failuresByTask
+        .computeIfAbsent(attempt.getTask(), _ -> new TaskFailures());
+  }
+}

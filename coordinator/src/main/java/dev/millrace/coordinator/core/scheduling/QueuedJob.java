@@ -1,0 +1,80 @@
+package dev.millrace.coordinator.core.scheduling;
+
+import dev.millrace.coordinator.core.cluster.Worker;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/** What scheduling remembers of one job between passes. */
+final class QueuedJob {
+  /** Workers that have finished one of the job's attempts and may be idle, latest first. */
+  private final SequencedSet<Worker> warmWorkers = new LinkedHashSet<>();
+
+  private final VerificationSample sample = new VerificationSample();
+
+  /** Since when the job has had a task to start and has started none. */
+  private long blockedSinceMillis;
+
+  /** When it first declined a slot after its last start beside its input, or -1. */
+  private long localityWaitSinceMillis = -1;
+
+  /** When the first of the currently waiting reducers could have started, or -1. */
+  private long reducersWaitingSinceMillis = -1;
+
+  /** When its first attempt started, or -1. */
+  private long firstStartMillis = -1;
+
+  VerificationSample getSample() {
+    return sample;
+  }
+
+  long getLocalityWaitSinceMillis() {
+    return localityWaitSinceMillis;
+  }
+
+  long getBlockedMillis(long nowMillis) {
+    return nowMillis - blockedSinceMillis;
+  }
+
+  void restartBlockedTimer(long nowMillis) {
+    blockedSinceMillis = nowMillis;
+  }
+
+  void startLocalityWait(long nowMillis) {
+    if (localityWaitSinceMillis < 0) {
+      localityWaitSinceMillis = nowMillis;
+    }
+  }
+
+  void endLocalityWait() {
+    localityWaitSinceMillis = -1;
+  }
+
+  boolean hasWaitingReducers() {
+    return reducersWaitingSinceMillis >= 0;
+  }
+
+  /** Records whether reducers wait for maps, and returns for how long they have. */
+  long updateReducerWait(boolean isWaiting, long nowMillis) {
+    if (isWaiting != hasWaitingReducers()) {
+      reducersWaitingSinceMillis = isWaiting ? nowMillis : -1;
+    }
+    return isWaiting ? nowMillis - reducersWaitingSinceMillis : 0;
+  }
+
+  /** Records whether the job has running attempts, and returns the time since it first had. */
+  long updateAge(boolean isRunning, long nowMillis) {
+    if (isRunning && firstStartMillis < 0) {
+      firstStartMillis = nowMillis;
+    }
+    return firstStartMillis < 0 ? 0 : nowMillis - firstStartMillis;
+  }
+
+  void addWarmWorker(Worker worker) {
+    warmWorkers.addFirst(worker);
+  }
+
+  @Nullable Worker takeWarmWorker() {
+    return warmWorkers.isEmpty() ? null : warmWorkers.removeFirst();
+  }
+}

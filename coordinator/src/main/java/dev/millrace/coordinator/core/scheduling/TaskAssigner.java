@@ -1,0 +1,305 @@
+package dev.millrace.coordinator.core.scheduling;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.millrace.coordinator.core.cluster.Cluster;
+import dev.millrace.coordinator.core.cluster.HostEstimator;
+import dev.millrace.coordinator.core.cluster.Worker;
+import dev.millrace.coordinator.core.graph.Attempt;
+import dev.millrace.coordinator.core.graph.Job;
+import dev.millrace.coordinator.core.graph.Stage;
+import dev.millrace.coordinator.core.graph.Task;
+import dev.millrace.coordinator.core.graph.TaskGraph;
+import dev.millrace.coordinator.core.shuffle.OutputCatalog;
+import dev.millrace.coordinator.core.state.LogicalClock;
+import dev.millrace.coordinator.core.view.AttemptReason;
+import dev.millrace.coordinator.core.view.AttemptState;
+import dev.millrace.protocol.message.AttemptPhase;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** The scheduling pass, which gives slots to jobs in the order of the {@link JobQueue}. */
+public final class TaskAssigner {
+  /** A pass that follows an event gives up after this many jobs that cannot use a slot. */
+  private static final int MAX_SKIPPED_JOBS = 8;
+
+  private static final double MAX_WAITING_REDUCER_SLOT_FRACTION = 0.9;
+
+  /** A slot gets its next map this long before its current one is expected to end. */
+  private static final long SEND_AHEAD_MILLIS = 250;
+
+  private final LogicalClock clock;
+  private final Cluster cluster;
+  private final HostEstimator estimator;
+  private final TaskGraph graph;
+  private final OutputCatalog catalog;
+  private final JobQueue queue;
+  private final Preemptor preemptor;
+
+  /** Workers that have reported on a map since the previous pass. */
+  private final SequencedSet<Worker> sendAheadCandidates = new LinkedHashSet<>();
+
+  /** Jobs that have started or finished an attempt since the previous pass. */
+  private final Set<Job> sampleCandidates = new LinkedHashSet<>();
+
+  public TaskAssigner(
+      LogicalClock clock,
+      Cluster cluster,
+      HostEstimator estimator,
+      TaskGraph graph,
+      OutputCatalog catalog,
+      JobQueue queue) {
+    this.clock = clock;
+    this.cluster = cluster;
+    this.estimator = estimator;
+    this.graph = graph;
+    this.catalog = catalog;
+    this.queue = queue;
+    preemptor = new Preemptor(queue, graph, clock);
+  }
+
+  /** Notes that an attempt's executor is now warm for its job. */
+  public void onSuccess(Attempt attempt) {
+    queue.getState(attempt.getJob()).addWarmWorker(attempt.getWorker());
+    sampleCandidates.add(attempt.getJob());
+    if (attempt.getStage().isMap()) {
+      sendAheadCandidates.add(attempt.getWorker());
+    }
+  }
+
+  /** Also preempts a reducer if maps are queued at a worker whose slots may all wait for maps. */
+  public void onHeartbeat(Worker worker) {
+    List<Attempt> attempts = graph.listAttempts(worker);
+    List<Attempt> maps =
+        attempts.stream()
+            .filter(attempt -> attempt.isRunning() && attempt.getStage().isMap())
+            .toList();
+    if (maps.isEmpty()) {
+      return;
+    }
+    sendAheadCandidates.add(worker);
+    List<Attempt> reducers = attempts.stream().filter(Attempt::isFetching).toList();
+    if (reducers.size() >= worker.getSlotCount()
+        && maps.stream().allMatch(map -> map.getProgress().getPhase() == AttemptPhase.STARTING)) {
+      graph.cancelAttempt(reducers.getLast(), AttemptState.PREEMPTED, "A map was queued behind it");
+    }
+  }
+
+  /** Starts attempts. Only an {@code exhaustive} pass visits every job that needs a slot. */
+  public void runPass(boolean exhaustive) {
+    List<Job> skippedJobs = new ArrayList<>();
+    for (JobQueue.Entry entry = queue.findFirst(); entry != null; entry = queue.findFirst()) {
+      if (tryStartIsolated(entry, skippedJobs.isEmpty())) {
+        continue;
+      }
+      boolean slotsRemain =
+          cluster.getIdleWorkers().getHostCount() > 0 || queue.hasAttemptsBelow(entry.demandRank());
+      if (slotsRemain) {
+        entry.state().startLocalityWait(clock.getActiveMillis());
+      }
+      if (!exhaustive && (!slotsRemain || skippedJobs.size() == MAX_SKIPPED_JOBS)) {
+        break;
+      }
+      queue.skipJob(entry);
+      skippedJobs.add(entry.job());
+    }
+    skippedJobs.forEach(queue::onJobChanged);
+    sendAheadCandidates.clear();
+    for (Job job : List.copyOf(sampleCandidates)) {
+      job.runIsolated(
+          () -> List.of(job.getMaps(), job.getReduces()).forEach(this::startSampleIfIdle));
+    }
+    sampleCandidates.clear();
+  }
+
+  private boolean tryStartIsolated(JobQueue.Entry entry, boolean isFirstInLine) {
+    try {
+      return tryStartAttempt(entry, isFirstInLine);
+    } catch (RuntimeException e) {
+      entry.job().getListener().onInternalError(e);
+      return false;
+    }
+  }
+
+  private boolean tryStartAttempt(JobQueue.Entry entry, boolean isFirstInLine) {
+    Job job = entry.job();
+    if (!entry.isRunnable()
+        && job.isOutputMissing()
+        && queue.countWaitingReducers() + 1
+            > MAX_WAITING_REDUCER_SLOT_FRACTION * cluster.getSlotCount()) {
+      entry.state().restartBlockedTimer(clock.getActiveMillis());
+      return false;
+    }
+    Placement placement = createPlacement(entry, false);
+    if (tryTakeSlot(entry, placement, placement.findIdleMatch())) {
+      return true;
+    }
+    if (!placement.getStage().isMap() || !cluster.getSuspectWorkers().isEmpty()) {
+      Placement relaxed = createPlacement(entry, true);
+      Placement.Match match = relaxed.findIdleMatch();
+      if (tryTakeSlot(
+          entry,
+          relaxed,
+          match != null
+              ? match
+              : cluster.getIdleWorkers().scanSuspectWorkers(relaxed::matchWorker))) {
+        return true;
+      }
+    }
+    Placement.Match match = isFirstInLine ? findSendAheadMatch(placement) : null;
+    if (match != null) {
+      startMatch(entry, placement, match, true);
+      entry.state().restartBlockedTimer(clock.getActiveMillis());
+    }
+    return match != null;
+  }
+
+  private Placement createPlacement(JobQueue.Entry entry, boolean isRelaxed) {
+    Stage stage = requireNonNull(entry.job().findRunnableStage());
+    long nowMillis = clock.getActiveMillis();
+    return new Placement(
+        stage,
+        entry.state(),
+        new WorkerFilter(stage, entry.state(), cluster, catalog, nowMillis, isRelaxed),
+        cluster,
+        estimator,
+        nowMillis);
+  }
+
+  /** Starts {@code idleMatch}, or without one preempts an attempt. */
+  private boolean tryTakeSlot(
+      JobQueue.Entry entry, Placement placement, Placement.@Nullable Match idleMatch) {
+    Preemptor.Preemption preemption =
+        idleMatch == null ? preemptor.findPreemption(entry, placement) : null;
+    Placement.Match match = preemption == null ? idleMatch : preemption.match();
+    if (match == null) {
+      return false;
+    }
+    if (preemption != null) {
+      String message = "The slot went to job " + entry.job().getLedger().getId();
+      for (Attempt attempt : graph.listAttempts(match.worker())) {
+        // Otherwise the worker would give the slot to the map that waits there.
+        if (attempt.isRunning() && attempt.isSentAhead() && !attempt.getJob().equals(entry.job())) {
+          graph.cancelAttempt(attempt, AttemptState.PREEMPTED, message);
+        }
+      }
+      graph.cancelAttempt(preemption.victim(), AttemptState.PREEMPTED, message);
+    }
+    startMatch(entry, placement, match, false);
+    // A job that has to preempt for its fair share, or to use suspect or cold workers, is still
+    // blocked.
+    if (match.worker().isHealthy()
+        && !placement.getFilter().isColdStart(match.worker())
+        && (preemption == null || !preemption.forFairShare())) {
+      entry.state().restartBlockedTimer(clock.getActiveMillis());
+    }
+    return true;
+  }
+
+  private void startMatch(
+      JobQueue.Entry entry, Placement placement, Placement.Match match, boolean isSentAhead) {
+    Stage stage = placement.getStage();
+    Worker worker = match.worker();
+    boolean hasBacklog = stage.getPending().size() >= cluster.getSlotCount();
+    if (hasBacklog
+        && !isSentAhead
+        && entry.state().getSample().isDue(stage)
+        && tryStartSample(stage, worker)) {
+      return;
+    }
+    Task task = match.task();
+    startAttempt(task, worker, task.getNextReason(), isSentAhead);
+    sampleCandidates.add(entry.job());
+    if (entry.job().getColocation().appliesTo(task, clock.getActiveMillis())) {
+      entry.job().getColocation().setWorker(worker);
+    }
+    // In the last wave, one map's local start says nothing about the wait of the others.
+    if (hasBacklog && task.getLocalHosts().contains(worker.getHost())) {
+      entry.state().endLocalityWait();
+    }
+  }
+
+  private void startAttempt(Task task, Worker worker, AttemptReason reason, boolean isSentAhead) {
+    graph.startAttempt(
+        task,
+        worker,
+        reason,
+        ReplicaAdvisor.buildHints(task, worker, cluster, clock.getActiveMillis()),
+        isSentAhead);
+  }
+
+  private void startSampleIfIdle(Stage stage) {
+    Job job = stage.getJob();
+    if (!job.getMaps().getPending().isEmpty()
+        || !stage.getPending().isEmpty()
+        || !queue.getState(job).getSample().needsIdleSlot(stage)) {
+      return;
+    }
+    Worker worker =
+        cluster
+            .getIdleWorkers()
+            .scanHealthyWorkers(
+                idle ->
+                    WorkerFilter.canRunJob(job, idle, clock.getActiveMillis())
+                            && idle.getColdStartMillis() <= job.getFirstResultMillis()
+                        ? idle
+                        : null);
+    if (worker != null) {
+      tryStartSample(stage, worker);
+    }
+  }
+
+  private boolean tryStartSample(Stage stage, Worker worker) {
+    Task task = VerificationSample.chooseTask(stage, graph.listAttempts(worker));
+    if (task != null) {
+      queue.getState(stage.getJob()).getSample().countSample(stage);
+      startAttempt(task, worker, AttemptReason.VERIFICATION, false);
+    }
+    return task != null;
+  }
+
+  /** Finds a busy worker at which a map can wait for one of the same job that is about to end. */
+  private Placement.@Nullable Match findSendAheadMatch(Placement placement) {
+    Stage stage = placement.getStage();
+    if (!stage.isMap()
+        || stage.getWinners().getWinnerCount() == 0
+        || stage.getPending().size() <= cluster.getSlotCount()) {
+      return null;
+    }
+    while (!sendAheadCandidates.isEmpty()) {
+      Worker worker = sendAheadCandidates.getFirst();
+      Placement.Match match = hasEndingMap(worker, stage) ? placement.matchWorker(worker) : null;
+      if (match != null) {
+        return match;
+      }
+      sendAheadCandidates.removeFirst();
+    }
+    return null;
+  }
+
+  /** Returns whether more of the worker's maps are about to end than attempts wait there. */
+  private boolean hasEndingMap(Worker worker, Stage stage) {
+    if (!worker.isHealthy() || worker.hasFreeSlot()) {
+      return false;
+    }
+    long typicalMillis = stage.getDurations().getTypicalMillis();
+    int capacity = worker.getSlotCount();
+    for (Attempt attempt : graph.listAttempts(worker).subList(0, worker.getSlotCount())) {
+      if (attempt.isRunning() && attempt.getStage().equals(stage)) {
+        long ageMillis = clock.getActiveMillis() - attempt.getStartMillis();
+        double remainingMillis =
+            (1 - attempt.getProgress().getFraction()) * (double) Math.max(typicalMillis, ageMillis);
+        capacity +=
+            remainingMillis <= SEND_AHEAD_MILLIS
+                    && ageMillis <= 2 * typicalMillis + SEND_AHEAD_MILLIS
+                ? 1
+                : 0;
+      }
+    }
+    return worker.getAssignedSlotCount() < capacity;
+  }
+}

@@ -1,0 +1,206 @@
+package dev.millrace.coordinator.core.scheduling;
+
+import dev.millrace.coordinator.core.cluster.Cluster;
+import dev.millrace.coordinator.core.cluster.Host;
+import dev.millrace.coordinator.core.cluster.Resource;
+import dev.millrace.coordinator.core.cluster.Worker;
+import dev.millrace.coordinator.core.graph.Attempt;
+import dev.millrace.coordinator.core.graph.Job;
+import dev.millrace.coordinator.core.graph.JobWorker;
+import dev.millrace.coordinator.core.graph.Stage;
+import dev.millrace.coordinator.core.graph.Task;
+import dev.millrace.coordinator.core.shuffle.OutputCatalog;
+import dev.millrace.coordinator.core.shuffle.OutputHolder;
+import dev.millrace.coordinator.core.view.AttemptReason;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Decides which workers may take a task of one stage at one instant. Everything but {@link
+ * #canRunJob} is a preference, which is given up after the job has been blocked for some time, so
+ * none can stop a job.
+ */
+final class WorkerFilter {
+  private static final long MIN_HEALTHY_WORKER_WAIT_MILLIS = 1_000;
+  private static final long MIN_PREFERRED_WORKER_WAIT_MILLIS = 5_000;
+  private static final int PREFERENCE_WAIT_TASK_DURATIONS = 3;
+
+  /** The time that a new executor may need to load and compile the code of a stage. */
+  private static final long COLD_START_MILLIS = 5_000;
+
+  /** A worker with a slow link runs maps while it could send all their output in this time. */
+  private static final double MAX_SLOW_SEND_MILLIS = 500;
+
+  /** On a slower worker, a reducer would only fetch its partition for nothing. */
+  private static final double MIN_REDUCER_SPEED = 1.0 / 6;
+
+  private final Stage stage;
+  private final Job job;
+  private final Cluster cluster;
+  private final OutputCatalog catalog;
+  private final long nowMillis;
+  private final long blockedMillis;
+  private final long preferenceMillis;
+
+  /** How long the healthy slots need for the pending tasks. */
+  private final double backlogMillis;
+
+  /** Whether second choices are allowed: suspect workers, and more than a share of the reducers. */
+  private final boolean isRelaxed;
+
+  WorkerFilter(
+      Stage stage,
+      QueuedJob queued,
+      Cluster cluster,
+      OutputCatalog catalog,
+      long nowMillis,
+      boolean isRelaxed) {
+    this.stage = stage;
+    this.cluster = cluster;
+    this.catalog = catalog;
+    this.nowMillis = nowMillis;
+    this.isRelaxed = isRelaxed;
+    job = stage.getJob();
+    blockedMillis = queued.getBlockedMillis(nowMillis);
+    long typicalMillis = stage.getDurations().getTypicalMillis();
+    preferenceMillis =
+        PREFERENCE_WAIT_TASK_DURATIONS
+            * Math.max(typicalMillis, job.getMaps().getDurations().getTypicalMillis());
+    backlogMillis =
+        (double) typicalMillis
+            * stage.getPending().size()
+            / Math.max(1, cluster.getHealthySlotCount());
+  }
+
+  static boolean canRunJob(Job job, Worker worker, long nowMillis) {
+    JobWorker jobWorker = job.findJobWorker(worker);
+    return worker.isUsable() && (jobWorker == null || jobWorker.acceptsAttempts(nowMillis));
+  }
+
+  boolean allowsWorker(Worker worker) {
+    if (!canRunJob(job, worker, nowMillis)) {
+      return false;
+    }
+    if (worker.equals(job.getColocation().getWorker()) || (isRelaxed && isOutOfChoices())) {
+      return true;
+    }
+    if (isColdStart(worker)
+        && backlogMillis <= COLD_START_MILLIS
+        && blockedMillis <= MIN_HEALTHY_WORKER_WAIT_MILLIS) {
+      return false;
+    }
+    if (worker.isSuspect()) {
+      return isRelaxed && isWorthUsing(worker);
+    }
+    return !hasShareOfReducers(worker) || (isRelaxed && job.getMaps().getRunningCount() == 0);
+  }
+
+  /** Requires a worker that {@link #allowsWorker} has accepted. */
+  boolean allowsTask(Task task, Worker worker) {
+    boolean isSecondAttempt = task.getNextReason() == AttemptReason.VERIFICATION;
+    for (Attempt attempt : task.getRunning()) {
+      // Only a frozen executor can be raced on its own worker.
+      if (attempt.getWorker().equals(worker)
+          && !isSecondAttempt
+          && (cluster.getHealthyWorkerCount() > 1
+              || attempt.getProgress().getSilentMillis() == 0)) {
+        return false;
+      }
+    }
+    Worker common = job.getColocation().getWorker();
+    if (job.getColocation().appliesTo(task, nowMillis)
+        && common != null
+        && canRunJob(job, common, nowMillis)) {
+      return worker.equals(common);
+    }
+    boolean isForSpeed =
+        task.getNextReason() == AttemptReason.BACKUP
+            || task.getNextReason() == AttemptReason.SLOW_SOURCE;
+    if (worker.isSuspect()
+        && !isOutOfChoices()
+        && (isForSpeed
+            || (worker.getFault() != null && task.getNextReason() != AttemptReason.FIRST))) {
+      return false;
+    }
+    return task.getAvoidedWorkers().isEmpty()
+        || blockedMillis > Math.max(MIN_PREFERRED_WORKER_WAIT_MILLIS, preferenceMillis)
+        || isBestAlternative(task, worker);
+  }
+
+  /** Returns whether a worker started after the job's first result, and has compiled none of it. */
+  boolean isColdStart(Worker worker) {
+    if (worker.getColdStartMillis() <= job.getFirstResultMillis()) {
+      return false;
+    }
+    JobWorker jobWorker = job.findJobWorker(worker);
+    return jobWorker == null || jobWorker.countFinishedAttempts(stage) == 0;
+  }
+
+  private boolean isOutOfChoices() {
+    return cluster.getHealthyWorkerCount() == 0
+        || blockedMillis > Math.max(MIN_HEALTHY_WORKER_WAIT_MILLIS, preferenceMillis);
+  }
+
+  /** Reducers share their host's link, so the host with the most would end last. */
+  private boolean hasShareOfReducers(Worker worker) {
+    JobWorker jobWorker = stage.isMap() ? null : job.findJobWorker(worker);
+    long reducerCount = (long) stage.getPending().size() + stage.getRunningCount();
+    return jobWorker != null
+        && (long) jobWorker.getRunningReducerCount() * cluster.getHealthySlotCount()
+            >= reducerCount * worker.getSlotCount();
+  }
+
+  /** Returns whether a suspect worker would end a task before the healthy ones get to it. */
+  private boolean isWorthUsing(Worker worker) {
+    if (stage.getPending().size() + stage.getRunningCount() <= cluster.getHealthySlotCount()) {
+      return false;
+    }
+    double taskMillis = (double) stage.getDurations().getTypicalMillis();
+    if (worker.getFault() != null) {
+      return worker.getFault() == Worker.Fault.LOCAL_FAILURE
+          && backlogMillis > MIN_HEALTHY_WORKER_WAIT_MILLIS + 2 * taskMillis;
+    }
+    if (job.hasBackupsEnabled() && stage.getWinners().getWinnerCount() == 0) {
+      // If it is still slow, the backup starts no later than a second wave would.
+      return stage.isMap()
+          ? canSendOutput(worker)
+          : worker.getSpeed(Resource.CPU) >= MIN_REDUCER_SPEED;
+    }
+    double speed = Math.min(worker.getSpeed(Resource.CPU), worker.getSpeed(Resource.INBOUND_LINK));
+    return (speed == 1 || taskMillis / speed < backlogMillis + taskMillis) && canSendOutput(worker);
+  }
+
+  private boolean canSendOutput(Worker worker) {
+    if (!stage.feedsReducers() || !worker.isSlow(Resource.OUTBOUND_LINK)) {
+      return true;
+    }
+    int finishedCount = stage.getWinners().getWinnerCount();
+    OutputHolder holder = catalog.findHolder(job, worker);
+    double byteCount =
+        (holder == null ? 0 : (double) holder.getStoredBytes())
+            + (double) job.getLedger().getStoredShuffleBytes()
+                / Math.max(1, finishedCount)
+                * worker.getSlotCount();
+    return finishedCount > 0
+        && byteCount <= MAX_SLOW_SEND_MILLIS * worker.getSlowRate(Resource.OUTBOUND_LINK);
+  }
+
+  /** Prefers another machine than those the task failed on, and failing that another worker. */
+  private boolean isBestAlternative(Task task, Worker worker) {
+    List<Host> hosts =
+        task.getAvoidedWorkers().stream()
+            .map(source -> cluster.findHost(source.getHost()))
+            .filter(Objects::nonNull)
+            .toList();
+    if (!hosts.containsAll(cluster.getHealthyHosts())) {
+      return !hosts.contains(worker.getHost());
+    }
+    List<Worker> avoided =
+        task.getAvoidedWorkers().stream()
+            .map(source -> cluster.findWorker(source.getWorkerId()))
+            .filter(Objects::nonNull)
+            .toList();
+    return !avoided.contains(worker)
+        || avoided.stream().filter(Worker::isHealthy).count() == cluster.getHealthyWorkerCount();
+  }
+}

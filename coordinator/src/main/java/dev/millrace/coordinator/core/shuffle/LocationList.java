@@ -1,0 +1,234 @@
+package dev.millrace.coordinator.core.shuffle;
+
+import dev.millrace.coordinator.core.cluster.Worker;
+import dev.millrace.coordinator.core.state.Outbox;
+import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.CoordinatorMessage;
+import dev.millrace.protocol.message.JobKey;
+import dev.millrace.protocol.message.LocationDelta;
+import dev.millrace.protocol.message.LocationHint;
+import dev.millrace.protocol.message.LocationRequest;
+import dev.millrace.protocol.message.ShuffleSource;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A job's append-only list of map output locations, and its delivery to reducers' workers.
+ *
+ * <p>Short deltas go to every subscriber directly. Long ones go only to the roots of a tree of
+ * subscribers, and every other subscriber gets a hint to copy them from its parent.
+ */
+final class LocationList {
+  private static final int MAX_DELTA_ENTRIES = 8_192;
+  private static final int MAX_MESSAGES_PER_MILLI = 5;
+  private static final int FAN_OUT = 16;
+
+  // A delta is short if it has few entries, or if its copies for all reducers have few in total.
+  private static final int SHORT_DELTA_ENTRIES = 64;
+  private static final int SHORT_DELTA_TOTAL_ENTRIES = 250_000;
+
+  private record Entry(int mapIndex, int epoch, int attemptNumber, int sourceIndex) {
+    Entry(AttemptId attempt, int sourceIndex) {
+      this(attempt.getTaskIndex(), attempt.getEpoch(), attempt.getNumber(), sourceIndex);
+    }
+  }
+
+  /** A worker's position in the tree, and how much of the list it has been sent. */
+  private static final class Subscriber {
+    private final Worker worker;
+    private int subscriberIndex;
+    private int sentSourceCount;
+    private int sentEntryCount;
+    private boolean sentFetchEagerly;
+
+    private Subscriber(Worker worker) {
+      this.worker = worker;
+    }
+  }
+
+  /** Subscribers at the same position are sent the same message instance. */
+  private record Position(int sourceCount, int entryCount) {}
+
+  /** Workers that run a reducer which is still fetching, in the tree's breadth-first order. */
+  private final List<Subscriber> subscribers = new ArrayList<>();
+
+  /** Also holds former subscribers, which keep their lists. */
+  private final Map<Worker, Subscriber> subscribersByWorker = new HashMap<>();
+
+  private final Map<Worker, Integer> sourceIndexes = new HashMap<>();
+  private final Outbox outbox;
+  private final JobKey job;
+  private final int maxDirectEntries;
+  private final List<ShuffleSource> sources = new ArrayList<>();
+  private final List<Entry> entries = new ArrayList<>();
+  private final Map<Position, LocationDelta> cachedDeltas = new HashMap<>();
+
+  /**
+   * The list's prefix in full deltas, built as it grows, so that no subscriber pays for all of it.
+   */
+  private final Map<Position, LocationDelta> prefixDeltas = new HashMap<>();
+
+  private Position prefixEnd = new Position(0, 0);
+  private boolean fetchEagerly;
+  private boolean changed;
+  private long lastBroadcastMillis;
+
+  LocationList(Outbox outbox, JobKey job, int reducerCount) {
+    this.outbox = outbox;
+    this.job = job;
+    maxDirectEntries =
+        Math.max(SHORT_DELTA_ENTRIES, SHORT_DELTA_TOTAL_ENTRIES / Math.max(1, reducerCount));
+  }
+
+  int getSubscriberCount() {
+    return subscribers.size();
+  }
+
+  /** Adds a subscriber, and sends it the list at least as far as its parent has been sent it. */
+  void addSubscriber(Worker worker) {
+    Subscriber subscriber = getSubscriber(worker);
+    subscriber.subscriberIndex = subscribers.size();
+    subscribers.add(subscriber);
+    sendChanges(subscriber);
+  }
+
+  void removeSubscriber(Worker worker) {
+    Subscriber subscriber = getSubscriber(worker);
+    Subscriber last = subscribers.removeLast();
+    if (!last.equals(subscriber)) {
+      last.subscriberIndex = subscriber.subscriberIndex;
+      subscribers.set(last.subscriberIndex, last);
+    }
+  }
+
+  void appendLocation(StoredOutput output) {
+    int sourceIndex = sourceIndexes.computeIfAbsent(output.getWorker(), _ -> sources.size());
+    if (sourceIndex == sources.size()) {
+      sources.add(output.getWorker().getSource());
+    }
+    entries.add(new Entry(output.id(), sourceIndex));
+    markChanged();
+  }
+
+  void appendLoss(StoredOutput output) {
+    entries.add(new Entry(output.id(), -1));
+    markChanged();
+  }
+
+  /** Tells reducers to stop deferring small fetches. */
+  void enableEagerFetch() {
+    if (!fetchEagerly) {
+      fetchEagerly = true;
+      markChanged();
+    }
+  }
+
+  /** Sends changes to all subscribers; unless {@code urgent}, at a bounded message rate. */
+  void broadcastChanges(long nowMillis, boolean urgent) {
+    if (changed
+        && (urgent
+            || nowMillis - lastBroadcastMillis >= subscribers.size() / MAX_MESSAGES_PER_MILLI)) {
+      changed = false;
+      lastBroadcastMillis = nowMillis;
+      subscribers.forEach(subscriber -> sendChanges(subscriber));
+    }
+  }
+
+  /** Sends the list directly, from the position at which a worker found a gap. */
+  void answerRequest(Worker worker, LocationRequest request) {
+    Subscriber subscriber = getSubscriber(worker);
+    subscriber.sentSourceCount = Math.clamp(request.getFirstSourceIndex(), 0, sources.size());
+    subscriber.sentEntryCount = Math.clamp(request.getFirstEntryIndex(), 0, entries.size());
+    subscriber.sentFetchEagerly = false;
+    sendDeltas(subscriber);
+  }
+
+  private Subscriber getSubscriber(Worker worker) {
+    return subscribersByWorker.computeIfAbsent(worker, Subscriber::new);
+  }
+
+  private void markChanged() {
+    changed = true;
+    cachedDeltas.clear();
+    if (entries.size() - prefixEnd.entryCount() == MAX_DELTA_ENTRIES) {
+      LocationDelta delta = buildDelta(prefixEnd);
+      var _ = delta.getSerializedSize(); // Memoized now, instead of when all are sent at once.
+      prefixDeltas.put(prefixEnd, delta);
+      prefixEnd = new Position(sources.size(), entries.size());
+    }
+  }
+
+  private void sendChanges(Subscriber subscriber) {
+    Subscriber parent = findParent(subscriber);
+    if (parent == null || entries.size() - subscriber.sentEntryCount <= maxDirectEntries) {
+      sendDeltas(subscriber);
+    } else if (parent.sentEntryCount > subscriber.sentEntryCount) {
+      // What the parent lacks too is a pending change, which the next broadcast delivers.
+      subscriber.sentSourceCount = parent.sentSourceCount;
+      subscriber.sentEntryCount = parent.sentEntryCount;
+      subscriber.sentFetchEagerly = parent.sentFetchEagerly;
+      outbox.sendMessage(
+          subscriber.worker.getConnectionId(),
+          CoordinatorMessage.newBuilder()
+              .setLocationHint(
+                  LocationHint.newBuilder()
+                      .setJob(job)
+                      .setSourceCount(parent.sentSourceCount)
+                      .setEntryCount(parent.sentEntryCount)
+                      .setFetchEagerly(parent.sentFetchEagerly)
+                      .setPeer(parent.worker.getSource())));
+    }
+  }
+
+  /** Returns the subscriber's nearest healthy ancestor, or null if that is the coordinator. */
+  private @Nullable Subscriber findParent(Subscriber subscriber) {
+    for (int index = subscriber.subscriberIndex / FAN_OUT - 1;
+        index >= 0;
+        index = index / FAN_OUT - 1) {
+      if (subscribers.get(index).worker.isHealthy()) {
+        return subscribers.get(index);
+      }
+    }
+    return null;
+  }
+
+  private void sendDeltas(Subscriber subscriber) {
+    while (subscriber.sentEntryCount < entries.size()
+        || subscriber.sentFetchEagerly != fetchEagerly) {
+      Position position = new Position(subscriber.sentSourceCount, subscriber.sentEntryCount);
+      LocationDelta delta = prefixDeltas.get(position);
+      if (delta == null) {
+        delta = cachedDeltas.computeIfAbsent(position, this::buildDelta);
+      }
+      outbox.sendMessage(
+          subscriber.worker.getConnectionId(),
+          CoordinatorMessage.newBuilder().setLocationDelta(delta));
+      subscriber.sentSourceCount += delta.getSourcesCount();
+      subscriber.sentEntryCount += delta.getMapIndexesCount();
+      subscriber.sentFetchEagerly = delta.getFetchEagerly();
+    }
+  }
+
+  private LocationDelta buildDelta(Position from) {
+    LocationDelta.Builder delta =
+        LocationDelta.newBuilder()
+            .setJob(job)
+            .setFirstSourceIndex(from.sourceCount())
+            .addAllSources(sources.subList(from.sourceCount(), sources.size()))
+            .setFirstEntryIndex(from.entryCount())
+            .setFetchEagerly(fetchEagerly);
+    for (Entry entry :
+        entries.subList(
+            from.entryCount(), Math.min(entries.size(), from.entryCount() + MAX_DELTA_ENTRIES))) {
+      delta
+          .addMapIndexes(entry.mapIndex())
+          .addSourceIndexes(entry.sourceIndex())
+          .addAttemptEpochs(entry.epoch())
+          .addAttemptNumbers(entry.attemptNumber());
+    }
+    return delta.build();
+  }
+}

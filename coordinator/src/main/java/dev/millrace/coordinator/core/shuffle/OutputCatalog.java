@@ -1,0 +1,270 @@
+package dev.millrace.coordinator.core.shuffle;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.millrace.coordinator.core.cluster.Cluster;
+import dev.millrace.coordinator.core.cluster.HostEstimator;
+import dev.millrace.coordinator.core.cluster.Resource;
+import dev.millrace.coordinator.core.cluster.Worker;
+import dev.millrace.coordinator.core.graph.Attempt;
+import dev.millrace.coordinator.core.graph.GraphListener;
+import dev.millrace.coordinator.core.graph.Job;
+import dev.millrace.coordinator.core.graph.JobWorker;
+import dev.millrace.coordinator.core.graph.Task;
+import dev.millrace.coordinator.core.graph.TaskGraph;
+import dev.millrace.coordinator.core.state.LogicalClock;
+import dev.millrace.coordinator.core.state.Outbox;
+import dev.millrace.coordinator.core.view.AttemptReason;
+import dev.millrace.protocol.message.AttemptEnded;
+import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.CopyEnded;
+import dev.millrace.protocol.message.LocationRequest;
+import dev.millrace.protocol.message.OutputLost;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Tracks which worker serves each map's output, and tells the reducers. */
+public final class OutputCatalog implements GraphListener {
+  /** Reducers stop deferring small fetches once at most one map in this many is awaited. */
+  private static final int EAGER_FETCH_DIVISOR = 20;
+
+  private final Outbox outbox;
+  private final LogicalClock clock;
+  private final Cluster cluster;
+  private final HostEstimator estimator;
+  private final TaskGraph graph;
+  private final Map<Job, JobOutputs> outputsByJob = new LinkedHashMap<>();
+
+  /** The jobs whose last awaited output has arrived since the previous broadcast. */
+  private final Set<JobOutputs> completedJobs = new LinkedHashSet<>();
+
+  public OutputCatalog(
+      Outbox outbox,
+      LogicalClock clock,
+      Cluster cluster,
+      HostEstimator estimator,
+      TaskGraph graph) {
+    this.outbox = outbox;
+    this.clock = clock;
+    this.cluster = cluster;
+    this.estimator = estimator;
+    this.graph = graph;
+  }
+
+  public void addJob(Job job) {
+    outputsByJob.put(
+        job, new JobOutputs(job, outbox, new OutputCopier(job, outbox, cluster, estimator, graph)));
+  }
+
+  public void removeJob(Job job) {
+    completedJobs.remove(outputsByJob.remove(job));
+  }
+
+  @Override
+  public void onWorkerJoined(JobWorker jobWorker) {
+    getOutputs(jobWorker.getJob()).addHolder(jobWorker.getWorker());
+  }
+
+  @Override
+  public void onFetchingChanged(JobWorker jobWorker, boolean isFetching) {
+    LocationList locations = getOutputs(jobWorker.getJob()).getLocations();
+    if (isFetching) {
+      locations.addSubscriber(jobWorker.getWorker());
+    } else {
+      locations.removeSubscriber(jobWorker.getWorker());
+    }
+  }
+
+  public @Nullable OutputHolder findHolder(Job job, Worker worker) {
+    return getOutputs(job).findHolder(worker);
+  }
+
+  /** Lists what the worker serves for each of its jobs. */
+  public List<OutputHolder> listHolders(Worker worker) {
+    return graph.listJobWorkers(worker).stream()
+        .map(jobWorker -> requireNonNull(findHolder(jobWorker.getJob(), worker)))
+        .toList();
+  }
+
+  public @Nullable StoredOutput findOutput(Task task) {
+    return getOutputs(task.getJob()).findOutput(task);
+  }
+
+  /** Returns when a map's output was last withdrawn without a replacement, or 0. */
+  public long getLossMillis(Task map) {
+    return getOutputs(map.getJob()).getLossMillis(map);
+  }
+
+  /** Returns the number of workers that run a fetching reducer of the job. */
+  public int countFetchingWorkers(Job job) {
+    return getOutputs(job).getLocations().getSubscriberCount();
+  }
+
+  /** Directs reducers to a successful attempt that has the winner's digest, and has it copied. */
+  public void publishOutput(Attempt attempt, long byteCount) {
+    StoredOutput output =
+        createOutput(attempt.getId(), attempt.getTask(), attempt.getWorker(), byteCount);
+    attachOutput(
+        output,
+        "The map ran again on worker "
+            + attempt.getWorker().getId()
+            + ", because this worker is slow or unreachable");
+    getOutputs(attempt.getJob()).getCopier().requestCopy(output);
+  }
+
+  /** Adopts an output from a registration: as the one to fetch, or else as its copy. */
+  public void restoreOutput(Task task, Worker worker, AttemptEnded ended) {
+    StoredOutput output =
+        createOutput(ended.getAttempt(), task, worker, ended.getResult().getMap().getStoredBytes());
+    StoredOutput current = findOutput(task);
+    if (current == null || task.needsResult()) {
+      String message = "Worker " + worker.getId() + " returned with the output";
+      attachOutput(output, message); // Its copy is probably about to be registered too.
+      findProducer(output).ifPresent(Attempt::markOutputRestored);
+      graph.cancelAttempts(task.getRunning(), message);
+    } else if (!current.id().equals(output.id())
+        || !getOutputs(task.getJob()).getCopier().tryAdoptCopy(current, output)) {
+      graph.sendCancel(worker, output.id());
+    }
+  }
+
+  public void onCopyEnded(Task task, Worker worker, CopyEnded ended) {
+    if (getOutputs(task.getJob()).getCopier().tryEndTransfer(task, worker, ended)
+        && task.getOutputState() == Task.OutputState.REPLACING) {
+      trySwitchToCopy(task, "The worker is slow or unreachable");
+    }
+  }
+
+  /** Applies a holder's report of a missing or corrupt output. Returns false if it is stale. */
+  public boolean onOutputLost(Task task, Worker worker, OutputLost lost) {
+    StoredOutput output = findOutput(task);
+    if (output != null && output.matches(lost.getAttempt(), worker)) {
+      loseOutput(output, "Worker " + worker.getId() + " lost the output: " + lost.getMessage());
+      return true;
+    }
+    if (output != null && output.id().equals(lost.getAttempt())) {
+      getOutputs(task.getJob()).getCopier().discardCopyOn(output, worker);
+    }
+    return false;
+  }
+
+  public void onLocationRequest(Job job, Worker worker, LocationRequest request) {
+    graph.joinJob(job, worker);
+    getOutputs(job).getLocations().answerRequest(worker, request);
+  }
+
+  /** Writes off the outputs and copies of a worker that is no longer connected. */
+  public void removeHolder(OutputHolder holder, String message) {
+    holder.listOutputs().forEach(output -> loseOutput(output, message));
+    holder.getJobOutputs().getCopier().removeHolder(holder);
+    holder.getJobOutputs().removeHolder(holder);
+  }
+
+  /** Ends the job's reliance on a suspect worker, as far as that needs no rerun. */
+  public void switchToCopies(OutputHolder holder, String cause) {
+    holder.listOutputs().forEach(output -> trySwitchToCopy(output.task(), cause));
+    holder.getJobOutputs().getCopier().replaceCopiesOn(holder);
+  }
+
+  /** Directs reducers to the copy of a map's output, and returns whether it has a usable one. */
+  public boolean trySwitchToCopy(Task task, String cause) {
+    StoredOutput copy = findCopy(task);
+    if (copy == null || !canServe(copy.getWorker())) {
+      return false;
+    }
+    switchToCopy(copy, cause);
+    return true;
+  }
+
+  /** Withdraws a published output. Without a copy, its map runs again if a reducer needs it. */
+  public void loseOutput(StoredOutput output, String message) {
+    graph.sendCancel(output.getWorker(), output.id());
+    // Even a suspect mirror is worth trying: it may recover, and is otherwise replaced in turn.
+    StoredOutput copy = findCopy(output.task());
+    if (copy != null) {
+      switchToCopy(copy, message);
+      return;
+    }
+    detachOutput(output, message);
+    output.holder().getJobOutputs().recordLoss(output, clock.getActiveMillis());
+    graph.setOutputState(output.task(), Task.OutputState.MISSING, AttemptReason.RERUN);
+  }
+
+  /** Sends each job's new locations, at a bounded rate of messages. */
+  public void broadcastLocations() {
+    outputsByJob
+        .values()
+        .forEach(
+            outputs -> outputs.getLocations().broadcastChanges(clock.getActiveMillis(), false));
+  }
+
+  /** Sends each job's last locations without delay, but only once for a batch of events. */
+  public void broadcastLastLocations() {
+    completedJobs.forEach(
+        outputs -> outputs.getLocations().broadcastChanges(clock.getActiveMillis(), true));
+    completedJobs.clear();
+  }
+
+  /** Returns whether nothing is known against fetching from a connected worker. */
+  private static boolean canServe(Worker worker) {
+    return !worker.isSilent()
+        && worker.getFault() == null
+        && !worker.isSlow(Resource.OUTBOUND_LINK);
+  }
+
+  private @Nullable StoredOutput findCopy(Task task) {
+    return task.isColocated() ? null : getOutputs(task.getJob()).getCopier().findCopy(task);
+  }
+
+  private void switchToCopy(StoredOutput copy, String cause) {
+    String message = cause + "; reducers fetch the copy on worker " + copy.getWorker().getId();
+    OutputCopier copier = copy.holder().getJobOutputs().getCopier();
+    copier.detachCopy(copy);
+    attachOutput(copy, message);
+    copier.requestCopy(copy);
+    graph.cancelAttempts(copy.task().getRunning(), message);
+  }
+
+  private StoredOutput createOutput(AttemptId id, Task task, Worker worker, long byteCount) {
+    graph.joinJob(task.getJob(), worker);
+    return new StoredOutput(id, task, requireNonNull(findHolder(task.getJob(), worker)), byteCount);
+  }
+
+  /** Replaces the map's current output, if it has one, for {@code cause}. */
+  private void attachOutput(StoredOutput output, String cause) {
+    JobOutputs outputs = output.holder().getJobOutputs();
+    StoredOutput previous = outputs.findOutput(output.task());
+    if (previous != null) {
+      detachOutput(previous, cause);
+    }
+    outputs.addOutput(output);
+    graph.setOutputState(output.task(), Task.OutputState.AVAILABLE, AttemptReason.RERUN);
+    Job job = outputs.getJob();
+    if (job.countAwaitedMaps() <= Math.max(1, job.getMaps().getTaskCount() / EAGER_FETCH_DIVISOR)) {
+      outputs.getLocations().enableEagerFetch();
+    }
+    if (job.countAwaitedMaps() == 0) {
+      completedJobs.add(outputs);
+    }
+  }
+
+  private static void detachOutput(StoredOutput output, String cause) {
+    output.holder().getJobOutputs().removeOutput(output);
+    findProducer(output).ifPresent(attempt -> attempt.markOutputLost(cause));
+  }
+
+  /** Returns the attempt that wrote {@code output}, unless that is a copy. */
+  private static Optional<Attempt> findProducer(StoredOutput output) {
+    return Optional.ofNullable(output.task().findAttempt(output.id()))
+        .filter(attempt -> attempt.getWorker().getId().equals(output.getWorker().getId()));
+  }
+
+  private JobOutputs getOutputs(Job job) {
+    return requireNonNull(outputsByJob.get(job));
+  }
+}

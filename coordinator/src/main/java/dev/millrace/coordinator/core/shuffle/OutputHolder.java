@@ -1,0 +1,57 @@
+package dev.millrace.coordinator.core.shuffle;
+
+import dev.millrace.coordinator.core.cluster.Worker;
+import dev.millrace.coordinator.core.graph.Job;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The map outputs of one job that one worker serves. */
+public final class OutputHolder {
+  private final JobOutputs jobOutputs;
+  private final Worker worker;
+  private final Set<StoredOutput> outputs = new LinkedHashSet<>();
+
+  /** The total length of the outputs. */
+  private long storedBytes;
+
+  OutputHolder(JobOutputs jobOutputs, Worker worker) {
+    this.jobOutputs = jobOutputs;
+    this.worker = worker;
+  }
+
+  JobOutputs getJobOutputs() {
+    return jobOutputs;
+  }
+
+  public Worker getWorker() {
+    return worker;
+  }
+
+  public long getStoredBytes() {
+    return storedBytes;
+  }
+
+  public Job getJob() {
+    return jobOutputs.getJob();
+  }
+
+  /** Lists the outputs that reducers are told to fetch from this worker. */
+  public List<StoredOutput> listOutputs() {
+    return List.copyOf(outputs);
+  }
+
+  public int getOutputCount() {
+    return outputs.size();
+  }
+
+  void addOutput(StoredOutput output) {
+    outputs.add(output);
+    storedBytes += output.byteCount();
+  }
+
+  void removeOutput(StoredOutput output) {
+    outputs.remove(output);
+    storedBytes -= output.byteCount();
+  }
+}

@@ -1,0 +1,120 @@
+package dev.millrace.coordinator.core.model;
+
+import dev.millrace.coordinator.core.state.CoreConfig;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * The disk-bound benchmark in the model: 20 hosts with four slots, disks of 150 MiB/s, links of 150
+ * MB/s, and blocks of 32 MiB with three random replicas.
+ */
+public final class DiskBoundCluster {
+  public static final long BLOCK_BYTES = 32 << 20;
+  private static final int HOST_COUNT = 20;
+  private static final double DISK_BYTES_PER_MILLI = (150 << 20) / 1000.0;
+  private static final int SLOWDOWN = 10;
+  private static final long POWER_LOSS_MILLIS = 10_000;
+
+  /** What can be slowed tenfold. */
+  public enum Slowness {
+    CPU,
+    DISK,
+    LINK,
+    OUTBOUND_LINK,
+    INBOUND_LINK
+  }
+
+  public final ModelCluster cluster;
+  private final SplittableRandom random;
+  private final List<List<String>> hostsByBlock = new ArrayList<>();
+  private final List<ModelWorker> victims;
+
+  public DiskBoundCluster(int seed) {
+    cluster = new ModelCluster(CoreConfig.DEFAULT, seed);
+    cluster.linkBytesPerMilli = 150_000;
+    cluster.diskBytesPerMilli = DISK_BYTES_PER_MILLI;
+    cluster.addWorkers(HOST_COUNT, 4);
+    random = new SplittableRandom(seed);
+    victims = new ArrayList<>(cluster.workers);
+    Collections.shuffle(victims, random);
+  }
+
+  /** Returns the time that the disks need to read the job's input. */
+  public static double computeDiskLimitMillis(ModelJob job) {
+    return (double) (job.mapCount * job.splitBytes) / (HOST_COUNT * DISK_BYTES_PER_MILLI);
+  }
+
+  /** Returns a job over 1,696 blocks, whose maps would take 10 s from the page cache. */
+  public ModelJob createRollup(String id, int blocksPerSplit) {
+    ModelJob job = createJob(id, 1_696, blocksPerSplit, 41);
+    job.mapCpuMillis = 470 * blocksPerSplit;
+    job.segmentBytes = 6_000L * blocksPerSplit;
+    job.reduceCpuMillis = 400;
+    return job;
+  }
+
+  /** Returns a job over 400 blocks that shuffles half as many bytes as it reads. */
+  public ModelJob createFullShuffle(String id, int reducerCount) {
+    ModelJob job = createJob(id, 400, 1, reducerCount);
+    job.mapCpuMillis = 700;
+    job.segmentBytes = BLOCK_BYTES / 2 / reducerCount;
+    job.reduceCpuMillis = 100_000.0 / reducerCount;
+    return job;
+  }
+
+  public void scheduleSlowness(Slowness slowness, long delayMillis) {
+    ModelWorker worker = victims.removeLast();
+    cluster.scheduleAction(
+        delayMillis,
+        () -> {
+          switch (slowness) {
+            case CPU -> worker.cpuSlowdown = SLOWDOWN;
+            case DISK -> worker.diskSlowdown = SLOWDOWN;
+            case LINK -> worker.linkSlowdown = SLOWDOWN;
+            case OUTBOUND_LINK -> worker.outboundSlowdown = SLOWDOWN;
+            case INBOUND_LINK -> worker.inboundSlowdown = SLOWDOWN;
+          }
+        });
+  }
+
+  /** Silences a host, which returns after 10 s without its map outputs. */
+  public void schedulePowerLoss(long delayMillis) {
+    ModelWorker worker = victims.removeLast();
+    cluster.scheduleAction(delayMillis, () -> worker.paused = true);
+    cluster.scheduleAction(
+        delayMillis + POWER_LOSS_MILLIS,
+        () -> {
+          worker.killProcess();
+          worker.restartProcess(false);
+        });
+  }
+
+  public long drawMillis(long boundMillis) {
+    return random.nextLong(boundMillis);
+  }
+
+  public double getDiskReadBytes() {
+    return cluster.workers.stream().mapToDouble(worker -> worker.disk.getTotalBytes()).sum();
+  }
+
+  private ModelJob createJob(String id, int blockCount, int blocksPerSplit, int reducerCount) {
+    while (hostsByBlock.size() < blockCount) {
+      hostsByBlock.add(
+          random
+              .ints(0, HOST_COUNT)
+              .distinct()
+              .limit(3)
+              .mapToObj(index -> "host-" + index)
+              .toList());
+    }
+    ModelJob job = new ModelJob(id, blockCount / blocksPerSplit, reducerCount);
+    job.blocksPerSplit = blocksPerSplit;
+    job.splitBytes = blocksPerSplit * BLOCK_BYTES;
+    job.blockHosts = hostsByBlock::get;
+    job.noise = 0.15;
+    job.copiesSucceed = true;
+    return job;
+  }
+}
