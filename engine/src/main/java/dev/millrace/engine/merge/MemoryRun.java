@@ -11,23 +11,21 @@ import java.io.SequenceInputStream;
 import java.util.Collections;
 import java.util.List;
 
-/** A segment that fills pooled pages from their start, or one padded array of its own. */
+/** A segment in padded arrays: pooled pages, and then at most one shorter array of its own. */
 record MemoryRun(
-    SegmentIdentity identity, SegmentSummary summary, List<byte[]> pages, boolean isPooled)
+    SegmentIdentity identity, SegmentSummary summary, List<byte[]> pages, int pooledPageCount)
     implements SortedRun {
   static MemoryRun ofArray(SegmentIdentity identity, SegmentSummary summary, byte[] padded) {
-    return new MemoryRun(identity, summary, List.of(padded), false);
+    return new MemoryRun(identity, summary, List.of(padded), 0);
   }
 
   /** Returns the memory that the run and its cursor take outside pooled pages. */
   long getHeapBytes() {
-    return getCursorBytes() + (isPooled ? 0 : summary.length());
+    return getCursorBytes() + (pooledPageCount == pages.size() ? 0 : pages.getLast().length);
   }
 
   void releasePages(TaskMemory memory) {
-    if (isPooled) {
-      pages.forEach(memory::releasePage);
-    }
+    pages.subList(0, pooledPageCount).forEach(memory::releasePage);
   }
 
   @Override

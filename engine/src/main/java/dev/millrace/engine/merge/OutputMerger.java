@@ -1,12 +1,13 @@
 package dev.millrace.engine.merge;
 
+import dev.millrace.engine.aggregate.FoldedRecords;
+import dev.millrace.engine.program.Aggregates;
 import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.segment.FingerprintFunction;
 import dev.millrace.engine.segment.MergedOutputWriter;
 import dev.millrace.engine.segment.RecordCursor;
 import dev.millrace.engine.segment.RecordHasher;
-import dev.millrace.engine.segment.RecordWriter;
 import dev.millrace.engine.segment.SegmentCodec;
 import dev.millrace.engine.segment.SegmentEncoding;
 import dev.millrace.engine.segment.SegmentScanner;
@@ -19,21 +20,19 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Merges the outputs of several maps of one job into one file, partition by partition. It runs no
  * user code, and its memory does not depend on the records. Thread-safe.
  *
- * @param folder replaces each key's values by one, if the job declares aggregates. Otherwise each
- *     value keeps the index of its map.
+ * @param aggregates how each key's values are folded into one. If it is empty, each value keeps the
+ *     index of its map instead.
  */
 public record OutputMerger(
     int partitionCount,
     SegmentEncoding encoding,
     FingerprintFunction fingerprint,
-    @Nullable UnaryOperator<SortedRecords> folder) {
+    Aggregates aggregates) {
   /** Outputs with a longer key or value cannot be merged. */
   private static final int MAX_FIELD_BYTES = 64 << 10;
 
@@ -87,13 +86,13 @@ public record OutputMerger(
     }
     var merged = new MergedRecords(cursors);
     ShuffleTotals correction = ShuffleTotals.ZERO;
-    if (folder == null) {
+    if (aggregates.isEmpty()) {
       merged.copyRecords(output.getRecords());
     } else {
       var consumed = new HashedRecords(merged, partition);
-      ShuffleTotals produced =
-          writeRecords(folder.apply(consumed), partition, foldedSourceIndex, output.getRecords());
-      correction = consumed.hasher.getTotals().subtract(produced);
+      var produced = new HashedRecords(FoldedRecords.wrap(consumed, aggregates), partition);
+      output.getRecords().writeRecords(produced, foldedSourceIndex);
+      correction = consumed.hasher.getTotals().subtract(produced.hasher.getTotals());
     }
     long fingerprintSum = 0;
     for (int index = 0; index < cursors.size(); index++) {
@@ -102,13 +101,6 @@ public record OutputMerger(
       correction = correction.add(summary.correction());
     }
     output.endSegment(fingerprintSum, correction);
-  }
-
-  private static ShuffleTotals writeRecords(
-      SortedRecords records, int partition, int sourceIndex, RecordWriter writer) {
-    var produced = new HashedRecords(records, partition);
-    writer.writeRecords(produced, sourceIndex);
-    return produced.hasher.getTotals();
   }
 
   /** Computes the totals of the records that are read through it. */

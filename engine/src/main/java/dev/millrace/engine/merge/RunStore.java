@@ -22,7 +22,7 @@ import java.util.function.Consumer;
 final class RunStore implements AutoCloseable {
   private static final int MAX_TINY_RUN_BYTES = 4 << 10;
   private static final int TINY_GROUP_RUN_COUNT = 128;
-  private static final int MAX_MEMORY_RUN_COUNT = 1024;
+  private static final int MAX_MEMORY_RUN_COUNT = 8192;
 
   private final TaskMemory memory;
   private final SpillSet spills;
@@ -62,7 +62,7 @@ final class RunStore implements AutoCloseable {
       case FileRun fileRun -> spills.addRun(fileRun);
 
       case MemoryRun tinyRun
-          when !tinyRun.isPooled() && tinyRun.getHeapBytes() <= MAX_TINY_RUN_BYTES ->
+          when tinyRun.pooledPageCount() == 0 && tinyRun.getHeapBytes() <= MAX_TINY_RUN_BYTES ->
           addTinyRun(tinyRun);
       case MemoryRun memoryRun -> addMemoryRun(memoryRun);
     }

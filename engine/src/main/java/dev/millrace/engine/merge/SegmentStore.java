@@ -15,6 +15,7 @@ import dev.millrace.engine.segment.ShuffleTotals;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -106,7 +107,7 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
     SegmentCodec codec = idleCodec != null ? idleCodec : new SegmentCodec(encoding);
     try {
       SortedRun run =
-          length <= memory.getPageBytes() / 4
+          length <= getMaxUnpooledBytes()
               ? receiveSmallSegment(codec, identity, (int) length, input)
               : receiveLargeSegment(codec, identity, length, input);
       return commitRun(mapIndexes, length, run);
@@ -167,21 +168,32 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
   private SortedRun receiveLargeSegment(
       SegmentCodec codec, SegmentIdentity identity, long length, InputStream input)
       throws IOException {
-    List<byte[]> pages = acquirePages(length);
-    if (pages.isEmpty()) {
+    int lastPageLength = (int) (length % memory.getPageBytes());
+    int unpooledBytes = lastPageLength <= getMaxUnpooledBytes() ? lastPageLength : 0;
+    List<byte[]> pooledPages = acquirePages(length - unpooledBytes);
+    if (pooledPages.isEmpty()) {
       return receiveIntoFile(codec, identity, length, input);
     }
 
+    List<byte[]> pages = new ArrayList<>(pooledPages);
     SegmentSummary summary = null;
     try {
+      if (unpooledBytes > 0) {
+        pages.add(new byte[unpooledBytes + TaskMemory.PADDING_BYTES]);
+      }
       var output = new PageOutput(pages, memory.getPageBytes());
       summary = BlockReader.copySegment(codec, identity, input, length, output);
     } finally {
       if (summary == null) {
-        pages.forEach(memory::releasePage);
+        pooledPages.forEach(memory::releasePage);
       }
     }
-    return new MemoryRun(identity, summary, pages, true);
+    return new MemoryRun(identity, summary, pages, pooledPages.size());
+  }
+
+  /** A page that holds less would waste memory, which a reducer pays for with a spill. */
+  private int getMaxUnpooledBytes() {
+    return memory.getPageBytes() / 4 * 3;
   }
 
   /** Returns pages for a large segment, or an empty list if it should be stored in a file. */

@@ -47,7 +47,9 @@ final class SharedRunStore implements AutoCloseable {
   void enqueueRun(SortedRun run) {
     queue.add(run);
     queuedBytes.addAndGet(
-        run instanceof MemoryRun small && !small.isPooled() ? small.getHeapBytes() : batchBytes);
+        run instanceof MemoryRun small && small.pooledPageCount() == 0
+            ? small.getHeapBytes()
+            : batchBytes);
   }
 
   /** Adds the queued runs if they fill a batch. Call it after each {@link #enqueueRun}. */

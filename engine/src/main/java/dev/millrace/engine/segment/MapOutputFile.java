@@ -71,6 +71,10 @@ public final class MapOutputFile implements Closeable {
     return channel;
   }
 
+  public long getLength() {
+    return length;
+  }
+
   public int getPartitionCount() {
     return partitionCount;
   }
@@ -131,11 +135,17 @@ public final class MapOutputFile implements Closeable {
 
   private ByteBuffer readBytes(long offset, int byteCount) throws IOException {
     ByteBuffer buffer = ByteBuffer.allocate(byteCount).order(ByteOrder.LITTLE_ENDIAN);
+    readFully(offset, buffer);
+    return buffer.flip();
+  }
+
+  /** Fills {@code buffer}, whose position is 0. */
+  void readFully(long offset, ByteBuffer buffer) throws IOException {
     while (buffer.hasRemaining()) {
       if (channel.read(buffer, offset + buffer.position()) < 0) {
-        throw new CorruptSegmentException(path + " ends before offset " + (offset + byteCount));
+        throw new CorruptSegmentException(
+            path + " ends before offset " + (offset + buffer.limit()));
       }
     }
-    return buffer.flip();
   }
 }

@@ -1,9 +1,10 @@
 package dev.millrace.engine.segment;
 
-import java.io.BufferedInputStream;
+import dev.millrace.engine.memory.TaskMemory;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.file.Path;
 
@@ -16,7 +17,9 @@ public final class SegmentScanner implements Closeable {
   private final MapOutputFile file;
   private final SegmentIdentity firstIdentity;
   private final long[] offsets;
-  private final InputStream input;
+  private final byte[] buffer;
+  private long bufferOffset;
+  private long bufferEnd;
   private int nextPartition;
 
   /** Opens the output of one map, or the merged output of several. */
@@ -26,11 +29,9 @@ public final class SegmentScanner implements Closeable {
     try {
       offsets = file.readSegmentOffsets(0, partitionCount);
       long meanSegmentBytes = offsets[partitionCount] / partitionCount;
-      input =
-          new BufferedInputStream(
-              Channels.newInputStream(file.getChannel().position(offsets[0])),
-              Math.clamp(
-                  BUFFERED_SEGMENT_COUNT * meanSegmentBytes, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES));
+      int capacity =
+          Math.clamp(BUFFERED_SEGMENT_COUNT * meanSegmentBytes, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
+      buffer = new byte[capacity + TaskMemory.PADDING_BYTES];
     } catch (IOException e) {
       file.close();
       throw e;
@@ -44,9 +45,20 @@ public final class SegmentScanner implements Closeable {
 
   /** Opens the next segment. The previous one must have been read to its end. */
   public BlockReader openNextSegment(SegmentCodec codec) throws IOException {
-    long length = offsets[nextPartition + 1] - offsets[nextPartition];
-    nextPartition++;
-    return new BlockReader(codec, getIdentity(), input, length);
+    long offset = offsets[nextPartition];
+    long length = offsets[++nextPartition] - offset;
+    int capacity = buffer.length - TaskMemory.PADDING_BYTES;
+    if (length > capacity) {
+      InputStream input = Channels.newInputStream(file.getChannel().position(offset));
+      return new BlockReader(codec, getIdentity(), input, length);
+    }
+    if (offset + length > bufferEnd) {
+      bufferOffset = offset;
+      bufferEnd = Math.min(offset + capacity, offsets[offsets.length - 1]);
+      file.readFully(offset, ByteBuffer.wrap(buffer, 0, (int) (bufferEnd - offset)));
+    }
+    return new BlockReader(
+        codec, getIdentity(), buffer, (int) (offset - bufferOffset), (int) length);
   }
 
   @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.engine.merge.OutputMerger;
+import dev.millrace.engine.program.Aggregates;
 import dev.millrace.engine.program.InputSource;
 import dev.millrace.engine.program.RecordSink;
 import dev.millrace.engine.program.TaskContext;
@@ -124,7 +125,7 @@ class SegmentIntegrityTest {
     program = new ScriptedProgram(Collections.nCopies(3, program.splits.getFirst()));
     List<MapOutput> outputs = worker.runMaps(program);
     Path file = worker.directory.resolve("merged");
-    new OutputMerger(1, encoding, (_, digest) -> digest, null)
+    new OutputMerger(1, encoding, (_, digest) -> digest, Aggregates.NONE)
         .mergeOutputs(
             List.of(
                 new OutputMerger.Input(outputs.get(2).file(), new int[] {2}),

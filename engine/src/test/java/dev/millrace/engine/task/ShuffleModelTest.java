@@ -3,6 +3,7 @@ package dev.millrace.engine.task;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.engine.merge.OutputMerger;
+import dev.millrace.engine.program.Aggregates;
 import dev.millrace.engine.program.PartitionHash;
 import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.segment.SegmentEncoding;
@@ -96,6 +97,10 @@ class ShuffleModelTest {
     worker.partitionCount = 2;
 
     checkShuffle(worker, program, random);
+
+    assertThat(program.reducedGroups.stream().mapToInt(group -> group.values().size()).sum())
+        .isLessThan(
+            computeGroups(program, 1, 2).stream().mapToInt(group -> group.values().size()).sum());
   }
 
   private void checkShuffle(TaskFixture worker, ScriptedProgram program, Random random)
@@ -112,7 +117,8 @@ class ShuffleModelTest {
       assertThat(outputs.get(mapIndex).summary().produced()).isEqualTo(expected.produced());
       produced = produced.add(expected.produced());
     }
-    List<OutputMerger.Input> files = mergeAtRandom(worker, outputs, random);
+    List<OutputMerger.Input> files =
+        mergeAtRandom(worker, program.getAggregates(), outputs, random);
     ShuffleTotals consumed = ShuffleTotals.ZERO;
     for (int partition = 0; partition < worker.partitionCount; partition++) {
       consumed = consumed.add(checkReduce(worker, program, partition, outputs, files).consumed());
@@ -124,13 +130,14 @@ class ShuffleModelTest {
 
   /** Returns files that hold each map once: single outputs, merges, and merges of merges. */
   private static List<OutputMerger.Input> mergeAtRandom(
-      TaskFixture worker, List<MapOutput> outputs, Random random) throws IOException {
+      TaskFixture worker, Aggregates aggregates, List<MapOutput> outputs, Random random)
+      throws IOException {
     List<OutputMerger.Input> files = new ArrayList<>();
     for (int mapIndex = 0; mapIndex < outputs.size(); mapIndex++) {
       files.add(new OutputMerger.Input(outputs.get(mapIndex).file(), new int[] {mapIndex}));
     }
     var merger =
-        new OutputMerger(worker.partitionCount, worker.encoding, (_, digest) -> digest, null);
+        new OutputMerger(worker.partitionCount, worker.encoding, (_, digest) -> digest, aggregates);
     for (int count = random.nextInt(4) + outputs.size() / 100;
         count > 0 && files.size() > 1;
         count--) {

@@ -1,13 +1,16 @@
 package dev.millrace.worker.shuffle.client;
 
+import dev.millrace.protocol.MapFingerprint;
 import dev.millrace.protocol.message.MapAttemptList;
+import dev.millrace.protocol.message.ShuffleSource;
 import dev.millrace.worker.shuffle.ShuffleLimits;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which maps one reducer requests next, and from which source. Does no I/O. */
@@ -18,9 +21,10 @@ final class FetchPlan {
   private static final long INITIAL_SEGMENT_BYTES = 64;
 
   private final LocationTable locations;
-  private final RandomGenerator random;
+  private final int blockIndex;
   private final List<SourceState> sourcesById = new ArrayList<>();
-  private final List<SourceState> readySources = new ArrayList<>();
+  private final Queue<SourceState> readySources =
+      new PriorityQueue<>(Comparator.comparingLong(source -> source.rank));
   private final boolean[] isFetched;
   private final boolean[] wasLocated;
   private final @Nullable SourceState[] requestedSources;
@@ -29,9 +33,9 @@ final class FetchPlan {
   private int fetchedCount;
   private long fetchedBytes;
 
-  FetchPlan(LocationTable locations, RandomGenerator random) {
+  FetchPlan(LocationTable locations, int partition) {
     this.locations = locations;
-    this.random = random;
+    blockIndex = partition / ShuffleLimits.PARTITIONS_PER_BLOCK;
     isFetched = new boolean[locations.getMapCount()];
     wasLocated = new boolean[locations.getMapCount()];
     requestedSources = new SourceState[locations.getMapCount()];
@@ -74,12 +78,10 @@ final class FetchPlan {
     }
   }
 
-  /** Returns a random ready source, so that reducers do not all start with the same one. */
+  /** Returns the next ready source, in a pseudorandom order that differs between blocks. */
   @Nullable SourceState takeReadySource(long tick) {
     while (!readySources.isEmpty()) {
-      int lastIndex = readySources.size() - 1;
-      Collections.swap(readySources, random.nextInt(lastIndex + 1), lastIndex);
-      SourceState source = readySources.removeLast();
+      SourceState source = readySources.remove();
       source.isQueued = false;
       if (isReady(source, tick)) {
         return source;
@@ -142,7 +144,9 @@ final class FetchPlan {
       return null;
     }
     for (int id = sourcesById.size(); id <= sourceId; id++) {
-      sourcesById.add(new SourceState(id, locations.getSource(id)));
+      ShuffleSource added = locations.getSource(id);
+      long rank = MapFingerprint.computeTerm(blockIndex, added.getWorkerId().hashCode());
+      sourcesById.add(new SourceState(id, added, rank));
     }
     SourceState source = sourcesById.get(sourceId);
     source.pendingMaps.add(mapIndex);

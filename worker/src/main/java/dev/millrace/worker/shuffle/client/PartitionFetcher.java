@@ -13,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SplittableRandom;
 
 /**
  * Delivers every map's segment of one partition to a sink. It never gives up: it retries and
@@ -25,15 +24,13 @@ public final class PartitionFetcher implements AutoCloseable {
   /** The source reports missing outputs itself, so the reducer does only if that has no effect. */
   private static final int MAX_UNREPORTED_MISSES = 3;
 
-  // Small requests are bound by round trips. Large ones fill the link, and more would cause incast.
-  private static final int SMALL_REQUEST_CONCURRENCY = 16;
-  private static final int LARGE_REQUEST_CONCURRENCY = 6;
-  private static final long LARGE_SEGMENT_BYTES = 64 << 10;
+  /** Enough to keep all disks busy while the reducers of a block wait for the same reads. */
+  private static final int CONCURRENCY = 32;
 
-  /** Slow requests do not count either. More of them suggest that this reducer is the cause. */
+  /** Slow requests do not count toward it. More of them suggest that this reducer is the cause. */
   private static final int MAX_SLOW_REQUESTS = 12;
 
-  /** The limit that includes stalled requests, which do not count toward the other two. */
+  /** The limit that includes stalled requests, which do not count toward the others. */
   private static final int MAX_CONCURRENCY = 128;
 
   private static final int MAX_REPORTED_WAITS = 4;
@@ -76,7 +73,7 @@ public final class PartitionFetcher implements AutoCloseable {
     this.sink = sink;
     this.listener = listener;
     this.partition = partition;
-    plan = new FetchPlan(locations, new SplittableRandom());
+    plan = new FetchPlan(locations, partition);
   }
 
   /** Starts fetching in the background. A location table serves one fetcher at a time. */
@@ -145,12 +142,7 @@ public final class PartitionFetcher implements AutoCloseable {
   }
 
   private void startFetches() {
-    boolean isSmall =
-        plan.getFetchedCount() > 0 && plan.getMeanSegmentBytes() < LARGE_SEGMENT_BYTES;
-    int concurrency =
-        (isSmall ? SMALL_REQUEST_CONCURRENCY : LARGE_REQUEST_CONCURRENCY)
-            + stalledCount
-            + Math.min(slowCount, MAX_SLOW_REQUESTS);
+    int concurrency = CONCURRENCY + stalledCount + Math.min(slowCount, MAX_SLOW_REQUESTS);
     while (!closed && fetches.size() < Math.min(concurrency, MAX_CONCURRENCY)) {
       SourceState source = plan.takeReadySource(tick);
       if (source == null) {

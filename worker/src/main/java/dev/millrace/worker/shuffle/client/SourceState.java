@@ -10,6 +10,9 @@ final class SourceState {
   final int id;
   final ShuffleSource source;
 
+  /** Sources with a lower rank are requested first. */
+  final long rank;
+
   /** Maps that were located here. Some may since have been fetched or moved. */
   final IntList pendingMaps = new IntList();
 
@@ -26,7 +29,8 @@ final class SourceState {
   long observedBytes;
   int silentTicks;
 
-  SourceState(int id, ShuffleSource source) {
+  SourceState(int id, ShuffleSource source, long rank) {
+    this.rank = rank;
     this.id = id;
     this.source = source;
   }

@@ -8,6 +8,7 @@ import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.FetchRequest;
 import dev.millrace.protocol.transport.Closeables;
 import dev.millrace.storage.IoErrors;
+import dev.millrace.worker.disk.ChunkLoader;
 import dev.millrace.worker.shuffle.ShuffleKeys;
 import dev.millrace.worker.shuffle.ShuffleLimits;
 import dev.millrace.worker.shuffle.catalog.MergedOutput;
@@ -15,17 +16,28 @@ import dev.millrace.worker.shuffle.catalog.ResponsePart;
 import dev.millrace.worker.shuffle.catalog.SingleOutput;
 import dev.millrace.worker.shuffle.catalog.StoredOutput;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Answers one job's requests from its files, with no descriptor between them. Thread-safe. */
-record FetchHandler(DefineJob definition, ShuffleKeys keys, JobOutputs outputs) {
+record FetchHandler(
+    DefineJob definition, ShuffleKeys keys, JobOutputs outputs, ChunkLoader chunkLoader) {
   private static final Logger LOG = LoggerFactory.getLogger(FetchHandler.class);
 
-  private record OpenSegment(MapOutputFile file, SegmentRange range) {}
+  private static final int MIN_CHUNK_BYTES = 256 << 10;
+
+  /** A disk transfers this much in the time of one seek. */
+  private static final int EFFICIENT_CHUNK_BYTES = 1 << 20;
+
+  /** The page cache holds a partly served chunk of each file, so chunks are a small part of it. */
+  private static final int MIN_CHUNKS_PER_FILE = 4;
+
+  private record OpenSegment(Path path, MapOutputFile file, SegmentRange range) {}
 
   /** Returns why an authenticated {@code request} cannot be served, if it cannot. */
   Optional<String> findRefusal(FetchRequest request) {
@@ -67,11 +79,39 @@ record FetchHandler(DefineJob definition, ShuffleKeys keys, JobOutputs outputs) 
       writeAbsentPart(part, ShuffleLimits.MISSING_OUTPUT_LENGTH, response);
       return;
     }
-    try (MapOutputFile file = segment.file()) {
+    try (MapOutputFile _ = segment.file()) {
       response.writePositions(part.positions());
-      response.writeSegment(file.getChannel(), segment.range().offset(), segment.range().length());
+      writeSegment(segment, response);
       outputs.getStatistics().recordSegment(part.positions().length, segment.range().length());
     }
+  }
+
+  /** Loads each chunk that is not cached, for the reducers of the neighboring partitions too. */
+  private void writeSegment(OpenSegment segment, ResponseWriter response) throws IOException {
+    FileChannel channel = segment.file().getChannel();
+    int chunkBytes = computeChunkBytes(segment.file());
+    long offset = segment.range().offset();
+    response.writeLength(segment.range().length());
+    for (long end = offset + segment.range().length(); offset < end; ) {
+      long chunkOffset = offset - offset % chunkBytes;
+      int length = (int) (Math.min(end, chunkOffset + chunkBytes) - offset);
+      if (!ChunkLoader.isCached(channel, offset, length)) {
+        response.flush();
+        chunkLoader.loadChunk(segment.path(), chunkOffset, chunkBytes);
+        outputs.getStatistics().recordChunkLoad();
+      }
+      response.writeRange(channel, offset, length);
+      offset += length;
+    }
+  }
+
+  private static int computeChunkBytes(MapOutputFile file) {
+    long blockBytes =
+        file.getLength() / file.getPartitionCount() * ShuffleLimits.PARTITIONS_PER_BLOCK;
+    long chunkBytes =
+        Math.min(
+            Math.max(blockBytes, EFFICIENT_CHUNK_BYTES), file.getLength() / MIN_CHUNKS_PER_FILE);
+    return Math.clamp(chunkBytes & -MIN_CHUNK_BYTES, MIN_CHUNK_BYTES, ChunkLoader.MAX_CHUNK_BYTES);
   }
 
   private OpenSegment openSegment(StoredOutput output, FetchRequest request) throws IOException {
@@ -83,9 +123,10 @@ record FetchHandler(DefineJob definition, ShuffleKeys keys, JobOutputs outputs) 
             keys.getEncoding());
       }
       return new OpenSegment(
+          output.getFile(),
           file,
           request.getWholeFiles()
-              ? new SegmentRange(0, file.readSegmentOffsets(file.getPartitionCount(), 0)[0])
+              ? new SegmentRange(0, file.getLength())
               : file.locateSegment(request.getPartition()));
     } catch (IOException e) {
       Closeables.closeQuietly(file);

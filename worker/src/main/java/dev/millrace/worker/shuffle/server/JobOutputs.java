@@ -2,6 +2,8 @@ package dev.millrace.worker.shuffle.server;
 
 import com.google.protobuf.ByteString;
 import dev.millrace.engine.merge.OutputMerger;
+import dev.millrace.engine.program.Aggregates;
+import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.segment.SegmentEncoding;
 import dev.millrace.protocol.MapFingerprint;
 import dev.millrace.protocol.message.AttemptEnded;
@@ -71,10 +73,14 @@ public final class JobOutputs {
     this.mergeThreads = mergeThreads;
     this.lossListener = lossListener;
     merger =
-        new OutputMerger(definition.getReducerCount(), encoding, MapFingerprint::computeTerm, null);
+        new OutputMerger(
+            definition.getReducerCount(),
+            encoding,
+            MapFingerprint::computeTerm,
+            parseAggregates(definition));
     policy =
         new MergePolicy(
-            definition.getMapCount(), definition.getReducerCount(), merger.folder() != null);
+            definition.getMapCount(), definition.getReducerCount(), !merger.aggregates().isEmpty());
     catalog = new OutputCatalog(policy, new CatalogActions());
   }
 
@@ -111,7 +117,7 @@ public final class JobOutputs {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    if (statistics.getMergeCount() > 0) {
+    if (statistics.getMergeCount() > 0 || statistics.getChunkLoadCount() > 0) {
       LOG.info("Shuffle of job {}: {}", definition.getJobId(), statistics);
     }
   }
@@ -146,6 +152,15 @@ public final class JobOutputs {
     AttemptId attempt = key.toAttempt(definition.getJob());
     if (removeOutput(attempt)) {
       lossListener.accept(OutputLost.newBuilder().setAttempt(attempt).setMessage(message).build());
+    }
+  }
+
+  /** Merging without folding is always correct, so malformed settings are left to the tasks. */
+  private static Aggregates parseAggregates(DefineJob definition) {
+    try {
+      return Aggregates.fromSettings(new JobSettings(definition.getProgram().getSettingsMap()));
+    } catch (IllegalArgumentException _) {
+      return Aggregates.NONE;
     }
   }
 

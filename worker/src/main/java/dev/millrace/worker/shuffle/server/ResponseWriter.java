@@ -48,10 +48,9 @@ final class ResponseWriter {
   }
 
   /** Adds a range of {@code file}. A long one is sent from the page cache without copying it. */
-  void writeSegment(FileChannel file, long offset, long length) throws IOException {
-    writeLength(length);
+  void writeRange(FileChannel file, long offset, int length) throws IOException {
     if (length <= buffer.capacity()) {
-      copyBytes(file, offset, (int) length);
+      copyBytes(file, offset, length);
       return;
     }
     flush();

@@ -10,6 +10,8 @@ import dev.millrace.protocol.message.RelayRequest;
 import dev.millrace.protocol.message.SignedRequest;
 import dev.millrace.protocol.transport.Closeables;
 import dev.millrace.protocol.transport.Frames;
+import dev.millrace.worker.disk.ChunkLoader;
+import dev.millrace.worker.disk.DaemonThreads;
 import dev.millrace.worker.shuffle.RelayCipher;
 import dev.millrace.worker.shuffle.ShuffleKeys;
 import dev.millrace.worker.shuffle.ShuffleLimits;
@@ -28,9 +30,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import jdk.net.ExtendedSocketOptions;
@@ -65,7 +65,8 @@ public final class ShuffleServer implements AutoCloseable {
 
   private final ServerSocketChannel serverChannel;
   private final String workerId;
-  private final ThreadPoolExecutor mergeThreads;
+  private final Executor mergeThreads;
+  private final ChunkLoader chunkLoader = new ChunkLoader();
   private final Map<JobKey, FetchHandler> jobs = new ConcurrentHashMap<>();
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
   private final Queue<byte[]> freeBuffers = new ArrayBlockingQueue<>(32);
@@ -73,15 +74,7 @@ public final class ShuffleServer implements AutoCloseable {
   private ShuffleServer(ServerSocketChannel serverChannel, String workerId, int mergeThreadCount) {
     this.serverChannel = serverChannel;
     this.workerId = workerId;
-    mergeThreads =
-        new ThreadPoolExecutor(
-            mergeThreadCount,
-            mergeThreadCount,
-            1,
-            TimeUnit.MINUTES,
-            new LinkedBlockingQueue<>(),
-            Thread.ofPlatform().daemon().name("output-merger-", 0).factory());
-    mergeThreads.allowCoreThreadTimeOut(true);
+    mergeThreads = DaemonThreads.createPool("output-merger-", mergeThreadCount);
   }
 
   /**
@@ -122,7 +115,8 @@ public final class ShuffleServer implements AutoCloseable {
                 new FetchHandler(
                     definition,
                     keys,
-                    new JobOutputs(definition, keys.getEncoding(), mergeThreads, lossListener)))
+                    new JobOutputs(definition, keys.getEncoding(), mergeThreads, lossListener),
+                    chunkLoader))
         .outputs();
   }
 

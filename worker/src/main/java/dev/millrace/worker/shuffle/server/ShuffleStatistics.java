@@ -12,9 +12,14 @@ public final class ShuffleStatistics {
   private final LongAdder mergedSegmentCount = new LongAdder();
   private final LongAdder replacedSegmentCount = new LongAdder();
   private final LongAdder servedBytes = new LongAdder();
+  private final LongAdder chunkLoadCount = new LongAdder();
 
   public long getMergeCount() {
     return mergeCount.sum();
+  }
+
+  public long getChunkLoadCount() {
+    return chunkLoadCount.sum();
   }
 
   public long getSingleSegmentCount() {
@@ -31,6 +36,10 @@ public final class ShuffleStatistics {
     mergeNanos.add(elapsedNanos);
   }
 
+  void recordChunkLoad() {
+    chunkLoadCount.increment();
+  }
+
   void recordSegment(int mapCount, long lengthBytes) {
     servedBytes.add(lengthBytes);
     if (mapCount == 1) {
@@ -44,7 +53,7 @@ public final class ShuffleStatistics {
   @Override
   public String toString() {
     return ("%s merges wrote %s bytes in %d ms; served %s bytes in %s single segments"
-            + " and %s merged ones that replace %s")
+            + " and %s merged ones that replace %s; waited for the disk %s times")
         .formatted(
             mergeCount,
             mergedBytes,
@@ -52,6 +61,7 @@ public final class ShuffleStatistics {
             servedBytes,
             singleSegmentCount,
             mergedSegmentCount,
-            replacedSegmentCount);
+            replacedSegmentCount,
+            chunkLoadCount);
   }
 }

@@ -1,0 +1,67 @@
+package dev.millrace.worker.disk;
+
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+
+/**
+ * Reads files into the page cache in large aligned chunks, so that one seek serves the many small
+ * ranges that other callers need next. Each disk reads a few chunks at a time, in the order of
+ * arrival, and callers that need the same chunk share its read. Thread-safe.
+ *
+ * <p>A caller has at most one chunk queued, and a virtual thread waits without its carrier.
+ */
+public final class ChunkLoader {
+  public static final int MAX_CHUNK_BYTES = 4 << 20;
+
+  /** One read is queued in the kernel while the disk performs another. */
+  private static final int READS_PER_DISK = 2;
+
+  private static final ThreadLocal<ByteBuffer> DISCARDED_BYTES =
+      ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(MAX_CHUNK_BYTES));
+
+  private record Chunk(Path file, long offset) {}
+
+  private final Map<Object, Executor> readersByDevice = new ConcurrentHashMap<>();
+  private final Map<Chunk, CompletableFuture<Boolean>> pendingReads = new ConcurrentHashMap<>();
+
+  /** Returns whether a range of {@code channel} can be read without the disk. */
+  public static boolean isCached(FileChannel channel, long offset, long length) throws IOException {
+    // No page of the mapping is touched, so a stalled disk cannot block a safepoint.
+    try (Arena arena = Arena.ofConfined()) {
+      return channel.map(FileChannel.MapMode.READ_ONLY, offset, length, arena).isLoaded();
+    }
+  }
+
+  /**
+   * Waits until a chunk of {@code file} has been read. It reports no error, because the caller's
+   * own read does.
+   */
+  public void loadChunk(Path file, long offset, int length) throws IOException {
+    Executor readers =
+        readersByDevice.computeIfAbsent(
+            Files.getAttribute(file, "unix:dev"),
+            _ -> DaemonThreads.createPool("chunk-loader-", READS_PER_DISK));
+    var chunk = new Chunk(file, offset);
+    CompletableFuture<Boolean> read =
+        pendingReads.computeIfAbsent(
+            chunk, _ -> CompletableFuture.supplyAsync(() -> tryReadChunk(chunk, length), readers));
+    read.join();
+    pendingReads.remove(chunk, read);
+  }
+
+  private static boolean tryReadChunk(Chunk chunk, int length) {
+    try (FileChannel channel = FileChannel.open(chunk.file())) {
+      return channel.read(DISCARDED_BYTES.get().clear().limit(length), chunk.offset()) > 0;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+}
