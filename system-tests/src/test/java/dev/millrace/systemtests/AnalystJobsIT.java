@@ -213,8 +213,8 @@ class AnalystJobsIT {
               }
 
               public void reduce(Key key, Iterable<String> values, Output output) {
-                Set<Cell> colliding = new HashSet<>();
-                for (int row = 0; row < 40; row++) colliding.add(new Cell(row, -31 * row));
+                Set<Cell> colliding =
+                    Set.of(IntStream.range(0, 40).mapToObj(row -> new Cell(row, -31 * row)).toArray(Cell[]::new));
                 output.write(values.iterator().next(), "" + colliding);
               }
             }
