@@ -16,7 +16,10 @@ import java.lang.classfile.Label;
 import java.lang.classfile.Opcode;
 import java.lang.classfile.TypeKind;
 import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.constant.DirectMethodHandleDesc;
 import java.lang.constant.DynamicConstantDesc;
+import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
@@ -28,8 +31,10 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 
 /**
@@ -39,6 +44,10 @@ import java.util.function.Consumer;
  * handles.
  */
 public final class CodecGenerator {
+  /** Saves generating and compiling them again for a job whose classes are loaded for each task. */
+  private static final Map<Map.Entry<DataType, Encoding>, Codec> SCALAR_CODECS =
+      new ConcurrentHashMap<>();
+
   // The local variable slots of the parameters of encode and tryStoreLanes, and of decode.
   private static final int OBJECT_SLOT = 1;
   private static final int TARGET_SLOT = 2;
@@ -61,6 +70,15 @@ public final class CodecGenerator {
   }
 
   public static Codec generateCodec(DataType type, Encoding encoding) {
+    boolean refersToJobClasses =
+        type.kind() == Kind.ENUM || type.kind() == Kind.RECORD || !type.components().isEmpty();
+    return refersToJobClasses
+        ? defineCodec(type, encoding)
+        : SCALAR_CODECS.computeIfAbsent(
+            Map.entry(type, encoding), _ -> defineCodec(type, encoding));
+  }
+
+  private static Codec defineCodec(DataType type, Encoding encoding) {
     var generator = new CodecGenerator(type, encoding);
     byte[] classFile =
         ClassFile.of()
@@ -256,7 +274,7 @@ public final class CodecGenerator {
       case INSTANT -> invokeDecoder(code, "readInstant", Instant.class);
       case DATE -> invokeDecoder(code, "readDate", LocalDate.class);
       case ENUM -> {
-        loadConstant(code, type.javaClass().getEnumConstants(), Object[].class);
+        loadEnumConstants(code, type.javaClass());
         invokeDecoder(code, "readLong", long.class).l2i().aaload();
       }
       case OPTIONAL -> readOptional(code, type.getElementType());
@@ -298,6 +316,27 @@ public final class CodecGenerator {
   /** An element never equals the column that holds it, so its text is always terminated. */
   private boolean isLast(DataType type) {
     return !columns.isEmpty() && type.equals(columns.getLast());
+  }
+
+  /** Resolved on first use, because an enum's initializer may depend on the job's setUp. */
+  private void loadEnumConstants(CodeBuilder code, Class<?> enumClass) {
+    var getter =
+        MethodHandleDesc.ofMethod(
+            DirectMethodHandleDesc.Kind.VIRTUAL,
+            describeClass(Class.class),
+            "getEnumConstants",
+            describeMethod(Object[].class));
+    var receiver =
+        DynamicConstantDesc.ofNamed(
+            BSM_CLASS_DATA_AT, DEFAULT_NAME, describeClass(Class.class), constants.size());
+    constants.add(enumClass);
+    code.ldc(
+        DynamicConstantDesc.ofNamed(
+            ConstantDescs.BSM_INVOKE,
+            DEFAULT_NAME,
+            describeClass(Object[].class),
+            getter,
+            receiver));
   }
 
   private void loadConstant(CodeBuilder code, Object constant, Class<?> constantClass) {

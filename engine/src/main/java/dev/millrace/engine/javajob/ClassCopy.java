@@ -6,6 +6,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One job's private copy of an engine class. The JIT keeps one type profile for each call site, so
@@ -18,31 +19,41 @@ import java.util.Objects;
  */
 final class ClassCopy<T> {
   private final Class<T> supertype;
-  private final Constructor<?> constructor;
+  private final Class<? extends T> template;
+
+  /** Defined on first use, because a task runs only one of a job's loops. */
+  private @Nullable Constructor<?> constructor;
 
   ClassCopy(Class<T> supertype, Class<? extends T> template) {
     this.supertype = supertype;
-    try (InputStream input = template.getResourceAsStream(template.getSimpleName() + ".class")) {
-      byte[] classFile = Objects.requireNonNull(input).readAllBytes();
-      constructor =
-          MethodHandles.lookup()
-              .defineHiddenClass(classFile, true)
-              .lookupClass()
-              .getDeclaredConstructors()[0];
-    } catch (IOException | IllegalAccessException exception) {
-      throw new LinkageError("cannot copy " + template, exception);
-    }
+    this.template = template;
   }
 
   T createInstance(Object... arguments) {
     try {
-      return supertype.cast(constructor.newInstance(arguments));
+      return supertype.cast(getConstructor().newInstance(arguments));
     } catch (ReflectiveOperationException exception) {
       if (exception instanceof InvocationTargetException
           && exception.getCause() instanceof Error error) {
         throw error;
       }
-      throw new LinkageError("cannot call " + constructor, exception);
+      throw new LinkageError("cannot instantiate " + template, exception);
     }
+  }
+
+  private synchronized Constructor<?> getConstructor() {
+    if (constructor == null) {
+      try (InputStream input = template.getResourceAsStream(template.getSimpleName() + ".class")) {
+        byte[] classFile = Objects.requireNonNull(input).readAllBytes();
+        constructor =
+            MethodHandles.lookup()
+                .defineHiddenClass(classFile, true)
+                .lookupClass()
+                .getDeclaredConstructors()[0];
+      } catch (IOException | IllegalAccessException exception) {
+        throw new LinkageError("cannot copy " + template, exception);
+      }
+    }
+    return constructor;
   }
 }

@@ -153,7 +153,7 @@ public final class JavaProgramLoader {
   static JobCode loadCode(
       JobClassLoader loader, String className, boolean initializes, boolean mayRetainViews)
       throws ClassNotFoundException {
-    RegionalDefaults.FOR_JOBS.applyToJvm(); // Generating a codec initializes the job's enums.
+    RegionalDefaults.FOR_JOBS.applyToJvm(); // Binding an input record initializes its enums.
     Thread thread = Thread.currentThread();
     ClassLoader engineLoader = thread.getContextClassLoader();
     thread.setContextClassLoader(loader);

@@ -36,7 +36,13 @@ final class ObjectSnapshot {
   private static final Set<String> NODE_FIELDS = Set.of("table", "head", "tail", "root");
 
   /** The instance fields that hold a class's state, or nothing if some are inaccessible. */
-  private final Map<Class<?>, Optional<List<Field>>> fieldsByClass = new HashMap<>();
+  private static final ClassValue<Optional<List<Field>>> STATE_FIELDS =
+      new ClassValue<>() {
+        @Override
+        protected Optional<List<Field>> computeValue(Class<?> type) {
+          return findStateFields(type);
+        }
+      };
 
   private final long hash;
   private boolean isComplete = true;
@@ -130,8 +136,7 @@ final class ObjectSnapshot {
     }
 
     private void addFields(Object instance) throws IllegalAccessException {
-      Optional<List<Field>> fields =
-          fieldsByClass.computeIfAbsent(instance.getClass(), ObjectSnapshot::findStateFields);
+      Optional<List<Field>> fields = STATE_FIELDS.get(instance.getClass());
       if (fields.isEmpty()) {
         isComplete = false;
         return;

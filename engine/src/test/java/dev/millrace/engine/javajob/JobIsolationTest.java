@@ -3,6 +3,7 @@ package dev.millrace.engine.javajob;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.api.Emitter;
+import dev.millrace.api.JobContext;
 import dev.millrace.api.Line;
 import dev.millrace.api.SumJob;
 import dev.millrace.engine.testing.JobTester;
@@ -13,6 +14,8 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.TimeZone;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class JobIsolationTest {
   static class RemovesDuplicates implements SumJob<String, Long> {
@@ -46,6 +49,33 @@ class JobIsolationTest {
     } finally {
       original.applyToJvm();
     }
+  }
+
+  static class ConfiguresEnum implements SumJob<ConfiguresEnum.Plan, Long> {
+    static long baseRate;
+
+    enum Plan {
+      BASIC;
+
+      final long rate = baseRate;
+    }
+
+    @Override
+    public void setUp(JobContext context) {
+      baseRate = 7;
+    }
+
+    @Override
+    public void map(Line line, Emitter<Plan, Long> output) {
+      output.emit(Plan.BASIC, Plan.BASIC.rate);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void keyEnumIsInitializedOnItsFirstUse(int reducerCount) {
+    var tester = new JobTester(ConfiguresEnum.class).setReducerCount(reducerCount).addLines("a");
+    assertThat(tester.runJob().getRows()).containsExactly("BASIC\t7");
   }
 
   static class AddsProvider implements SumJob<Boolean, Long> {
