@@ -1,5 +1,6 @@
 package dev.millrace.bench.compare;
 
+import java.nio.file.attribute.PosixFilePermissions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -78,6 +79,11 @@ public final class CompareCommand implements Callable<Integer> {
 
   @Option(names = "--cluster-option", description = "Passed to 'millrace cluster start'.")
   private List<String> clusterOptions = List.of();
+
+  @Option(
+      names = "--isolated-user",
+      description = "Isolate users, and submit as this OS account, such as nobody. Needs root.")
+  private @Nullable String isolatedUser;
 
   @Option(
       names = "--directory",
@@ -188,13 +194,20 @@ public final class CompareCommand implements Callable<Integer> {
       return new CommandEngine(run, directory.resolve("run.log"));
     }
     List<ProcessHandle> processes = startCluster(clusterDirectory);
-    String clusterOption = "--cluster=" + clusterDirectory;
+    List<String> connection = new ArrayList<>(List.of("--cluster=" + clusterDirectory));
+    if (isolatedUser != null) {
+      String token =
+          Checkout.runCommand(
+              buildCommand("token", "issue", isolatedUser, connection.getFirst()), Redirect.INHERIT);
+      Path tokenFile = clusterDirectory.resolve("keys/user.token");
+      connection.add("--token-file=" + Files.writeString(tokenFile, token));
+    }
     if (workload == Workload.TINY_CLI) {
-      run.add(clusterOption);
+      run.addAll(connection);
       return new CommandEngine(run, directory.resolve("run.log"));
     }
     ApiClient client =
-        CommandLine.populateCommand(new ConnectionOptions(), clusterOption).createClient();
+        CommandLine.populateCommand(new ConnectionOptions(), connection.toArray(String[]::new)).createClient();
     PrecedingJobs.runJobs(precedingJobCount, client, input, coreCount, directory);
     return new MillraceEngine(
         client,
@@ -223,6 +236,15 @@ public final class CompareCommand implements Callable<Integer> {
             "--workers=" + workerCount,
             "--slots=" + Math.ceilDiv(coreCount, workerCount));
     start.addAll(clusterOptions);
+    if (isolatedUser != null) {
+      start.add("--set=security.isolate-users=true");
+      // Tasks must reach the input and their workers' data directories.
+      for (Path path = Files.createDirectory(directory);
+          !path.equals(parentDirectory);
+          path = requireNonNull(path.getParent())) {
+        Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx--x--x"));
+      }
+    }
     ClusterStatus status =
         Json.parse(
             Checkout.runCommand(start, Redirect.INHERIT).getBytes(UTF_8), ClusterStatus.class);
