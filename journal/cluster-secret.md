@@ -21,4 +21,4 @@ In the cluster of [deployment.md](deployment.md), a streaming job was denied the
 That systemd opens `StandardInput=file:` before it changes the user rests on its maintainers' statements (pull requests 32357 and
 43646), because systemd itself was not run. Its issue 14560 reports the setting broken in version 244.
 
-Jobs still share one identity with each other. Separating them needs a sandbox for each job.
+This applies to a shared identity. [user-isolation.md](user-isolation.md) later built the first option.

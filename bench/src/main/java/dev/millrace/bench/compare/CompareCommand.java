@@ -1,6 +1,5 @@
 package dev.millrace.bench.compare;
 
-import java.nio.file.attribute.PosixFilePermissions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -20,6 +19,7 @@ import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -198,7 +198,8 @@ public final class CompareCommand implements Callable<Integer> {
     if (isolatedUser != null) {
       String token =
           Checkout.runCommand(
-              buildCommand("token", "issue", isolatedUser, connection.getFirst()), Redirect.INHERIT);
+              buildCommand("token", "issue", isolatedUser, connection.getFirst()),
+              Redirect.INHERIT);
       Path tokenFile = clusterDirectory.resolve("keys/user.token");
       connection.add("--token-file=" + Files.writeString(tokenFile, token));
     }
@@ -207,7 +208,8 @@ public final class CompareCommand implements Callable<Integer> {
       return new CommandEngine(run, directory.resolve("run.log"));
     }
     ApiClient client =
-        CommandLine.populateCommand(new ConnectionOptions(), connection.toArray(String[]::new)).createClient();
+        CommandLine.populateCommand(new ConnectionOptions(), connection.toArray(String[]::new))
+            .createClient();
     PrecedingJobs.runJobs(precedingJobCount, client, input, coreCount, directory);
     return new MillraceEngine(
         client,
