@@ -11,10 +11,16 @@ import java.util.Scanner;
 import java.util.stream.IntStream;
 import org.duckdb.DuckDBConnection;
 
-/** Runs the rollup or regroup job in an in-memory DuckDB database. */
+/** Runs one job in an in-memory DuckDB database. */
 public final class DuckDbJobs {
   private static final String CSV_OPTIONS =
       "FORMAT csv, DELIMITER '\t', HEADER false, QUOTE '', ESCAPE ''";
+  private static final String READ_TSV =
+      """
+      read_csv(%s, delim = '\t', header = false, quote = '', escape = '', auto_detect = false,
+        columns = {event_id: 'VARCHAR', event_time: 'VARCHAR', event_type: 'VARCHAR', campaign_id: 'VARCHAR',
+          creative_id: 'VARCHAR', publisher: 'VARCHAR', user_id: 'VARCHAR', country: 'VARCHAR',
+          device: 'VARCHAR', cost_micros: 'BIGINT', page_url: 'VARCHAR', user_agent: 'VARCHAR'})""";
 
   private DuckDbJobs() {}
 
@@ -28,12 +34,19 @@ public final class DuckDbJobs {
           SELECT campaign_id, left(event_time, 13) AS hour,
                  count(*) FILTER (event_type = 'impression') AS impressions,
                  count(*) FILTER (event_type = 'click') AS clicks, sum(cost_micros)::BIGINT AS cost_micros
-          FROM read_csv(%s, delim = '\t', header = false, quote = '', escape = '', auto_detect = false,
-            columns = {event_id: 'VARCHAR', event_time: 'VARCHAR', event_type: 'VARCHAR', campaign_id: 'VARCHAR',
-              creative_id: 'VARCHAR', publisher: 'VARCHAR', user_id: 'VARCHAR', country: 'VARCHAR',
-              device: 'VARCHAR', cost_micros: 'BIGINT', page_url: 'VARCHAR', user_agent: 'VARCHAR'})
+          FROM %s
           GROUP BY 1, 2"""
+                  .formatted(READ_TSV.formatted(inputGlob));
+          case "parquet-rollup" ->
+              """
+          SELECT campaign_id, strftime(make_timestamp(hour_index * 3600000000), '%%Y-%%m-%%dT%%H:00:00Z') AS hour,
+                 impressions, clicks, cost_micros
+          FROM (SELECT campaignId AS campaign_id, epoch_us("timestamp") // 3600000000 AS hour_index,
+                       count(*) FILTER (eventType = 'impression') AS impressions,
+                       count(*) FILTER (eventType = 'click') AS clicks, sum(costMicros)::BIGINT AS cost_micros
+                FROM read_parquet(%s) GROUP BY 1, 2)"""
                   .formatted(inputGlob);
+          case "to-parquet" -> "";
           // The delimiter chr(1) does not occur in the input, so each line is one column.
           case "regroup" ->
               """
@@ -43,7 +56,7 @@ public final class DuckDbJobs {
                   .formatted(inputGlob);
           default -> throw new IllegalArgumentException("unknown job: " + args[0]);
         };
-    String keyColumns = args[0].equals("rollup") ? "campaign_id, hour" : "user_id";
+    String keyColumns = args[0].endsWith("rollup") ? "campaign_id, hour" : "user_id";
     String partitionedQuery =
         "SELECT *, hash("
             + keyColumns
@@ -66,7 +79,7 @@ public final class DuckDbJobs {
       while (requests.hasNextLine()) {
         String outputDirectory = requests.nextLine();
         long startNanos = System.nanoTime();
-        if (args[0].equals("rollup")) {
+        if (args[0].endsWith("rollup")) {
           statement.execute(
               "COPY ("
                   + partitionedQuery
@@ -77,6 +90,8 @@ public final class DuckDbJobs {
                   + ", PARTITION_BY (partition_index), ORDER_BY ("
                   + keyColumns
                   + "))");
+        } else if (args[0].equals("to-parquet")) {
+          convertEachFile(connection, Path.of(args[1]), Path.of(outputDirectory));
         } else {
           copyEachPartition(
               connection, partitionedQuery, keyColumns, partitionCount, outputDirectory);
@@ -84,6 +99,27 @@ public final class DuckDbJobs {
         System.out.println("done " + (System.nanoTime() - startNanos) / 1e9);
         statement.execute("DROP TABLE IF EXISTS results");
         System.out.println("ready");
+      }
+    }
+  }
+
+  /** Writes one Parquet file for each TSV file, with the columns of LogsToParquet.java. */
+  private static void convertEachFile(Connection connection, Path input, Path output)
+      throws IOException, SQLException {
+    Files.createDirectories(output);
+    try (Statement statement = connection.createStatement();
+        var files = Files.newDirectoryStream(input)) {
+      statement.execute("SET preserve_insertion_order = true");
+      for (Path file : files) {
+        statement.execute(
+            """
+            COPY (SELECT event_id AS eventId, event_time::TIMESTAMPTZ AS "timestamp", event_type AS eventType,
+                         campaign_id AS campaignId, creative_id AS creativeId, publisher, user_id AS userId,
+                         country, device, cost_micros AS costMicros, page_url AS pageUrl, user_agent AS userAgent
+                  FROM %s) TO %s (COMPRESSION zstd)"""
+                .formatted(
+                    READ_TSV.formatted(quoteLiteral(file.toString())),
+                    quoteLiteral(output.resolve(file.getFileName() + ".parquet").toString())));
       }
     }
   }

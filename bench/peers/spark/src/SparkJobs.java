@@ -29,6 +29,7 @@ public final class SparkJobs {
         SparkSession.builder()
             .appName(jobName)
             .config("spark.sql.shuffle.partitions", partitionCount)
+            .config("spark.sql.session.timeZone", "UTC")
             .getOrCreate();
     // In local mode the tasks share this cached instance, so the output has no .crc files.
     FileSystem.getLocal(spark.sparkContext().hadoopConfiguration()).setWriteChecksum(false);
@@ -54,6 +55,7 @@ public final class SparkJobs {
                     .csv(input),
                 output);
         case "json-rollup" -> runSqlRollup(spark.read().schema(SCHEMA).json(input), output);
+        case "parquet-rollup" -> runParquetRollup(spark.read().parquet(input), output);
         case "sql-regroup" -> runSqlRegroup(spark.read().text(input), output, partitionCount);
         case "rdd-regroup" -> runRddRegroup(readLines(spark, input), output, partitionCount);
         default -> throw new IllegalArgumentException("unknown job: " + jobName);
@@ -85,6 +87,25 @@ public final class SparkJobs {
         FROM events GROUP BY 1, 2""")
         .sortWithinPartitions("campaign_id", "hour")
         .selectExpr("concat_ws('\\t', campaign_id, hour, impressions, clicks, cost_micros)")
+        .write()
+        .text(outputDirectory);
+  }
+
+  /** Groups by an integer, which is faster than date_trunc, and formats only the results. */
+  private static void runParquetRollup(Dataset<Row> events, String outputDirectory) {
+    events.createOrReplaceTempView("events");
+    events
+        .sparkSession()
+        .sql(
+            """
+        SELECT campaignId, unix_seconds(timestamp) DIV 3600 AS hour,
+               count_if(eventType = 'impression') AS impressions,
+               count_if(eventType = 'click') AS clicks, sum(costMicros) AS costMicros
+        FROM events GROUP BY 1, 2""")
+        .sortWithinPartitions("campaignId", "hour")
+        .selectExpr(
+            "concat_ws('\\t', campaignId, date_format(timestamp_seconds(hour * 3600),"
+                + " \"yyyy-MM-dd'T'HH:mm:ss'Z'\"), impressions, clicks, costMicros)")
         .write()
         .text(outputDirectory);
   }

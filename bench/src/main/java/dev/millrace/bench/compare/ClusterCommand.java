@@ -32,13 +32,14 @@ public final class ClusterCommand implements Callable<Integer> {
     SPARK
   }
 
-  @Parameters(paramLabel = "WORKLOAD", description = "rollup, plain, strings or regroup.")
+  @Parameters(paramLabel = "WORKLOAD", description = "rollup, plain, strings, regroup or parquet.")
   private Workload workload = Workload.ROLLUP;
 
   @Option(
       names = "--input",
       required = true,
-      description = "What 'millrace generate' wrote with the same dataset options.")
+      description =
+          "What 'millrace generate' wrote with the same dataset options; for parquet, LogsToParquet's output of that.")
   private String inputUri = "";
 
   @Option(
@@ -131,7 +132,11 @@ public final class ClusterCommand implements Callable<Integer> {
             .resolve(
                 ".expected-v2-"
                     + Long.toHexString(
-                        RowSummary.hashRow(dataset + " " + workload.getKeyFieldCount())));
+                        RowSummary.hashRow(
+                            dataset
+                                + " "
+                                + workload.getKeyFieldCount()
+                                + (workload.hasTypedHour() ? " typed" : ""))));
     if (!storage.exists(file)) {
       storage.publishFile(file, Json.formatBytes(ExpectedOutput.computeSummary(workload, dataset)));
     }

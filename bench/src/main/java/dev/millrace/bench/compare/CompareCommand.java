@@ -117,6 +117,9 @@ public final class CompareCommand implements Callable<Integer> {
             } else {
               new ShapedInput(shape, dataset).writeFiles(Path.of(input.path()));
             }
+            if (generatedKind == InputKind.PARQUET) {
+              convertToParquet(storage, input, directory);
+            }
           }
           rows.addAll(
               runWorkload(
@@ -135,6 +138,22 @@ public final class CompareCommand implements Callable<Integer> {
       storage.deleteRecursively(StoragePath.of(directory));
     }
     return 0;
+  }
+
+  /** Replaces each file of {@code input} by one that another system has written. */
+  private void convertToParquet(Storage storage, StoragePath input, Path directory)
+      throws IOException, InterruptedException {
+    StoragePath text = input.getParent().resolve("text");
+    storage.publishIfAbsent(input, text);
+    var peer = new Peer("duckdb", "to-parquet");
+    peer.buildJobs();
+    Engine converter = peer.startEngine(getPinningPrefix(), text.path(), 1, directory);
+    try {
+      converter.runJob(input);
+    } finally {
+      converter.stopProcesses();
+      storage.deleteRecursively(text);
+    }
   }
 
   private Dataset createDataset(InputKind kind) {

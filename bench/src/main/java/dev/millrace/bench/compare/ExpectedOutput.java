@@ -5,13 +5,22 @@ import dev.millrace.cli.generate.EventFormat;
 import dev.millrace.cli.generate.EventGenerator;
 import dev.millrace.cli.generate.ExpectedTotals;
 import dev.millrace.cli.generate.RowSummary;
+import java.util.regex.Pattern;
 
 /** Computes a workload's answer from the generator, without any engine. */
 public final class ExpectedOutput {
+  private static final Pattern HOUR = Pattern.compile("T\\d\\d");
 
   private ExpectedOutput() {}
 
   static RowSummary computeSummary(Workload workload, Dataset dataset) {
+    if (workload.hasTypedHour()) {
+      return RowSummary.summarizeRows(
+          ExpectedTotals.computeRows(dataset).stream()
+              .map(row -> HOUR.matcher(row).replaceFirst("$0:00:00Z"))
+              .iterator(),
+          workload.getKeyFieldCount());
+    }
     return workload == Workload.REGROUP
         ? summarizeRegroup(dataset)
         : ExpectedTotals.computeSummary(dataset);

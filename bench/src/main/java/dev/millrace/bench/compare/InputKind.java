@@ -9,6 +9,8 @@ enum InputKind {
   TINY(EventFormat.TSV),
   GZIP(EventFormat.TSV),
   CSV(EventFormat.CSV),
+  /** Converted from TSV by DuckDB, with Zstandard and its other defaults. */
+  PARQUET(EventFormat.TSV),
   JSON(EventFormat.JSON);
 
   final EventFormat format;

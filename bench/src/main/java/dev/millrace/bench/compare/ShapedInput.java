@@ -56,14 +56,16 @@ final class ShapedInput {
   private RowSummary summarizeFiles(Workload workload, int startIndex, int endIndex) {
     return workload == Workload.REGROUP
         ? RegroupSummarizer.summarizeFiles(this::generateLines, startIndex, endIndex)
-        : summarizeRollup(IntStream.range(startIndex, endIndex).parallel());
+        : summarizeRollup(
+            IntStream.range(startIndex, endIndex).parallel(),
+            workload.hasTypedHour() ? ":00:00Z" : "");
   }
 
-  private RowSummary summarizeRollup(IntStream fileIndexes) {
+  private RowSummary summarizeRollup(IntStream fileIndexes, String hourSuffix) {
     Map<String, Totals> totalsByKey = new ConcurrentHashMap<>();
     Consumer<String[]> addEvent =
         fields -> {
-          String hour = fields[DataShape.TIMESTAMP_FIELD].substring(0, 13);
+          String hour = fields[DataShape.TIMESTAMP_FIELD].substring(0, 13) + hourSuffix;
           long clicks = fields[DataShape.EVENT_TYPE_FIELD].equals("click") ? 1 : 0;
           totalsByKey.merge(
               fields[DataShape.CAMPAIGN_FIELD] + "\t" + hour,

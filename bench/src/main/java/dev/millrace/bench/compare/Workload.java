@@ -21,6 +21,7 @@ enum Workload {
   TINY_CLI("BillingRollup.java", InputKind.TINY),
   GZIP("BillingRollup.java", InputKind.GZIP),
   CSV("BillingRollupCsv.java", InputKind.CSV),
+  PARQUET("BillingRollupTyped.java", InputKind.PARQUET),
   JSON("BillingRollupJson.java", InputKind.JSON);
 
   static final int MANY_TASKS_MAP_COUNT = 10_000;
@@ -39,6 +40,11 @@ enum Workload {
 
   int getKeyFieldCount() {
     return this == REGROUP ? 1 : 2;
+  }
+
+  /** Returns whether a row's hour is a whole timestamp, not the first 13 characters of one. */
+  boolean hasTypedHour() {
+    return example.equals(PARQUET.example);
   }
 
   /** Returns the arguments of {@code millrace run} that name the program. */
@@ -80,6 +86,8 @@ enum Workload {
         yield List.of(
             new Peer("spark", "pipe-rollup", scripts), new Peer("hadoop", "pipe-rollup", scripts));
       }
+      case PARQUET ->
+          List.of(new Peer("spark", "parquet-rollup"), new Peer("duckdb", "parquet-rollup"));
       case TINY_CLI -> List.of();
       case CSV -> List.of(new Peer("spark", "csv-rollup"));
       case JSON -> List.of(new Peer("spark", "json-rollup"));

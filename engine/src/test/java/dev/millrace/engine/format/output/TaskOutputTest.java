@@ -158,10 +158,11 @@ final class TaskOutputTest {
         .containsExactly("1100000|604999450000|1100000");
     assertThat(
             queryRows(
-                "SELECT stats_min_value, stats_max_value FROM parquet_metadata('"
+                "SELECT count(*), min(stats_min_value::INT), max(stats_max_value::INT),"
+                    + " bool_and(stats_max_value::INT - stats_min_value::INT + 1 = num_values) FROM parquet_metadata('"
                     + file
                     + "') WHERE path_in_schema = 'number'"))
-        .containsExactly("0|1048575", "1048576|1099999");
+        .containsExactly("2|0|1099999|true");
     assertThat(
             runJob(GenerateEvents.class, 0, createOptions(OutputFormat.PARQUET), "a\t1100000")
                 .resolve("part-00000.parquet"))
