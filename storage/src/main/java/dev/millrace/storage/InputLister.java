@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 /** Expands the inputs of one job into a manifest. */
 final class InputLister {
   private final Storage storage;
+  private final boolean allowEmpty;
   private final Map<String, InputFile> filesByIdentity = new HashMap<>();
   private final Map<StoragePath, List<LocatedStatus.Block>> blocks = new HashMap<>();
   private final Set<StoragePath> skippedPaths = new TreeSet<>();
@@ -25,7 +26,8 @@ final class InputLister {
       new ConcurrentHashMap<>();
   private final AtomicLong prefetchedEntryCount = new AtomicLong();
 
-  InputLister(Storage storage) {
+  InputLister(Storage storage, boolean allowEmpty) {
+    this.allowEmpty = allowEmpty;
     this.storage = storage;
   }
 
@@ -61,7 +63,7 @@ final class InputLister {
     } else {
       throw new StorageException("Input does not exist: " + input);
     }
-    if (!found) {
+    if (!found && !allowEmpty) {
       throw new StorageException(
           "Input matches no files: "
               + input

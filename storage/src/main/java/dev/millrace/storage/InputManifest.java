@@ -9,7 +9,7 @@ import java.util.Map;
 /**
  * The pinned input of a job.
  *
- * @param files at least one, each once, in the unsigned byte order of their canonical paths
+ * @param files each once, in the unsigned byte order of their canonical paths
  * @param skippedPaths entries left out because their names start with {@code _} or {@code .}
  * @param blocks block locations at submission, for the files that have any
  */
@@ -27,7 +27,13 @@ public record InputManifest(
    */
   public static InputManifest pinInputs(Storage storage, List<StoragePath> inputs)
       throws StorageException {
-    return new InputLister(storage).listInputs(inputs);
+    return pinInputs(storage, inputs, false);
+  }
+
+  /** With {@code allowEmpty}, a directory or glob may have no files. A literal path must exist. */
+  public static InputManifest pinInputs(
+      Storage storage, List<StoragePath> inputs, boolean allowEmpty) throws StorageException {
+    return new InputLister(storage, allowEmpty).listInputs(inputs);
   }
 
   public long getTotalBytes() {

@@ -33,6 +33,22 @@ class RepeatedJobIdIT {
   }
 
   @Test
+  void overwritesOnlyIfTheInputOrTheProgramHasChanged() throws IOException {
+    addInput("early");
+    runJob("cat", "--overwrite").requireSuccess();
+    assertThat(runJob("cat", "--overwrite").requireSuccess().stderr()).contains("Reattached");
+    addInput("late");
+    assertThat(runJob("false", "--overwrite").exitCode()).isEqualTo(1);
+    assertThat(SharedCluster.readRows(getOutput())).containsExactly("early");
+    runJob("cat", "--overwrite").requireSuccess();
+    assertThat(SharedCluster.readRows(getOutput())).containsExactly("early", "late");
+    addInput("later");
+    runJob("cat", "--overwrite").requireSuccess();
+    assertThat(SharedCluster.readRows(getOutput())).containsExactly("early", "late", "later");
+    assertThat(SharedCluster.listNames(directory)).containsExactly("input", "output");
+  }
+
+  @Test
   void runsAFailedIdAgain() throws IOException {
     addInput("row");
     String mapper = "test -e '" + directory.resolve("repaired") + "' && cat";

@@ -5,12 +5,16 @@ import static org.awaitility.Awaitility.await;
 
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.AttemptPhase;
 import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.Register;
 import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.protocol.message.WorkerMessage;
+import dev.millrace.protocol.transport.Frames;
+import dev.millrace.worker.disk.InventoryFile;
+import dev.millrace.worker.disk.JobPaths;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
@@ -83,6 +87,46 @@ final class WorkerRecoveryTest {
     await().forever().until(() -> !Files.exists(worker.getPaths(job).directory()));
     coordinator.disconnect();
     assertThat(coordinator.takeRegistration().getJobsList()).isEmpty();
+  }
+
+  @Test
+  void servesAJobThatIsDefinedAgainWhileItIsBeingDeleted() throws Exception {
+    AttemptId waiting = worker.startReduce(job);
+    coordinator.waitForPhase(waiting, AttemptPhase.FETCHING);
+    worker.removeJob(job);
+    coordinator.send(CoordinatorMessage.newBuilder().setDefineJob(job));
+    assertThat(coordinator.takeRegistration().getJobsList()).isEmpty();
+    coordinator.takeEnd(waiting);
+
+    coordinator.send(CoordinatorMessage.newBuilder().setDefineJob(job));
+    sendLocation(coordinator, 0, worker.runMap(job, 0, "a\n"));
+    sendLocation(coordinator, 1, worker.runMap(job, 1, "a\n"));
+    assertThat(TestWorker.readOutput(job, coordinator.takeEnd(worker.startReduce(job))))
+        .isEqualTo("a\t2\n");
+  }
+
+  @Test
+  void registersAnInventoryThatExceedsAFrame() throws Exception {
+    AttemptEnded first = worker.runMap(job, 0, "a\n");
+    JobPaths paths = worker.getPaths(job);
+    int extraCount = 20;
+    for (int number = 1; number <= extraCount; number++) {
+      AttemptEnded.Builder ended = first.toBuilder();
+      ended.getAttemptBuilder().setNumber(number);
+      ended.getResultBuilder().putCounters("c".repeat(Frames.MAX_FRAME_BYTES / 15), 1);
+      Files.copy(
+          paths.getMapOutputFile(first.getAttempt()), paths.getMapOutputFile(ended.getAttempt()));
+      InventoryFile.appendAttempt(paths, ended.build().toByteString());
+    }
+    int finishedCount = worker.restartWorker().getFinishedCount();
+    while (finishedCount <= extraCount) {
+      finishedCount +=
+          coordinator
+              .takeMessage(WorkerMessage::hasInventoryPart)
+              .getInventoryPart()
+              .getFinishedCount();
+    }
+    assertThat(finishedCount).isEqualTo(1 + extraCount);
   }
 
   @Test

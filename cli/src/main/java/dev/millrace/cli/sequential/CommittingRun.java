@@ -2,6 +2,7 @@ package dev.millrace.cli.sequential;
 
 import dev.millrace.cli.support.OutputPaths;
 import dev.millrace.cli.support.Watchdog;
+import dev.millrace.coordinator.http.api.JobSubmission;
 import dev.millrace.engine.format.SplitInput;
 import dev.millrace.engine.format.output.OutputOptions;
 import dev.millrace.engine.format.output.TaskOutput;
@@ -11,6 +12,8 @@ import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.scratch.ScratchSpace;
 import dev.millrace.engine.sequential.SequentialRunner;
+import dev.millrace.storage.OutputListing;
+import dev.millrace.storage.OutputReplacement;
 import dev.millrace.storage.StagingLayout;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
@@ -34,12 +37,17 @@ final class CommittingRun {
   private final Set<StoragePath> partitionDirectories = new HashSet<>();
   private final int reducerCount;
   private boolean stagingDeleted;
+  private boolean stagingHoldsOldOutput;
 
   CommittingRun(SequentialJob job) throws StorageException {
     this.job = job;
     storage = job.storage;
     String outputUri = Objects.requireNonNull(job.definition.outputUri());
-    StoragePath output = OutputPaths.requireAvailable(storage, StoragePath.parse(outputUri));
+    StoragePath output =
+        job.definition.overwrite() == JobSubmission.Overwrite.NONE
+            ? OutputPaths.requireAvailable(storage, StoragePath.parse(outputUri))
+            : OutputPaths.requireReplaceable(
+                storage, StoragePath.parse(outputUri), job.manifest.files());
     layout = new StagingLayout(output, UUID.randomUUID());
     options = OutputOptions.fromSettings(new JobSettings(job.definition.program().settings()));
     reducerCount = job.getReducerCount();
@@ -121,7 +129,11 @@ final class CommittingRun {
       storage.syncDirectory(directory);
     }
     storage.syncDirectory(getPartDirectory());
-    storage.publishIfAbsent(getPartDirectory(), layout.outputDirectory());
+    if (job.definition.overwrite() == JobSubmission.Overwrite.NONE) {
+      storage.publishIfAbsent(getPartDirectory(), layout.outputDirectory());
+    } else {
+      replaceOutput();
+    }
     var summary =
         new LocalResult.Summary(
             job.definition.program().name(),
@@ -131,8 +143,31 @@ final class CommittingRun {
     return new LocalResult(summary, runner.getTotals(), counters, badRecordsUri, null);
   }
 
+  private void replaceOutput() throws StorageException {
+    var replacement = new OutputReplacement(storage, layout.outputDirectory(), layout.getRoot());
+    replacement.createDirectories();
+    stagingHoldsOldOutput = true;
+    try {
+      replacement.moveOldOutputAway(
+          OutputListing.listOutput(storage, getPartDirectory()).listPartitions(),
+          job.definition.overwrite() == JobSubmission.Overwrite.ALL);
+      storage.publishIfAbsent(getPartDirectory(), layout.outputDirectory());
+    } catch (StorageException e) {
+      boolean displaced = replacement.restoreOldOutput(layout.getDisplacedOutputDirectory());
+      stagingHoldsOldOutput = false;
+      throw displaced
+          ? new StorageException(
+              e.getMessage()
+                  + ". The previous output is now in "
+                  + layout.getDisplacedOutputDirectory(),
+              e)
+          : e;
+    }
+    stagingHoldsOldOutput = false;
+  }
+
   private synchronized void deleteStaging() {
-    if (!stagingDeleted) {
+    if (!stagingDeleted && !stagingHoldsOldOutput) {
       stagingDeleted = true;
       try {
         storage.deleteRecursively(layout.getRoot());

@@ -65,6 +65,11 @@ final class SampleRun {
     }
   }
 
+  /** Returns the first {@code recordCount} records of {@code split}. */
+  static InputSource limitInput(InputSource split, long recordCount) {
+    return new SampleRun(recordCount).limitInput(split);
+  }
+
   private InputSource limitInput(InputSource split) {
     return new InputSource() {
       @Override

@@ -55,7 +55,9 @@ final class SequentialJob implements AutoCloseable {
     try {
       manifest =
           InputManifest.pinInputs(
-              storage, definition.inputUris().stream().map(StoragePath::parse).toList());
+              storage,
+              definition.inputUris().stream().map(StoragePath::parse).toList(),
+              definition.allowEmptyInput());
       long defaultSplitBytes = SplitPlanner.computeDefaultSplitBytes(manifest.files());
       splits =
           SplitPlanner.planSplits(
@@ -87,8 +89,11 @@ final class SequentialJob implements AutoCloseable {
   }
 
   SequentialRunner createRunner(int reducerCount) throws IOException {
-    return new SequentialRunner(
-        loadProgram(), reducerCount, definition.maxBadRecords(), getScratchDirectory());
+    var runner =
+        new SequentialRunner(
+            loadProgram(), reducerCount, definition.maxBadRecords(), getScratchDirectory());
+    runner.setPartitioning(settings);
+    return runner;
   }
 
   /** Loads the program from copies of its files, which the user may edit during the run. */

@@ -17,7 +17,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** The options that run a job in this process instead of on a cluster. */
+/** The options that run a job, or a sample of its maps, in this process. */
 public final class SequentialOptions {
   @Spec(Spec.Target.MIXEE)
   private CommandSpec command = CommandSpec.create();
@@ -44,9 +44,20 @@ public final class SequentialOptions {
       description = "With --replay: wait for a Java debugger, or open pdb at the exception.")
   private boolean debug;
 
+  @Option(
+      names = "--total-order",
+      description =
+          "Partition by key ranges from a sample, so that the output files are sorted as a whole.")
+  private boolean totalOrder;
+
   /** Runs the job locally if an option asks for that, or else submits it. Returns the exit code. */
-  public int runOrSubmitJob(Callable<JobDefinition> definer, SubmitOptions submission)
+  public int runOrSubmitJob(Callable<JobDefinition> baseDefiner, SubmitOptions submission)
       throws Exception {
+    Callable<JobDefinition> definer =
+        () -> {
+          JobDefinition job = submission.applyPathRules(baseDefiner.call());
+          return totalOrder ? KeySampler.addKeyRanges(job) : job;
+        };
     OptionChecks.requireAtLeast("--sample", sampleRecordCount, 1);
     if (sampleRecordCount != null && replayLocation != null) {
       System.err.println("--replay maps the whole split, so --sample has no effect.");

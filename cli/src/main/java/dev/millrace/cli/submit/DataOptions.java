@@ -21,7 +21,10 @@ public final class DataOptions {
       description = "Files, directories or globs: local paths, file: or hdfs: URIs.")
   private List<String> inputs = new ArrayList<>();
 
-  @Option(names = "--output", paramLabel = "URI", description = "A directory that does not exist.")
+  @Option(
+      names = "--output",
+      paramLabel = "URI",
+      description = "A directory that does not exist, unless --overwrite is given.")
   private @Nullable String output;
 
   @Option(

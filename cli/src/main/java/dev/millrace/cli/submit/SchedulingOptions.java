@@ -115,8 +115,8 @@ public final class SchedulingOptions {
         job.maxBadRecords(),
         taskTimeout == null ? null : taskTimeout.toMillis(),
         UUID.randomUUID().toString(),
-        null,
-        null);
+        job.overwrite(),
+        job.allowEmptyInput());
   }
 
   private String getName(JobDefinition job) {

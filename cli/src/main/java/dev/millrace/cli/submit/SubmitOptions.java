@@ -5,9 +5,14 @@ import dev.millrace.cli.cluster.TemporaryCluster;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.cli.support.JsonOption;
+import dev.millrace.coordinator.http.api.JobSubmission;
 import dev.millrace.coordinator.http.api.Json;
 import java.util.List;
+import java.util.Map;
+import java.util.Stack;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -20,14 +25,59 @@ public final class SubmitOptions {
   @Option(names = "--detach", description = "Print the job ID and return once the job is accepted.")
   private boolean detach;
 
+  @Option(
+      names = "--overwrite",
+      arity = "0..1",
+      preprocessor = AttachedValueOnly.class,
+      paramLabel = "all",
+      fallbackValue = "",
+      description =
+          "Replace an existing output directory of part files. With =all, even if partitions are dropped.")
+  private @Nullable String overwrite;
+
+  @Option(names = "--allow-empty-input", description = "Accept a directory or glob without files.")
+  private boolean allowEmptyInput;
+
   @Mixin private final ConnectionOptions connection = new ConnectionOptions();
   @Mixin private final JsonOption json = new JsonOption();
 
   @Spec(Spec.Target.MIXEE)
   private CommandSpec command = CommandSpec.create();
 
+  /** Keeps {@code --overwrite Job.java} from taking the job's file as its value. */
+  static final class AttachedValueOnly implements CommandLine.IParameterPreprocessor {
+    @Override
+    @SuppressWarnings("JdkObsolete") // The interface has a Stack.
+    public boolean preprocess(
+        Stack<String> arguments,
+        CommandSpec command,
+        CommandLine.Model.ArgSpec option,
+        Map<String, Object> context) {
+      if (" ".equals(context.get("separator"))) {
+        option.setValue("");
+        return true;
+      }
+      return false;
+    }
+  }
+
   public boolean isJson() {
     return json.isEnabled();
+  }
+
+  /** Returns {@code job} with the options that decide which input and output it accepts. */
+  public JobDefinition applyPathRules(JobDefinition job) {
+    JobSubmission.Overwrite mode =
+        switch (overwrite) {
+          case null -> JobSubmission.Overwrite.NONE;
+          case "" -> JobSubmission.Overwrite.PRESERVING_PARTITIONS;
+          case "all" -> JobSubmission.Overwrite.ALL;
+          default ->
+              throw new CommandException(
+                  ExitCode.USAGE,
+                  "--overwrite takes no value or 'all', but got '" + overwrite + "'");
+        };
+    return job.withPathRules(mode, allowEmptyInput);
   }
 
   /**

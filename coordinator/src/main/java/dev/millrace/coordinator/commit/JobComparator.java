@@ -28,7 +28,9 @@ import java.util.stream.Collectors;
 record JobComparator(Storage storage, JobEnded job) {
   static InputManifest pinInputs(Storage storage, JobRequest request) throws StorageException {
     return InputManifest.pinInputs(
-        storage, request.getInputUrisList().stream().map(StoragePath::parse).toList());
+        storage,
+        request.getInputUrisList().stream().map(StoragePath::parse).toList(),
+        request.getAllowEmptyInput());
   }
 
   /** The digest is stored in the log, so its definition must not change. */

@@ -40,16 +40,16 @@ class ContainmentTest {
   @Test
   void dropsTheFileListsOfOldReportsButKeepsTheirJobs() {
     ModelCluster cluster = createSmallCluster();
+    cluster.addWorkers(4, 50);
     for (int index = 0; index < 4; index++) {
-      cluster.submitJob(new ModelJob("job-" + index, 1_200, 1));
-      cluster.sendRequest(new Request.CancelJob(ADMINISTRATOR, "job-" + index));
+      cluster.runJob(new ModelJob("job-" + index, 1_200, 0));
     }
     cluster.runFor(100);
     cluster.restartCoordinator();
     JobReport oldest = cluster.sendRequest(new Request.GetReport("job-0"));
-    assertThat(oldest.inputFiles()).isEmpty();
+    assertThat(oldest.outputFiles()).isEmpty();
     assertThat(oldest.status().warnings()).singleElement().asString().contains("no longer lists");
-    assertThat(cluster.sendRequest(new Request.GetReport("job-3")).inputFiles()).hasSize(1_200);
+    assertThat(cluster.sendRequest(new Request.GetReport("job-3")).outputFiles()).hasSize(1_200);
   }
 
   @Test

@@ -1,6 +1,8 @@
 package dev.millrace.engine.javajob;
 
 import dev.millrace.api.JobContext.Phase;
+import dev.millrace.api.Partitioner;
+import dev.millrace.engine.codec.ColumnFormatter;
 import dev.millrace.engine.program.Aggregates;
 import dev.millrace.engine.program.InputSource;
 import dev.millrace.engine.program.JobProgram;
@@ -9,7 +11,9 @@ import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.program.TaskContext;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.ToIntFunction;
 
 /** A Java job with its parameters and side files. */
 final class JavaProgram implements JobProgram {
@@ -64,6 +68,18 @@ final class JavaProgram implements JobProgram {
   @Override
   public Aggregates getAggregates() {
     return code.jobClass.aggregates();
+  }
+
+  @Override
+  public Optional<ToIntFunction<byte[]>> findGroupLengthFunction() {
+    if (!code.jobClass.hasSecondarySort()
+        || Partitioner.class.isAssignableFrom(code.jobClass.getJavaClass())) {
+      return Optional.empty();
+    }
+    ColumnFormatter formatter = code.createKeyFormatter();
+    return Optional.of(
+        key ->
+            formatter.measureLeadingColumns(key, 0, key.length, code.jobClass.groupColumnCount()));
   }
 
   @Override

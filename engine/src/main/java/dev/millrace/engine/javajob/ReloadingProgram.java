@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,6 +89,11 @@ final class ReloadingProgram implements JobProgram {
   @Override
   public Aggregates getAggregates() {
     return aggregates;
+  }
+
+  @Override
+  public Optional<ToIntFunction<byte[]>> findGroupLengthFunction() {
+    return getProgram().findGroupLengthFunction();
   }
 
   @Override

@@ -1,5 +1,8 @@
 package dev.millrace.engine.program;
 
+import java.util.Optional;
+import java.util.function.ToIntFunction;
+
 /**
  * One job's user code, loaded once for an executor. Each call uses a new job instance or child
  * process, owns the loop over its input, and has flushed all output to its sink when it returns.
@@ -31,6 +34,14 @@ public interface JobProgram extends AutoCloseable {
   /** Returns how values may be folded between map and reduce. */
   default Aggregates getAggregates() {
     return Aggregates.NONE;
+  }
+
+  /**
+   * If a secondary sort alone decides the partitions, returns the function that gives the length of
+   * the prefix which an encoded key shares with its group.
+   */
+  default Optional<ToIntFunction<byte[]>> findGroupLengthFunction() {
+    return Optional.empty();
   }
 
   /** Returns an encoded key as display text. */

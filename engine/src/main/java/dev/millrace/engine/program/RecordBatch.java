@@ -1,6 +1,7 @@
 package dev.millrace.engine.program;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cache-sized run of encoded records. Batching keeps the data path's loops out of the code that
@@ -34,6 +35,7 @@ public final class RecordBatch {
   private int[] partitions = new int[TARGET_RECORD_COUNT];
   private long[] lanes;
   private boolean hasExplicitPartitions;
+  private @Nullable RangePartitioner keyRanges;
   private int recordCount;
   private int firstEncodedIndex = Integer.MAX_VALUE;
 
@@ -80,6 +82,9 @@ public final class RecordBatch {
 
   /** Returns a record's partition. It may hash the key, so an aggregator asks for new keys only. */
   public int getPartition(int index) {
+    if (keyRanges != null) {
+      return keyRanges.getPartition(bytes, getKeyOffset(index), getKeyLength(index));
+    }
     return hasExplicitPartitions
         ? partitions[index]
         : PartitionHash.getPartition(
@@ -146,6 +151,16 @@ public final class RecordBatch {
   public void setLastPartition(int partition) {
     hasExplicitPartitions = true;
     partitions[recordCount - 1] = partition;
+  }
+
+  /** Returns whether the program chooses the partitions, instead of the hash of each whole key. */
+  public boolean hasExplicitPartitions() {
+    return hasExplicitPartitions;
+  }
+
+  /** Makes {@code ranges} decide the partition of every record. */
+  void setKeyRanges(RangePartitioner ranges) {
+    keyRanges = ranges;
   }
 
   /** Discards all records after the first {@code retainedCount}. */

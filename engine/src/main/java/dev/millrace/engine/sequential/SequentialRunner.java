@@ -5,6 +5,8 @@ import dev.millrace.engine.program.BadRecordSink;
 import dev.millrace.engine.program.FinishedTasks;
 import dev.millrace.engine.program.InputSource;
 import dev.millrace.engine.program.JobProgram;
+import dev.millrace.engine.program.JobSettings;
+import dev.millrace.engine.program.RangePartitioner;
 import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.storage.file.LocalTrees;
@@ -37,6 +39,7 @@ public final class SequentialRunner implements Closeable {
   private long inputRecordCount;
   private long outputRecordCount;
   private long badRecordCount;
+  private JobSettings settings = new JobSettings(Map.of());
 
   public SequentialRunner(
       JobProgram program, int reducerCount, long maxBadRecords, Path scratchDirectory) {
@@ -47,16 +50,21 @@ public final class SequentialRunner implements Closeable {
     sorter = new ReferenceSorter(scratchDirectory, SORT_MEMORY_BYTES);
   }
 
+  /** Applies the job's {@link RangePartitioner}, if {@code jobSettings} has any. */
+  public void setPartitioning(JobSettings jobSettings) {
+    settings = jobSettings;
+  }
+
   public void mapSplit(int splitIndex, InputSource input, BadRecordSink badRecords)
       throws IOException {
     TaskContext context = startTask(splitIndex, badRecords);
     if (program.hasCombiner()) {
       try (var splitSorter = new ReferenceSorter(scratchDirectory, SORT_MEMORY_BYTES)) {
-        program.map(context, input, splitSorter);
+        program.map(context, input, RangePartitioner.applySettings(settings, splitSorter));
         program.combine(context, splitSorter.sortRecords(), sorter);
       }
     } else {
-      program.map(context, input, sorter);
+      program.map(context, input, RangePartitioner.applySettings(settings, sorter));
     }
     finishTask(context);
   }

@@ -6,6 +6,7 @@ import dev.millrace.engine.merge.SpillSet;
 import dev.millrace.engine.output.BadRecordWriter;
 import dev.millrace.engine.program.CsvEvidence;
 import dev.millrace.engine.program.JobProgram;
+import dev.millrace.engine.program.RangePartitioner;
 import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.scratch.ScratchOutput;
@@ -109,7 +110,7 @@ public final class MapTask implements Task {
     var spills = new SpillSet(resources.memory(), scratch, definition.encoding());
     try (var collector =
         new RecordCollector(context, resources.memory(), spills, program.getAggregates())) {
-      program.map(context, input, collector);
+      program.map(context, input, RangePartitioner.applySettings(definition.settings(), collector));
       StagedFile skipped = finishBadRecords();
       timer.addPhase("spill", collector.getSpillNanos());
       timer.endPhase("map");

@@ -97,6 +97,11 @@ final class CoordinatorLink {
     }
   }
 
+  /** Makes the leader forget what it has told this worker. */
+  void reconnect() {
+    connections.forEach(MessageConnection::close);
+  }
+
   void close() {
     closed = true;
     leader = null;

@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -41,6 +42,10 @@ final class JobTable {
   private final CoordinatorLink link;
   private final boolean isOffLoopback;
   private final Map<JobKey, LocalJob> jobs = new ConcurrentHashMap<>();
+
+  /** Removed jobs whose files remain, and whether a leader has defined each of them again. */
+  private final Map<JobKey, Boolean> redefinedByRemovedJob = new HashMap<>();
+
   private int leaderEpoch;
 
   /** What short attempts left until the next heartbeat, so that each does not wake a thread. */
@@ -69,7 +74,16 @@ final class JobTable {
     return jobs.get(key);
   }
 
-  LocalJob defineJob(DefineJob definition) {
+  /**
+   * A job that is still being deleted stays undefined until then, and this worker registers anew.
+   */
+  void defineJob(DefineJob definition) {
+    if (redefinedByRemovedJob.replace(definition.getJob(), true) == null) {
+      addJob(definition);
+    }
+  }
+
+  private LocalJob addJob(DefineJob definition) {
     return jobs.computeIfAbsent(
         definition.getJob(),
         key -> {
@@ -84,7 +98,7 @@ final class JobTable {
   }
 
   void restoreJob(InventoryFile.RecoveredJob recovered) {
-    LocalJob job = defineJob(recovered.definition());
+    LocalJob job = addJob(recovered.definition());
     recovered.mapAttempts().forEach(ended -> addFinishedAttempt(job, ended));
   }
 
@@ -165,6 +179,7 @@ final class JobTable {
   /** Forgets {@code job}. Its files are deleted once no thread or attempt can write to them. */
   void removeJob(LocalJob job) {
     jobs.remove(job.getKey());
+    redefinedByRemovedJob.put(job.getKey(), false);
     job.isRemoved = true;
     job.downloads.values().forEach(OutputDownload::close);
     job.downloads.clear();
@@ -203,6 +218,11 @@ final class JobTable {
           () -> {
             shuffleServer.removeJob(job.getKey());
             LocalFiles.deleteRecursively(job.paths.directory());
+            synchronized (lock) {
+              if (Boolean.TRUE.equals(redefinedByRemovedJob.remove(job.getKey()))) {
+                link.reconnect();
+              }
+            }
           });
     }
   }

@@ -1,0 +1,116 @@
+package dev.millrace.cli.sequential;
+
+import dev.millrace.cli.submit.JobDefinition;
+import dev.millrace.cli.support.CommandException;
+import dev.millrace.cli.support.ExitCode;
+import dev.millrace.engine.format.SplitInput;
+import dev.millrace.engine.program.JobProgram;
+import dev.millrace.engine.program.JobSettings;
+import dev.millrace.engine.program.RangePartitioner;
+import dev.millrace.engine.program.RecordBatch;
+import dev.millrace.engine.program.RecordSink;
+import dev.millrace.engine.program.TaskContext;
+import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.storage.InputSplit;
+import dev.millrace.storage.SplitPlanner;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Chooses key ranges by mapping the start of evenly spaced pieces of the input in this process. The
+ * pieces depend only on paths and lengths, so a deterministic job always gets the same ranges.
+ */
+final class KeySampler implements RecordSink {
+  private static final int MAX_PIECE_COUNT = 128;
+  private static final long MIN_PIECE_BYTES = 64 << 10;
+  private static final int MIN_SAMPLED_RECORDS = 128_000;
+  private static final int RECORDS_PER_PARTITION = 100;
+  private static final int MAX_SAMPLED_KEYS = 1 << 18;
+
+  /** A prefix of a key is as good a boundary, unless many keys share it. */
+  private static final int MAX_KEY_BYTES = 256;
+
+  private final Optional<ToIntFunction<byte[]>> groupLength;
+  private List<byte[]> keys = new ArrayList<>();
+  private long emittedCount;
+  private long stride = 1;
+
+  private KeySampler(JobProgram program) {
+    groupLength = program.findGroupLengthFunction();
+  }
+
+  /** Returns {@code definition} with a reducer count and the ranges of those reducers. */
+  static JobDefinition addKeyRanges(JobDefinition definition) throws IOException {
+    try (var job = new SequentialJob(definition)) {
+      int reducerCount = job.getReducerCount();
+      if (reducerCount == 0) {
+        throw new CommandException(
+            ExitCode.USAGE,
+            "--total-order needs reducers; to sort a map-only job's rows, pass --reducers N");
+      }
+      var settings = new JobSettings(definition.program().settings());
+      RangePartitioner ranges =
+          RangePartitioner.fromSample(sampleKeys(job, settings, reducerCount), reducerCount);
+      return definition.withPartitioning(ranges.addToSettings(settings).values(), reducerCount);
+    } catch (TaskFailure e) {
+      throw new CommandException(
+          ExitCode.FAILED, "cannot sample the keys for --total-order: " + e.getMessage(), e);
+    }
+  }
+
+  private static List<byte[]> sampleKeys(SequentialJob job, JobSettings settings, int reducerCount)
+      throws IOException {
+    List<InputSplit> pieces =
+        SplitPlanner.planSplits(
+            job.manifest.files(),
+            Math.max(MIN_PIECE_BYTES, job.manifest.getTotalBytes() / MAX_PIECE_COUNT));
+    int pieceCount = Math.min(MAX_PIECE_COUNT, pieces.size());
+    JobProgram program = job.loadProgram();
+    var sampler = new KeySampler(program);
+    for (int index = 0; index < pieceCount; index++) {
+      InputSplit piece = pieces.get((int) ((long) index * pieces.size() / pieceCount));
+      long recordCount =
+          Math.max(MIN_SAMPLED_RECORDS, (long) RECORDS_PER_PARTITION * reducerCount) / pieceCount;
+      Path directory = Files.createDirectory(job.getScratchDirectory().resolve("sample-" + index));
+      // The job itself counts, saves or reports bad records.
+      var context = new TaskContext(0, reducerCount, directory, Long.MAX_VALUE, (_, _, _, _) -> {});
+      try (var input = new SplitInput(job.storage, piece, settings)) {
+        program.map(context, SampleRun.limitInput(input, recordCount), sampler);
+      }
+    }
+    return sampler.keys;
+  }
+
+  @Override
+  public void writeBatch(RecordBatch batch) {
+    if (batch.hasExplicitPartitions() && groupLength.isEmpty()) {
+      throw new TaskFailure(TaskFailure.Kind.INVALID_JOB, "the job has a partitioner of its own");
+    }
+    for (int index = 0; index < batch.getRecordCount(); index++) {
+      if (emittedCount++ % stride == 0) {
+        addKey(batch.copyKey(index));
+      }
+    }
+  }
+
+  /** Keeps only the group's prefix of a key, so that no boundary divides a group. */
+  private void addKey(byte[] key) {
+    int length = groupLength.map(function -> function.applyAsInt(key)).orElse(key.length);
+    keys.add(Arrays.copyOf(key, Math.min(length, MAX_KEY_BYTES)));
+    if (keys.size() == MAX_SAMPLED_KEYS) {
+      keys =
+          IntStream.range(0, keys.size() / 2)
+              .mapToObj(index -> keys.get(2 * index))
+              .collect(Collectors.toCollection(ArrayList::new));
+      stride *= 2;
+    }
+  }
+}
