@@ -2,8 +2,9 @@ import dev.millrace.api.Emitter;
 import dev.millrace.api.Line;
 import dev.millrace.api.SumJob;
 import dev.millrace.api.Text;
+import java.time.temporal.ChronoUnit;
 
-/** The billing rollup over quoted CSV. Run it with --header. */
+/** The billing rollup over CSV. Run it with --header. */
 public class BillingRollupCsv implements SumJob<BillingRollupCsv.Key, BillingRollupCsv.Totals> {
   record Key(Text campaignId, Text hour) {}
 
@@ -11,11 +12,14 @@ public class BillingRollupCsv implements SumJob<BillingRollupCsv.Key, BillingRol
 
   @Override
   public void map(Line line, Emitter<Key, Totals> output) {
-    Text hour = line.getCsvField("timestamp").substring(0, 13);
-    Text eventType = line.getCsvField("event_type");
-    Text campaignId = line.getCsvField("campaign_id");
+    Text hour = line.getCsvField("timestamp").truncateTimestamp(ChronoUnit.HOURS);
+    Text eventType = line.getCsvField("event_type").trim();
+    Text campaignId = line.getCsvField("campaign_id").trim();
     long impressions = eventType.contentEquals("impression") ? 1 : 0;
     long clicks = eventType.contentEquals("click") ? 1 : 0;
+    if (impressions + clicks == 0) {
+      throw new IllegalArgumentException("event type is neither impression nor click");
+    }
     long costMicros = line.getCsvField("cost_micros").parseLong();
     output.emit(new Key(campaignId, hour), new Totals(impressions, clicks, costMicros));
   }

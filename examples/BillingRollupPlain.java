@@ -3,6 +3,7 @@ import dev.millrace.api.Job;
 import dev.millrace.api.Line;
 import dev.millrace.api.Output;
 import dev.millrace.api.Text;
+import java.time.temporal.ChronoUnit;
 
 /** The billing rollup with its own reduce, so that every event is shuffled. */
 public class BillingRollupPlain implements Job<BillingRollupPlain.Key, BillingRollupPlain.Totals> {
@@ -12,11 +13,14 @@ public class BillingRollupPlain implements Job<BillingRollupPlain.Key, BillingRo
 
   @Override
   public void map(Line line, Emitter<Key, Totals> output) {
-    Text hour = line.getField(1).substring(0, 13);
-    Text eventType = line.getField(2);
-    Text campaignId = line.getField(3);
+    Text hour = line.getField(1).truncateTimestamp(ChronoUnit.HOURS);
+    Text eventType = line.getField(2).trim();
+    Text campaignId = line.getField(3).trim();
     long impressions = eventType.contentEquals("impression") ? 1 : 0;
     long clicks = eventType.contentEquals("click") ? 1 : 0;
+    if (impressions + clicks == 0) {
+      throw new IllegalArgumentException("event type is neither impression nor click");
+    }
     long costMicros = line.getField(9).parseLong();
     output.emit(new Key(campaignId, hour), new Totals(impressions, clicks, costMicros));
   }

@@ -2,13 +2,22 @@ import dev.millrace.api.Emitter;
 import dev.millrace.api.Job;
 import dev.millrace.api.Line;
 import dev.millrace.api.Output;
+import dev.millrace.api.Text;
+import java.time.temporal.ChronoUnit;
 
-/** The billing rollup with only String.split, String keys and String values. */
+/** The billing rollup with String.split, String keys and String values. */
 public class BillingRollupStrings implements Job<String, String> {
   @Override
   public void map(Line line, Emitter<String, String> output) {
     String[] fields = line.toString().split("\t");
-    output.emit(fields[3] + "\t" + fields[1].substring(0, 13), fields[2] + "\t" + fields[9]);
+    String hour = Text.of(fields[1]).truncateTimestamp(ChronoUnit.HOURS).toString();
+    String eventType = fields[2].trim();
+    if (!eventType.equals("impression") && !eventType.equals("click")) {
+      throw new IllegalArgumentException("event type is neither impression nor click");
+    }
+    // A cost that fails here is a bad record that can be skipped; in reduce it would fail the job.
+    long costMicros = Long.parseLong(fields[9]);
+    output.emit(fields[3].trim() + "\t" + hour, eventType + "\t" + costMicros);
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.millrace.api.Job;
 import dev.millrace.api.Line;
 import dev.millrace.api.Output;
 import dev.millrace.api.Text;
+import java.time.Instant;
 
 /**
  * Joins each click with its user's latest impression. Clicks are the files in a directory named
@@ -11,7 +12,7 @@ import dev.millrace.api.Text;
  */
 @GroupBy("userId")
 public class ClickAttribution implements Job<ClickAttribution.Key, ClickAttribution.Event> {
-  record Key(Text userId, Text timestamp, boolean isClick) {}
+  record Key(Text userId, Instant time, boolean isClick) {}
 
   record Event(boolean isClick, Text eventId, Text campaignId) {}
 
@@ -19,7 +20,7 @@ public class ClickAttribution implements Job<ClickAttribution.Key, ClickAttribut
   public void map(Line line, Emitter<Key, Event> output) {
     boolean isClick = line.getInputPath().contains("/clicks/");
     output.emit(
-        new Key(line.getField(6), line.getField(1), isClick),
+        new Key(line.getField(6), line.getField(1).parseInstant(), isClick),
         new Event(isClick, line.getField(0), line.getField(3)));
   }
 

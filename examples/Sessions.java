@@ -22,7 +22,7 @@ public class Sessions implements Job<Sessions.Key, Long> {
 
   @Override
   public void map(Line line, Emitter<Key, Long> output) {
-    long timeMillis = Instant.parse(line.getField(1).toString()).toEpochMilli();
+    long timeMillis = line.getField(1).parseInstant().toEpochMilli();
     output.emit(new Key(line.getField(6), timeMillis), timeMillis);
   }
 

@@ -3,12 +3,14 @@ import dev.millrace.api.Job;
 import dev.millrace.api.Line;
 import dev.millrace.api.Output;
 
-/** Counts the occurrences of each space-separated word. */
+/** Counts the occurrences of each word between spaces or tabs. */
 public class WordCount implements Job<String, Long> {
   @Override
   public void map(Line line, Emitter<String, Long> output) {
-    for (String word : line.toString().split(" ")) {
-      output.emit(word, 1L);
+    for (String word : line.toString().replace('\t', ' ').split(" ")) {
+      if (!word.isEmpty()) {
+        output.emit(word, 1L);
+      }
     }
   }
 

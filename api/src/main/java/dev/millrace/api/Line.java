@@ -3,8 +3,8 @@ package dev.millrace.api;
 import java.util.Optional;
 
 /**
- * An immutable view of one input line, without its terminator. Field indexes start at 0, and field
- * names need the {@code --header} option.
+ * An immutable view of one input line or CSV record, without its terminator. Field indexes start at
+ * 0. Field names need the {@code --header} option, and match regardless of case and underscores.
  *
  * <p>A method throws {@link IllegalArgumentException} if the requested field is absent, malformed
  * or not valid UTF-8. Invalid UTF-8 elsewhere in the line is not an error.
@@ -16,6 +16,7 @@ public interface Line {
   /** Returns a tab-separated field. */
   Text getField(int index);
 
+  /** Returns a field by the delimiter and quoting of the file's header. */
   Text getField(String name);
 
   /** Returns a field separated by an ASCII {@code delimiter}. Quotes have no special meaning. */
@@ -27,9 +28,9 @@ public interface Line {
   int getFieldCount();
 
   /**
-   * Returns a field of comma-separated values (RFC 4180), unquoted. A line with an unbalanced quote
-   * fails the job, even with {@code --max-bad-records}: it may be part of a field that holds a line
-   * break, whose other lines would be misread as records.
+   * Returns a CSV field, unquoted. The delimiter is the header's, or else a comma. A file that is
+   * read as CSV may have line breaks in quoted fields; in any other, an unbalanced quote fails the
+   * job.
    */
   Text getCsvField(int index);
 

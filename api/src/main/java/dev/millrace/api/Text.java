@@ -2,8 +2,7 @@ package dev.millrace.api;
 
 import dev.millrace.api.internal.ByteRange;
 import dev.millrace.api.internal.Bytes;
-import dev.millrace.api.internal.CsvFields;
-import dev.millrace.api.internal.CsvUsage;
+import dev.millrace.api.internal.CsvParser;
 import dev.millrace.api.internal.DelimitedFields;
 import dev.millrace.api.internal.JsonObject;
 import dev.millrace.api.internal.JsonStrings;
@@ -14,6 +13,7 @@ import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -130,15 +130,16 @@ public final class Text implements Comparable<Text> {
   }
 
   public Text getCsvField(char delimiter, int index) {
-    long[] ranges = findCsvFields(bytes, start, end, delimiter);
-    return wrapCsvField(bytes, CsvFields.selectField(ranges, delimiter, index));
+    CsvParser record = new CsvParser(delimiter).parseRecord(bytes, start, end);
+    return wrapCsvField(bytes, record.getField(index), record);
   }
 
   /** Returns all CSV fields, unquoted. */
   public List<Text> splitCsv(char delimiter) {
     List<Text> fields = new ArrayList<>();
-    for (long range : findCsvFields(bytes, start, end, delimiter)) {
-      fields.add(wrapCsvField(bytes, range));
+    CsvParser record = new CsvParser(delimiter).parseRecord(bytes, start, end);
+    for (int index = 0; index < record.getFieldCount(); index++) {
+      fields.add(wrapCsvField(bytes, record.getField(index), record));
     }
     return fields;
   }
@@ -197,6 +198,24 @@ public final class Text implements Comparable<Text> {
     return Timestamps.parseInstant(bytes, start, end);
   }
 
+  /**
+   * Parses a timestamp as {@link #parseInstant} does, and returns its ISO 8601 text in UTC up to
+   * {@code unit}: {@code 2027-01-07T09} for {@code HOURS}. Text in that form is not copied.
+   *
+   * @param unit {@code YEARS}, {@code MONTHS}, {@code DAYS}, {@code HOURS}, {@code MINUTES} or
+   *     {@code SECONDS}
+   */
+  public Text truncateTimestamp(ChronoUnit unit) {
+    int length = Timestamps.getIsoLength(unit);
+    byte[] formatted = bytes;
+    int from = start;
+    if (!Timestamps.isIsoUtc(bytes, start, end)) {
+      formatted = Timestamps.convertToIsoUtc(bytes, start, end);
+      from = 0;
+    }
+    return new Text(formatted, from, from + length);
+  }
+
   /** Like {@link #parseInstant}, for a date without a time of day or at midnight UTC. */
   public LocalDate parseDate() {
     return Timestamps.parseDate(bytes, start, end);
@@ -233,16 +252,11 @@ public final class Text implements Comparable<Text> {
     return Bytes.computeHash(bytes, start, end);
   }
 
-  private static long[] findCsvFields(byte[] bytes, int start, int end, char delimiter) {
-    CsvUsage.forCurrentThread().recordParsedBytes(end - start);
-    return CsvFields.findFields(bytes, start, end, delimiter);
-  }
-
-  static Text wrapCsvField(byte[] bytes, long range) {
+  static Text wrapCsvField(byte[] bytes, long range, CsvParser parser) {
     int from = ByteRange.getStart(range);
     int to = ByteRange.getEnd(range);
     if (ByteRange.isEscaped(range)) {
-      bytes = CsvFields.unescape(bytes, from, to);
+      bytes = parser.unescapeField(bytes, range);
       from = 0;
       to = bytes.length;
     }

@@ -1,5 +1,7 @@
 package dev.millrace.api;
 
+import dev.millrace.api.internal.CsvParser;
+
 /**
  * The engine's access to the bytes of a {@link Text} without copying. Jobs cannot load this class.
  */
@@ -11,9 +13,11 @@ public final class TextAccess {
     return new Text(bytes, start, end);
   }
 
-  /** Returns the content of a CSV field, given as a {@code ByteRange}, unescaped. */
-  public static Text wrapCsvField(byte[] bytes, long range) {
-    return Text.wrapCsvField(bytes, range);
+  /**
+   * Returns the content of a CSV field, given as a {@code ByteRange}, unescaped by {@code parser}.
+   */
+  public static Text wrapCsvField(byte[] bytes, long range, CsvParser parser) {
+    return Text.wrapCsvField(bytes, range, parser);
   }
 
   /** Returns the content of a JSON value, given as a {@code ByteRange}, unescaped. */

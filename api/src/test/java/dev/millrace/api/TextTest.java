@@ -110,10 +110,20 @@ class TextTest {
   @Test
   void refusesMalformedCsvAnywhereInTheText() {
     assertThatThrownBy(() -> Text.of("a,\"b").getCsvField(0)).hasMessageContaining("unbalanced");
-    assertThatThrownBy(() -> Text.of("a,b\",c").getCsvField(0)).hasMessageContaining("unbalanced");
     assertThatThrownBy(() -> Text.of("a,\"b\"c").getCsvField(0))
         .hasMessageContaining("after its closing");
-    assertThatThrownBy(() -> Text.of("a, \"b,c\"").getCsvField(0))
-        .hasMessageContaining("before its opening");
+  }
+
+  @Test
+  void readsInchMarksSpacesAroundQuotesAndBackslashEscapes() {
+    assertThat(Text.of("27\", \"b,c\" , d").splitCsv(','))
+        .map(Text::toString)
+        .containsExactly("27\"", "b,c", " d");
+    assertThat(Text.of("\"a\\\",b\",\"c\\\\d\\e\"").splitCsv(','))
+        .map(Text::toString)
+        .containsExactly("a\",b", "c\\d\\e");
+    assertThat(Text.of("\"C:\\\",\"\\\\\"").splitCsv(','))
+        .map(Text::toString)
+        .containsExactly("C:\\", "\\\\");
   }
 }

@@ -8,6 +8,7 @@ import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeParseException;
+import java.time.temporal.ChronoUnit;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -85,6 +86,9 @@ class TimestampParsingTest {
       })
   void parsesEachSpellingOfOneInstant(String string) {
     assertThat(Text.of(string).parseInstant()).isEqualTo("2027-01-07T00:20:00Z");
+    assertThat(Text.of(string).truncateTimestamp(ChronoUnit.HOURS)).hasToString("2027-01-07T00");
+    assertThat(Text.of(string).truncateTimestamp(ChronoUnit.SECONDS))
+        .hasToString("2027-01-07T00:20:00");
   }
 
   @ParameterizedTest

@@ -3,12 +3,17 @@ package dev.millrace.storage;
 import java.util.List;
 import java.util.Locale;
 
-/** The compression of a file. Only its name decides, so splits never depend on content. */
+/**
+ * The compression of a file. Splits are planned by the one that its name denotes, never by content.
+ */
 public enum Compression {
   NONE(""),
   GZIP(".gz", ".gzip"),
   ZSTANDARD(".zst", ".zstd"),
-  BZIP2(".bz2", ".bzip2");
+  BZIP2(".bz2", ".bzip2"),
+  SNAPPY(".snappy", ".sz"),
+  LZ4(".lz4"),
+  DEFLATE(".deflate");
 
   @SuppressWarnings("ImmutableEnumChecker") // The result of List.of.
   private final List<String> suffixes;

@@ -14,9 +14,14 @@ import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
 
 /**
- * Shell-style patterns: {@code *}, {@code ?}, {@code [a-z]}, {@code {a,b}} and backslash escapes.
+ * Shell-style patterns: {@code *}, {@code **}, {@code ?}, {@code [a-z]}, {@code {a,b}} and
+ * backslash escapes.
  */
 final class Glob {
+  /** The path component that matches any number of directories. */
+  static final String ANY_DEPTH = "**";
+
+  private static final Pattern DOUBLE_STAR = Pattern.compile("(?<!\\\\)\\*\\*");
   private static final int MAX_EXPANSION_COUNT = 10_000;
   private static final int MAX_PATTERN_LENGTH = 65_536;
   private static final Pattern METACHARACTER = Pattern.compile("[*?\\[{\\\\]");
@@ -57,6 +62,12 @@ final class Glob {
 
   /** Compiles the pattern of one path component. */
   static Predicate<String> compileName(String pattern) throws StorageException {
+    if (DOUBLE_STAR.matcher(pattern).find()) {
+      throw new StorageException(
+          "Invalid input glob '"
+              + pattern
+              + "': ** must be a whole component, as in logs/**/*.tsv");
+    }
     try {
       // Hadoop and bash negate a class with ^, which the JDK would match literally.
       PathMatcher matcher =

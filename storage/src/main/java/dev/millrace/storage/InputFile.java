@@ -2,7 +2,7 @@ package dev.millrace.storage;
 
 import java.time.Instant;
 
-/** An input file's canonical path and its identity at submission. */
+/** An input file's path, with the names of symbolic links, and its identity at submission. */
 public record InputFile(StoragePath path, String fileId, long length, long modificationTimeNanos) {
   public Compression getCompression() {
     return Compression.fromFileName(path.getName());

@@ -2,6 +2,7 @@ package dev.millrace.storage;
 
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -9,18 +10,36 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Expands the inputs of one job into a manifest. */
 final class InputLister {
+  /** The suffixes of files that Hadoop, Flume and download tools rename when they are complete. */
+  private static final Pattern INCOMPLETE_SUFFIX =
+      Pattern.compile("(?i)\\.(_COPYING_|tmp|inprogress|crdownload|filepart|partial|part)$");
+
+  /** The search of a directory, by its canonical path, for the remaining components of a glob. */
+  private record Search(StoragePath directory, List<String> patterns) {}
+
+  private record SearchResult(boolean usedCanonicalPath, boolean hasFile) {}
+
+  private interface DirectoryVisitor {
+    boolean addFiles() throws StorageException;
+  }
+
   private final Storage storage;
   private final boolean allowEmpty;
   private final Map<String, InputFile> filesByIdentity = new HashMap<>();
   private final Map<StoragePath, List<LocatedStatus.Block>> blocks = new HashMap<>();
   private final Set<StoragePath> skippedPaths = new TreeSet<>();
 
-  /** Whether each visited directory has an input file. Also ends symbolic link cycles. */
-  private final Map<StoragePath, Boolean> visitedDirectories = new HashMap<>();
+  private final Set<StoragePath> visitedDirectories = new HashSet<>();
+
+  /** Ends cycles of symbolic links. */
+  private final Map<Search, SearchResult> searches = new HashMap<>();
 
   private final Map<StoragePath, List<LocatedStatus>> prefetchedListings =
       new ConcurrentHashMap<>();
@@ -35,7 +54,7 @@ final class InputLister {
     if (inputs.isEmpty()) {
       throw new StorageException("The job has no input");
     }
-    for (StoragePath input : inputs) {
+    for (StoragePath input : new TreeSet<>(inputs)) {
       addInput(input);
     }
     List<InputFile> files =
@@ -46,16 +65,17 @@ final class InputLister {
       }
     }
     files.forEach(file -> skippedPaths.remove(file.path()));
-    skippedPaths.removeAll(visitedDirectories.keySet());
+    skippedPaths.removeAll(visitedDirectories);
     return new InputManifest(files, List.copyOf(skippedPaths), blocks);
   }
 
-  private void addInput(StoragePath input) throws StorageException {
+  private void addInput(StoragePath namedInput) throws StorageException {
+    StoragePath input = namedInput.isLocal() ? namedInput : resolveLiteralPrefix(namedInput);
     boolean found = false;
     // An existing path is literal, whatever characters it contains.
     Optional<FileStatus> literal = findLiteral(input);
     if (literal.isPresent()) {
-      found = addPath(literal.get());
+      found = addPath(literal.get(), input.getName());
     } else if (Glob.isPattern(input.path())) {
       for (String pattern : Glob.expandBraces(input.path())) {
         found |= addMatches(input.withPath("/"), List.of(pattern.substring(1).split("/", -1)));
@@ -69,6 +89,17 @@ final class InputLister {
               + input
               + (skippedPaths.isEmpty() ? "" : " (names that start with _ or . are skipped)"));
     }
+  }
+
+  /** Applies the default authority and mount points to the components before the first pattern. */
+  private StoragePath resolveLiteralPrefix(StoragePath input) throws StorageException {
+    StoragePath prefix = input;
+    while (Glob.isPattern(prefix.path())) {
+      prefix = prefix.getParent();
+    }
+    return storage
+        .resolveCanonicalPath(prefix)
+        .resolve(input.path().substring(prefix.path().length()));
   }
 
   private Optional<FileStatus> findLiteral(StoragePath path) throws StorageException {
@@ -86,10 +117,14 @@ final class InputLister {
   private boolean addMatches(StoragePath base, List<String> patterns) throws StorageException {
     if (patterns.isEmpty()) {
       Optional<FileStatus> status = storage.findStatus(base);
-      return status.isPresent() && addPath(status.get());
+      return status.isPresent() && addPath(status.get(), base.getName());
     }
     String pattern = patterns.getFirst();
     List<String> remaining = patterns.subList(1, patterns.size());
+    if (pattern.equals(Glob.ANY_DEPTH)) {
+      return storage.findStatus(base).filter(FileStatus::isDirectory).isPresent()
+          && (remaining.isEmpty() ? addDirectory(base) : addMatchesAtAnyDepth(base, remaining));
+    }
     if (!Glob.isPattern(pattern)
         || (!pattern.contains("*") && storage.exists(base.resolve(pattern)))) {
       return addMatches(base.resolve(pattern), remaining);
@@ -105,7 +140,7 @@ final class InputLister {
       if (isHidden(path.getName()) && !isHidden(pattern)) {
         skippedPaths.add(path);
       } else if (remaining.isEmpty()) {
-        found |= addEntry(entry);
+        found |= addEntry(entry, pattern);
       } else if (entry.status().isDirectory()) {
         found |= addMatches(path, remaining);
       }
@@ -113,17 +148,41 @@ final class InputLister {
     return found;
   }
 
-  private boolean addPath(FileStatus status) throws StorageException {
-    return status.isDirectory()
-        ? addDirectory(status.path())
-        : addEntry(storage.listLocated(status.path()).getFirst());
+  private boolean addMatchesAtAnyDepth(StoragePath base, List<String> patterns)
+      throws StorageException {
+    return searchOnce(
+        base,
+        patterns,
+        () -> {
+          boolean found = addMatches(base, patterns);
+          for (LocatedStatus entry : listEntries(base, _ -> true, true)) {
+            StoragePath path = entry.status().path();
+            if (entry.status().isDirectory() && isHidden(path.getName())) {
+              skippedPaths.add(path);
+            } else if (entry.status().isDirectory()) {
+              found |= addMatchesAtAnyDepth(path, patterns);
+            }
+          }
+          return found;
+        });
   }
 
-  /** Adds {@code entry} and returns whether it is, or contains, an input file. */
-  private boolean addEntry(LocatedStatus entry) throws StorageException {
+  private boolean addPath(FileStatus status, String namePattern) throws StorageException {
+    return status.isDirectory()
+        ? addDirectory(status.path())
+        : addEntry(storage.listLocated(status.path()).getFirst(), namePattern);
+  }
+
+  /**
+   * Adds {@code entry} and returns whether it is, or contains, an input file.
+   *
+   * @param namePattern the component of the input that matched the entry's name
+   */
+  private boolean addEntry(LocatedStatus entry, String namePattern) throws StorageException {
     StoragePath path = entry.status().path();
     return switch (entry.status().kind()) {
       case FILE -> {
+        checkComplete(entry, namePattern);
         addFile(entry);
         yield true;
       }
@@ -134,21 +193,36 @@ final class InputLister {
     };
   }
 
-  private boolean addDirectory(StoragePath path) throws StorageException {
-    StoragePath directory = storage.resolveCanonicalPath(path);
-    Boolean previous = visitedDirectories.putIfAbsent(directory, false);
-    if (previous != null) {
-      return previous;
+  private boolean addDirectory(StoragePath directory) throws StorageException {
+    visitedDirectories.add(directory);
+    return searchOnce(
+        directory,
+        List.of(),
+        () -> {
+          boolean found = false;
+          for (LocatedStatus entry : listEntries(directory, _ -> true, true)) {
+            if (isHidden(entry.status().path().getName())) {
+              skippedPaths.add(entry.status().path());
+            } else {
+              found |= addEntry(entry, "*");
+            }
+          }
+          return found;
+        });
+  }
+
+  /** Searches a directory under the first of its names, and again under its canonical path. */
+  private boolean searchOnce(StoragePath directory, List<String> patterns, DirectoryVisitor visitor)
+      throws StorageException {
+    var search = new Search(resolveLinks(directory), patterns);
+    boolean isCanonical = search.directory().equals(directory);
+    SearchResult previous = searches.get(search);
+    if (previous != null && (previous.usedCanonicalPath() || !isCanonical)) {
+      return previous.hasFile();
     }
-    boolean found = false;
-    for (LocatedStatus entry : listEntries(directory, _ -> true, true)) {
-      if (isHidden(entry.status().path().getName())) {
-        skippedPaths.add(entry.status().path());
-      } else {
-        found |= addEntry(entry);
-      }
-    }
-    visitedDirectories.put(directory, found);
+    searches.put(search, new SearchResult(isCanonical, false));
+    boolean found = visitor.addFiles();
+    searches.put(search, new SearchResult(isCanonical, found));
     return found;
   }
 
@@ -163,7 +237,10 @@ final class InputLister {
     List<LocatedStatus> listing = prefetchedListings.remove(directory);
     List<LocatedStatus> entries =
         (listing == null ? storage.listLocated(directory) : listing)
-            .stream().filter(entry -> nameFilter.test(entry.status().path().getName())).toList();
+            .stream()
+                .filter(entry -> nameFilter.test(entry.status().path().getName()))
+                .sorted(Comparator.comparing(entry -> entry.status().path().path()))
+                .toList();
     if (prefetch && !directory.isLocal()) {
       List<StoragePath> children =
           entries.stream()
@@ -186,18 +263,35 @@ final class InputLister {
     return entries;
   }
 
+  private static void checkComplete(LocatedStatus entry, String namePattern)
+      throws StorageException {
+    StoragePath path = entry.status().path();
+    if (entry.openForWriting()) {
+      throw new StorageException("Input file is still open for writing: " + path);
+    }
+    Matcher suffix = INCOMPLETE_SUFFIX.matcher(path.getName());
+    if (suffix.find() && !namePattern.endsWith(suffix.group())) {
+      throw new StorageException(
+          ("Input file %s is incomplete, as its suffix %s shows. Wait until it is renamed, delete"
+                  + " it, or select files with a glob. An input that ends with %2$s reads it.")
+              .formatted(path, suffix.group()));
+    }
+  }
+
+  /** Of several names of one file, keeps its canonical path, or else the first in byte order. */
   private void addFile(LocatedStatus entry) throws StorageException {
     FileStatus status = entry.status();
-    if (entry.openForWriting()) {
-      throw new StorageException("Input file is still open for writing: " + status.path());
-    }
-    StoragePath path = storage.resolveCanonicalPath(status.path());
+    StoragePath path = status.path();
+    StoragePath canonicalPath = resolveLinks(path);
     InputFile file =
         new InputFile(path, status.fileId(), status.length(), status.modificationTimeNanos());
     filesByIdentity.merge(
-        identifyFile(file),
+        identifyFile(file, canonicalPath),
         file,
-        (first, second) -> first.path().compareTo(second.path()) <= 0 ? first : second);
+        BinaryOperator.minBy(
+            Comparator.comparing(
+                    (InputFile named) -> path.isLocal() && !named.path().equals(canonicalPath))
+                .thenComparing(InputFile::path)));
     if (filesByIdentity.size() > InputManifest.MAX_FILE_COUNT) {
       throw new StorageException(
           "The input has more than " + InputManifest.MAX_FILE_COUNT + " files");
@@ -207,10 +301,15 @@ final class InputLister {
     }
   }
 
+  /** Only local paths hold links: the others were resolved before they were listed. */
+  private StoragePath resolveLinks(StoragePath path) throws StorageException {
+    return path.isLocal() ? storage.resolveCanonicalPath(path) : path;
+  }
+
   /** Leaves out the authority, because one HDFS namespace can have several names and addresses. */
-  private static String identifyFile(InputFile file) {
+  private static String identifyFile(InputFile file, StoragePath canonicalPath) {
     return file.path().isLocal()
-        ? file.path().path()
+        ? canonicalPath.path()
         : file.fileId()
             + " "
             + file.length()

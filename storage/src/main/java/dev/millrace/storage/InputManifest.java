@@ -9,7 +9,7 @@ import java.util.Map;
 /**
  * The pinned input of a job.
  *
- * @param files each once, in the unsigned byte order of their canonical paths
+ * @param files each once, in the unsigned byte order of their paths
  * @param skippedPaths entries left out because their names start with {@code _} or {@code .}
  * @param blocks block locations at submission, for the files that have any
  */

@@ -38,7 +38,10 @@ public interface Storage extends AutoCloseable {
     return entries.stream().map(entry -> new LocatedStatus(entry, List.of(), false)).toList();
   }
 
-  /** Resolves symbolic links and the default authority in {@code path}, which need not exist. */
+  /**
+   * Resolves symbolic links, mount points and the default authority in {@code path}, which need not
+   * exist.
+   */
   StoragePath resolveCanonicalPath(StoragePath path) throws StorageException;
 
   /** Opens an unbuffered stream from byte {@code offset} to the end of {@code file}. */

@@ -9,9 +9,12 @@ import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FileStorageTest extends StorageContract {
   @TempDir Path directory;
@@ -30,6 +33,45 @@ class FileStorageTest extends StorageContract {
     assertThat(pinNames(root)).containsExactly("data/a");
     storage.deleteRecursively(root.resolve("data/cycle"));
     assertThat(directory.resolve("data/a")).exists();
+  }
+
+  @Test
+  void keepsTheNamesOfSymbolicLinks() throws IOException {
+    writeFile("volume/batch/a", "x");
+    writeFile("volume/blob", "x");
+    Files.createDirectory(directory.resolve("logs"));
+    Files.createSymbolicLink(directory.resolve("logs/clicks"), Path.of("../volume/batch"));
+    Files.createSymbolicLink(directory.resolve("logs/b.gz"), Path.of("../volume/blob"));
+    Files.createSymbolicLink(directory.resolve("logs/cycle"), Path.of("."));
+    assertThat(pinNames(root.resolve("logs"))).containsExactly("logs/b.gz", "logs/clicks/a");
+    assertThat(pinNames(root.resolve("logs/**/?"))).containsExactly("logs/clicks/a");
+    assertThat(pinNames(root)).containsExactly("volume/batch/a", "volume/blob");
+  }
+
+  @Test
+  void doubleStarMatchesEveryDepth() throws IOException {
+    for (String name : List.of("a.tsv", "x/b.tsv", "x/b.txt", "x/y/z/c.tsv", "x/_y/d.tsv")) {
+      writeFile(name, "");
+    }
+    assertThat(pinNames(root.resolve("**/*.tsv")))
+        .containsExactly("a.tsv", "x/b.tsv", "x/y/z/c.tsv");
+    assertThat(pinNames(root.resolve("**/z/**/c.tsv"))).containsExactly("x/y/z/c.tsv");
+    assertThat(pinNames(root.resolve("x/**"))).containsExactly("x/b.tsv", "x/b.txt", "x/y/z/c.tsv");
+    assertThatThrownBy(() -> pinNames(root.resolve("**.tsv")))
+        .hasMessageContaining("whole component");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"._COPYING_", ".tmp", ".inprogress"})
+  void refusesAnIncompleteFileUnlessItsSuffixIsNamed(String suffix) throws IOException {
+    writeFile("a.tsv", "x");
+    writeFile("b.tsv" + suffix, "x");
+    for (String input : List.of("", "*", "**/b*")) {
+      assertThatThrownBy(() -> pinNames(root.resolve(input)))
+          .hasMessageContainingAll("b.tsv" + suffix, "incomplete");
+    }
+    assertThat(pinNames(root.resolve("*.tsv"))).containsExactly("a.tsv");
+    assertThat(pinNames(root.resolve("*" + suffix))).containsExactly("b.tsv" + suffix);
   }
 
   @Test

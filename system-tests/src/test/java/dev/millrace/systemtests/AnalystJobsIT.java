@@ -142,7 +142,7 @@ class AnalystJobsIT {
   }
 
   @Test
-  void unbalancedQuoteFailsTheJobOnlyIfAnotherSplitReadsTheSameFileAsCsv() throws IOException {
+  void innerLineOfACsvRecordIsNoRecordInAnySplit() throws IOException {
     Path job =
         Files.writeString(
             directory.resolve("job.py"),
@@ -158,9 +158,10 @@ class AnalystJobsIT {
     assertThat(readRows(runAndCompare(directory, arguments)))
         .containsExactly("click\t1", "click\t2");
 
-    Files.writeString(input.resolve("c.txt"), "view 5\",\"first\nclick,5\nlast\",7\"\n");
-    assertThat(captureFailure(arguments))
-        .contains("c.txt: the CSV line at offset 0 has an unbalanced quote");
+    Files.writeString(input.resolve("c.txt"), "view 5\",\"first\nclick,5\nlast\",7\"\nview,3,4\n");
+    Path secondRun = Files.createDirectory(directory.resolve("second"));
+    assertThat(readRows(runAndCompare(secondRun, arguments)))
+        .containsExactly("click\t1", "click\t2");
   }
 
   @Test

@@ -183,7 +183,7 @@ class JavaExamplesIT {
   void countsWords() throws IOException {
     List<String> expected = new ArrayList<>();
     EVENTS.stream()
-        .flatMap(event -> Stream.of(event.formatTsv().split(" ")))
+        .flatMap(event -> Stream.of(event.formatTsv().split("[ \t]")))
         .collect(groupingBy(word -> word, counting()))
         .forEach((word, count) -> expected.add(formatRow(word, count)));
     assertRows(expected, "WordCount", "tsv");

@@ -69,9 +69,26 @@ public final class Bytes {
     return end;
   }
 
+  /** Like {@link #findByte}, for the first of three values. */
+  public static int findAnyByte(
+      byte[] bytes, int start, int end, byte first, byte second, byte third) {
+    for (int index = start; index < end; index += Long.BYTES) {
+      long word = readPaddedWord(bytes, index);
+      long match = matchByte(word, first) | matchByte(word, second) | matchByte(word, third);
+      if (match != 0) {
+        return Math.min(end, index + getMatchIndex(match));
+      }
+    }
+    return end;
+  }
+
   /** Returns the index after the last {@code target} in the range, or {@code start}. */
   public static int findAfterLastByte(byte[] bytes, int start, int end, byte target) {
     int index = end;
+    while (index - Long.BYTES >= start
+        && matchByte(readWord(bytes, index - Long.BYTES), target) == 0) {
+      index -= Long.BYTES;
+    }
     while (index > start && bytes[index - 1] != target) {
       index--;
     }

@@ -31,6 +31,25 @@ public final class JsonObject {
     return new JsonParser(bytes, start, end, specialPositions, firstIndex).parseDocument();
   }
 
+  /** Returns the {@link ByteRange} of each element of the array in a range, as for members. */
+  public static long[] parseElements(byte[] bytes, int start, int end) {
+    return new JsonParser(bytes, start, end, null, 0).parseArrayDocument();
+  }
+
+  public int getMemberCount() {
+    return rangeCount / 2;
+  }
+
+  /** Returns the {@link ByteRange} of a member's name, without its quotes. */
+  public long getNameRange(int memberIndex) {
+    return ranges[2 * memberIndex];
+  }
+
+  /** Returns a member's value, as {@link #findMember} does. */
+  public long getValueRange(int memberIndex) {
+    return ranges[2 * memberIndex + 1];
+  }
+
   /** Like {@link #findMember}, but throws for an absent or null member. */
   public long getMember(String name) {
     long range = findMember(name);

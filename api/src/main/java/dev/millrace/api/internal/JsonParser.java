@@ -3,7 +3,10 @@ package dev.millrace.api.internal;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Checks the syntax of one JSON object and collects the ranges of its top-level members. */
+/**
+ * Checks the syntax of one JSON object or array, and collects the ranges of its members or
+ * elements.
+ */
 final class JsonParser {
   private static final int MAX_DEPTH = 200;
 
@@ -28,11 +31,21 @@ final class JsonParser {
 
   JsonObject parseDocument() {
     parseObject(0);
+    expectEnd();
+    return new JsonObject(bytes, ranges, rangeCount);
+  }
+
+  long[] parseArrayDocument() {
+    parseArray(0);
+    expectEnd();
+    return Arrays.copyOf(ranges, rangeCount);
+  }
+
+  private void expectEnd() {
     skipWhitespace();
     if (position < end) {
       throw createError("the end of the text");
     }
-    return new JsonObject(bytes, ranges, rangeCount);
   }
 
   private void parseObject(int depth) {
@@ -86,10 +99,10 @@ final class JsonParser {
       return;
     }
     do {
-      if (acceptToken('"')) {
-        parseStringContent();
-      } else {
-        parseUnquotedValue(depth);
+      long value = acceptToken('"') ? parseStringContent() : parseUnquotedValue(depth);
+      if (depth == 0) {
+        reserveRanges();
+        ranges[rangeCount++] = value;
       }
     } while (acceptToken(','));
     expectToken(']');
@@ -187,10 +200,14 @@ final class JsonParser {
     position = digitsEnd;
   }
 
-  private void addMember(long name, long value) {
+  private void reserveRanges() {
     if (rangeCount == ranges.length) {
       ranges = Arrays.copyOf(ranges, 2 * rangeCount);
     }
+  }
+
+  private void addMember(long name, long value) {
+    reserveRanges();
     ranges[rangeCount++] = name;
     ranges[rangeCount++] = value;
   }

@@ -25,6 +25,34 @@ public final class Numbers {
     return value >= 0 ? value : parseSignedLong(bytes, start, end);
   }
 
+  /** Parses an integer in any notation that is exact, such as {@code 12.0} or {@code 1.2E+1}. */
+  public static long parseExactLong(byte[] bytes, int start, int end) {
+    long value = parseWordOfDigits(bytes, start, end);
+    return value >= 0 ? value : parseGeneralLong(bytes, start, end);
+  }
+
+  private static long parseGeneralLong(byte[] bytes, int start, int end) {
+    int digitsStart = skipSign(bytes, start, end);
+    int digitsEnd = skipDigits(bytes, digitsStart, end);
+    if (digitsEnd == end || !isDecimal(bytes, start, end)) {
+      return parseSignedLong(bytes, start, end);
+    }
+    int digitCount = digitsEnd - digitsStart;
+    if (digitCount >= 1
+        && digitCount <= 3
+        && bytes[digitsStart] != '0'
+        && end - digitsEnd == ".000".length()
+        && skipDigits(bytes, digitsEnd + 1, end) == end
+        && bytes[digitsEnd] == '.') {
+      throw createError("a long, because its point may separate thousands", bytes, start, end);
+    }
+    try {
+      return parseBigDecimal(bytes, start, end).longValueExact();
+    } catch (ArithmeticException exception) {
+      throw createError("a long", bytes, start, end);
+    }
+  }
+
   /** Returns the value of 1 to 16 digits, or -1 for any other text. */
   static long parseDigits(byte[] bytes, int start, int end) {
     if (end - start <= Long.BYTES) {

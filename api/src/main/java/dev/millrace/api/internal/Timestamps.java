@@ -1,8 +1,10 @@
 package dev.millrace.api.internal;
 
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
+import java.time.temporal.ChronoUnit;
 
 /**
  * Parses timestamps and dates. ISO 8601 in UTC is parsed here, a word at a time, and every other
@@ -65,6 +67,42 @@ public final class Timestamps {
       epochDay = new TimestampScanner(bytes, start, end).scanEpochDay();
     }
     return LocalDate.ofEpochDay(epochDay);
+  }
+
+  /** Returns whether the text is a valid timestamp of the form {@code 2027-01-07T00:10:00Z}. */
+  public static boolean isIsoUtc(byte[] bytes, int start, int end) {
+    return end - start >= SECONDS_END
+        && bytes[start + DATE_LENGTH] == 'T'
+        && parseIsoSeconds(bytes, start) != Long.MIN_VALUE
+        && parseUtcNanos(bytes, start + SECONDS_END, end) >= 0;
+  }
+
+  /** Returns a timestamp in the form of {@link #isIsoUtc}. */
+  public static byte[] convertToIsoUtc(byte[] bytes, int start, int end) {
+    String text = parseInstant(bytes, start, end).toString();
+    if (!Character.isDigit(text.charAt(0))) {
+      throw new DateTimeParseException("the year of " + text + " is not 0 to 9999", text, 0);
+    }
+    return text.getBytes(StandardCharsets.US_ASCII);
+  }
+
+  /** Returns the length of an ISO 8601 timestamp that ends with the field of {@code unit}. */
+  public static int getIsoLength(ChronoUnit unit) {
+    // Unlike a switch, these comparisons are folded by the JIT for a constant unit.
+    if (unit == ChronoUnit.HOURS) {
+      return "2027-01-07T00".length();
+    } else if (unit == ChronoUnit.DAYS) {
+      return DATE_LENGTH;
+    } else if (unit == ChronoUnit.MINUTES) {
+      return "2027-01-07T00:10".length();
+    } else if (unit == ChronoUnit.SECONDS) {
+      return SECONDS_END;
+    } else if (unit == ChronoUnit.MONTHS) {
+      return "2027-01".length();
+    } else if (unit == ChronoUnit.YEARS) {
+      return "2027".length();
+    }
+    throw new IllegalArgumentException("a timestamp's text has no field of " + unit);
   }
 
   /** Returns the day of a date in the years 0 to 9999, or {@link #INVALID_DAY}. */

@@ -1,19 +1,15 @@
 package dev.millrace.api.internal;
 
 /**
- * A CSV line that may be a fragment of a record, so that skipping it alone would misread others.
+ * A CSV record ends inside a quoted field. Unless the file is read as CSV, the record may continue
+ * on later lines, so that skipping it alone would misread them.
  */
 public final class UnbalancedQuoteException extends IllegalArgumentException {
   private static final long serialVersionUID = 1;
 
   UnbalancedQuoteException() {
-    this("a CSV line");
-  }
-
-  public UnbalancedQuoteException(String lineDescription) {
     super(
-        lineDescription
-            + " has an unbalanced quote; line breaks inside quoted fields are not supported,"
-            + " and such a line cannot be skipped as a bad record");
+        "a CSV line has an unbalanced quote: it is truncated, or it starts a record of several"
+            + " lines that is malformed, longer than 4 MiB or read without --input-format csv");
   }
 }

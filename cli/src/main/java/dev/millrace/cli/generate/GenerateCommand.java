@@ -56,13 +56,13 @@ public final class GenerateCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     Dataset dataset = datasetOptions.createDataset();
-    StoragePath output = StoragePath.parse(DataOptions.resolveUri("--output", outputUri));
+    StoragePath namedOutput = StoragePath.parse(DataOptions.resolveUri("--output", outputUri));
     if (expectedFile != null && Files.exists(expectedFile)) {
       throw new CommandException(ExitCode.USAGE, "--expected already exists: " + expectedFile);
     }
     int exitCode = ExitCode.SUCCESS.getValue();
     try (var storage = new RoutingStorage()) {
-      OutputPaths.requireAvailable(storage, output);
+      StoragePath output = OutputPaths.requireAvailable(storage, namedOutput);
       var writer = new DatasetWriter(dataset, format, storage);
       if (connection.isConfigured()) {
         exitCode = generateOnCluster(writer, output);

@@ -12,6 +12,7 @@ import dev.millrace.engine.format.InputFormat;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.python.PythonProgram;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -61,6 +62,12 @@ public final class ProgramOptions {
       paramLabel = "FORMAT",
       description = "text, tsv, csv, json or parquet. Default: by suffix and magic number.")
   private @Nullable InputFormat inputFormat;
+
+  @Option(
+      names = "--encoding",
+      paramLabel = "CHARSET",
+      description = "The charset of text input, such as windows-1252 or UTF-16. Default: UTF-8.")
+  private @Nullable Charset encoding;
 
   @Option(names = "--header", description = "The first line of each input file holds column names.")
   private boolean hasHeader;
@@ -131,7 +138,11 @@ public final class ProgramOptions {
     PythonJobFile functions = PythonJobFile.inspectFile(source);
     hasReduce = functions.hasReduce();
     String name = source.getFileName().toString();
-    return createProgram(name, PythonProgram.createSettings(name, functions.hasCombine()), files);
+    return createProgram(
+        name,
+        PythonProgram.addColumns(
+            PythonProgram.createSettings(name, functions.hasCombine()), functions.columns()),
+        files);
   }
 
   private PreparedProgram prepareJavaJob(Path source, ShippedFiles files, Path workDirectory)
@@ -156,6 +167,9 @@ public final class ProgramOptions {
   }
 
   private PreparedProgram createProgram(String name, JobSettings settings, ShippedFiles files) {
+    if (encoding != null) {
+      settings = settings.withEncoding(encoding);
+    }
     if (inputFormat != null) {
       settings = inputFormat.addToSettings(settings);
     }

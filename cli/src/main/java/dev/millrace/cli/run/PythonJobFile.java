@@ -9,8 +9,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 
-/** Which optional functions a valid Python job defines. */
-record PythonJobFile(boolean hasCombine, boolean hasReduce) {
+/** Which optional functions a valid Python job defines, and the columns that it lists. */
+record PythonJobFile(boolean hasCombine, boolean hasReduce, List<String> columns) {
+  private static final String COLUMN_PREFIX = "column ";
+
   /** Checks the syntax and the signatures of {@code file} with this machine's python3. */
   static PythonJobFile inspectFile(Path file) {
     String script = CommandRunner.readScript(PythonJobFile.class, "inspect_job.py");
@@ -24,7 +26,13 @@ record PythonJobFile(boolean hasCombine, boolean hasReduce) {
         throw new CommandException(ExitCode.USAGE, output.strip());
       }
       List<String> names = output.lines().toList();
-      return new PythonJobFile(names.contains("combine"), names.contains("reduce"));
+      return new PythonJobFile(
+          names.contains("combine"),
+          names.contains("reduce"),
+          names.stream()
+              .filter(line -> line.startsWith(COLUMN_PREFIX))
+              .map(line -> line.substring(COLUMN_PREFIX.length()))
+              .toList());
     } catch (IOException e) {
       throw new CommandException(
           ExitCode.USAGE, file + " needs python3 on the PATH: " + e.getMessage(), e);

@@ -39,7 +39,7 @@ public final class ShippedFiles {
       return Path.of(source.path());
     }
     try (var storage = new RoutingStorage();
-        InputStream content = storage.openFile(source, 0)) {
+        InputStream content = storage.openFile(storage.resolveCanonicalPath(source), 0)) {
       Path copy =
           Files.createTempDirectory(downloadDirectory, "download-").resolve(source.getName());
       Files.copy(content, copy);

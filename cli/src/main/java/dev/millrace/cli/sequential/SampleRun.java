@@ -99,12 +99,6 @@ final class SampleRun {
     while (remainingRecordCount > 0 && lines.advance()) {
       remainingRecordCount--;
     }
-    return new InputChunk(
-        chunk.bytes(),
-        chunk.start(),
-        lines.getNextStart(),
-        chunk.path(),
-        chunk.fileOffset(),
-        chunk.header());
+    return chunk.slice(chunk.start(), lines.getNextStart());
   }
 }

@@ -45,7 +45,7 @@ final class SequentialJob implements AutoCloseable {
 
   private final TimeZone userTimeZone = TimeZone.getDefault();
   private final Locale userLocale = Locale.getDefault();
-  private final JobSettings settings;
+  final JobSettings settings;
   private final TemporaryDirectory directory;
   private @Nullable JobProgram program;
 

@@ -7,10 +7,10 @@ import dev.millrace.engine.format.SplitInput;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.python.PythonProgram;
 import dev.millrace.engine.sequential.SequentialRunner;
-import dev.millrace.storage.Compression;
 import dev.millrace.storage.InputSplit;
 import dev.millrace.storage.StoragePath;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -61,10 +61,12 @@ final class SplitReplay {
     StoragePath path =
         job.storage.resolveCanonicalPath(
             StoragePath.parse(DataOptions.resolveUri("--replay", matcher.group(1))));
+    boolean isTranscoded = !job.settings.getEncoding().equals(StandardCharsets.UTF_8);
     long offset = Long.parseLong(matcher.group(2));
     for (int index = 0; index < job.splits.size(); index++) {
       for (InputSplit.Range range : job.splits.get(index).ranges()) {
-        if (range.file().path().equals(path) && ownsOffset(range, offset)) {
+        if (ownsOffset(range, offset, isTranscoded)
+            && job.storage.resolveCanonicalPath(range.file().path()).equals(path)) {
           return index;
         }
       }
@@ -73,8 +75,10 @@ final class SplitReplay {
         ExitCode.USAGE, "--replay " + location + " is not in the job's input");
   }
 
-  private static boolean ownsOffset(InputSplit.Range range, long offset) {
-    return range.file().getCompression() != Compression.NONE
-        || (offset >= range.offset() && offset < range.offset() + range.length());
+  /** The first range of a compressed or transcoded file owns all of it. */
+  private static boolean ownsOffset(InputSplit.Range range, long offset, boolean isTranscoded) {
+    return (isTranscoded || offset >= range.file().length())
+        ? range.offset() == 0
+        : (offset >= range.offset() && offset < range.offset() + range.length());
   }
 }

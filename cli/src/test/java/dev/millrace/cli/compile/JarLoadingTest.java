@@ -4,10 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.millrace.engine.bytecode.CsvCalls;
 import dev.millrace.engine.bytecode.JarClasses;
 import dev.millrace.engine.bytecode.StateAnalysis;
-import dev.millrace.engine.javajob.JobClassLoader;
+import dev.millrace.engine.layout.TextLayout;
 import dev.millrace.engine.loader.ProgramLoader;
 import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.JobProgram;
@@ -69,7 +68,8 @@ class JarLoadingTest {
     var context = new TaskContext(0, 1, directory);
     var chunks =
         new ArrayDeque<>(
-            List.of(new InputChunk("a\n".getBytes(UTF_8), 0, 2, "file:/input", 0, null)));
+            List.of(
+                new InputChunk("a\n".getBytes(UTF_8), 0, 2, "file:/input", 0, TextLayout.LINES)));
     program.map(context, chunks::poll, _ -> {});
     return context.getCounters();
   }
@@ -270,24 +270,6 @@ class JarLoadingTest {
     assertThatThrownBy(() -> runJob(Map.of()))
         .hasMessageContaining(
             "Cannot invoke \"String.split(String, int)\" because \"text\" is null");
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '#',
-      quoteCharacter = '`',
-      value = {
-        "line.getField(';', 0); # ``",
-        "line.getCsvField(59); # ,",
-        "line.getCsvField(';', \"id\"); # ;",
-        "line.getText().splitCsv('|'); # |",
-        "line.getText().splitCsv(line == null ? ';' : ','); # `\t,;|`",
-        "Optional.of(';').map(line.getText()::splitCsv); # `\t,;|`"
-      })
-  void findsCsvDelimiters(String statement, String expected) throws Exception {
-    try (var jobLoader = new JobClassLoader(List.of(compileJar("", statement)))) {
-      assertThat(CsvCalls.findDelimiters(jobLoader.loadClass("WordCount"))).isEqualTo(expected);
-    }
   }
 
   @Test

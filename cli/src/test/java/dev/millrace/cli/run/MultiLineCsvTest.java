@@ -19,12 +19,21 @@ class MultiLineCsvTest extends LocalRunFixture {
         "view, \"first\nclick,5\nlast\"\n",
         "view 5\",\"first\nclick,5\nlast\",7\"\n"
       })
-  void recordThatBreaksRfc4180IsRefusedAtEverySplitSize(String content) throws IOException {
-    writeInput("a.txt", content);
+  void unbalancedQuoteIsRefusedInAFileThatIsNotReadAsCsv(String content) throws IOException {
+    writeInput("a.log", content);
+    for (Path job : writeJobs()) {
+      assertThat(captureError(1, job, "--reducers=0"))
+          .contains("a.log", "has an unbalanced quote", "--input-format csv");
+    }
+  }
+
+  @Test
+  void innerLineIsNoRecordOfACsvFileAtAnySplitSize() throws IOException {
+    writeInput("a.csv", "click,1\nview 5\",\"first\nclick,5\nlast\",7\"\nclick,2\n");
     for (Path job : writeJobs()) {
       for (int splitBytes : SPLIT_BYTES) {
-        assertThat(captureError(1, job, "--reducers=0", "--split-size", splitBytes))
-            .contains("a.txt", "has an unbalanced quote");
+        assertThat(String.join("", computeParts(job, "--reducers=0", "--split-size", splitBytes)))
+            .isEqualTo("click\t1\nclick\t2\n");
       }
     }
   }

@@ -8,7 +8,6 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class PythonJobTest extends LocalRunFixture {
   @Test
@@ -80,48 +79,14 @@ class PythonJobTest extends LocalRunFixture {
         .containsExactly("Smith, \"J\"\t6\t7\ta.csv\n");
 
     writeInput("b.csv", "cost,name\n1,\"two\n5,x\nlines\"\n");
-    assertThat(
-            captureError(
-                1,
-                job,
-                "--header",
-                "--param",
-                "day=7",
-                "--file",
-                module,
-                "--reducers",
-                0,
-                "--max-bad-records",
-                9))
-        .contains("b.csv at offset 10", "line break");
+    assertThat(captureError(1, job, "--header", "--param=day=7", "--file", module, "--reducers=0"))
+        .contains("b.csv at offset 10", "line feed");
   }
 
   @ParameterizedTest
-  @CsvSource({"a.csv, 2", "a.csv, 1000", "a.txt, 2", "a.txt, 14", "a.txt, 1000"})
-  void lineBreakInCsvFieldFailsAJobThatFiltersRawLines(String fileName, int splitBytes)
-      throws IOException {
-    writeInput(fileName, "view,\"first\nclick,5\nlast\"\n");
-    Path job =
-        writeFile(
-            "job.py",
-            """
-            def map(line, context):
-                if line.startswith("click"):
-                    yield tuple(context.parse_csv(line))
-            """);
-    assertThat(captureError(1, job, "--reducers", 0, "--split-size", splitBytes))
-        .contains("the line at offset 0 has an unbalanced quote");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "kind,\"first\nlast\"\n",
-        "kind,n\nview\t,\"first\nclick,5\nlast\"\n",
-        "kind,n\nview 5\",\"first\nclick,5\nlast\",7\"\n"
-      })
-  void lineBreakInTheHeaderOrInAMalformedRecordFails(String content) throws IOException {
-    writeInput("a.txt", content);
+  @CsvSource({"a.csv, 2", "a.csv, 1000", "part-0, 2", "a.txt, 14", "a.txt, 1000"})
+  void csvModuleGetsWholeRecords(String fileName, int splitBytes) throws IOException {
+    writeInput(fileName, "click,1\nview,\"first\nclick,5\nlast\"\nclick,2\n");
     Path job =
         writeFile(
             "job.py",
@@ -132,8 +97,8 @@ class PythonJobTest extends LocalRunFixture {
                 if line.startswith("click"):
                     yield tuple(next(reader([line])))
             """);
-    assertThat(captureError(1, job, "--reducers", 0, "--header"))
-        .contains("has an unbalanced quote");
+    assertThat(String.join("", computeParts(job, "--reducers", 0, "--split-size", splitBytes)))
+        .isEqualTo("click\t1\nclick\t2\n");
   }
 
   @Test

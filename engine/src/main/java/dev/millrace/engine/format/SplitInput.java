@@ -1,16 +1,17 @@
 package dev.millrace.engine.format;
 
 import dev.millrace.engine.format.parquet.ParquetReader;
+import dev.millrace.engine.input.RangeReader;
 import dev.millrace.engine.input.RangeSequence;
 import dev.millrace.engine.input.RangeSource;
 import dev.millrace.engine.input.SplitReader;
+import dev.millrace.engine.line.TextRows;
 import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.InputSource;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.table.Projection;
 import dev.millrace.engine.table.RowBatch;
-import dev.millrace.engine.table.SchemaException;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputSplit;
 import dev.millrace.storage.Storage;
@@ -38,7 +39,14 @@ public final class SplitInput implements InputSource, AutoCloseable {
     this.split = split;
     this.settings = settings;
     this.lastCheckExecutor = lastCheckExecutor;
-    lines = new SplitReader(storage, split, settings.hasHeader(), lastCheckExecutor);
+    lines =
+        new SplitReader(
+            storage,
+            split,
+            lastCheckExecutor,
+            range ->
+                RangeReader.open(
+                    storage, range, TextFormats.getLineOptions(range.file(), settings)));
   }
 
   @Override
@@ -93,8 +101,7 @@ public final class SplitInput implements InputSource, AutoCloseable {
     if (format == InputFormat.PARQUET) {
       return ParquetReader.open(storage, range, projection);
     }
-    throw new SchemaException(
-        range.file().path().toString(),
-        "no reader supplies the columns " + projection.fields() + " from the format " + format);
+    return TextRows.open(
+        storage, range, TextFormats.getRowOptions(format, settings, projection), projection);
   }
 }

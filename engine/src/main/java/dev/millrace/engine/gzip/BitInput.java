@@ -47,7 +47,7 @@ final class BitInput {
 
   void checkPosition() throws EOFException {
     if (bitPosition > Byte.SIZE * byteLimit) {
-      throw new EOFException("unexpected end of gzip data");
+      throw new EOFException("unexpected end of deflate data");
     }
   }
 
@@ -63,6 +63,13 @@ final class BitInput {
     bitPosition += bitCount;
     checkPosition();
     return (int) (bits & ((1L << bitCount) - 1));
+  }
+
+  /** Skips zero bytes at an aligned position. */
+  void skipZeroBytes() throws IOException {
+    while (hasMoreBits() && bytes[bitPosition >>> 3] == 0) {
+      bitPosition += Byte.SIZE;
+    }
   }
 
   void alignToByte() {

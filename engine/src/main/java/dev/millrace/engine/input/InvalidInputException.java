@@ -2,9 +2,26 @@ package dev.millrace.engine.input;
 
 import dev.millrace.storage.StorageException;
 
-/** An input file cannot be read as lines of text. The message names the file and the cause. */
-final class InvalidInputException extends StorageException {
-  InvalidInputException(String path, String problem) {
+/** An input file cannot be read as records of text. The message names the file and the cause. */
+public final class InvalidInputException extends StorageException {
+  public InvalidInputException(String path, String problem) {
     super("Cannot read " + path + ": " + problem);
+  }
+
+  /** The job parses CSV in a file that was divided into lines, one of which may be a fragment. */
+  public static InvalidInputException forUnbalancedQuote(String path, long offset) {
+    return new InvalidInputException(
+        path,
+        "the CSV line at offset "
+            + offset
+            + " has an unbalanced quote; line breaks inside quoted fields and inch marks need --input-format csv");
+  }
+
+  /** The file's header was found below a title, and the job has read no column by name. */
+  public static InvalidInputException forUnconfirmedHeader(String path) {
+    return new InvalidInputException(
+        path,
+        "its first line may be the header or a title above it. Read columns by name, remove the"
+            + " title, or pass --input-format text to take the first line as the header");
   }
 }

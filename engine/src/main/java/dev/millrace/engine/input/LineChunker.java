@@ -3,21 +3,23 @@ package dev.millrace.engine.input;
 import static dev.millrace.engine.program.InputChunk.PADDING_BYTES;
 
 import dev.millrace.api.internal.Bytes;
+import dev.millrace.api.internal.CsvParser;
+import dev.millrace.engine.layout.RecordFilter;
+import dev.millrace.engine.layout.TextLayout;
 import dev.millrace.engine.program.InputChunk;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Cuts a stream into chunks of the lines that a byte range owns.
+ * Cuts a stream into chunks of the records that a byte range owns.
  *
- * <p>A line starts at offset 0 or after an LF, and belongs to the range that contains its first
- * byte. Ownership therefore depends on offsets alone, never on buffer sizes.
+ * <p>A line starts at offset 0 or after an LF. A record is a line or, in CSV, several, and belongs
+ * to the range that contains its first byte. Ownership never depends on buffer sizes.
  */
 final class LineChunker {
   private static final byte LINE_FEED = '\n';
-  private static final byte[] BYTE_ORDER_MARK = {(byte) 0xef, (byte) 0xbb, (byte) 0xbf};
 
   /** How far past the range the first search for the last line's LF reads. */
   private static final int LOOKAHEAD_BYTES = 2048;
@@ -33,12 +35,15 @@ final class LineChunker {
   private final long rangeStart;
   private final long rangeEnd;
   private final Limits limits;
+  private final TextLayout layout;
+  private final @Nullable CsvParser csvParser;
 
   // buffer[position, limit) was read but not handed out, and buffer[0] is at bufferOffset.
   private byte[] buffer = new byte[0];
   private int position;
   private int limit;
   private long bufferOffset;
+  private int wholeLinesEnd = -1;
   private boolean bufferReusable;
   private boolean started;
   private boolean endOfStream;
@@ -46,12 +51,20 @@ final class LineChunker {
   /**
    * @param stream positioned at {@link #getStreamOffset getStreamOffset(rangeStart)}
    */
-  LineChunker(InputStream stream, String path, long rangeStart, long rangeEnd, Limits limits) {
+  LineChunker(
+      InputStream stream,
+      String path,
+      long rangeStart,
+      long rangeEnd,
+      TextLayout layout,
+      Limits limits) {
     this.stream = stream;
     this.path = path;
     this.rangeStart = rangeStart;
     this.rangeEnd = rangeEnd;
     this.limits = limits;
+    this.layout = layout;
+    csvParser = layout.isCsv() ? layout.createCsvParser(layout.delimiter()) : null;
     bufferOffset = getStreamOffset(rangeStart);
   }
 
@@ -60,32 +73,57 @@ final class LineChunker {
     return Math.max(0, rangeStart - 1);
   }
 
-  /** Returns the next chunk, without a header, or null after the last owned line. */
-  @Nullable InputChunk readChunk() throws IOException {
-    if (!started) {
-      started = true;
-      if (rangeStart > 0) {
-        skipPrecedingLine();
+  /**
+   * Skips the CSV records that start before {@code offset}, which is not before this chunker's
+   * start. Returns false if the lines before it do not prove where a record starts, so that a
+   * chunker must start earlier.
+   */
+  boolean skipCsvRecords(long offset) throws IOException {
+    CsvParser parser = Objects.requireNonNull(csvParser);
+    boolean isAtRecord = rangeStart == layout.getDataOffset();
+    while ((!isAtRecord || getPendingOffset() < offset) && bufferOwnedLine()) {
+      long next = findNextRecord(parser, getOffset(position), !isAtRecord);
+      if (next < 0) {
+        isAtRecord = true;
+      } else if (next > offset && !isAtRecord) {
+        return false;
       } else {
-        refillBuffer(TextFormatCheck.SAMPLE_BYTES);
-        TextFormatCheck.checkPrefix(path, buffer, limit);
+        position = (int) (next - bufferOffset);
       }
     }
-    if (getOffset(position) >= rangeEnd || !bufferWholeLine()) {
+    return true;
+  }
+
+  /** Returns the next chunk, or null after the last owned record. */
+  @Nullable InputChunk readChunk() throws IOException {
+    if (!bufferOwnedLine()) {
       return null;
     }
-    int start = position;
-    position = findChunkEnd();
-    if (getOffset(start) == 0 && Arrays.equals(buffer, 0, 3, BYTE_ORDER_MARK, 0, 3)) {
-      start += BYTE_ORDER_MARK.length;
-    }
-    return new InputChunk(buffer, start, position, path, getOffset(start), null);
+    int end = csvParser == null ? findChunkEnd() : findRecordBoundary(csvParser, findChunkEnd());
+    var chunk = new InputChunk(buffer, position, end, path, getOffset(position), layout);
+    position = end;
+    return chunk;
   }
 
   /** Allows the latest chunk's array to be overwritten. */
   @SuppressWarnings("ReferenceEquality") // The identity of the array is what matters.
   void recycleChunk(InputChunk chunk) {
     bufferReusable = chunk.bytes() == buffer;
+  }
+
+  /** Returns the offset of the first line that has been neither skipped nor handed out. */
+  private long getPendingOffset() throws IOException {
+    if (!started) {
+      started = true;
+      if (rangeStart > 0) {
+        skipPrecedingLine();
+      }
+    }
+    return getOffset(position);
+  }
+
+  private boolean bufferOwnedLine() throws IOException {
+    return getPendingOffset() < rangeEnd && bufferWholeLine();
   }
 
   /** Stops at the end of the range, so a line that spans many ranges is not scanned by each. */
@@ -105,6 +143,7 @@ final class LineChunker {
   private boolean bufferWholeLine() throws IOException {
     int lineFeed = Bytes.findByte(buffer, position, limit, LINE_FEED);
     while (lineFeed == limit && !endOfStream && limit - position <= limits.maxLineBytes()) {
+      skipHole();
       int searchedBytes = limit - position;
       // Geometric growth keeps the copying of a long line linear in its length.
       refillBuffer(Math.min(searchedBytes / 2, limits.maxLineBytes() - searchedBytes) + 1);
@@ -128,6 +167,13 @@ final class LineChunker {
     return true;
   }
 
+  /** Drops all but one NUL that start a line. Log rotation leaves more than a line may hold. */
+  private void skipHole() {
+    while (position + 1 < limit && buffer[position] == 0 && buffer[position + 1] == 0) {
+      position++;
+    }
+  }
+
   private void checkFirstLine(int lineFeed) throws InvalidInputException {
     boolean onlyLine = lineFeed > limits.maxLineBytes() || (endOfStream && lineFeed == limit - 1);
     TextFormatCheck.checkLineTerminator(path, buffer, lineFeed, onlyLine);
@@ -136,13 +182,68 @@ final class LineChunker {
   /** Returns the index after the last buffered line that is complete and owned. */
   private int findChunkEnd() {
     if (getOffset(limit) > rangeEnd) {
-      int lastOwnedIndex = (int) (rangeEnd - 1 - bufferOffset);
+      int lastOwnedIndex = (int) Math.max(position, rangeEnd - 1 - bufferOffset);
       int lineFeed = Bytes.findByte(buffer, lastOwnedIndex, limit, LINE_FEED);
       if (lineFeed < limit) {
         return lineFeed + 1;
       }
     }
     return Bytes.findAfterLastByte(buffer, position, limit, LINE_FEED);
+  }
+
+  /** Returns the end of the CSV record that holds the line before index {@code lineEnd}. */
+  private int findRecordBoundary(CsvParser parser, int lineEnd) throws IOException {
+    int afterQuote = Bytes.findAfterLastByte(buffer, position, lineEnd, (byte) '"');
+    if (afterQuote == position) {
+      return lineEnd;
+    }
+    // If the last line with a quote cannot continue a field, the earlier lines need no parsing.
+    int lineStart = Bytes.findAfterLastByte(buffer, position, afterQuote, LINE_FEED);
+    boolean startsRecord =
+        parser.findContinuationEnd(buffer, lineStart, findWholeLinesEnd(), endOfStream)
+            == CsvParser.NO_END;
+    long quoteOffset = getOffset(afterQuote - 1);
+    long endOffset = getOffset(lineEnd);
+    long offset = getOffset(startsRecord ? lineStart : position);
+    while (offset <= quoteOffset) {
+      offset = findNextRecord(parser, offset, false);
+    }
+    return (int) (Math.max(offset, endOffset) - bufferOffset);
+  }
+
+  /**
+   * Returns the offset after the record at the buffered line {@code offset}, reading as needed.
+   *
+   * @param startsInQuotes whether to assume that the line continues a quoted field; the result is
+   *     -1 if it cannot
+   */
+  private long findNextRecord(CsvParser parser, long offset, boolean startsInQuotes)
+      throws IOException {
+    while (true) {
+      int start = (int) (offset - bufferOffset);
+      int end = findWholeLinesEnd();
+      // A line that is still incomplete at this distance cannot be part of the record.
+      boolean isLast = endOfStream || limit - start > 2 * CsvParser.MAX_MULTILINE_BYTES;
+      int lineFeed =
+          startsInQuotes
+              ? parser.findContinuationEnd(buffer, start, end, isLast)
+              : parser.findRecordEnd(buffer, RecordFilter.skipNonText(buffer, start), end, isLast);
+      if (lineFeed != CsvParser.NEEDS_MORE_BYTES) {
+        return lineFeed == CsvParser.NO_END ? -1 : getOffset(lineFeed + 1);
+      }
+      refillBuffer(limit - start);
+    }
+  }
+
+  /** Returns the index after the last buffered LF. */
+  private int findWholeLinesEnd() {
+    if (wholeLinesEnd < 0) {
+      if (endOfStream && limit > position && buffer[limit - 1] != LINE_FEED) {
+        buffer[limit++] = LINE_FEED;
+      }
+      wholeLinesEnd = Bytes.findAfterLastByte(buffer, position, limit, LINE_FEED);
+    }
+    return wholeLinesEnd;
   }
 
   /** Uses a new buffer unless the old one was recycled, because user code may hold views of it. */
@@ -157,6 +258,7 @@ final class LineChunker {
         bufferReusable && buffer.length >= capacity && buffer.length <= 2L * limits.chunkBytes();
     byte[] next = reused ? buffer : new byte[capacity + LOOKAHEAD_BYTES];
     bufferReusable = false;
+    wholeLinesEnd = -1;
     System.arraycopy(buffer, position, next, 0, keptBytes);
     bufferOffset += position;
     buffer = next;

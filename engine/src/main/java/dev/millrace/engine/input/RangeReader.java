@@ -1,97 +1,96 @@
 package dev.millrace.engine.input;
 
+import dev.millrace.engine.layout.TextLayout;
+import dev.millrace.engine.layout.TextOptions;
 import dev.millrace.engine.program.InputChunk;
 import dev.millrace.storage.Compression;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputSplit;
+import dev.millrace.storage.PinnedFile;
 import dev.millrace.storage.Storage;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Arrays;
+import java.nio.charset.StandardCharsets;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the lines that one range of one file owns, and separates the file's header from them. */
-final class RangeReader implements RangeSource<InputChunk> {
-  private static final int HEADER_CHUNK_BYTES = 4096;
+/**
+ * Reads the records that one range of a text file owns. If the file is compressed or in another
+ * charset, its first range owns them all.
+ */
+public final class RangeReader implements RangeSource<InputChunk> {
+  /** The greatest length of an input line. */
+  public static final int MAX_LINE_BYTES = 80 << 20;
+
+  /** A chunk of this size is still in the L2 cache when the program scans it. */
+  static final LineChunker.Limits DEFAULT_LIMITS =
+      new LineChunker.Limits(128 << 10, MAX_LINE_BYTES);
+
+  /** A later range of a file with such a name trusts it, and saves a read of the first block. */
+  private static final Pattern TEXT_SUFFIX =
+      Pattern.compile("(?i)\\.(tsv|tab|txt|log|json|jsonl|ndjson)$");
+
+  private static final int INITIAL_LOOKBEHIND_BYTES = 64 << 10;
 
   private final InputSplit.Range range;
-  private final StoredBytes stored;
-  private final InputStream content;
-  private final LineChunker chunker;
-  private boolean headerPending;
-  private byte @Nullable [] header;
-  private long headerEndOffset;
+  private final PinnedFile file;
+  private final LineChunker.Limits limits;
+  private TextLayout layout = TextLayout.LINES;
+  private @Nullable StoredBytes stored;
+  private InputStream content = InputStream.nullInputStream();
 
-  /** Opens a range. One that starts inside the file first reads the header from offset 0. */
-  static RangeReader open(
-      Storage storage, InputSplit.Range range, boolean hasHeader, LineChunker.Limits limits)
+  /** Null when the range has no further record. */
+  private @Nullable LineChunker chunker;
+
+  private RangeReader(InputSplit.Range range, PinnedFile file, LineChunker.Limits limits) {
+    this.range = range;
+    this.file = file;
+    this.limits = limits;
+  }
+
+  public static RangeReader open(Storage storage, InputSplit.Range range, TextOptions options)
       throws IOException {
-    long rangeEndOffset = range.offset() + range.length();
-    if (!hasHeader || range.offset() == 0) {
-      return new RangeReader(storage, range, range.offset(), rangeEndOffset, hasHeader, limits);
+    return open(storage, range, options, DEFAULT_LIMITS);
+  }
+
+  static RangeReader open(
+      Storage storage, InputSplit.Range range, TextOptions options, LineChunker.Limits limits)
+      throws IOException {
+    var reader = new RangeReader(range, storage.openPinnedFile(range.file()), limits);
+    try {
+      reader.openContent(options);
+    } catch (IOException | RuntimeException e) {
+      reader.close();
+      throw e;
     }
-    var wholeFile = new InputSplit.Range(range.file(), 0, range.file().length());
-    var headerLimits = new LineChunker.Limits(HEADER_CHUNK_BYTES, limits.maxLineBytes());
-    var headerReader = new RangeReader(storage, wholeFile, 0, 0, true, headerLimits);
-    try (headerReader) {
-      headerReader.readHeader();
-    }
-    long startOffset = Math.max(range.offset(), headerReader.headerEndOffset);
-    var reader =
-        new RangeReader(
-            storage,
-            range,
-            Math.min(startOffset, wholeFile.length()),
-            rangeEndOffset,
-            false,
-            limits);
-    reader.header = headerReader.header;
     return reader;
   }
 
-  private RangeReader(
-      Storage storage,
-      InputSplit.Range range,
-      long startOffset,
-      long expectedEndOffset,
-      boolean headerPending,
-      LineChunker.Limits limits)
-      throws IOException {
-    this.range = range;
-    this.headerPending = headerPending;
-    InputFile file = range.file();
-    boolean compressed = file.getCompression() != Compression.NONE;
-    if (compressed && range.length() != file.length()) {
-      throw new InvalidInputException(file.path().toString(), "a compressed file cannot be split");
-    }
-    stored =
-        new StoredBytes(storage, file, LineChunker.getStreamOffset(startOffset), expectedEndOffset);
-    try {
-      content = compressed ? new DecompressedBytes(file, stored) : stored;
-    } catch (IOException e) {
-      stored.close();
-      throw e;
-    }
-    long endOffset = compressed ? Long.MAX_VALUE : range.offset() + range.length();
-    chunker = new LineChunker(content, file.path().toString(), startOffset, endOffset, limits);
+  public TextLayout getLayout() {
+    return layout;
   }
 
   @Override
   public @Nullable InputChunk readNext() throws IOException {
-    InputChunk chunk = headerPending ? readHeader() : null;
+    InputChunk chunk = chunker == null ? null : chunker.readChunk();
     if (chunk == null) {
-      chunk = chunker.readChunk();
+      chunker = null;
     }
-    return chunk == null || header == null ? chunk : sliceChunk(chunk, chunk.start());
+    return chunk;
   }
 
-  void recycleChunk(InputChunk chunk) {
-    chunker.recycleChunk(chunk);
+  /** Allows the latest chunk's array to be overwritten. */
+  public void recycleChunk(InputChunk chunk) {
+    if (chunker != null) {
+      chunker.recycleChunk(chunk);
+    }
   }
 
   @Override
   public long getProcessedBytes() {
-    return Math.clamp(stored.getOffset() - range.offset(), 0, range.length());
+    return chunker == null || stored == null
+        ? range.length()
+        : Math.clamp(stored.getOffset() - range.offset(), 0, range.length());
   }
 
   @Override
@@ -99,23 +98,72 @@ final class RangeReader implements RangeSource<InputChunk> {
     content.close();
   }
 
-  /** Consumes the first non-blank line. Returns the rest of its chunk, or null if that is empty. */
-  private @Nullable InputChunk readHeader() throws IOException {
-    headerPending = false;
-    for (InputChunk chunk = chunker.readChunk(); chunk != null; chunk = chunker.readChunk()) {
-      var lines = new LineCursor(chunk);
-      if (lines.advance()) {
-        header = Arrays.copyOfRange(chunk.bytes(), lines.getStart(), lines.getEnd());
-        InputChunk rest = sliceChunk(chunk, lines.getNextStart());
-        headerEndOffset = rest.fileOffset();
-        return rest.start() < rest.end() ? rest : null;
-      }
+  private void openContent(TextOptions options) throws IOException {
+    InputFile input = range.file();
+    boolean laterRangesReadHead =
+        options.needsFirstLines()
+            || !options.encoding().equals(StandardCharsets.UTF_8)
+            || !TEXT_SUFFIX.matcher(input.path().getName()).find();
+    if (range.offset() > 0 && !laterRangesReadHead) {
+      chunker = createChunker(openStoredBytes(range.offset()), range.offset(), getEndOffset());
+      return;
     }
-    return null;
+    var head = new FileHead(input, openStoredBytes(0), options);
+    content = head.getContent();
+    layout = head.getLayout();
+    if (range.offset() > 0) {
+      if (!head.isReadWhole()) {
+        openLaterRange(head);
+      }
+      return;
+    }
+    if (head.getCompression() != Compression.NONE
+        && range.length() < input.length()
+        && !laterRangesReadHead) {
+      throw new InvalidInputException(
+          input.path().toString(),
+          "it is compressed, but its suffix says that it is text; add the suffix "
+              + head.getCompression().getFileSuffix());
+    }
+    long startOffset = layout.getDataOffset();
+    content.skipNBytes(LineChunker.getStreamOffset(startOffset));
+    chunker =
+        createChunker(content, startOffset, head.isReadWhole() ? Long.MAX_VALUE : getEndOffset());
   }
 
-  private InputChunk sliceChunk(InputChunk chunk, int start) {
-    long fileOffset = chunk.fileOffset() + (start - chunk.start());
-    return new InputChunk(chunk.bytes(), start, chunk.end(), chunk.path(), fileOffset, header);
+  /** In CSV, starts ever earlier until the lines before the range prove where its records start. */
+  private void openLaterRange(FileHead head) throws IOException {
+    long lookbehindBytes = 0;
+    while (chunker == null && layout.getDataOffset() < getEndOffset()) {
+      long startOffset = Math.max(range.offset() - lookbehindBytes, layout.getDataOffset());
+      InputStream stream = head.convertTerminators(openStoredBytes(startOffset));
+      LineChunker candidate = createChunker(stream, startOffset, getEndOffset());
+      if (!layout.isCsv() || candidate.skipCsvRecords(range.offset())) {
+        chunker = candidate;
+      }
+      lookbehindBytes = Math.max(INITIAL_LOOKBEHIND_BYTES, 4 * lookbehindBytes);
+    }
+  }
+
+  private InputStream openStoredBytes(long startOffset) throws IOException {
+    content.close();
+    boolean isOnlyHead = startOffset == 0 && range.offset() > 0;
+    stored =
+        new StoredBytes(
+            file,
+            range.file().length(),
+            LineChunker.getStreamOffset(startOffset),
+            isOnlyHead ? 0 : getEndOffset());
+    content = stored;
+    return content;
+  }
+
+  private LineChunker createChunker(InputStream stream, long startOffset, long endOffset) {
+    return new LineChunker(
+        stream, range.file().path().toString(), startOffset, endOffset, layout, limits);
+  }
+
+  private long getEndOffset() {
+    return range.offset() + range.length();
   }
 }

@@ -1,5 +1,6 @@
 package dev.millrace.engine.input;
 
+import dev.millrace.engine.layout.TextOptions;
 import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.InputSource;
 import dev.millrace.storage.InputSplit;
@@ -9,44 +10,24 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the lines that a split owns. */
 public final class SplitReader implements InputSource, AutoCloseable {
-  /** The greatest length of an input line. */
-  public static final int MAX_LINE_BYTES = 80 << 20;
-
-  /** Small enough that a chunk is still in the L2 cache when the program scans it. */
-  private static final int CHUNK_BYTES = 128 << 10;
-
   private final RangeSequence<InputChunk> chunks;
 
+  /** Creates a reader of UTF-8 lines that only the job interprets. */
   public SplitReader(Storage storage, InputSplit split, boolean hasHeader) {
-    this(storage, split, hasHeader, Runnable::run);
-  }
-
-  /**
-   * Creates a reader that passes the last check of a remote file to {@code lastCheckExecutor}. The
-   * caller must see that check succeed before it reports a result.
-   */
-  public SplitReader(
-      Storage storage, InputSplit split, boolean hasHeader, Executor lastCheckExecutor) {
     this(
         storage,
         split,
-        hasHeader,
-        lastCheckExecutor,
-        new LineChunker.Limits(CHUNK_BYTES, MAX_LINE_BYTES));
+        Runnable::run,
+        range -> RangeReader.open(storage, range, TextOptions.forLines(hasHeader)));
   }
 
-  SplitReader(
+  /** See {@link RangeSequence} for {@code lastCheckExecutor}. */
+  public SplitReader(
       Storage storage,
       InputSplit split,
-      boolean hasHeader,
       Executor lastCheckExecutor,
-      LineChunker.Limits limits) {
-    chunks =
-        new RangeSequence<>(
-            storage,
-            split,
-            lastCheckExecutor,
-            range -> RangeReader.open(storage, range, hasHeader, limits));
+      RangeSequence.Opener<InputChunk> opener) {
+    chunks = new RangeSequence<>(storage, split, lastCheckExecutor, opener);
   }
 
   @Override

@@ -2,9 +2,7 @@ package dev.millrace.engine.input;
 
 import dev.millrace.storage.BulkInputStream;
 import dev.millrace.storage.FileRange;
-import dev.millrace.storage.InputFile;
 import dev.millrace.storage.PinnedFile;
-import dev.millrace.storage.Storage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -23,10 +21,10 @@ final class StoredBytes extends BulkInputStream {
   /**
    * @param expectedEndOffset where the caller expects to stop; it may read further
    */
-  StoredBytes(Storage storage, InputFile input, long offset, long expectedEndOffset)
+  StoredBytes(PinnedFile file, long fileLength, long offset, long expectedEndOffset)
       throws IOException {
-    file = storage.openPinnedFile(input);
-    fileLength = input.length();
+    this.file = file;
+    this.fileLength = fileLength;
     this.offset = offset;
     stream = openRange(expectedEndOffset);
   }

@@ -15,14 +15,14 @@ final class TextFormatCheck {
   static final int SAMPLE_BYTES = 2048;
 
   private static final String EXPORT = "; export it as TSV, CSV or JSON lines";
-  private static final String RECOMPRESS = "; the supported compressions are gzip, zstd and bzip2";
+  private static final String RECOMPRESS =
+      "; the supported compressions are gzip, zstd, bzip2, snappy, lz4 and deflate";
 
   /** Printable magic numbers count only with binary data after them: "ORCL" may start a text. */
   private static final List<Signature> SIGNATURES =
       List.of(
-          new Signature("\\x1f\\x8b", describeMisnamed("gzip", ".gz")),
-          new Signature("\\x28\\xb5\\x2f\\xfd", describeMisnamed("Zstandard", ".zst")),
-          new Signature("BZh[1-9](1AY&SY|\\x17rE8P)", describeMisnamed("bzip2", ".bz2")),
+          new Signature(
+              "\\x1f\\x8b|\\x28\\xb5\\x2f\\xfd", "it is compressed twice; decompress it once"),
           new Signature(
               "PAR1[\\x00-\\x08\\x15]",
               "it is a Parquet file, which has no lines; name its columns in an input record"),
@@ -35,10 +35,14 @@ final class TextFormatCheck {
           new Signature("PK\\x03\\x04", "it is a ZIP archive or an Excel workbook" + EXPORT),
           new Signature(".{257}ustar {0,2}\\x00", "it is a tar archive; extract its files"),
           new Signature("\\xfd7zXZ\\x00", "it is compressed with xz" + RECOMPRESS),
-          new Signature("\\x04\\x22\\x4d\\x18", "it is compressed with LZ4" + RECOMPRESS),
+          new Signature(
+              "(?!\\x00{4})\\x00[\\x00-\\x04]..\\x00[\\x00-\\x04](?!\\x00\\x00)",
+              "it is binary data; if Hadoop compressed it, add the suffix .snappy or .lz4"),
           new Signature(
               "\\xff\\xfe|\\xfe\\xff|\\x00\\x00\\xfe\\xff|([^\\x00]\\x00){4}|(\\x00[^\\x00]){4}",
-              "it is UTF-16 or UTF-32 text; convert it to UTF-8, for example with iconv"));
+              "it is UTF-16 or UTF-32 text; name its charset, as in --encoding UTF-16LE or --encoding UTF-16"));
+
+  private static final Pattern ZLIB_HEADER = Pattern.compile("x[\\x01\\x5e\\x9c\\xda]");
 
   private record Signature(Pattern prefix, String problem) {
     Signature(String prefixRegex, String problem) {
@@ -56,6 +60,9 @@ final class TextFormatCheck {
       if (signature.prefix().matcher(sample).lookingAt()) {
         throw new InvalidInputException(path, signature.problem());
       }
+    }
+    if (ZLIB_HEADER.matcher(sample).lookingAt() && !isUtf8Prefix(bytes, sampleLength)) {
+      throw new InvalidInputException(path, "it is binary zlib data; add the suffix .deflate");
     }
     if (sample.indexOf(0) >= 0 && !isUtf8Prefix(bytes, sampleLength)) {
       throw new InvalidInputException(path, "it is binary data, not lines of text");
@@ -83,10 +90,5 @@ final class TextFormatCheck {
         .newDecoder()
         .decode(ByteBuffer.wrap(bytes, 0, length), CharBuffer.allocate(length), false)
         .isError();
-  }
-
-  private static String describeMisnamed(String format, String suffix) {
-    return "it holds %s data where text was expected; a file that is compressed once needs the suffix %s"
-        .formatted(format, suffix);
   }
 }

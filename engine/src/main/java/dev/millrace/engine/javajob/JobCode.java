@@ -1,6 +1,5 @@
 package dev.millrace.engine.javajob;
 
-import dev.millrace.engine.bytecode.CsvCalls;
 import dev.millrace.engine.codec.Codec;
 import dev.millrace.engine.codec.CodecGenerator;
 import dev.millrace.engine.codec.ColumnFormatter;
@@ -22,7 +21,6 @@ final class JobCode {
   /** Null if the job maps lines. */
   final @Nullable InputBinding inputBinding;
 
-  final String csvDelimiters;
   final Codec keyCodec;
   final Codec valueCodec;
 
@@ -42,7 +40,6 @@ final class JobCode {
     DataType inputType = jobClass.inputType();
     this.inputBinding =
         inputType == null ? null : InputBinding.bindRecord(inputType, mayRetainViews);
-    this.csvDelimiters = CsvCalls.findDelimiters(jobClass.getJavaClass());
     this.keyCodec = CodecGenerator.generateCodec(jobClass.keyType(), Encoding.KEY);
     this.valueCodec = CodecGenerator.generateCodec(jobClass.valueType(), Encoding.VALUE);
     this.shuffleCodec =

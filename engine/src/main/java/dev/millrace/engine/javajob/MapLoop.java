@@ -50,8 +50,7 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
     this.counters = instance.counters;
     this.input = input;
     this.inputBinding = instance.code.inputBinding;
-    this.scanner =
-        new LineScanner(input, !instance.code.mayRetainViews, instance.code.csvDelimiters);
+    this.scanner = new LineScanner(input, !instance.code.mayRetainViews);
     this.sink = sink;
     this.keyCodec = instance.code.keyCodec;
     this.valueCodec =
@@ -81,7 +80,6 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
       }
     }
     context.addInputRecords(inputRecordCount);
-    scanner.reportCsvEvidence(context);
     isBatchDiscardable = false;
     try {
       job.finishMap(this);
@@ -106,18 +104,15 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
   /** Maps lines until the batch is full or the block ends; returns the next line's index. */
   private int fillBatch(LineBlock block, int lineIndex) {
     for (; lineIndex < block.getLineCount() && !batch.isFull(); lineIndex++) {
-      if (!block.isLineEmpty(lineIndex)) {
-        int committedCount = batch.getRecordCount();
-        inputRecordCount++;
-        counters.startRecord();
-        try {
-          job.map(block.getLine(lineIndex), this);
-          block.checkRecordComplete(lineIndex);
-        } catch (Throwable thrown) {
-          skipOrFail(block, lineIndex, thrown);
-          batch.truncate(committedCount);
-          counters.discardRecord();
-        }
+      int committedCount = batch.getRecordCount();
+      inputRecordCount++;
+      counters.startRecord();
+      try {
+        job.map(block.getLine(lineIndex), this);
+      } catch (Throwable thrown) {
+        skipOrFail(block, lineIndex, thrown);
+        batch.truncate(committedCount);
+        counters.discardRecord();
       }
     }
     return lineIndex;
@@ -167,15 +162,10 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
   private void skipOrFail(LineBlock block, int lineIndex, Throwable thrown) {
     guard.throwIfEngineFault(thrown);
     Line line = block.getLine(lineIndex);
-    try {
-      block.checkRecordComplete(lineIndex);
-    } catch (UnbalancedQuoteException exception) {
-      throw createFailure(
-          block, line, thrown instanceof UnbalancedQuoteException ? thrown : exception);
-    }
     // An Error, such as a stack overflow, need not recur for the same record in another attempt.
     boolean isSkippable =
-        thrown instanceof Exception && !(thrown instanceof UnbalancedQuoteException);
+        thrown instanceof Exception
+            && (block.hasCsvRecords() || !(thrown instanceof UnbalancedQuoteException));
     if (!isSkippable
         || !context.trySkipRecord(
             block.getUri(),

@@ -1,5 +1,7 @@
 package dev.millrace.engine.line;
 
+import dev.millrace.engine.layout.TextLayout;
+
 /**
  * A way to split lines into fields, packed in an int: a delimiter and whether CSV quoting applies.
  */
@@ -20,6 +22,14 @@ final class Dialect {
 
   static int ofCsv(char delimiter) {
     return CSV_FLAG | delimiter;
+  }
+
+  static int ofLayout(TextLayout layout) {
+    return switch (layout.syntax()) {
+      case JSON -> JSON;
+      case CSV -> ofCsv(layout.delimiter());
+      case LINES, DELIMITED -> ofDelimited(layout.delimiter());
+    };
   }
 
   static boolean isCsv(int dialect) {

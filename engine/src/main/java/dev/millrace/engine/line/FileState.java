@@ -1,16 +1,30 @@
 package dev.millrace.engine.line;
 
+import dev.millrace.api.internal.CsvParser;
+import dev.millrace.engine.layout.RecordFilter;
+import dev.millrace.engine.layout.Syntax;
+import dev.millrace.engine.layout.TextLayout;
 import dev.millrace.engine.program.InputChunk;
 import dev.millrace.storage.StoragePath;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the lines of one input file share within a split: its path, its header and how it is read.
+ * What the lines of one input file share within a split: its path, its layout and how it is read.
  */
 final class FileState {
-
   final String uri;
   final String path;
+  final TextLayout layout;
+  final RecordFilter filter;
+
+  /** The dialect of the layout, by which a name without a delimiter is looked up. */
+  final int namedDialect;
+
+  /** The delimiter of the CSV methods that take none. */
+  final char csvDelimiter;
+
+  /** Unescapes the fields of indexed lines, which follow RFC 4180. It never parses. */
+  final CsvParser indexedCsv = new CsvParser(',');
 
   /**
    * The dialect that the job last used in this block, by which the next one is indexed. Only a
@@ -18,30 +32,50 @@ final class FileState {
    */
   int requestedDialect;
 
-  final CsvRecordCheck csvCheck;
+  /** The CSV dialect that the job last used without an index, or NONE. */
+  int usedCsvDialect = Dialect.NONE;
 
-  private final byte @Nullable [] header;
+  private final boolean needsHeaderConfirmation;
   private @Nullable Header parsedHeader;
 
-  FileState(InputChunk firstChunk, int requestedDialect, String csvDelimiters) {
+  FileState(InputChunk firstChunk, int requestedDialect) {
     this.uri = firstChunk.path();
     this.path = StoragePath.parse(uri).path();
-    this.header = firstChunk.header();
+    this.layout = firstChunk.layout();
+    this.filter = new RecordFilter(layout);
     this.requestedDialect = requestedDialect;
-    this.csvCheck = new CsvRecordCheck(path, header, csvDelimiters);
+    this.needsHeaderConfirmation = firstChunk.followsUnconfirmedHeader();
+    boolean hasColumns = layout.getColumnCount() > 1 && layout.syntax() != Syntax.LINES;
+    namedDialect = hasColumns ? Dialect.ofLayout(layout) : Dialect.ofDelimited('\t');
+    csvDelimiter = hasColumns ? layout.delimiter() : ',';
+  }
+
+  /** Returns whether a header was found below a title, and no column has been read by name. */
+  boolean isHeaderUnconfirmed() {
+    return needsHeaderConfirmation && parsedHeader == null;
+  }
+
+  /** Returns whether the file's records were assembled from lines by {@code dialect}. */
+  boolean isReadAs(int dialect) {
+    return layout.isCsv() && dialect == Dialect.ofLayout(layout);
   }
 
   /** Returns the index of a named field in a line of {@code fieldCount} fields. */
   int getColumnIndex(int dialect, String name, int fieldCount) {
     Header current = parsedHeader;
     if (current == null || current.dialect != dialect) {
-      if (header == null) {
-        throw new IllegalArgumentException(
-            "reading field \"" + name + "\" by name needs the --header option");
-      }
-      current = new Header(header, dialect);
-      parsedHeader = current;
+      current = parseHeader(dialect, name);
     }
     return current.getColumnIndex(name, fieldCount);
+  }
+
+  private Header parseHeader(int dialect, String name) {
+    TextLayout.Header header = layout.header();
+    if (header == null) {
+      throw new IllegalArgumentException(
+          "reading field \"" + name + "\" by name needs the --header option");
+    }
+    parsedHeader = new Header(header.line(), dialect);
+    return parsedHeader;
   }
 }

@@ -4,8 +4,7 @@ import dev.millrace.api.Line;
 import dev.millrace.api.Text;
 import dev.millrace.api.TextAccess;
 import dev.millrace.api.internal.ByteRange;
-import dev.millrace.api.internal.Bytes;
-import dev.millrace.api.internal.CsvFields;
+import dev.millrace.api.internal.CsvParser;
 import dev.millrace.api.internal.JsonObject;
 import java.util.Arrays;
 import java.util.Optional;
@@ -15,8 +14,7 @@ import org.jspecify.annotations.Nullable;
  * A line that reads its fields from its block's index, or scans for them if that does not apply.
  */
 final class IndexedLine implements Line {
-  @SuppressWarnings("ArrayRecordComponent") // Never modified or compared.
-  private record CsvRecord(char delimiter, long[] fieldRanges) {}
+  private record CsvRecord(char delimiter, CsvParser fields) {}
 
   private final LineBlock block;
 
@@ -48,7 +46,10 @@ final class IndexedLine implements Line {
 
   @Override
   public Text getField(String name) {
-    return getField('\t', name);
+    char delimiter = Dialect.getDelimiter(block.file.namedDialect);
+    return Dialect.isCsv(block.file.namedDialect)
+        ? getCsvField(delimiter, name)
+        : getField(delimiter, name);
   }
 
   @Override
@@ -79,38 +80,31 @@ final class IndexedLine implements Line {
 
   @Override
   public Text getCsvField(int index) {
-    return getCsvField(',', index);
+    return getCsvField(block.file.csvDelimiter, index);
   }
 
   @Override
   public Text getCsvField(String name) {
-    return getCsvField(',', name);
+    return getCsvField(block.file.csvDelimiter, name);
   }
 
   @Override
   public Text getCsvField(char delimiter, String name) {
-    block.csvCheck.isCsv = true;
     return getCsvField(delimiter, getColumnIndex(Dialect.ofCsv(delimiter), name));
   }
 
   @Override
   public Text getCsvField(char delimiter, int index) {
-    block.csvCheck.isCsv = true;
     block.file.requestedDialect = Dialect.ofCsv(delimiter);
-    long range =
-        isIndexed(Dialect.ofCsv(delimiter), index)
-            ? removeQuotes(block, getFieldStart(index), getFieldEnd(index))
-            : block.checkUtf8(CsvFields.selectField(getCsvRanges(delimiter), delimiter, index));
-    return TextAccess.wrapCsvField(block.bytes, range);
-  }
-
-  private static long removeQuotes(LineBlock block, int start, int end) {
-    if (block.bytes[start] != '"') {
-      return ByteRange.of(start, end);
+    CsvParser parser = block.file.indexedCsv;
+    long range;
+    if (isIndexed(Dialect.ofCsv(delimiter), index)) {
+      range = block.getCsvContent(getFieldStart(index), getFieldEnd(index));
+    } else {
+      parser = parseCsvFields(delimiter);
+      range = block.checkUtf8(parser.getField(index));
     }
-    boolean isEscaped =
-        block.hasEscapedQuotes && Bytes.findByte(block.bytes, start + 1, end, (byte) '"') < end - 1;
-    return ByteRange.of(start + 1, end - 1, isEscaped);
+    return TextAccess.wrapCsvField(block.bytes, range, parser);
   }
 
   @Override
@@ -131,22 +125,18 @@ final class IndexedLine implements Line {
       return cached;
     }
     block.file.requestedDialect = Dialect.JSON;
-    JsonObject parsed =
-        block.dialect == Dialect.JSON
-            ? JsonObject.parseIndexedLine(
-                block.bytes, getStart(), end, block.positions, firstSeparator + 1)
-            : JsonObject.parse(block.bytes, getStart(), end);
+    JsonObject parsed = block.parseJson(firstSeparator, end);
     parsedForm = parsed;
     return parsed;
   }
 
-  private long[] getCsvRanges(char delimiter) {
+  private CsvParser parseCsvFields(char delimiter) {
     if (parsedForm instanceof CsvRecord cached && cached.delimiter() == delimiter) {
-      return cached.fieldRanges();
+      return cached.fields();
     }
-    long[] ranges = block.scanCsvFields(getStart(), end, delimiter);
-    parsedForm = new CsvRecord(delimiter, ranges);
-    return ranges;
+    CsvParser fields = block.scanCsvFields(getStart(), end, delimiter);
+    parsedForm = new CsvRecord(delimiter, fields);
+    return fields;
   }
 
   @Override
@@ -180,7 +170,7 @@ final class IndexedLine implements Line {
     }
     char delimiter = Dialect.getDelimiter(dialect);
     return Dialect.isCsv(dialect)
-        ? getCsvRanges(delimiter).length
+        ? parseCsvFields(delimiter).getFieldCount()
         : block.scanFieldCount(getStart(), end, delimiter);
   }
 

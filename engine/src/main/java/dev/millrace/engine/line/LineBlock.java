@@ -3,12 +3,12 @@ package dev.millrace.engine.line;
 import dev.millrace.api.Line;
 import dev.millrace.api.internal.ByteRange;
 import dev.millrace.api.internal.Bytes;
-import dev.millrace.api.internal.CsvFields;
+import dev.millrace.api.internal.CsvParser;
 import dev.millrace.api.internal.DelimitedFields;
-import dev.millrace.api.internal.UnbalancedQuoteException;
+import dev.millrace.api.internal.JsonObject;
 import dev.millrace.api.internal.Utf8;
 
-/** Consecutive lines of one file, with the positions of their fields in one dialect. */
+/** Consecutive records of one file, with the positions of their fields in one dialect. */
 public final class LineBlock {
   final byte[] bytes;
 
@@ -16,7 +16,6 @@ public final class LineBlock {
   final long baseOffset;
 
   final FileState file;
-  final CsvRecordCheck csvCheck;
   final int[] positions;
 
   /**
@@ -24,8 +23,10 @@ public final class LineBlock {
    */
   final int dialect;
 
-  final boolean hasEscapedQuotes;
+  private final boolean hasEscapedQuotes;
+  private final boolean isPadded;
   private final int[] lineBoundaries;
+  private final int boundaryShift;
   private final int lineCount;
   private final boolean isValidUtf8;
 
@@ -40,16 +41,17 @@ public final class LineBlock {
     this.bytes = bytes;
     this.baseOffset = baseOffset;
     this.file = file;
-    this.csvCheck = file.csvCheck;
     this.positions = index.positions;
     this.lineBoundaries = index.lineBoundaries;
+    this.boundaryShift = index.boundaryShift;
     this.lineCount = index.lineCount;
     this.dialect = dialect;
     this.isValidUtf8 = isValidUtf8;
     this.hasEscapedQuotes = hasEscapedQuotes;
+    this.isPadded = file.layout.isPadded() && file.isReadAs(dialect);
   }
 
-  /** Returns the number of lines, empty ones included. */
+  /** Returns the number of records. */
   public int getLineCount() {
     return lineCount;
   }
@@ -58,38 +60,44 @@ public final class LineBlock {
     return file.uri;
   }
 
-  public boolean isLineEmpty(int lineIndex) {
-    return getLineStart(lineIndex) == getLineEnd(lineIndex);
+  /** Returns whether the records were assembled as CSV, so that none continues an earlier one. */
+  public boolean hasCsvRecords() {
+    return file.layout.isCsv();
   }
 
   public Line getLine(int lineIndex) {
-    int first = lineBoundaries[lineIndex];
-    return new IndexedLine(
-        this, first, lineBoundaries[lineIndex + 1] - first, getLineEnd(lineIndex));
+    int first = getFirstSeparator(lineIndex);
+    return new IndexedLine(this, first, getLastSeparator(lineIndex) - first, getLineEnd(lineIndex));
   }
 
-  /**
-   * Checks a line after the job has seen it, even if the job ignored it or caught an exception.
-   *
-   * @throws UnbalancedQuoteException if the split has reached a CSV record of several lines
-   */
-  public void checkRecordComplete(int lineIndex) {
-    if (Dialect.isCsv(dialect)) {
-      csvCheck.checkEarlierLines();
-    } else if (csvCheck.isEnabled()) {
-      csvCheck.checkLine(this, getLineStart(lineIndex), getLineEnd(lineIndex));
+  /** Returns the index, in {@link #positions}, of the separator before a line. */
+  int getFirstSeparator(int lineIndex) {
+    return lineBoundaries[lineIndex << boundaryShift];
+  }
+
+  /** Returns the index, in {@link #positions}, of a line's LF. */
+  int getLastSeparator(int lineIndex) {
+    return lineBoundaries[(lineIndex << boundaryShift) + 1];
+  }
+
+  int getLineStart(int lineIndex) {
+    return positions[getFirstSeparator(lineIndex)] + 1;
+  }
+
+  /** No record is empty, so the byte before its LF is its own. */
+  int getLineEnd(int lineIndex) {
+    int lineFeed = positions[getLastSeparator(lineIndex)];
+    return bytes[lineFeed - 1] == '\r' ? lineFeed - 1 : lineFeed;
+  }
+
+  /** Returns the {@link ByteRange} of the content of an indexed CSV field. */
+  long getCsvContent(int start, int end) {
+    if (bytes[start] != '"') {
+      return isPadded ? removePadding(start, end) : ByteRange.of(start, end);
     }
-  }
-
-  private int getLineStart(int lineIndex) {
-    return positions[lineBoundaries[lineIndex]] + 1;
-  }
-
-  private int getLineEnd(int lineIndex) {
-    int lineFeed = positions[lineBoundaries[lineIndex + 1]];
-    return lineFeed > getLineStart(lineIndex) && bytes[lineFeed - 1] == '\r'
-        ? lineFeed - 1
-        : lineFeed;
+    boolean isEscaped =
+        hasEscapedQuotes && Bytes.findByte(bytes, start + 1, end, (byte) '"') < end - 1;
+    return ByteRange.of(start + 1, end - 1, isEscaped);
   }
 
   /** Finds a field without the index. */
@@ -97,8 +105,17 @@ public final class LineBlock {
     return checkUtf8(DelimitedFields.findField(bytes, start, end, delimiter, index));
   }
 
-  long[] scanCsvFields(int start, int end, char delimiter) {
-    return CsvFields.findFields(bytes, start, end, delimiter);
+  CsvParser scanCsvFields(int start, int end, char delimiter) {
+    CsvParser parser = file.layout.createCsvParser(delimiter);
+    file.usedCsvDialect = Dialect.ofCsv(delimiter);
+    return parser.parseRecord(bytes, start, end);
+  }
+
+  JsonObject parseJson(int firstSeparator, int end) {
+    int start = positions[firstSeparator] + 1;
+    return dialect == Dialect.JSON
+        ? JsonObject.parseIndexedLine(bytes, start, end, positions, firstSeparator + 1)
+        : JsonObject.parse(bytes, start, end);
   }
 
   int scanFieldCount(int start, int end, char delimiter) {
@@ -111,5 +128,15 @@ public final class LineBlock {
       Utf8.checkValid(bytes, ByteRange.getStart(range), ByteRange.getEnd(range));
     }
     return range;
+  }
+
+  private long removePadding(int start, int end) {
+    while (start < end && bytes[start] == ' ') {
+      start++;
+    }
+    while (start < end && bytes[end - 1] == ' ') {
+      end--;
+    }
+    return ByteRange.of(start, end);
   }
 }

@@ -1,17 +1,18 @@
 package dev.millrace.engine.line;
 
 import dev.millrace.api.internal.Bytes;
+import dev.millrace.api.internal.CsvParser;
 import dev.millrace.api.internal.Utf8;
+import dev.millrace.engine.input.InvalidInputException;
+import dev.millrace.engine.input.LineCursor;
+import dev.millrace.engine.input.StorageFailures;
 import dev.millrace.engine.line.CsvMasks.Quoting;
 import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.InputSource;
-import dev.millrace.engine.program.TaskContext;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Divides a split's chunks into cache-sized blocks of whole lines, and indexes each block. */
+/** Divides a split's chunks into cache-sized blocks of whole records, and indexes each block. */
 public final class LineScanner {
   private static final int BLOCK_BYTES = 16 << 10;
 
@@ -20,16 +21,15 @@ public final class LineScanner {
 
   private final InputSource input;
   private final boolean reusesBuffers;
-  private final String csvDelimiters;
   private final SeparatorIndex index = new SeparatorIndex();
   private final ByteMatcher matcher = new ByteMatcher();
-  private final Map<String, CsvRecordCheck> csvChecksByUri = new LinkedHashMap<>();
   private long[] lineFeeds = {};
   private long[] delimiters = {};
   private long[] quotes = {};
   private long[] carriageReturns = {};
   private @Nullable InputChunk chunk;
   private @Nullable FileState file;
+  private @Nullable LineBlock latestBlock;
   private byte[] bytes = {};
   private int position;
 
@@ -40,44 +40,62 @@ public final class LineScanner {
    * Creates a scanner.
    *
    * @param reusesBuffers whether nothing refers to a block's lines once the next block is read
-   * @param csvDelimiters the delimiters of the job's calls of CSV methods
    */
-  public LineScanner(InputSource input, boolean reusesBuffers, String csvDelimiters) {
+  public LineScanner(InputSource input, boolean reusesBuffers) {
     this.input = input;
     this.reusesBuffers = reusesBuffers;
-    this.csvDelimiters = csvDelimiters;
   }
 
   /** Returns the next block, or null at the end of the split. */
   public @Nullable LineBlock readBlock() {
+    if (latestBlock != null) {
+      checkQuotes(latestBlock);
+      latestBlock = null;
+    }
     while (chunk == null || file == null || position == chunk.end()) {
       if (chunk != null && reusesBuffers) {
         input.recycle(chunk);
       }
       chunk = input.readChunk();
+      if (file != null && file.isHeaderUnconfirmed() && !isInFile(chunk, file)) {
+        throw StorageFailures.toTaskFailure(InvalidInputException.forUnconfirmedHeader(file.uri));
+      }
       if (chunk == null) {
         return null;
       }
       startChunk(chunk);
     }
-    return scanBlock(chunk, file);
+    latestBlock = scanBlock(chunk, file);
+    return latestBlock;
   }
 
-  /** Called once the job has seen every line of the split. */
-  public void reportCsvEvidence(TaskContext context) {
-    for (Map.Entry<String, CsvRecordCheck> entry : csvChecksByUri.entrySet()) {
-      context.addCsvEvidence(entry.getKey(), entry.getValue().getEvidence());
+  private static boolean isInFile(@Nullable InputChunk chunk, FileState file) {
+    return chunk != null && chunk.path().equals(file.uri);
+  }
+
+  /**
+   * Fails if the job parses CSV in a file that was divided into lines, and one of them has an
+   * unbalanced quote, even a line that the job ignored: its neighbors may be parts of its record.
+   */
+  private static void checkQuotes(LineBlock block) {
+    FileState file = block.file;
+    if (Dialect.isCsv(block.dialect)) {
+      file.usedCsvDialect = block.dialect;
+    } else if (file.usedCsvDialect != Dialect.NONE && !file.isReadAs(file.usedCsvDialect)) {
+      CsvParser parser = file.layout.createCsvParser(Dialect.getDelimiter(file.usedCsvDialect));
+      for (int index = 0; index < block.getLineCount(); index++) {
+        int start = block.getLineStart(index);
+        if (parser.mayBeFragment(block.bytes, start, block.getLineEnd(index))) {
+          throw StorageFailures.toTaskFailure(
+              InvalidInputException.forUnbalancedQuote(file.uri, block.baseOffset + start));
+        }
+      }
     }
   }
 
   private void startChunk(InputChunk next) {
-    if (file == null || !file.uri.equals(next.path())) {
-      file =
-          new FileState(
-              next,
-              file == null ? Dialect.ofDelimited('\t') : file.requestedDialect,
-              csvDelimiters);
-      csvChecksByUri.put(file.uri, file.csvCheck);
+    if (file == null || !isInFile(next, file)) {
+      file = new FileState(next, Dialect.ofLayout(next.layout()));
     }
     int paddedEnd = next.end() + InputChunk.PADDING_BYTES;
     bytes =
@@ -87,49 +105,62 @@ public final class LineScanner {
 
   private LineBlock scanBlock(InputChunk chunk, FileState file) {
     int start = position;
-    long baseOffset = chunk.fileOffset() - chunk.start();
+    int requestedDialect = file.requestedDialect;
+    file.requestedDialect = Dialect.NONE;
     int length = matchLineFeeds(start, Math.min(BLOCK_BYTES, chunk.end() - start));
     if (length == 0) {
       length = Bytes.findByte(bytes, start, chunk.end(), (byte) '\n') + 1 - start;
       if (length > MAX_INDEXED_LINE_BYTES) {
-        position = start + length;
-        boolean isValid = Utf8.isValid(bytes, start, position);
-        return new LineBlock(
-            bytes,
-            baseOffset,
-            file,
-            SeparatorIndex.ofLine(start, position - 1),
-            Dialect.NONE,
-            isValid,
-            false);
+        return scanRecords(chunk, file, start + 1);
       }
       matchLineFeeds(start, length);
     }
-    position = start + length;
-    int groupCount = Math.ceilDiv(length, Long.SIZE);
-    boolean isValid = isAscii || Utf8.isValid(bytes, start, position);
+    int end = start + length;
+    boolean isValid = isAscii || Utf8.isValid(bytes, start, end);
     int dialect =
-        isValid && Dialect.isIndexable(file.requestedDialect)
-            ? file.requestedDialect
-            : Dialect.NONE;
-    file.requestedDialect = Dialect.NONE;
+        isValid && Dialect.isIndexable(requestedDialect) ? requestedDialect : Dialect.NONE;
+    // Only regular quoting proves that no record of a CSV file spans lines.
+    boolean isCsvFile = file.layout.isCsv();
+    if (isCsvFile
+        && !file.isReadAs(dialect)
+        && matchDelimiters(length, Dialect.ofLayout(file.layout)) == Quoting.IRREGULAR) {
+      return scanRecords(chunk, file, end);
+    }
     Quoting quoting = dialect == Dialect.NONE ? Quoting.SIMPLE : matchDelimiters(length, dialect);
     if (quoting == Quoting.IRREGULAR) {
-      dialect = Dialect.NONE;
+      return scanRecords(chunk, file, end);
     }
     if (dialect == Dialect.NONE) {
-      index.buildLines(start, lineFeeds, groupCount);
+      index.buildLines(start, lineFeeds, Math.ceilDiv(length, Long.SIZE));
     } else {
-      index.build(start, lineFeeds, delimiters, groupCount);
+      index.build(start, lineFeeds, delimiters, Math.ceilDiv(length, Long.SIZE));
     }
+    if (!index.hasOnlyRecords(bytes, file.filter)) {
+      return scanRecords(chunk, file, end);
+    }
+    position = end;
+    return createBlock(chunk, file, dialect, isValid, quoting == Quoting.ESCAPED);
+  }
+
+  /** Returns a block without a field index, of the records that start before {@code minEnd}. */
+  private LineBlock scanRecords(InputChunk chunk, FileState file, int minEnd) {
+    int start = position;
+    var cursor = new LineCursor(chunk.slice(start, chunk.end()));
+    index.buildRecords(cursor, minEnd);
+    position = cursor.getNextStart();
+    return createBlock(chunk, file, Dialect.NONE, Utf8.isValid(bytes, start, position), false);
+  }
+
+  private LineBlock createBlock(
+      InputChunk chunk, FileState file, int dialect, boolean isValidUtf8, boolean hasEscapes) {
     return new LineBlock(
         bytes,
-        baseOffset,
+        chunk.getOffset(0),
         file,
         reusesBuffers ? index : index.copy(),
         dialect,
-        isValid,
-        quoting == Quoting.ESCAPED);
+        isValidUtf8,
+        hasEscapes);
   }
 
   /** Matches the line feeds of a range; returns the length up to and including the last, or 0. */

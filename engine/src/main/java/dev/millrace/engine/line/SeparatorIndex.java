@@ -1,5 +1,7 @@
 package dev.millrace.engine.line;
 
+import dev.millrace.engine.input.LineCursor;
+import dev.millrace.engine.layout.RecordFilter;
 import java.util.Arrays;
 
 /** The positions of a block's delimiters and line feeds. */
@@ -14,20 +16,48 @@ final class SeparatorIndex {
 
   int lineCount;
 
-  static SeparatorIndex ofLine(int start, int lineFeedPosition) {
-    var index = new SeparatorIndex();
-    index.positions = new int[] {start - 1, lineFeedPosition};
-    index.lineBoundaries = new int[] {0, 1};
-    index.lineCount = 1;
-    return index;
-  }
+  /** 0 if the lines are adjacent. 1 if each has two boundaries, because bytes may lie between. */
+  int boundaryShift;
 
   SeparatorIndex copy() {
     var copy = new SeparatorIndex();
-    copy.positions = Arrays.copyOf(positions, lineBoundaries[lineCount] + 1);
-    copy.lineBoundaries = Arrays.copyOf(lineBoundaries, lineCount + 1);
+    int boundaryCount = (lineCount << boundaryShift) + 1 - boundaryShift;
+    copy.positions =
+        Arrays.copyOf(positions, lineCount == 0 ? 0 : lineBoundaries[boundaryCount - 1] + 1);
+    copy.lineBoundaries = Arrays.copyOf(lineBoundaries, boundaryCount);
     copy.lineCount = lineCount;
+    copy.boundaryShift = boundaryShift;
     return copy;
+  }
+
+  /**
+   * Replaces the index by that of the cursor's next records, without delimiters, up to the first
+   * that reaches {@code minEnd}.
+   */
+  void buildRecords(LineCursor cursor, int minEnd) {
+    reserveGroups(Math.ceilDiv(minEnd - cursor.getNextStart(), Long.SIZE));
+    int count = 0;
+    while (cursor.getNextStart() < minEnd && cursor.advance()) {
+      lineBoundaries[count] = count;
+      positions[count++] = cursor.getStart() - 1;
+      lineBoundaries[count] = count;
+      positions[count++] = cursor.getNextStart() - 1;
+    }
+    lineCount = count / 2;
+    boundaryShift = 1;
+  }
+
+  /** Returns whether each line of a block that {@link #build} indexed is one whole record. */
+  boolean hasOnlyRecords(byte[] bytes, RecordFilter filter) {
+    int start = positions[0] + 1;
+    for (int lineIndex = 1; lineIndex <= lineCount; lineIndex++) {
+      int lineFeed = positions[lineBoundaries[lineIndex]];
+      if (!filter.isWholeRecord(bytes, start, lineFeed)) {
+        return false;
+      }
+      start = lineFeed + 1;
+    }
+    return true;
   }
 
   /** Replaces the index by that of the block at {@code start}, given its match masks. */
@@ -63,6 +93,7 @@ final class SeparatorIndex {
       } while (separators != 0);
     }
     lineCount = boundaryCount - 1;
+    boundaryShift = 0;
   }
 
   /** Like {@link #build}, without delimiters. */
@@ -83,6 +114,7 @@ final class SeparatorIndex {
       lineBoundaries[index] = index;
     }
     lineCount = positionCount - 1;
+    boundaryShift = 0;
   }
 
   private void reserveGroups(int groupCount) {

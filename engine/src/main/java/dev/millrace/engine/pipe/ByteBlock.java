@@ -53,6 +53,10 @@ public final class ByteBlock {
     }
   }
 
+  public void truncate(int newLength) {
+    length = newLength;
+  }
+
   public void clear() {
     length = 0;
   }

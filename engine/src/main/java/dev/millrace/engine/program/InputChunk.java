@@ -1,24 +1,45 @@
 package dev.millrace.engine.program;
 
-import org.jspecify.annotations.Nullable;
+import dev.millrace.engine.layout.TextLayout;
 
 /**
- * Whole lines of one file, without its byte order mark or header line. Every line ends with LF; the
- * reader appends one to a last line that lacks it. The program strips one CR before the LF and
- * skips lines that are then empty.
+ * Whole lines of one file, after its header. The chunk starts and ends between two records. Every
+ * line ends with LF; the reader appends one to a last line that lacks it. {@code LineCursor} finds
+ * the records among the lines.
  *
  * @param bytes never modified, unless passed to {@link InputSource#recycle}
  * @param start the index of the first line
  * @param end the index after the last LF
  * @param path the file's URI
- * @param fileOffset the offset of {@code bytes[start]} in the file, after decompression
- * @param header the file's header line without its terminator, if the job has the header option
+ * @param fileOffset the offset of {@code bytes[start]} in the file, after decompression and
+ *     decoding
  */
 @SuppressWarnings("ArrayRecordComponent") // Chunks are shared without copying and never compared.
 public record InputChunk(
-    byte[] bytes, int start, int end, String path, long fileOffset, byte @Nullable [] header) {
+    byte[] bytes, int start, int end, String path, long fileOffset, TextLayout layout) {
   /**
    * Programs are fastest when {@code bytes} extends this far past {@code end}, with any content.
    */
   public static final int PADDING_BYTES = 64;
+
+  /** Returns the file offset of {@code bytes[index]}. */
+  public long getOffset(int index) {
+    return fileOffset + (index - start);
+  }
+
+  /** Returns the lines from index {@code newStart} to {@code newEnd}. */
+  public InputChunk slice(int newStart, int newEnd) {
+    return new InputChunk(bytes, newStart, newEnd, path, getOffset(newStart), layout);
+  }
+
+  /**
+   * Returns whether this chunk directly follows a header that was found below a title. The job must
+   * then read a column by name, which proves that no record was taken for the header.
+   */
+  public boolean followsUnconfirmedHeader() {
+    TextLayout.Header header = layout.header();
+    return header != null
+        && header.kind() == TextLayout.HeaderKind.AFTER_TITLE
+        && fileOffset == header.endOffset();
+  }
 }

@@ -1,5 +1,7 @@
 package dev.millrace.engine.program;
 
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +19,7 @@ public record JobSettings(Map<String, String> values) {
 
   private static final String JOB_CLASS = "java.class";
   private static final String LIBRARIES = "java.libraries";
+  private static final String ENCODING = "input.encoding";
   private static final String HEADER = "input.header";
 
   public JobSettings {
@@ -58,6 +61,15 @@ public record JobSettings(Map<String, String> values) {
 
   public JobSettings withHeader(boolean hasHeader) {
     return withValue(HEADER, Boolean.toString(hasHeader));
+  }
+
+  /** Returns the charset of text input. */
+  public Charset getEncoding() {
+    return getValue(ENCODING).map(Charset::forName).orElse(StandardCharsets.UTF_8);
+  }
+
+  public JobSettings withEncoding(Charset encoding) {
+    return withValue(ENCODING, encoding.name());
   }
 
   public Optional<String> getValue(String key) {

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.millrace.engine.pipe.ByteBlock;
 import dev.millrace.engine.pipe.PipeProtocol;
-import dev.millrace.engine.program.CsvEvidence;
 import dev.millrace.engine.program.RecordBatch;
 import dev.millrace.engine.program.RecordSink;
 import dev.millrace.engine.program.RowSink;
@@ -112,14 +111,6 @@ final class FrameReader implements PipeProtocol.Consumer {
       case FrameType.COUNTER -> {
         checkFrame(partCount == 2);
         context.addToCounter(getText(0), getLong(1));
-      }
-      case FrameType.CSV_FILE -> {
-        checkFrame(partCount == 1);
-        context.addCsvEvidence(getText(0), new CsvEvidence(true, null));
-      }
-      case FrameType.CSV_FRAGMENT -> {
-        checkFrame(partCount == 2);
-        context.addCsvEvidence(getText(0), new CsvEvidence(false, getLong(1)));
       }
       case FrameType.ERROR -> {
         checkFrame(partCount == 1);

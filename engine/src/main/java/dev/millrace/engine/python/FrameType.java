@@ -5,8 +5,14 @@ final class FrameType {
   /** To Python, first: alternating parameter names and values. */
   static final byte PARAMETERS = 'P';
 
-  /** To Python: URI, path, header, decimal file offset and lines. */
+  /**
+   * To Python: URI, path, header, delimiter, the flags of {@code FileLayout}, decimal file offset,
+   * the start and end of each record, and lines.
+   */
   static final byte LINES = 'L';
+
+  /** To Python: URI, path, and rows as {@link RowEncoder} pickles them. */
+  static final byte COLUMNS = 'T';
 
   /** To Python: a key and some of its values. */
   static final byte VALUES = 'V';
@@ -22,12 +28,6 @@ final class FrameType {
 
   /** From Python: a counter's name and 64-bit amount. */
   static final byte COUNTER = 'C';
-
-  /** From Python: the URI of a file that is known to be CSV. */
-  static final byte CSV_FILE = 'S';
-
-  /** From Python: the URI and 64-bit offset of a file's first line with an unbalanced quote. */
-  static final byte CSV_FRAGMENT = 'Q';
 
   /** From Python, last: the task's failure message. */
   static final byte ERROR = 'E';

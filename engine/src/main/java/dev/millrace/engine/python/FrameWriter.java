@@ -3,15 +3,20 @@ package dev.millrace.engine.python;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.millrace.engine.input.LineCursor;
+import dev.millrace.engine.layout.Syntax;
+import dev.millrace.engine.layout.TextLayout;
 import dev.millrace.engine.pipe.ByteBlock;
 import dev.millrace.engine.pipe.PipeProtocol;
 import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.InputSource;
 import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.program.TaskContext;
+import dev.millrace.engine.table.Field;
+import dev.millrace.engine.table.Projection;
+import dev.millrace.engine.table.RowBatch;
 import dev.millrace.storage.StoragePath;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 
 /** Encodes one task's input as frames. */
@@ -19,6 +24,7 @@ final class FrameWriter {
   private final ByteBlock partLengths = new ByteBlock();
   private final ByteBlock parts = new ByteBlock();
   private final ByteBlock key = new ByteBlock();
+  private final ByteBlock recordBounds = new ByteBlock();
   private boolean parametersSent;
   private boolean keyHasValues;
 
@@ -35,9 +41,23 @@ final class FrameWriter {
       writeParametersOnce(block);
       InputChunk chunk = input.readChunk();
       if (chunk != null) {
-        writeChunk(chunk, block);
-        context.addInputRecords(countRecords(chunk));
+        context.addInputRecords(writeChunk(chunk, block));
         input.recycle(chunk);
+      }
+    };
+  }
+
+  PipeProtocol.Producer produceRows(TaskContext context, InputSource input, List<Field> columns) {
+    var projection = new Projection(columns, false);
+    var encoder = new RowEncoder(columns, context.getMaxBadRecords() > 0);
+    return block -> {
+      writeParametersOnce(block);
+      RowBatch batch = input.readBatch(projection);
+      if (batch != null) {
+        addPaths(batch.getUri());
+        addPart(encoder.encodeBatch(batch));
+        writeFrame(FrameType.COLUMNS, block);
+        context.addInputRecords(batch.getRowCount());
       }
     };
   }
@@ -58,21 +78,28 @@ final class FrameWriter {
     }
   }
 
-  private void writeChunk(InputChunk chunk, ByteBlock block) {
-    byte[] header = Objects.requireNonNullElse(chunk.header(), new byte[0]);
-    addPart(chunk.path());
-    addPart(StoragePath.parse(chunk.path()).path());
+  /** Returns the chunk's number of records. */
+  private int writeChunk(InputChunk chunk, ByteBlock block) {
+    int recordCount = 0;
+    recordBounds.clear();
+    for (var lines = new LineCursor(chunk); lines.advance(); recordCount++) {
+      recordBounds.appendInt(lines.getStart() - chunk.start());
+      recordBounds.appendInt(lines.getEnd() - chunk.start());
+    }
+    TextLayout layout = chunk.layout();
+    byte[] header = layout.header() == null ? new byte[0] : layout.header().line();
+    addPaths(chunk.path());
     addPart(header, 0, header.length);
+    addPart(String.valueOf(layout.delimiter()));
+    addPart(
+        (layout.getColumnCount() > 1 && layout.syntax() != Syntax.LINES ? "H" : "")
+            + (layout.isCsv() ? "C" : "")
+            + (layout.isPadded() ? "P" : "")
+            + (chunk.followsUnconfirmedHeader() ? "T" : ""));
     addPart(Long.toString(chunk.fileOffset()));
+    addPart(recordBounds);
     addPart(chunk.bytes(), chunk.start(), chunk.end() - chunk.start());
     writeFrame(FrameType.LINES, block);
-  }
-
-  private static int countRecords(InputChunk chunk) {
-    int recordCount = 0;
-    for (var lines = new LineCursor(chunk); lines.advance(); ) {
-      recordCount++;
-    }
     return recordCount;
   }
 
@@ -97,6 +124,15 @@ final class FrameWriter {
       }
     } while (keyHasValues && !parts.isFull());
     writeFrame(FrameType.VALUES, block);
+  }
+
+  private void addPaths(String uri) {
+    addPart(uri);
+    addPart(StoragePath.parse(uri).path());
+  }
+
+  private void addPart(ByteBlock part) {
+    addPart(part.getBytes(), 0, part.getLength());
   }
 
   private void addPart(String text) {

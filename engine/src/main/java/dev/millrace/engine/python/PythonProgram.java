@@ -13,6 +13,7 @@ import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.engine.table.Field;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -26,6 +27,7 @@ import java.util.TreeMap;
 public final class PythonProgram implements JobProgram {
   private static final String JOB_FILE = "python.file";
   private static final String HAS_COMBINE = "python.combine";
+  private static final String COLUMNS = "python.columns";
   private static final String RUNNER_SCRIPT = "millrace_runner.py";
   private static final List<String> RUNTIME_SCRIPTS =
       List.of(RUNNER_SCRIPT, "millrace_codec.py", "millrace_context.py", "millrace_csv.py");
@@ -46,26 +48,28 @@ public final class PythonProgram implements JobProgram {
     return new JobSettings(Map.of(JOB_FILE, fileName, HAS_COMBINE, Boolean.toString(hasCombine)));
   }
 
+  /**
+   * Returns {@code settings} for a map function that takes a dict.
+   *
+   * @param columns for each, a {@link Field.Kind}, "optional" or "required", and its name
+   */
+  public static JobSettings addColumns(JobSettings settings, List<String> columns) {
+    return columns.isEmpty() ? settings : settings.withValue(COLUMNS, String.join("\n", columns));
+  }
+
   public static boolean isPythonJob(JobSettings settings) {
     return settings.getValue(JOB_FILE).isPresent();
   }
 
   @Override
   public void map(TaskContext context, InputSource input, RecordSink output) {
-    runPhase(
-        context,
-        "map",
-        new FrameWriter(parameters).produceLines(context, input),
-        new FrameReader(context, output));
+    runPhase(context, "map", produceMapInput(context, input), new FrameReader(context, output));
   }
 
   @Override
   public void mapToRows(TaskContext context, InputSource input, RowSink output) {
     runPhase(
-        context,
-        "map-only",
-        new FrameWriter(parameters).produceLines(context, input),
-        new FrameReader(context, output));
+        context, "map-only", produceMapInput(context, input), new FrameReader(context, output));
   }
 
   @Override
@@ -97,7 +101,7 @@ public final class PythonProgram implements JobProgram {
   public int debugMap(TaskContext context, InputSource input)
       throws IOException, InterruptedException {
     Path frameFile = context.getScratchDirectory().toAbsolutePath().resolve("frames");
-    PipeProtocol.Producer producer = new FrameWriter(parameters).produceLines(context, input);
+    PipeProtocol.Producer producer = produceMapInput(context, input);
     try (OutputStream frames = Files.newOutputStream(frameFile)) {
       var block = new ByteBlock();
       do {
@@ -124,6 +128,21 @@ public final class PythonProgram implements JobProgram {
 
   @Override
   public void close() {}
+
+  private PipeProtocol.Producer produceMapInput(TaskContext context, InputSource input) {
+    var writer = new FrameWriter(parameters);
+    List<Field> columns =
+        settings.getValue(COLUMNS).orElse("").lines().map(PythonProgram::parseColumn).toList();
+    return columns.isEmpty()
+        ? writer.produceLines(context, input)
+        : writer.produceRows(context, input, columns);
+  }
+
+  private static Field parseColumn(String column) {
+    String[] parts = column.split(" ", 3);
+    return new Field(
+        parts[2], Field.Kind.valueOf(parts[0]), parts[1].equals("optional"), List.of());
+  }
 
   private void runPhase(
       TaskContext context, String phase, PipeProtocol.Producer input, FrameReader output) {

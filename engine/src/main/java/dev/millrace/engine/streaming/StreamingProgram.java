@@ -107,9 +107,9 @@ public final class StreamingProgram implements JobProgram {
       Map<String, String> environment = createEnvironment(context, true);
       putVariable(environment, "mapreduce_map_input_file", "map_input_file", first.path());
       putVariable(environment, "mapreduce_map_input_start", "map_input_start", first.fileOffset());
-      byte[] header = first.header();
+      var header = first.layout().header();
       if (header != null) {
-        environment.put("millrace_input_header", new String(header, UTF_8));
+        environment.put("millrace_input_header", new String(header.line(), UTF_8));
       }
       String description =
           "The mapper '%s', reading %s from offset %d,"

@@ -39,6 +39,10 @@ public record StreamingSettings(
   private static final String OUTPUT_SEPARATOR = "streaming.outputSeparator";
   private static final String UNSORTED_OUTPUT = "streaming.unsortedOutput";
 
+  public static boolean isStreamingJob(JobSettings settings) {
+    return settings.getValue(MAPPER).isPresent();
+  }
+
   public static StreamingSettings fromSettings(JobSettings settings) {
     try {
       return new StreamingSettings(

@@ -6,11 +6,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /**
  * The names of a file's columns, or of a group's, which match regardless of case and underscores.
  */
 public final class ColumnNames {
+  private static final Pattern IGNORED_CHARACTERS = Pattern.compile("[-_ ()]");
   private static final int MAX_LISTED_NAME_COUNT = 50;
 
   private final StoragePath file;
@@ -37,7 +39,7 @@ public final class ColumnNames {
 
   /** Returns the form in which names are compared. */
   public static String normalizeName(String name) {
-    return name.replace("_", "").toLowerCase(Locale.ROOT);
+    return IGNORED_CHARACTERS.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);
   }
 
   /** Returns the column that the innermost matching directory above {@code file} supplies. */

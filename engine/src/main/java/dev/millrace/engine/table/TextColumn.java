@@ -1,16 +1,24 @@
 package dev.millrace.engine.table;
 
 import dev.millrace.api.Text;
+import dev.millrace.api.TextAccess;
+import dev.millrace.api.internal.Numbers;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
+import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
-/** A column that is stored as text, and parsed as the field's type. */
+/** A column that is stored as text, and parsed as the field's type without surrounding spaces. */
 public abstract class TextColumn extends Column {
   protected TextColumn(String name) {
     super(name);
+  }
+
+  protected TextColumn(String name, List<? extends Column> children) {
+    super(name, children);
   }
 
   @Override
@@ -24,7 +32,9 @@ public abstract class TextColumn extends Column {
   @Override
   public long getLong(int row) {
     try {
-      return getText(row).parseLong();
+      Text text = getText(row).trim();
+      return Numbers.parseExactLong(
+          TextAccess.getBytes(text), TextAccess.getStart(text), TextAccess.getEnd(text));
     } catch (NumberFormatException e) {
       throw createParseError(e);
     }
@@ -32,14 +42,18 @@ public abstract class TextColumn extends Column {
 
   @Override
   public float getFloat(int row) {
-    getDouble(row);
-    return Float.parseFloat(getText(row).toString());
+    double exact = getDouble(row);
+    float value = Float.parseFloat(getText(row).toString());
+    if (Float.isInfinite(value) && !Double.isInfinite(exact)) {
+      throw createValueError(exact + " is out of the range of float");
+    }
+    return value;
   }
 
   @Override
   public double getDouble(int row) {
     try {
-      return getText(row).parseDouble();
+      return getText(row).trim().parseDouble();
     } catch (NumberFormatException e) {
       throw createParseError(e);
     }
@@ -47,17 +61,17 @@ public abstract class TextColumn extends Column {
 
   @Override
   public boolean getBoolean(int row) {
-    String text = getText(row).toString();
-    if (!text.equalsIgnoreCase("true") && !text.equalsIgnoreCase("false")) {
-      throw createValueError("the value is neither true nor false");
-    }
-    return text.equalsIgnoreCase("true");
+    return switch (getText(row).trim().toString().toLowerCase(Locale.ROOT)) {
+      case "true", "t", "yes", "1" -> true;
+      case "false", "f", "no", "0" -> false;
+      default -> throw createValueError("the value is neither true nor false");
+    };
   }
 
   @Override
   public BigDecimal getDecimal(int row) {
     try {
-      return getText(row).parseBigDecimal();
+      return getText(row).trim().parseBigDecimal();
     } catch (NumberFormatException e) {
       throw createParseError(e);
     }
@@ -66,7 +80,7 @@ public abstract class TextColumn extends Column {
   @Override
   public Instant getInstant(int row) {
     try {
-      return Instant.parse(getText(row).toString());
+      return getText(row).parseInstant();
     } catch (DateTimeParseException e) {
       throw createParseError(e);
     }
@@ -75,7 +89,7 @@ public abstract class TextColumn extends Column {
   @Override
   public LocalDate getDate(int row) {
     try {
-      return LocalDate.parse(getText(row).toString());
+      return getText(row).parseDate();
     } catch (DateTimeParseException e) {
       throw createParseError(e);
     }

@@ -1,123 +1,141 @@
-"""Splits CSV records, and refuses those of several lines by the rules of CsvRecordCheck.java."""
+"""Splits records into fields, by the rules of CsvParser.java, and names them by the header."""
 
 import csv
-import os
+import functools
 import re
 
 _create_reader = csv.reader
-_OPEN_FIELD = '"[^"]*(?:""[^"]*)*'
-_COMPLETE_TEMPLATE = r'(?:(?:{open}"|[^"\t{delimiter}]*)(?:{delimiter}|$))*'
-# Both match fields of which the last is quoted and not closed.
-_RFC_4180_TEMPLATE = r'(?:(?:{open}"|[^"\t{delimiter}]*){delimiter})*{open}'
-_LENIENT_TEMPLATE = r'(?:(?:{open}")?(?!")[^{delimiter}]*{delimiter})*{open}'
+_BACKSLASH_ESCAPE = re.compile(r'\\(["\\])')
+_IGNORED_IN_NAMES = re.compile(r"[-_ ()]")
 
 
 class UnbalancedQuoteError(ValueError):
-    """A CSV line that may be part of a field with a line break."""
-
-    def __init__(self, cause):
-        super().__init__(f"{cause}; a line break in a quoted CSV field is not supported")
+    """A CSV record ends inside a quoted field."""
 
 
-def split_record(line, delimiter):
-    try:
-        if line.count('"') % 2 == 0:
-            return next(_create_reader([line], delimiter=delimiter, strict=True))
-    except csv.Error:
-        pass
-    raise UnbalancedQuoteError("a quote is unbalanced or misplaced")
+class FileLayout:
+    """How the engine reads one input file, and how the job has used it in this task.
 
+    The flags are H if the header has several columns, C if records were assembled as CSV, P if
+    spaces pad the fields, and T if the header was found below a title.
+    """
 
-class QuoteCheck:
-    """Refuses unbalanced quotes in a CSV file, also in lines that the job does not parse."""
+    def __init__(self, header=None, delimiter="\t", flags=""):
+        self.header = header
+        self.header_delimiter = delimiter if "H" in flags else None
+        self.record_delimiter = delimiter if "C" in flags else None
+        self.is_header_unconfirmed = "T" in flags
+        # A delimiter with which the job parses CSV, although records were not assembled by it.
+        self.unverified_delimiter = None
+        self._is_padded = "P" in flags
+        self._names_by_dialect = {}
 
-    def __init__(self, context, delimiters):
-        self.fragment_offsets = {}
-        self._context = context
-        self._fragment_descriptions = {}
-        self._max_parsed_length = 0
-        self._complete_patterns = _compile_patterns(_COMPLETE_TEMPLATE, delimiters)
-        self._rfc_4180_patterns = _compile_patterns(_RFC_4180_TEMPLATE, delimiters)
-        self._lenient_patterns = _compile_patterns(_LENIENT_TEMPLATE, delimiters)
-        self._opening_prefixes = "".join(delimiters).encode() + b'"'
+    def split_csv(self, line, delimiter, field_count=0):
+        if delimiter != self.record_delimiter:
+            self.unverified_delimiter = delimiter
+        elif self._is_padded:
+            return split_record(line, delimiter, field_count, True)
+        return split_record(line, delimiter, field_count) if '"' in line else line.split(delimiter)
 
-    @classmethod
-    def install_if_needed(cls, context, job_file):
-        """Returns None unless job_file or a shipped module names a CSV parser.
-
-        Otherwise it also replaces csv.reader, so it must precede the job's imports.
-        """
-        source = b""
-        for path in {job_file, *(name for name in os.listdir() if name.endswith(".py"))}:
-            with open(path, "rb") as source_file:
-                source += source_file.read() + b"\n"
-        names = rb"parse_csv|csv\.reader|DictReader|from csv import|import csv as"
-        calls = b"".join(re.findall(rb"(?:%b).*" % names, source))
-        if not calls:
-            return None
-        # Any literal may be the delimiter, except that most tabs are for splitting TSV.
-        literals = re.findall(rb"""["']([;|])["']""", source)
-        delimiters = {",", *(literal.decode() for literal in literals)}
-        check = cls(context, delimiters | {"\t"} if rb"\t" in calls else delimiters)
-        csv.reader = check._create_observed_reader
-        return check
-
-    def start_chunk(self, header):
-        self._max_parsed_length = 0  # Discards what the job parsed while it was imported.
-        if any(pattern.fullmatch(header) for pattern in self._rfc_4180_patterns):
-            self._context.last_csv_path = self._context.input_path
-            self._fragment_descriptions[self._context.input_path] = "the header"
-
-    def check_line(self, line, offset):
-        """Sets context.quote_error if the file is CSV and this or an earlier line is a fragment."""
-        context = self._context
-        path = context.input_path
-        if self._max_parsed_length and path != context.last_csv_path:
-            if self._max_parsed_length >= len(line.decode(errors="replace").strip()):
-                context.last_csv_path = path
-            self._max_parsed_length = 0
-        if self._inspect_line(line):
-            self.fragment_offsets[path] = offset
-            self._fragment_descriptions[path] = f"the line at offset {offset}"
-        if path in self._fragment_descriptions and path == context.last_csv_path:
-            context.quote_error = UnbalancedQuoteError(
-                f"{self._fragment_descriptions[path]} has an unbalanced quote"
-            )
-
-    def _inspect_line(self, line):
-        """Returns whether line is the fragment to report. May also mark the file as CSV."""
-        quote_count = line.count(b'"')
-        if quote_count == 0:
-            return False
-        path = self._context.input_path
-        if quote_count % 2 == 0:
-            if not self._has_open_field(line):
-                return False
-        elif any(pattern.fullmatch(line) for pattern in self._rfc_4180_patterns):
-            self._context.last_csv_path = path
-            return True
-        if "csv" in os.path.basename(path).lower().split(".")[1:]:
-            self._context.last_csv_path = path
-        return path not in self._fragment_descriptions
-
-    def _has_open_field(self, line):
-        # The last quote of an open field follows a delimiter or a quote, which spares most matches.
-        return (
-            line[line.rindex(b'"') - 1] in self._opening_prefixes
-            and any(pattern.fullmatch(line) for pattern in self._lenient_patterns)
-            and not any(pattern.fullmatch(line) for pattern in self._complete_patterns)
+    def parse_line(self, line, delimiter, is_csv):
+        """Returns a list of fields, or a Row if the file has a header."""
+        if self.header is None:
+            return self.split_csv(line, delimiter) if is_csv else line.split(delimiter)
+        names = self._names_by_dialect.get((delimiter, is_csv)) or self._parse_header(
+            delimiter, is_csv
         )
+        fields = self.split_csv(line, delimiter, len(names)) if is_csv else line.split(delimiter)
+        if len(fields) != len(names):
+            raise ValueError(
+                f"the line has {len(fields)} fields separated by {delimiter!r}, "
+                f"but the header {self.header[:200]!r} has {len(names)}"
+            )
+        return Row(zip(names, fields))
 
-    def _create_observed_reader(self, lines, *arguments, **options):
-        return _create_reader(map(self._record_parsed_text, lines), *arguments, **options)
+    def _parse_header(self, delimiter, is_csv):
+        self.is_header_unconfirmed = False
+        header = self.header
+        fields = split_record(header, delimiter) if is_csv else header.split(delimiter)
+        names = [name.strip() for name in fields]
+        duplicates = sorted({name for name in names if name and names.count(name) > 1})
+        if duplicates:
+            raise ValueError(f"the header names column {duplicates[0]!r} twice")
+        self._names_by_dialect[delimiter, is_csv] = names
+        return names
 
-    def _record_parsed_text(self, text):
-        self._max_parsed_length = max(self._max_parsed_length, len(text))
-        return text
+
+class Row(dict):
+    """A record's fields by column name. Names match regardless of case and underscores."""
+
+    def __missing__(self, name):
+        column = _match_column(tuple(self), name)
+        if column is None:
+            raise KeyError(f"no single column {name!r} in the header {list(self)}")
+        return self[column]
+
+    def __contains__(self, name):
+        return super().__contains__(name) or _match_column(tuple(self), name) is not None
+
+    def get(self, name, default=None):
+        return self[name] if name in self else default
 
 
-def _compile_patterns(template, delimiters):
-    return [
-        re.compile(template.format(open=_OPEN_FIELD, delimiter=re.escape(delimiter)).encode())
-        for delimiter in delimiters
-    ]
+@functools.lru_cache(maxsize=1024)
+def _match_column(columns, name):
+    expected = _normalize_name(str(name))
+    matches = [column for column in columns if _normalize_name(column) == expected]
+    return matches[0] if len(matches) == 1 else None
+
+
+def _normalize_name(name):
+    return _IGNORED_IN_NAMES.sub("", name).lower()
+
+
+def split_record(line, delimiter, field_count=0, is_padded=False):
+    """Reads backslash escapes if the line breaks RFC 4180 and they give field_count fields."""
+    if '\\"' in line and not _compile_rfc_4180(delimiter).fullmatch(line):
+        doubled = _BACKSLASH_ESCAPE.sub(lambda match: '""' if match[1] == '"' else "\\", line)
+        try:
+            fields = _read_fields(doubled, delimiter, is_padded)
+            if field_count in (0, len(fields)):
+                return fields
+        except ValueError:
+            pass
+    return _read_fields(line, delimiter, is_padded)
+
+
+def may_be_fragment(line, delimiter):
+    """Returns whether line may be the first or last of a record of several lines."""
+    if line.count('"') % 2 != 0 and line.replace('\\"', "").count('"') % 2 != 0:
+        return True
+    try:
+        split_record(line, delimiter)
+    except ValueError as error:
+        return isinstance(error, UnbalancedQuoteError)
+    return False
+
+
+@functools.lru_cache(maxsize=None)
+def _compile_field(delimiter):
+    """Matches a field, and captures it without the spaces around it if it is quoted."""
+    separator = re.escape(delimiter)
+    return re.compile(f' *("[^"]*(?:""[^"]*)*(?:"|$)) *|[^{separator}]+')
+
+
+def _read_fields(line, delimiter, is_padded):
+    if is_padded or (delimiter != " " and (' "' in line or '" ' in line)):
+        padding = " " if is_padded else ""
+        line = _compile_field(delimiter).sub(lambda field: field[1] or field[0].strip(padding), line)
+    try:
+        return next(_create_reader([line], delimiter=delimiter, strict=True))
+    except csv.Error as error:
+        if "end of data" in str(error):
+            raise UnbalancedQuoteError("a CSV line has an unbalanced quote") from None
+        raise ValueError(f"malformed CSV: {error}") from None
+
+
+@functools.lru_cache(maxsize=None)
+def _compile_rfc_4180(delimiter):
+    separator = re.escape(delimiter)
+    field = f'(?: *"[^"]*(?:""[^"]*)*" *|[^"{separator}]*)'
+    return re.compile(f"{field}(?:{separator}{field})*")

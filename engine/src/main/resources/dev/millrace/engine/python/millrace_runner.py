@@ -19,9 +19,10 @@ import types
 
 from millrace_codec import decode_key, encode_key, format_row
 from millrace_context import Context, Values
-from millrace_csv import QuoteCheck
+from millrace_csv import FileLayout, may_be_fragment
 
 FRAME_HEADER = struct.Struct("<cI")
+RECORD_BOUNDS = struct.Struct("<II")
 PARTS_PER_FRAME = 512
 PICKLE_PROTOCOL = 3  # Fixed, so that the shuffled bytes do not depend on the interpreter's default.
 RUNTIME_DIRECTORY = os.path.dirname(os.path.abspath(__file__))
@@ -43,7 +44,7 @@ class Task:
         self.output = []
         self.remaining_bad_records = 0
         self.failure_details = ""
-        self.quote_check = None
+        self.uri = b""
 
     def read_frames(self):
         read = self.source.read
@@ -62,8 +63,6 @@ class Task:
 
     def run_phase(self, job_file, phase):
         function_name = "map" if phase == "map-only" else phase
-        if function_name == "map":
-            self.quote_check = QuoteCheck.install_if_needed(self.context, job_file)
         try:
             module = load_module(job_file)
             function = self.bind_context(getattr(module, function_name))
@@ -73,7 +72,8 @@ class Task:
         self.output_type = b"R" if phase in ("map", "combine") else b"W"
         if function_name == "map":
             for frame in self.frames:
-                self.map_chunk(function, *frame)
+                (self.map_rows if len(frame) == 3 else self.map_lines)(function, *frame)
+            self.finish_file()
         else:
             self.reduce_groups(function, phase)
         self.flush_output()
@@ -101,28 +101,59 @@ class Task:
         self.counters.update(self.context.pending_counts)
         self.context.pending_counts.clear()
 
-    def map_chunk(self, function, uri, path, header, chunk_offset, chunk):
-        context, output, quote_check = self.context, self.output, self.quote_check
+    def map_lines(self, function, uri, path, header, delimiter, flags, offset, bounds, chunk):
+        if uri != self.uri:
+            self.start_file(uri, path)
+            try:
+                self.context.header = header.decode() or None
+            except UnicodeDecodeError as error:
+                raise TaskFailure(f"Cannot read the header of {uri.decode()}") from error
+            self.context.layout = FileLayout(
+                self.context.header, delimiter.decode(), flags.decode()
+            )
+        offset, bounds = int(offset), RECORD_BOUNDS.iter_unpack(bounds)
+        lines = [(offset + start, chunk[start:end], None) for start, end in bounds]
+        self.map_records(function, lines)
+        self.check_quotes(lines)
+
+    def map_rows(self, function, uri, path, pickled_rows):
+        self.start_file(uri, path)
+        items = iter(pickle.loads(pickled_rows))
+        self.map_records(function, zip(items, items, items))
+
+    def start_file(self, uri, path):
+        self.finish_file()
+        self.uri = uri
+        self.context.input_path = path.decode()
+
+    def finish_file(self):
+        if self.context.layout.is_header_unconfirmed:
+            raise TaskFailure(f"Cannot read {self.uri.decode()}") from ValueError(
+                "its first line may be the header or a title above it. Read columns by name, "
+                "remove the title, or pass --input-format text to take the first line as the header"
+            )
+
+    def check_quotes(self, lines):
+        """Fails at an unbalanced quote, even in an ignored line, unless the file is read as CSV."""
+        delimiter = self.context.layout.unverified_delimiter
+        for offset, line, _ in lines if delimiter else ():
+            if b'"' in line and may_be_fragment(line.decode(errors="replace"), delimiter):
+                raise TaskFailure(f"Cannot read {self.uri.decode()}") from ValueError(
+                    f"the CSV line at offset {offset} has an unbalanced quote; "
+                    "line breaks inside quoted fields and inch marks need --input-format csv"
+                )
+
+    def map_records(self, function, records):
+        """Each record is an offset, its text, and None, a dict of columns or an error message."""
+        context, output = self.context, self.output
         append, dumps = output.append, pickle.dumps
         writes_rows = self.output_type == b"W"
-        context.input_path = path.decode()
-        try:
-            context.header = header.decode() or None
-        except UnicodeDecodeError as error:
-            raise TaskFailure(f"Cannot read the header of {uri.decode()}") from error
-        if quote_check:
-            quote_check.start_chunk(header)
-        next_offset = int(chunk_offset)
-        for line in chunk.split(b"\n"):
-            offset = next_offset
-            next_offset += len(line) + 1
-            if line[-1:] == b"\r":
-                line = line[:-1]
-            if not line:
-                continue
+        for offset, line, row in records:
             committed_length = len(output)
             try:
-                pairs = function(line.decode())
+                if type(row) is str:
+                    raise ValueError(row)
+                pairs = function(row or line.decode())
                 if type(pairs) is not types.GeneratorType:
                     pairs = to_results(pairs)
                 for pair in pairs:
@@ -135,40 +166,22 @@ class Task:
                         append(dumps(pair[1], PICKLE_PROTOCOL))
                     if len(output) >= PARTS_PER_FRAME and not self.remaining_bad_records:
                         self.flush_output()
-                if quote_check:
-                    quote_check.check_line(line, offset)
-                if context.quote_error:
-                    raise context.quote_error
             except Exception as error:
                 del output[committed_length:]
-                self.skip_record(uri, offset, line, error)
+                self.skip_record(offset, line or repr(row).encode(errors="replace"), error)
             if context.pending_counts:
                 self.commit_counts()
         self.flush_output()
-        if quote_check:
-            self.write_csv_evidence(uri)
 
-    def write_csv_evidence(self, uri):
-        path = self.context.input_path
-        if path == self.context.last_csv_path:
-            self.write_frame(b"S", [uri])
-        fragment_offset = self.quote_check.fragment_offsets.get(path)
-        if fragment_offset is not None:
-            self.write_frame(b"Q", [uri, struct.pack("<q", fragment_offset)])
-
-    def skip_record(self, uri, offset, line, error):
+    def skip_record(self, offset, line, error):
         self.context.pending_counts.clear()
-        if self.quote_check and not self.context.quote_error:
-            self.quote_check.check_line(line, offset)
-        error = self.context.quote_error or error
-        # These may not recur in another attempt, or would let other lines be misread.
-        is_fatal = isinstance(error, MemoryError) or self.context.quote_error
-        if is_fatal or not self.remaining_bad_records:
+        # A MemoryError may not recur in another attempt.
+        if isinstance(error, MemoryError) or not self.remaining_bad_records:
             self.failure_details = f"\n  record: {line[:200].decode(errors='replace')!r}"
-            raise TaskFailure(f"Bad record in {uri.decode()} at offset {offset}") from error
+            raise TaskFailure(f"Bad record in {self.uri.decode()} at offset {offset}") from error
         self.remaining_bad_records -= 1
         reason = describe_error(error).encode(errors="replace")
-        self.write_frame(b"B", [uri, struct.pack("<q", offset), line, reason])
+        self.write_frame(b"B", [self.uri, struct.pack("<q", offset), line, reason])
 
     def reduce_groups(self, function, phase):
         get_values = operator.itemgetter(slice(1, None))

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.millrace.engine.layout.TextOptions;
 import dev.millrace.engine.output.OutputCompression;
 import dev.millrace.engine.output.OutputWriter;
 import dev.millrace.engine.program.TaskFailure;
@@ -60,7 +61,7 @@ class CompressedInputTest {
             return 0;
           }
         };
-    try (var content = new DecompressedBytes(writeContent(member), source)) {
+    try (var content = openDecoder(member, source)) {
       assertThat(content.readAllBytes()).isEqualTo(LONG_TEXT.repeat(2).getBytes(UTF_8));
     }
   }
@@ -107,10 +108,15 @@ class CompressedInputTest {
   }
 
   @Test
-  void misnamedFilesFail() throws IOException {
+  void magicNumberReplacesAMissingSuffix() throws IOException {
     assertRefused("plain text\n".getBytes(UTF_8));
-    InputFile file = InputFixture.writeFile(directory.resolve("input.tsv"), compress("a\n"));
-    assertThatThrownBy(() -> InputFixture.readLines(file))
+    InputFile file = InputFixture.writeFile(directory.resolve("part-0"), compress(LONG_TEXT));
+    assertThat(InputFixture.readInSplits(file, 20_000, 1000, TextOptions.forLines(false)))
+        .extracting(InputFixture.InputRecord::text)
+        .isEqualTo(LONG_TEXT.lines().toList());
+    InputFile misnamed = InputFixture.writeFile(directory.resolve("input.tsv"), compress("a\n"));
+    assertThat(InputFixture.readLines(misnamed)).containsExactly("a");
+    assertThatThrownBy(() -> InputFixture.readInSplits(misnamed, 5, 9, TextOptions.forLines(false)))
         .hasMessageContainingAll("input.tsv", compression.getFileSuffix());
   }
 
@@ -130,9 +136,14 @@ class CompressedInputTest {
           }
         };
     var source = new SequenceInputStream(new ByteArrayInputStream(member), unavailable);
-    try (var content = new DecompressedBytes(writeContent(member), source)) {
+    try (var content = openDecoder(member, source)) {
       assertThatThrownBy(content::readAllBytes).isInstanceOf(StorageUnavailableException.class);
     }
+  }
+
+  private InputStream openDecoder(byte[] member, InputStream source) throws IOException {
+    InputFile file = writeContent(member);
+    return new DecompressedBytes(file.path(), file.getCompression(), source);
   }
 
   private void assertRefused(byte[] content) {

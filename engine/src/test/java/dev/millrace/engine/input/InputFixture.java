@@ -3,6 +3,7 @@ package dev.millrace.engine.input;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.engine.layout.TextOptions;
 import dev.millrace.engine.program.InputChunk;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputManifest;
@@ -41,6 +42,26 @@ final class InputFixture {
     }
   }
 
+  /** Reads a file in splits of {@code splitBytes}, with buffers of {@code chunkBytes}. */
+  static List<InputRecord> readInSplits(
+      InputFile file, int splitBytes, int chunkBytes, TextOptions options) {
+    List<InputRecord> records = new ArrayList<>();
+    var limits = new LineChunker.Limits(chunkBytes, 100_000);
+    for (long start = 0; start < file.length(); start += splitBytes) {
+      InputSplit split = createSplit(file, start, Math.min(start + splitBytes, file.length()));
+      try (var reader =
+          new SplitReader(
+              STORAGE,
+              split,
+              Runnable::run,
+              range -> RangeReader.open(STORAGE, range, options, limits))) {
+        records.addAll(readRecords(reader, chunkBytes % 2 == 0));
+        assertThat(reader.getProcessedBytes()).isEqualTo(split.getLength());
+      }
+    }
+    return records;
+  }
+
   static List<InputRecord> readRecords(SplitReader reader, boolean recycle) {
     List<InputRecord> records = new ArrayList<>();
     List<InputChunk> retained = new ArrayList<>();
@@ -60,7 +81,8 @@ final class InputFixture {
   }
 
   private static void addRecords(InputChunk chunk, List<InputRecord> records) {
-    String header = chunk.header() == null ? null : new String(chunk.header(), UTF_8);
+    String header =
+        chunk.layout().header() == null ? null : new String(chunk.layout().header().line(), UTF_8);
     for (var lines = new LineCursor(chunk); lines.advance(); ) {
       String text =
           new String(chunk.bytes(), lines.getStart(), lines.getEnd() - lines.getStart(), UTF_8);

@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import dev.millrace.engine.input.InputFixture.InputRecord;
+import dev.millrace.engine.layout.TextOptions;
 import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputSplit;
@@ -65,7 +66,9 @@ class SplitReaderTest {
     for (int trial = 0; trial < 200; trial++) {
       var content = new StringBuilder();
       while (content.length() < 20_000) {
-        content.append("x".repeat(random.nextInt(1 << random.nextInt(14))));
+        content
+            .append(content.length())
+            .append("x".repeat(random.nextInt(1 << random.nextInt(14))));
         content.append(List.of("\n", "\r\n", "é").get(random.nextInt(3)));
       }
       boolean hasHeader = random.nextBoolean();
@@ -80,8 +83,28 @@ class SplitReaderTest {
   }
 
   @Test
-  void byteOrderMarkIsRemovedOnlyAtOffsetZero() throws IOException {
-    assertThat(readLines(writeText("\uFEFFa\n\uFEFFa\n"))).containsExactly("a", "\uFEFFa");
+  void removesWhatConcatenationAndLogRotationLeaveBeforeARecord() throws IOException {
+    InputFile file =
+        writeText("\0".repeat(300_000) + "a\n\uFEFFa\n\0\0\uFEFFa\0\n\u001a\uFEFFa\n\0\0\n\u001a");
+    for (int splitBytes : List.of(70_000, 1 << 20)) {
+      assertThat(readInSplits(file, splitBytes, 1000, false))
+          .extracting(InputRecord::text)
+          .containsExactly("a", "a", "a\0", "a");
+    }
+  }
+
+  @Test
+  void skipsARepeatedHeaderAndRefusesADifferentOrAmbiguousOne() throws IOException {
+    InputFile file = writeText("id,site\n1,a\n\uFEFFid,site\r\n\"ID\",\"Site\"\nsi,dite\n");
+    for (int splitBytes = 1; splitBytes <= file.length(); splitBytes++) {
+      assertThat(readInSplits(file, splitBytes, 4, true))
+          .extracting(InputRecord::text)
+          .containsExactly("1,a", "si,dite");
+    }
+    assertThatThrownBy(() -> readInSplits(writeText("id,site\n1,a\nsite,id\nb,2\n"), 5, 4, true))
+        .hasMessageContainingAll("offset 12", "another order");
+    assertThatThrownBy(() -> readInSplits(writeText("word\na\nword\n"), 5, 4, true))
+        .hasMessageContainingAll("offset 7", "equals the header");
   }
 
   @Test
@@ -164,33 +187,19 @@ class SplitReaderTest {
 
   private static List<InputRecord> readInSplits(
       InputFile file, int splitBytes, int chunkBytes, boolean hasHeader) {
-    List<InputRecord> records = new ArrayList<>();
-    for (long start = 0; start < file.length(); start += splitBytes) {
-      InputSplit split = createSplit(file, start, Math.min(start + splitBytes, file.length()));
-      try (var reader =
-          new SplitReader(
-              STORAGE,
-              split,
-              hasHeader,
-              Runnable::run,
-              new LineChunker.Limits(chunkBytes, 100_000))) {
-        records.addAll(readRecords(reader, chunkBytes % 2 == 0));
-        assertThat(reader.getProcessedBytes()).isEqualTo(split.getLength());
-      }
-    }
-    return records;
+    return InputFixture.readInSplits(file, splitBytes, chunkBytes, TextOptions.forLines(hasHeader));
   }
 
   private static List<InputRecord> parseExpectedRecords(String content, boolean hasHeader) {
     List<InputRecord> records = new ArrayList<>();
-    long offset = content.startsWith("\uFEFF") ? 3 : 0;
+    long offset = 0;
     String header = null;
-    for (String line : content.substring(offset == 0 ? 0 : 1).split("\n", -1)) {
-      String text = line.endsWith("\r") ? line.substring(0, line.length() - 1) : line;
+    for (String line : content.split("\n", -1)) {
+      String text = line.replaceAll("^\uFEFF|\r\\z", "");
       if (!text.isEmpty() && hasHeader && header == null) {
         header = text;
       } else if (!text.isEmpty()) {
-        records.add(new InputRecord(offset, text, header));
+        records.add(new InputRecord(offset + (line.startsWith("\uFEFF") ? 3 : 0), text, header));
       }
       offset += line.getBytes(UTF_8).length + 1;
     }

@@ -14,8 +14,10 @@ import dev.millrace.api.Output;
 import dev.millrace.api.Partitioner;
 import dev.millrace.api.SumJob;
 import dev.millrace.api.Text;
+import dev.millrace.engine.format.InputFormat;
 import dev.millrace.engine.javajob.JobFeaturesTest.Concatenation;
 import dev.millrace.engine.javajob.JobFeaturesTest.Sums;
+import dev.millrace.engine.layout.TextLayout;
 import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.program.TaskContext;
@@ -95,18 +97,12 @@ class JobFailuresTest {
         "a,\"first\nmiddle,1\nlast\"",
         "a,b\nignored,\"first\nmiddle,1\nignored\"",
         "ignored,\"first\nmiddle,1\nignored\"",
-        "ignored,\"first\nthe closing quote is in the next split,1"
+        "ignored,\"first\nthe closing quote is in the next split,1\n"
       })
   void lineBreakInCsvFieldIsNeverMisread(String content) {
     assertThatThrownBy(
-            new JobTester(TolerantCsv.class).addLines(content).setMaxBadRecords(9)::runJob)
-        .hasMessageContaining("line breaks inside quoted fields");
-  }
-
-  @Test
-  void csvFileIsCheckedEvenIfTheJobIgnoresEveryLine() {
-    assertThatThrownBy(
-            new JobTester(TolerantCsv.class).addInputFile("a.CSV", "ignored,\"first")::runJob)
+            new JobTester(TolerantCsv.class).addInputFile("a.log", content).setMaxBadRecords(9)
+                ::runJob)
         .hasMessageContaining("line breaks inside quoted fields");
   }
 
@@ -127,19 +123,13 @@ class JobFailuresTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"a.csv", "part-00000"})
-  void fileIsCheckedIfAnotherClassParsesItsText(String fileName) {
-    String content = "ignored,\"first\nmiddle,1\nignored\"";
-    assertThatThrownBy(new JobTester(IndirectCsv.class).addInputFile(fileName, content)::runJob)
-        .hasMessageContaining("the CSV line at offset 0 has an unbalanced quote");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"ignored,\"", "ignored,,\"a\t\"\"b\"\"\",\"\",\"c\"\",d"})
-  void firstLineOfARecordIsRefusedInASplitThatParsesNoLine(String line) {
-    assertThatThrownBy(new JobTester(TolerantCsv.class).addLines("ignored 5\"", line)::runJob)
-        .hasMessageContaining("the CSV line at offset 11 has an unbalanced quote");
+  @Test
+  void declaredCsvHasRecordsOfSeveralLinesHoweverTheJobParsesThem() {
+    String content = "ignored,\"first\nmiddle,1\nignored\"\nlast,2";
+    assertThat(new JobTester(IndirectCsv.class).addInputFile("a.CSV", content).runJob().getRows())
+        .containsExactly("last");
+    var tester = new JobTester(TolerantCsv.class).setInputFormat(InputFormat.CSV);
+    assertThat(tester.addLines(content).runJob().getRows()).containsExactly("last");
   }
 
   @ParameterizedTest
@@ -165,21 +155,18 @@ class JobFailuresTest {
   @ValueSource(
       strings = {
         "ignored\ttab,\"first\nmiddle,1\nignored\"",
-        "ignored, \"first\nmiddle,1",
-        "ignored,\"a \\\"b\\\"\",\"first\nmiddle,1",
+        "ignored, \"first\nmiddle,1\n",
+        "ignored,\"a \\\"b\\\"\",\"first\nmiddle,1\n",
         "ignored 5\" disk,\"first\nmiddle,1\nignored\",7\" disk",
         "the opening quote is in the previous split,1\nignored\""
       })
   void recordThatBreaksRfc4180IsNeverMisread(String content) {
-    for (JobTester tester :
-        List.of(new JobTester(TolerantCsv.class), new JobTester(IndirectCsv.class))) {
-      assertThatThrownBy(tester.addLines(content)::runJob)
-          .hasMessageContaining("line breaks inside quoted fields");
-    }
+    assertThatThrownBy(new JobTester(TolerantCsv.class).addInputFile("a.log", content)::runJob)
+        .hasMessageContaining("line breaks inside quoted fields");
   }
 
   @Test
-  void headerMayHaveAStrayQuoteButNoLineBreak() {
+  void headerMayHaveAStrayQuoteOrALineBreak() {
     assertThat(
             new JobTester(IndirectCsv.class)
                 .enableHeader()
@@ -187,9 +174,9 @@ class JobFailuresTest {
                 .runJob()
                 .getRows())
         .containsExactly("a");
-    String content = "id,\"first\nignored\"";
-    assertThatThrownBy(new JobTester(IndirectCsv.class).enableHeader().addLines(content)::runJob)
-        .hasMessageContaining("the CSV header has an unbalanced quote");
+    var tester = new JobTester(IndirectCsv.class).enableHeader();
+    assertThat(tester.addLines("id,\"first\nsecond\"", "a,1").runJob().getRows())
+        .containsExactly("a");
   }
 
   static class CsvColumn implements MapOnlyJob<Text, Void> {
@@ -398,7 +385,8 @@ class JobFailuresTest {
   void engineFailureSurvivesUserCatch() {
     var context = new TaskContext(0, 1, directory);
     var chunks =
-        new ArrayDeque<>(List.of(new InputChunk("a\n".getBytes(UTF_8), 0, 2, "file:/a", 0, null)));
+        new ArrayDeque<>(
+            List.of(new InputChunk("a\n".getBytes(UTF_8), 0, 2, "file:/a", 0, TextLayout.LINES)));
     try (var program =
         JavaProgramLoader.copyProgram(CatchesEverything.class, Map.of(), directory)) {
       List<Consumer<TransientFault>> tasks =

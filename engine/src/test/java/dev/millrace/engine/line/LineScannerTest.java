@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.api.Line;
 import dev.millrace.api.Text;
+import dev.millrace.engine.layout.TextLayout;
 import dev.millrace.engine.program.InputChunk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -43,15 +44,18 @@ class LineScannerTest {
       byte[] bytes = content.repeat("\n\t,\"é", random.nextInt(20)).toString().getBytes(UTF_8);
       chunks.add(
           new InputChunk(
-              bytes, 2, 2 + (int) (offset - chunkOffset), "hdfs://name:1/a b", chunkOffset, null));
+              bytes,
+              2,
+              2 + (int) (offset - chunkOffset),
+              "hdfs://name:1/a b",
+              chunkOffset,
+              TextLayout.LINES));
     }
-    var scanner = new LineScanner(chunks::poll, reusesBuffers, "");
+    var scanner = new LineScanner(chunks::poll, reusesBuffers);
     for (LineBlock block = scanner.readBlock(); block != null; block = scanner.readBlock()) {
       for (int index = 0; index < block.getLineCount(); index++) {
-        if (!block.isLineEmpty(index)) {
-          assertThat(block.getLine(index).getOffset()).isEqualTo(expectedOffsets.remove());
-          consumer.accept(block.getLine(index));
-        }
+        assertThat(block.getLine(index).getOffset()).isEqualTo(expectedOffsets.remove());
+        consumer.accept(block.getLine(index));
       }
     }
     assertThat(expectedOffsets).isEmpty();
@@ -121,8 +125,6 @@ class LineScannerTest {
         "a",
         "\"a\"\"b\"",
         "\"\"\"\"",
-        "\"a",
-        "a\"",
         "\"a\"b",
         "a\"b,c\"",
         "a\"b\"",
@@ -153,7 +155,7 @@ class LineScannerTest {
             .replace('\'', '"');
     List<String> lines = new ArrayList<>();
     for (int count = 0; count < 30_000; count++) {
-      int start = random.nextInt(document.length());
+      int start = random.nextInt(1, document.length());
       int end = random.nextInt(10) == 0 ? document.length() : start + random.nextInt(3);
       String replacement =
           List.of("", "\"", "\\", ",", ":", " ", "\t", "\0", "}").get(random.nextInt(9));

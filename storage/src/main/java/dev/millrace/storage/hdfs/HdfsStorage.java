@@ -142,9 +142,11 @@ public final class HdfsStorage implements Storage {
   }
 
   @Override
-  public StoragePath resolveCanonicalPath(StoragePath path) {
-    return new StoragePath(
-        path.scheme(), requireNonNull(fileSystem.getUri().getAuthority()), path.path());
+  public StoragePath resolveCanonicalPath(StoragePath path) throws StorageException {
+    URI uri = fileSystem.getUri();
+    return new MountTable(site, uri)
+        .resolvePath(
+            new StoragePath(path.scheme(), requireNonNull(uri.getAuthority()), path.path()));
   }
 
   @Override

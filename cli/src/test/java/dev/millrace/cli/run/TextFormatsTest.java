@@ -1,0 +1,172 @@
+package dev.millrace.cli.run;
+
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Runs one rollup, as four kinds of job, on the ways in which people save a table. */
+class TextFormatsTest extends LocalRunFixture {
+  private static final String CLEAN = "id,site_name,cost\n1,é,3\n2,é,4\n";
+
+  private static final Map<String, String> SPELLINGS =
+      Map.ofEntries(
+          Map.entry("clean.csv", CLEAN),
+          Map.entry("no-suffix", CLEAN),
+          Map.entry("case.csv", "ID,Site Name,COST\n1,é,3\n2,é,4"),
+          Map.entry("semicolons.csv", CLEAN.replace(',', ';')),
+          Map.entry("tabs.csv", CLEAN.replace(',', '\t')),
+          Map.entry("plain.tsv", "id\tsite_name\tcost\n\"1\té\t3\n2\"\té\t4\n"),
+          Map.entry("quoted.tsv", "\"id\"\t\"site_name\"\t\"cost\"\n\"1\"\t\"é\"\t\"7\"\n"),
+          Map.entry("hint.csv", "sep=|\n" + CLEAN.replace(',', '|')),
+          Map.entry("title.csv", "Daily report,,\n,,\n" + CLEAN),
+          Map.entry("comments.csv", "# Exported: Jan 7, 2027\n# Source: x\n" + CLEAN),
+          Map.entry("padded.csv", "id, site_name, cost\n1, \"é\", 3\n\"a, b\", é , 4\n"),
+          Map.entry("cr.csv", CLEAN.replace('\n', '\r')),
+          Map.entry("blank.csv", CLEAN + ",,\n   \n\n\"\",\"\",\"\"\r\n"),
+          Map.entry("merged.csv", "\uFEFFid,site_name,cost\n1,é,3\n\uFEFFid,site_name,cost\n2,é,4"),
+          Map.entry("inch.csv", "id,site_name,cost\n27\" screen,é,3\n5\",é,4\n"),
+          Map.entry("spark.csv", "id,site_name,cost\n\"27\\\"\",é,3\n\"a\\\"b\nc\",é,4\n"),
+          Map.entry("path.csv", "id,site_name,cost\n\"C:\\\",é,3\n\"\"\"\",\"é\",4\n"),
+          Map.entry("breaks.csv", "id,site_name,cost\r\n\"1\r\n9,é,9\r\n\",é,3\r\n2,é,4\r\n"),
+          Map.entry(
+              "w3c.log", "#Version: 1.0\n#Fields: id site-name cost\n1 é 3\n#Date: x\n2 é 4\n"),
+          Map.entry("cloudfront", "#Fields: id site-name cost\n1 2\té\t7\n"));
+
+  @Test
+  void everySpellingGivesTheCleanResult() throws IOException {
+    for (Map.Entry<String, String> spelling : SPELLINGS.entrySet()) {
+      Path file =
+          Files.createDirectory(input.resolve(spelling.getKey())).resolve(spelling.getKey());
+      Files.writeString(file, spelling.getValue());
+    }
+    String expected = "é\t" + 7 * SPELLINGS.size() + "\n";
+    for (Path job : writeJobs()) {
+      assertThat(computeParts(job, "--header")).as("%s", job).containsExactly(expected);
+    }
+    assertThat(computeParts(writeTypedJob(), "--split-size", 7)).containsExactly(expected);
+  }
+
+  @Test
+  void encodingOptionDecodesOtherCharsets() throws IOException {
+    Path job = writeTypedJob();
+    for (Charset charset : List.of(Charset.forName("windows-1252"), UTF_16)) {
+      Files.writeString(input.resolve("a.csv"), CLEAN, charset);
+      assertThat(captureError(1, job)).containsAnyOf("not valid UTF-8", "--encoding");
+      assertThat(computeParts(job, "--encoding", charset, "--split-size", 9))
+          .containsExactly("é\t7\n");
+    }
+    assertThat(captureError(1, job, "--encoding", "US-ASCII")).contains("not valid US-ASCII");
+  }
+
+  @Test
+  void truncatedLineIsOneBadRecord() throws IOException {
+    writeInput("a.csv", "id,site_name,cost\n0,\"cut\n1,é,3\n2,\"é\",4\n");
+    for (Path job : writeJobs()) {
+      assertThat(captureError(1, job, "--header")).contains("at offset 18", "unbalanced quote");
+      assertThat(computeParts(job, "--header", "--max-bad-records", 1)).containsExactly("é\t7\n");
+    }
+  }
+
+  @Test
+  void titleIsNotGuessedForAJobThatReadsNoName() throws IOException {
+    writeInput("a.csv", "Export\nalice,click\nbob,click\n");
+    Path python = writeFile("lines.py", "def map(line):\n    yield line, 1\n");
+    for (Path job : List.of(python, Path.of("../examples/WordCount.java"))) {
+      assertThat(captureError(1, job, "--header", "--reducers=0")).contains("header or a title");
+      assertThat(computeParts(job, "--header", "--reducers=0", "--input-format=text"))
+          .containsExactly("alice,click\t1\nbob,click\t1\n");
+    }
+  }
+
+  @Test
+  void pythonColumnsHaveTheirDeclaredOrStoredTypes() throws IOException {
+    writeInput(
+        "a.json",
+        """
+        {"n": 1e2, "t": "2027-01-07 05:50:00.5+05:30", "d": "7 Jan 2027", "p": 1.10, "b": true,\
+         "any": [1, 2.5, -9999999999, 18446744073709551616, "x", null, {"k": false}]}
+        {"n": 1, "t": "2027-01-07T00:00:00.000000001Z", "d": "2027-01-07", "p": 1, "b": false}
+        """);
+    Path job =
+        writeFile(
+            "job.py",
+            """
+            import datetime
+            from decimal import Decimal
+            from typing import Optional
+            INPUT_COLUMNS = {"n": int, "t": datetime.datetime, "d": datetime.date, "p": Decimal,
+                             "b": bool, "any": object, "absent": Optional[float]}
+            def map(row):
+                yield tuple(row.values()), None
+            """);
+    assertThat(captureError(1, job, "--reducers=0")).contains("Bad record", "nanoseconds");
+    assertThat(computeParts(job, "--reducers=0", "--max-bad-records=1"))
+        .containsExactly(
+            "100\t2027-01-07T00:20:00.500000+00:00\t2027-01-07\t1.10\ttrue\t"
+                + "[1,2.5,-9999999999,18446744073709551616,\"x\",null,{\"k\":false}]\t\n");
+    assertThat(captureError(2, writeFile("bad.py", "INPUT_COLUMNS = list('a')\nmap = print")))
+        .contains("literal list");
+  }
+
+  private List<Path> writeJobs() throws IOException {
+    String reduce = "def reduce(site, costs):\n    yield sum(costs)\n";
+    return List.of(
+        writeTypedJob(),
+        writeFile(
+            "Named.java",
+            """
+            import dev.millrace.api.*;
+
+            public class Named implements SumJob<Text, Long> {
+              public void map(Line line, Emitter<Text, Long> output) {
+                output.emit(line.getField("site_name"), line.getField("cost").parseLong());
+              }
+            }
+            """),
+        writeFile(
+            "columns.py",
+            """
+            INPUT_COLUMNS = ["site_name", "cost"]
+            def map(row):
+                yield row["site_name"], int(row["cost"])
+            """
+                + reduce),
+        writeFile(
+            "named.py",
+            """
+            def map(line, context):
+                row = context.parse_tsv(line)
+                yield row["site_name"], int(row["cost"])
+            """
+                + reduce));
+  }
+
+  private Path writeTypedJob() throws IOException {
+    return writeFile(
+        "Typed.java",
+        """
+        import dev.millrace.api.*;
+
+        public class Typed implements Mapper<Typed.Row, Text, Long>, Reducer<Text, Long> {
+          record Row(Text siteName, long cost) {}
+
+          public void map(Row row, Emitter<Text, Long> output) {
+            output.emit(row.siteName(), row.cost());
+          }
+
+          public void reduce(Text site, Iterable<Long> costs, Output output) {
+            long total = 0;
+            for (long cost : costs) total += cost;
+            output.write(total);
+          }
+        }
+        """);
+  }
+}

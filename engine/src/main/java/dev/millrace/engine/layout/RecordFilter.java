@@ -1,0 +1,183 @@
+package dev.millrace.engine.layout;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.millrace.api.internal.Bytes;
+import dev.millrace.engine.layout.TextLayout.Header;
+import dev.millrace.engine.layout.TextLayout.HeaderKind;
+import dev.millrace.engine.table.ColumnNames;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Tells records from what concatenation, log rotation and spreadsheets leave between them. */
+public final class RecordFilter {
+  /** What a line is. */
+  public enum Verdict {
+    RECORD,
+    /** A blank row, a directive or a repetition of the header. */
+    SKIPPED,
+    /** A header whose columns differ from the first one's, by which every split reads the file. */
+    DIFFERENT_HEADER,
+    /** A line that equals a header of one column. */
+    HEADER_OR_RECORD
+  }
+
+  /** The end-of-file character that {@code copy a+b} appends on Windows. */
+  private static final byte CONTROL_Z = 0x1a;
+
+  private static final byte[] FIELDS_DIRECTIVE = "#Fields:".getBytes(ISO_8859_1);
+
+  private final TextLayout layout;
+  private final @Nullable Header header;
+  private final boolean skipsBlankRows;
+  private final boolean skipsDirectives;
+
+  // A line is compared with the header if it has one of these lengths, and then the same byte sum.
+  private final int headerLength;
+  private final int unquotedHeaderLength;
+  private final int quotedHeaderLength;
+  private final int headerByteSum;
+
+  public RecordFilter(TextLayout layout) {
+    this.layout = layout;
+    header = layout.header();
+    skipsBlankRows =
+        layout.syntax() == Syntax.JSON
+            || (layout.syntax() != Syntax.LINES && layout.getColumnCount() > 1);
+    skipsDirectives = header != null && header.kind() == HeaderKind.DIRECTIVE;
+    byte[] line = header == null ? new byte[0] : header.line();
+    headerLength = line.length;
+    unquotedHeaderLength = line.length - Bytes.countByte(line, 0, line.length, (byte) '"');
+    quotedHeaderLength = unquotedHeaderLength + 2 * layout.getColumnCount();
+    headerByteSum = sumBytes(line, 0, line.length);
+  }
+
+  /**
+   * Returns the index after any byte order marks, NULs and Control-Zs that start a line. The line
+   * must end with an LF.
+   */
+  public static int skipNonText(byte[] bytes, int start) {
+    int index = start;
+    while (true) {
+      if (bytes[index] == 0 || bytes[index] == CONTROL_Z) {
+        index++;
+      } else if (bytes[index] == (byte) 0xef
+          && bytes[index + 1] == (byte) 0xbb
+          && bytes[index + 2] == (byte) 0xbf) {
+        index += 3;
+      } else {
+        return index;
+      }
+    }
+  }
+
+  /** Returns the end of the line from {@code start} to {@code lineFeed}, without a last CR. */
+  public static int removeCarriageReturn(byte[] bytes, int start, int lineFeed) {
+    return lineFeed > start && bytes[lineFeed - 1] == '\r' ? lineFeed - 1 : lineFeed;
+  }
+
+  /** Returns whether all of the line from {@code start} to {@code lineFeed} is a record. */
+  public boolean isWholeRecord(byte[] bytes, int start, int lineFeed) {
+    if (bytes[start] > CONTROL_Z && header == null && !skipsBlankRows) {
+      return true;
+    }
+    int end = removeCarriageReturn(bytes, start, lineFeed);
+    return start < end
+        && skipNonText(bytes, start) == start
+        && classifyLine(bytes, start, end) == Verdict.RECORD;
+  }
+
+  /** Classifies a line that is not empty, after {@link #skipNonText} and without its terminator. */
+  public Verdict classifyLine(byte[] bytes, int start, int end) {
+    if (skipsBlankRows && isBlank(bytes, start, end)) {
+      return Verdict.SKIPPED;
+    }
+    if (header == null) {
+      return Verdict.RECORD;
+    }
+    if (skipsDirectives && bytes[start] == '#') {
+      return classifyDirective(header, bytes, start, end);
+    }
+    int length = end - start;
+    return (length == headerLength
+                || length == unquotedHeaderLength
+                || length == quotedHeaderLength)
+            && sumBytes(bytes, start, end) == headerByteSum
+        ? compareWithHeader(header, bytes, start, end)
+        : Verdict.RECORD;
+  }
+
+  static boolean isFieldsDirective(byte[] bytes, int start, int end) {
+    int prefixEnd = Math.min(end, start + FIELDS_DIRECTIVE.length);
+    return Arrays.equals(bytes, start, prefixEnd, FIELDS_DIRECTIVE, 0, FIELDS_DIRECTIVE.length);
+  }
+
+  static String getDirectiveNames(String line) {
+    return line.substring(FIELDS_DIRECTIVE.length).trim();
+  }
+
+  static List<String> splitDirectiveNames(String names) {
+    return List.of(names.split(names.contains("\t") ? "\t" : names.contains(",") ? "," : " +", -1));
+  }
+
+  private static Verdict classifyDirective(Header header, byte[] bytes, int start, int end) {
+    String line = new String(bytes, start, end - start, UTF_8);
+    return isFieldsDirective(bytes, start, end)
+            && !splitDirectiveNames(getDirectiveNames(line)).equals(header.names())
+        ? Verdict.DIFFERENT_HEADER
+        : Verdict.SKIPPED;
+  }
+
+  private Verdict compareWithHeader(Header header, byte[] bytes, int start, int end) {
+    if (header.names().size() == 1) {
+      return Arrays.equals(bytes, start, end, header.line(), 0, headerLength)
+          ? Verdict.HEADER_OR_RECORD
+          : Verdict.RECORD;
+    }
+    int limit = Bytes.findByte(bytes, end, bytes.length, (byte) '\n') + 1;
+    List<String> expected = normalizeNames(header.names());
+    List<String> names =
+        normalizeNames(SampleRow.parseRow(bytes, start, limit, layout.delimiter(), true).values());
+    if (names.equals(expected)) {
+      return Verdict.SKIPPED;
+    }
+    return names.stream().sorted().toList().equals(expected.stream().sorted().toList())
+        ? Verdict.DIFFERENT_HEADER
+        : Verdict.RECORD;
+  }
+
+  private boolean isBlank(byte[] bytes, int start, int end) {
+    for (int index = start; index < end; index++) {
+      byte current = bytes[index];
+      if (current == '"'
+          && layout.isCsv()
+          && bytes[index + 1] == '"'
+          && isFieldEnd(bytes[index + 2])) {
+        index++;
+      } else if (current != ' ' && current != '\t' && current != layout.delimiter()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean isFieldEnd(byte value) {
+    return value == layout.delimiter() || value == '\r' || value == '\n';
+  }
+
+  private static List<String> normalizeNames(List<String> names) {
+    return names.stream().map(ColumnNames::normalizeName).toList();
+  }
+
+  /** Returns a sum that ignores quotes, the order of the bytes and the case of ASCII letters. */
+  private static int sumBytes(byte[] bytes, int start, int end) {
+    int sum = 0;
+    for (int index = start; index < end; index++) {
+      int folded = (bytes[index] | 0x20) - '"';
+      sum += folded * folded;
+    }
+    return sum;
+  }
+}

@@ -1,0 +1,26 @@
+package dev.millrace.engine.layout;
+
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a job's options and a file's name say about the file.
+ *
+ * @param syntax null if the file's first lines decide
+ * @param hasHeader whether the file, unless it is JSON, starts with column names
+ * @param columnNames the columns that a typed job reads; empty for a job that reads lines
+ */
+public record TextOptions(
+    @Nullable Syntax syntax, boolean hasHeader, List<String> columnNames, Charset encoding) {
+  /** Returns the options of UTF-8 lines that only the job interprets. */
+  public static TextOptions forLines(boolean hasHeader) {
+    return new TextOptions(Syntax.LINES, hasHeader, List.of(), StandardCharsets.UTF_8);
+  }
+
+  /** Returns whether every split of the file needs its first lines. */
+  public boolean needsFirstLines() {
+    return hasHeader || syntax == null || syntax == Syntax.CSV;
+  }
+}

@@ -1,0 +1,74 @@
+package dev.millrace.engine.python;
+
+import dev.millrace.engine.pipe.ByteBlock;
+import dev.millrace.engine.table.Column;
+import dev.millrace.engine.table.Field;
+import dev.millrace.engine.table.RowBatch;
+import java.time.DateTimeException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pickles a batch as a flat list with three items for each row: its offset, its stored text or
+ * None, and a dict of its columns or the reason why it is a bad record.
+ */
+final class RowEncoder {
+  private final List<Field> fields;
+  private final List<String> names;
+  private final boolean includesStoredText;
+  private final PickleWriter pickle = new PickleWriter();
+
+  /**
+   * @param includesStoredText whether every row carries its text, to be saved if map rejects it
+   */
+  RowEncoder(List<Field> fields, boolean includesStoredText) {
+    this.fields = fields;
+    this.names = fields.stream().map(Field::name).toList();
+    this.includesStoredText = includesStoredText;
+  }
+
+  /** Returns the pickle, which is valid until the next call. */
+  ByteBlock encodeBatch(RowBatch batch) {
+    pickle.startList(names);
+    for (int row = 0; row < batch.getRowCount(); row++) {
+      pickle.writeLong(batch.getOffset(row));
+      int rowStart = pickle.getLength();
+      try {
+        pickle.writeValue(includesStoredText ? batch.formatRecord(row) : null);
+        writeColumns(batch.getRecordColumn(), row);
+      } catch (IllegalArgumentException | DateTimeException exception) {
+        pickle.truncate(rowStart);
+        pickle.writeValue(batch.formatRecord(row));
+        pickle.writeValue(String.valueOf(exception.getMessage()));
+      }
+    }
+    return pickle.finishList();
+  }
+
+  private void writeColumns(Column records, int row) {
+    records.checkRecord(row);
+    pickle.startCollection();
+    for (int index = 0; index < fields.size(); index++) {
+      pickle.writeColumnName(index);
+      pickle.writeValue(readValue(fields.get(index), records.getChild(index), row));
+    }
+    pickle.finishDict();
+  }
+
+  private static @Nullable Object readValue(Field field, Column column, int row) {
+    if (field.isOptional() && column.isNull(row)) {
+      return null;
+    }
+    return switch (field.kind()) {
+      case TEXT -> column.getText(row);
+      case BYTES -> column.getBytes(row);
+      case INT, LONG -> column.getLong(row);
+      case FLOAT, DOUBLE -> column.getDouble(row);
+      case BOOLEAN -> column.getBoolean(row);
+      case DECIMAL -> column.getDecimal(row);
+      case INSTANT -> column.getInstant(row);
+      case DATE -> column.getDate(row);
+      case RECORD, LIST, ANY -> column.getObject(row);
+    };
+  }
+}
