@@ -9,6 +9,10 @@
   <artifactId>millrace-local-hdfs</artifactId>
   <description>Runs HDFS daemons for local clusters, tests and benchmarks.</description>
 
+  <properties>
+    <hdfs.library.directory>${project.build.directory}/lib</hdfs.library.directory>
+  </properties>
+
   <dependencyManagement>
     <dependencies>
       <!-- Aligns Hadoop's other Jackson artifacts with the parent's jackson-databind. -->
@@ -71,7 +75,7 @@
             <id>default-jar</id>
             <phase>process-classes</phase>
             <configuration>
-              <outputDirectory>${project.build.directory}/lib</outputDirectory>
+              <outputDirectory>${hdfs.library.directory}</outputDirectory>
             </configuration>
           </execution>
         </executions>
@@ -86,7 +90,7 @@
             </goals>
             <configuration>
               <includeScope>runtime</includeScope>
-              <outputDirectory>${project.build.directory}/lib</outputDirectory>
+              <outputDirectory>${hdfs.library.directory}</outputDirectory>
             </configuration>
           </execution>
         </executions>

@@ -97,6 +97,7 @@ public final class Main {
         CoordinatorCommand.class,
         WorkerCommand.class,
         PrepareCommand.class,
+        CheckPromisesCommand.class,
         CompletionCommand.class,
         HelpCommand.class);
   }

@@ -3,9 +3,9 @@ package dev.millrace.systemtests;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
-/** The entry point of {@code system-tests/check-promises}. */
+/** The entry point of {@code millrace check-promises}. */
 @Command(
-    name = "check-promises",
+    name = "millrace check-promises",
     description = "Runs jobs on real processes and checks what clients see against each promise.",
     subcommands = {LocalCommand.class, RemoteCommand.class},
     mixinStandardHelpOptions = true,

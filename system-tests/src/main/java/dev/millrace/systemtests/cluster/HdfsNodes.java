@@ -14,7 +14,10 @@ import java.util.List;
 public final class HdfsNodes implements AutoCloseable {
   private static final int DATANODE_COUNT = 4;
   private static final Path LIBRARY_DIRECTORY =
-      Cli.DISTRIBUTION.resolve("../../../local-hdfs/target/lib");
+      Cli.DISTRIBUTION.resolve(
+          Files.isDirectory(Cli.DISTRIBUTION.resolve("lib/hdfs"))
+              ? "lib/hdfs" // In a release archive.
+              : "../../../local-hdfs/target/lib");
 
   private final Path clusterDirectory;
   private final String nameNodeAddress;
