@@ -225,6 +225,64 @@ class AnalystJobsIT {
   }
 
   @Test
+  void reportsOnlyTheParameterThatNoTaskRead() throws IOException {
+    Path job =
+        Files.writeString(
+            directory.resolve("Reads.java"),
+            """
+            import dev.millrace.api.*;
+
+            public class Reads implements SumJob<String, Long> {
+              public void setUp(JobContext context) {
+                if (context.getPhase() == JobContext.Phase.MAP && context.getTaskIndex() == 2) {
+                  context.getParameter("rate");
+                }
+                context.getParameter("country", "US");
+              }
+
+              public void map(Line line, Emitter<String, Long> output) {}
+            }
+            """);
+    Path input = Files.writeString(directory.resolve("input"), "a\nb\nc\nd\n");
+    List<Object> arguments =
+        List.of(job, "--input", input, "--split-size=2", "--param=rate=1", "--param=contry=DE");
+    for (CommandResult result :
+        List.of(
+            SharedCluster.getClient()
+                .runCommand("run", arguments, "--output", directory.resolve("a")),
+            Cli.runCommand("run", arguments, "--sequential", "--output", directory.resolve("b")))) {
+      assertThat(result.requireSuccess().stdout() + result.stderr())
+          .contains("No task read --param contry")
+          .doesNotContain("--param rate");
+    }
+  }
+
+  @Test
+  void reducerThatFillsTheHeapNamesItsKey() throws IOException {
+    Path job =
+        Files.writeString(
+            directory.resolve("Collects.java"),
+            """
+            import dev.millrace.api.*;
+
+            public class Collects implements Job<String, Long> {
+              public void map(Line line, Emitter<String, Long> output) {
+                output.emit(line.toString(), 1L);
+              }
+
+              public void reduce(String key, Iterable<Long> values, Output output) {
+                for (var kept = new java.util.LinkedList<String>(); key.equals("hot"); ) {
+                  kept.add((key + kept.size()).toUpperCase());
+                }
+              }
+            }
+            """);
+    Path input = Files.writeString(directory.resolve("input"), "cold\nhot\nhot\n");
+    assertThat(captureFailure(job, "--input", input, "--max-attempts=1"))
+        .contains("memory limit", "key \"hot\" of partition 0, which has 3 records");
+  }
+
+  @Test
   void mapperThatFailsAfterWritingCommitsNothing() throws IOException {
     Path input = Files.writeString(directory.resolve("input"), "a\nb\n");
     assertThat(

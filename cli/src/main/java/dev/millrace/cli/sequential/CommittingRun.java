@@ -119,6 +119,9 @@ final class CommittingRun {
       throw new StorageException("The run was interrupted");
     }
     Map<String, Long> counters = runner.sumCounters();
+    for (String name : runner.listUnreadParameters()) {
+      System.err.println("Warning: No task read --param " + name + "; is its name misspelled?");
+    }
     String badRecordsUri = null;
     if (runner.getTotals().badRecords() > 0) {
       storage.syncDirectory(getBadRecordDirectory());

@@ -10,13 +10,17 @@ import dev.millrace.engine.codec.RowBuffer;
 import dev.millrace.engine.program.Aggregates;
 import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.program.TaskFailure;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Presents sorted records as groups: single keys, or runs of keys with equal leading columns. */
 final class GroupCursor {
+  private static final int MAX_PEEKED_KEY_BYTES = 4096;
+
   private final TaskGuard guard;
   private final SortedRecords input;
   private final ColumnFormatter keyFormatter;
@@ -46,6 +50,7 @@ final class GroupCursor {
     this.keyFormatter = code.createKeyFormatter();
     this.groupColumnCount = code.jobClass.groupColumnCount();
     this.groupsByPrefix = groupsByPrefix;
+    guard.context.setKeyDescriber(() -> peekKey(code.createKeyFormatter()));
     this.valueColumns = code.jobClass.valueType().getColumns();
     Aggregates aggregates = code.jobClass.aggregates();
     this.folder = aggregates.isEmpty() ? null : new ValueFolder(aggregates);
@@ -189,5 +194,20 @@ final class GroupCursor {
   /** Returns the group's first key, quoted for a message. */
   String describeKey() {
     return UserErrors.quoteText(keyFormatter.describeColumns(key, 0, keyLength));
+  }
+
+  /** Reads the key from another thread, without slowing the task's thread by a lock. */
+  private Optional<String> peekKey(ColumnFormatter formatter) {
+    long firstGroupNumber = groupNumber;
+    VarHandle.acquireFence();
+    byte[] copy = Arrays.copyOf(key, Math.min(keyLength, MAX_PEEKED_KEY_BYTES));
+    VarHandle.acquireFence();
+    try {
+      return copy.length == 0 || groupNumber != firstGroupNumber
+          ? Optional.empty()
+          : Optional.of(UserErrors.quoteText(formatter.describeColumns(copy, 0, copy.length)));
+    } catch (RuntimeException _) {
+      return Optional.empty(); // The key was truncated, or was being overwritten.
+    }
   }
 }

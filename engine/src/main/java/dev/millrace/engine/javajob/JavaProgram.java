@@ -5,12 +5,13 @@ import dev.millrace.api.Partitioner;
 import dev.millrace.engine.codec.ColumnFormatter;
 import dev.millrace.engine.program.Aggregates;
 import dev.millrace.engine.program.InputSource;
+import dev.millrace.engine.program.JobParameters;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.RecordSink;
 import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.program.TaskContext;
-import java.util.Map;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
@@ -19,12 +20,12 @@ import java.util.function.ToIntFunction;
 final class JavaProgram implements JobProgram {
 
   private final JobCode code;
-  private final Map<String, String> parameters;
+  private final JobParameters parameters;
   private final SideFiles sideFiles;
 
-  JavaProgram(JobCode code, Map<String, String> parameters, SideFiles sideFiles) {
+  JavaProgram(JobCode code, JobParameters parameters, SideFiles sideFiles) {
     this.code = code;
-    this.parameters = Map.copyOf(parameters);
+    this.parameters = parameters;
     this.sideFiles = sideFiles;
   }
 
@@ -90,6 +91,11 @@ final class JavaProgram implements JobProgram {
   @Override
   public boolean pollFileRead(String name) {
     return sideFiles.pollFileRead(name);
+  }
+
+  @Override
+  public List<String> listUnreadParameters() {
+    return parameters.listUnreadNames();
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.millrace.engine.bytecode.JarClasses;
 import dev.millrace.engine.bytecode.SplitRewriter;
 import dev.millrace.engine.bytecode.StateAnalysis;
 import dev.millrace.engine.collection.OrderRewriter;
+import dev.millrace.engine.program.JobParameters;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.TaskFailure;
@@ -141,7 +142,7 @@ public final class JavaProgramLoader {
     if (cachedCode.size() > MAX_CACHED_JOB_COUNT) {
       cachedCode.pollFirstEntry();
     }
-    return new JavaProgram(code, parameters, new SideFiles(artifactDirectory));
+    return new JavaProgram(code, new JobParameters(parameters), new SideFiles(artifactDirectory));
   }
 
   private boolean needsRewriting(ClassModel model) {

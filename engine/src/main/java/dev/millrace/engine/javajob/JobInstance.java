@@ -7,6 +7,7 @@ import dev.millrace.api.Output;
 import dev.millrace.api.Reducer;
 import dev.millrace.api.SideFile;
 import dev.millrace.api.Text;
+import dev.millrace.engine.program.JobParameters;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
 import java.lang.reflect.InvocationTargetException;
@@ -21,7 +22,7 @@ final class JobInstance implements JobContext {
   final Counters counters;
   final Mapper<Object, Object, Object> job;
   private final Phase phase;
-  private final Map<String, String> parameters;
+  private final JobParameters parameters;
   private final SideFiles sideFiles;
 
   @SuppressWarnings("unchecked") // The codecs check the classes of keys and values.
@@ -29,7 +30,7 @@ final class JobInstance implements JobContext {
       JobCode code,
       TaskContext context,
       Phase phase,
-      Map<String, String> parameters,
+      JobParameters parameters,
       SideFiles sideFiles) {
     this.code = code;
     this.context = context;
@@ -102,7 +103,7 @@ final class JobInstance implements JobContext {
 
   @Override
   public String getParameter(String name) {
-    String value = parameters.get(name);
+    String value = parameters.readValue(name);
     if (value == null) {
       throw guard.failTask(
           TaskFailure.Kind.INVALID_JOB, "The job needs --param " + name + "=VALUE");
@@ -112,7 +113,8 @@ final class JobInstance implements JobContext {
 
   @Override
   public String getParameter(String name, String defaultValue) {
-    return parameters.getOrDefault(name, defaultValue);
+    String value = parameters.readValue(name);
+    return value != null ? value : defaultValue;
   }
 
   @Override

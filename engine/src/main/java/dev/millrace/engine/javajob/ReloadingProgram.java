@@ -2,12 +2,14 @@ package dev.millrace.engine.javajob;
 
 import dev.millrace.engine.program.Aggregates;
 import dev.millrace.engine.program.InputSource;
+import dev.millrace.engine.program.JobParameters;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.RecordSink;
 import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.program.TaskContext;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
@@ -24,7 +26,7 @@ final class ReloadingProgram implements JobProgram {
   private final JobClassPath classPath;
   private final String className;
   private final boolean mayRetainViews;
-  private final Map<String, String> parameters;
+  private final JobParameters parameters;
   private final SideFiles sideFiles;
   private final Properties initialProperties = RegionalDefaults.createJobProperties();
   private final boolean hasCombiner;
@@ -46,7 +48,7 @@ final class ReloadingProgram implements JobProgram {
     this.classPath = classPath;
     this.className = className;
     this.mayRetainViews = mayRetainViews;
-    this.parameters = parameters;
+    this.parameters = new JobParameters(parameters);
     sideFiles = new SideFiles(artifactDirectory);
     libraries = new LibraryClassLoader(classPath);
     JavaProgram program;
@@ -110,6 +112,11 @@ final class ReloadingProgram implements JobProgram {
   public boolean pollFileRead(String name) {
     boolean hasReadJar = classPath.pollJarRead(name);
     return sideFiles.pollFileRead(name) || hasReadJar;
+  }
+
+  @Override
+  public List<String> listUnreadParameters() {
+    return parameters.listUnreadNames();
   }
 
   @Override

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Remembers the first engine failure thrown through user code, so that catching it hides nothing.
  */
 final class TaskGuard {
-  private final TaskContext context;
+  final TaskContext context;
 
   /** The only thread that may call the engine; null once the task has failed or ended. */
   private @Nullable Thread permittedThread = Thread.currentThread();

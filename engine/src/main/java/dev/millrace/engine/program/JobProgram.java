@@ -1,5 +1,6 @@
 package dev.millrace.engine.program;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.function.ToIntFunction;
 
@@ -58,6 +59,11 @@ public interface JobProgram extends AutoCloseable {
    */
   default boolean pollFileRead(String name) {
     return true;
+  }
+
+  /** Returns the parameters that no call has read, or none if the program cannot know that. */
+  default List<String> listUnreadParameters() {
+    return List.of();
   }
 
   @Override

@@ -3,9 +3,11 @@ package dev.millrace.engine.program;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 
 /** One task attempt's identity, counters, progress and cancellation flag. Thread-safe. */
 public final class TaskContext {
@@ -23,6 +25,7 @@ public final class TaskContext {
   private final AtomicLong progressCount = new AtomicLong();
   private long badRecordCount;
   private volatile boolean cancelled;
+  private volatile Supplier<Optional<String>> keyDescriber = Optional::empty;
 
   /** Creates the context of a task that skips no bad records. */
   public TaskContext(int taskIndex, int partitionCount, Path scratchDirectory) {
@@ -147,6 +150,16 @@ public final class TaskContext {
   /** Returns the number of {@link #reportProgress} calls. */
   public long getProgressCount() {
     return progressCount.get();
+  }
+
+  /** Sets the source of {@link #describeCurrentKey}, which any thread may call. */
+  public void setKeyDescriber(Supplier<Optional<String>> keyDescriber) {
+    this.keyDescriber = keyDescriber;
+  }
+
+  /** Returns the quoted key that user code is reducing, if the program reports it. */
+  public Optional<String> describeCurrentKey() {
+    return keyDescriber.get();
   }
 
   /** Makes the attempt fail at its next {@link #checkCancelled}. */

@@ -14,6 +14,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -91,6 +92,11 @@ public final class SequentialRunner implements Closeable {
 
   public Totals getTotals() {
     return new Totals(inputRecordCount, outputRecordCount, badRecordCount);
+  }
+
+  /** See {@link JobProgram#listUnreadParameters}. */
+  public List<String> listUnreadParameters() {
+    return program.listUnreadParameters();
   }
 
   /** Fails the job if a sum overflows, so it must precede the commit. */

@@ -12,6 +12,7 @@ import dev.millrace.engine.task.TaskResult.StagedFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
+import java.util.Locale;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Reduces one partition. {@link #run} waits until every map's segment has been accepted. */
@@ -63,6 +64,21 @@ public final class ReduceTask implements Task, SegmentSink {
   public void cancel() {
     context.cancel();
     segments.abort(new TaskFailure(TaskFailure.Kind.CANCELLED, "The attempt was cancelled"));
+  }
+
+  @Override
+  public String describeData() {
+    SegmentStore.Totals fetched = segments.getTotals();
+    if (fetched.mapCount() < mapCount) {
+      return "";
+    }
+    return String.format(
+        Locale.ROOT,
+        "It was reducing %spartition %d, which has %,d records in %,d stored bytes.",
+        context.describeCurrentKey().map(key -> "key " + key + " of ").orElse(""),
+        definition.taskIndex(),
+        fetched.recordCount(),
+        fetched.storedBytes());
   }
 
   @Override

@@ -16,4 +16,9 @@ public sealed interface Task permits MapTask, ReduceTask {
 
   /** Returns a snapshot. Any thread may call this at any time. */
   TaskProgress getProgress();
+
+  /** Describes the data at hand, for a memory failure; or is empty. Any thread may call this. */
+  default String describeData() {
+    return "";
+  }
 }

@@ -4,6 +4,7 @@ import datetime
 import json
 import numbers
 import struct
+import sys
 
 # A key is a sequence of components. Each starts with a tag, which orders the types.
 _NONE, _FALSE, _TRUE, _NUMBER, _TEXT, _BYTES = (bytes([tag]) for tag in range(1, 7))
@@ -42,6 +43,8 @@ def _encode_component(component):
         return _BYTES + component.replace(b"\0", b"\0\xff") + b"\0"
     if component is None:
         return _NONE
+    if _is_numpy_scalar(component):
+        return _encode_component(_convert_numpy_scalar(component))
     raise TypeError(
         "a key must be a str, int, float, bool, bytes, None or a flat tuple of these, "
         f"not {type(component).__name__}"
@@ -128,11 +131,48 @@ def _format_column(item):
     if item is None:
         return ""
     if isinstance(item, (bool, list, dict)):
-        return json.dumps(item, ensure_ascii=False, separators=(",", ":"))
+        return _JSON_ENCODER.encode(item)
     if isinstance(item, (str, numbers.Number)):
         return str(item)
     if isinstance(item, bytes):
         return item.decode("utf-8", "surrogateescape")
     if isinstance(item, (datetime.date, datetime.time)):
         return item.isoformat()
+    if _is_numpy_scalar(item):
+        return _format_column(_convert_numpy_scalar(item))
     raise TypeError(f"cannot write a {type(item).__name__}; convert it to a str")
+
+
+def _is_numpy_scalar(item):
+    return isinstance(item, getattr(sys.modules.get("numpy"), "generic", ()))
+
+
+def _convert_numpy_scalar(scalar):
+    """Returns the equal built-in value. item() alone would turn a time in nanoseconds into an int."""
+    kind = scalar.dtype.kind
+    value = scalar.item()
+    if kind == "M" and isinstance(value, int) and scalar == scalar.astype("datetime64[us]"):
+        value = scalar.astype("datetime64[us]").item()
+    if (kind in "Mm" and isinstance(value, int)) or _is_numpy_scalar(value):
+        raise TypeError(f"{scalar!r} has no equal built-in value; convert it to a str")
+    return value
+
+
+class _JsonEncoder(json.JSONEncoder):
+    """Accepts numpy scalars, also as the keys of a dict."""
+
+    def encode(self, item):
+        try:
+            return super().encode(item)
+        except TypeError:
+            return super().encode(self._convert_scalars(item))
+
+    def _convert_scalars(self, item):
+        if isinstance(item, dict):
+            return dict(map(self._convert_scalars, item.items()))
+        if isinstance(item, (list, tuple)):
+            return list(map(self._convert_scalars, item))
+        return _convert_numpy_scalar(item) if _is_numpy_scalar(item) else item
+
+
+_JSON_ENCODER = _JsonEncoder(ensure_ascii=False, separators=(",", ":"))

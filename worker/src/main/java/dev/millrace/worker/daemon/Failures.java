@@ -25,6 +25,13 @@ final class Failures {
     return AttemptFailure.newBuilder().setCause(cause).setMessage(message).build();
   }
 
+  /** Appends to a memory failure what the executor last reported of the attempt's data. */
+  static AttemptFailure addDataDescription(AttemptFailure failure, String description) {
+    return failure.getCause() != FailureCause.MEMORY_LIMIT || description.isEmpty()
+        ? failure
+        : create(failure.getCause(), failure.getMessage() + ". " + description);
+  }
+
   /** Explains an exit, during an attempt, that the worker did not cause. */
   static AttemptFailure describeExit(int exitCode, String output, long taskMemoryBytes) {
     Matcher outOfMemory = OUT_OF_MEMORY.matcher(output);

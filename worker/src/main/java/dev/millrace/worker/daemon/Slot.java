@@ -360,8 +360,10 @@ final class Slot {
     }
     switch (report.getBodyCase()) {
       // User code can write reports too, and must not speak for another job's attempt.
-      case PROGRESS ->
-          current.progress = report.getProgress().toBuilder().setAttempt(current.getId()).build();
+      case PROGRESS -> {
+        current.progress = report.getProgress().toBuilder().setAttempt(current.getId()).build();
+        current.dataDescription = report.getDataDescription();
+      }
       case FETCH_FAILED -> {
         if (!current.isCancelled) {
           link.send(
@@ -421,7 +423,7 @@ final class Slot {
         current.isRepeated = true;
         current.pendingFailure = null;
       } else {
-        failAttempt(failure);
+        failAttempt(Failures.addDataDescription(failure, current.dataDescription));
       }
     }
   }

@@ -140,10 +140,12 @@ final class RunningAttempt implements PartitionFetcher.Listener {
           .setProcessedBytes(Math.round(progress.fraction() * progress.inputBytes()))
           .setTotalBytes(progress.inputBytes());
     }
+    Task current = task;
+    String data = current == null ? "" : current.describeData();
     synchronized (this) {
       if (!ended) {
         reportOutput(taskOutput.takeHead());
-        sendReport(ExecutorReport.newBuilder().setProgress(message));
+        sendReport(ExecutorReport.newBuilder().setProgress(message).setDataDescription(data));
       }
     }
   }

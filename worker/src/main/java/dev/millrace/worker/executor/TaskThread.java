@@ -202,7 +202,9 @@ final class TaskThread {
     TaskResources resources =
         new TaskResources(storage, memory, scratchDirectory, settings.getScratchLimitBytes());
     TaskResult result = attempt.runTask(program, resources, connections);
-    return TaskMessages.toResult(result).putPhaseNanos("startup", startupNanos);
+    return TaskMessages.toResult(result)
+        .putPhaseNanos("startup", startupNanos)
+        .addAllUnreadParameters(program.listUnreadParameters());
   }
 
   /** A thread-local value or a registered driver retains discarded classes and their objects. */

@@ -227,6 +227,9 @@ public final class JobLedger {
             .setFinishedMapCount(maps.getWinnerCount())
             .setFinishedReducerCount(reduces.getWinnerCount())
             .setPlannedInputBytes(plannedInputBytes);
+    for (String name : totals.listUnreadParameters(maps.getTaskCount() + reduces.getTaskCount())) {
+      builder.addWarnings("No task read --param " + name + "; is its name misspelled?");
+    }
     if (hasNondeterministicMaps()) {
       builder.addWarnings(
           "The map function is nondeterministic: reruns of "

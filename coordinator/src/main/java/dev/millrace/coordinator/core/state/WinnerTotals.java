@@ -9,6 +9,7 @@ import dev.millrace.protocol.message.ShuffleTotals;
 import dev.millrace.protocol.message.StagedFile;
 import dev.millrace.protocol.message.TaskKind;
 import java.math.BigInteger;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -32,6 +33,7 @@ final class WinnerTotals {
   private final JobTotals.Builder totals = JobTotals.newBuilder();
   private final Map<String, Sum> counters = new TreeMap<>();
   private final Map<String, Sum> phaseNanos = new TreeMap<>();
+  private final Map<String, Sum> unreadParameters = new TreeMap<>();
   private long mapFingerprint;
 
   void addWinner(WinnerChosen winner) {
@@ -78,6 +80,14 @@ final class WinnerTotals {
         .findFirst();
   }
 
+  /** Returns the parameters that each of the job's {@code taskCount} tasks has left unread. */
+  List<String> listUnreadParameters(int taskCount) {
+    return unreadParameters.entrySet().stream()
+        .filter(entry -> entry.getValue().termCount() == taskCount)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   JobTotals.Builder toBuilder() {
     JobTotals.Builder copy = totals.build().toBuilder();
     counters.forEach((name, sum) -> copy.putCounters(name, sum.toSaturatedLong()));
@@ -108,6 +118,9 @@ final class WinnerTotals {
           .setOutputRecords(totals.getOutputRecords() + sign * file.getRecordCount());
     }
     result.getCountersMap().forEach((name, value) -> accumulateSum(counters, name, value, sign));
+    result
+        .getUnreadParametersList()
+        .forEach(name -> accumulateSum(unreadParameters, name, 1, sign));
     String prefix = isMap ? "map." : "reduce.";
     result
         .getPhaseNanosMap()
