@@ -3,11 +3,14 @@ package dev.millrace.engine.output;
 import dev.millrace.engine.input.StorageFailures;
 import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.engine.stage.BackgroundWriter;
+import dev.millrace.engine.stage.IdleProcessors;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageOutput;
 import dev.millrace.storage.StoragePath;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.util.function.BooleanSupplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class OutputWriter implements RowSink, AutoCloseable {
   private static final int BUFFER_BYTES = 64 << 10;
 
+  /** After each such amount, compressing and writing may move to another thread. */
+  private static final long IDLE_CHECK_BYTES = 8 << 20;
+
   private final Storage storage;
   private final StoragePath path;
   private final StorageOutput file;
@@ -28,12 +34,24 @@ public final class OutputWriter implements RowSink, AutoCloseable {
   private final OutputStream compressor;
   private final boolean compressed;
   private final byte[] buffer = new byte[BUFFER_BYTES];
+  private final BooleanSupplier hasIdleProcessors;
+  private @Nullable BackgroundWriter backgroundWriter;
+  private long bytesSinceIdleCheck;
   private int position;
   private long recordCount;
   private boolean closed;
   private @Nullable TaskFailure failure;
 
   public OutputWriter(Storage storage, StoragePath path, OutputCompression compression) {
+    this(storage, path, compression, IdleProcessors::areAvailable);
+  }
+
+  OutputWriter(
+      Storage storage,
+      StoragePath path,
+      OutputCompression compression,
+      BooleanSupplier hasIdleProcessors) {
+    this.hasIdleProcessors = hasIdleProcessors;
     this.storage = storage;
     this.path = path;
     compressed = compression != OutputCompression.NONE;
@@ -68,6 +86,10 @@ public final class OutputWriter implements RowSink, AutoCloseable {
   /** Syncs and closes the file. */
   public OutputSummary finish() {
     flushBuffer();
+    if (backgroundWriter != null) {
+      backgroundWriter.finish();
+      backgroundWriter.close();
+    }
     try {
       compressor.close();
       file.finish();
@@ -85,6 +107,9 @@ public final class OutputWriter implements RowSink, AutoCloseable {
       return;
     }
     closed = true;
+    if (backgroundWriter != null) {
+      backgroundWriter.close();
+    }
     stored.destination = OutputStream.nullOutputStream();
     file.close();
     try (compressor) {
@@ -100,6 +125,21 @@ public final class OutputWriter implements RowSink, AutoCloseable {
   }
 
   private void writeBlock(byte[] bytes, int offset, int length) {
+    if (backgroundWriter != null) {
+      backgroundWriter.writeBytes(bytes, offset, length);
+      return;
+    }
+    storeBlock(bytes, offset, length);
+    bytesSinceIdleCheck += length;
+    if (bytesSinceIdleCheck >= IDLE_CHECK_BYTES) {
+      bytesSinceIdleCheck = 0;
+      if (hasIdleProcessors.getAsBoolean()) {
+        backgroundWriter = new BackgroundWriter(this::storeBlock, BUFFER_BYTES);
+      }
+    }
+  }
+
+  private void storeBlock(byte[] bytes, int offset, int length) {
     if (failure != null) {
       throw failure;
     }

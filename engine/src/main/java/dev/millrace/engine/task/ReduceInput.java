@@ -6,24 +6,28 @@ import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.segment.RecordHasher;
+import dev.millrace.engine.stage.PrefetchedRecords;
 import dev.millrace.engine.task.TaskResult.ReduceSummary;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 
 /**
  * The records that a reducer is fed. The totals are computed here, after the last merge and from
  * the bytes that the program sees, so they expose a record that any stage lost, repeated or
  * changed. A merged segment supplies the terms of the records that were folded into it.
  */
-final class ReduceInput extends SortedRecords {
+final class ReduceInput extends SortedRecords implements AutoCloseable {
   private static final int MAX_DISPLAYED_KEY_CHARACTERS = 200;
   private static final int MAX_RETAINED_KEY_BYTES = 64 << 10;
 
-  private final MergedRecords source;
+  private final MergedRecords merged;
+  private final LongPredicate shouldPrefetch;
 
   private final TaskContext context;
   private final AtomicLong publishedRecordCount;
   private final RecordHasher hasher = new RecordHasher();
+  private SortedRecords source;
   private boolean hasUnreadValues;
   private long keyCount;
   private long keyRecordCount;
@@ -32,10 +36,15 @@ final class ReduceInput extends SortedRecords {
   private int heaviestKeyLength;
   private byte[] heaviestKey = new byte[0];
 
-  ReduceInput(MergedRecords source, TaskContext context, AtomicLong publishedRecordCount) {
-
-    this.source = source;
-
+  /** Merging moves to another thread once {@code shouldPrefetch} accepts the consumed count. */
+  ReduceInput(
+      MergedRecords merged,
+      LongPredicate shouldPrefetch,
+      TaskContext context,
+      AtomicLong publishedRecordCount) {
+    this.merged = merged;
+    this.shouldPrefetch = shouldPrefetch;
+    source = merged;
     this.context = context;
     this.publishedRecordCount = publishedRecordCount;
     partition = context.getTaskIndex();
@@ -62,6 +71,11 @@ final class ReduceInput extends SortedRecords {
 
   @Override
   public boolean nextValue() {
+    if (hasUnreadValues
+        && source instanceof MergedRecords
+        && shouldPrefetch.test(hasher.getRecordCount())) {
+      source = new PrefetchedRecords(merged);
+    }
     if (!source.nextValue()) {
       hasUnreadValues = false;
       return false;
@@ -77,6 +91,13 @@ final class ReduceInput extends SortedRecords {
     publishedRecordCount.setOpaque(hasher.getRecordCount());
     context.checkCancelled();
     return true;
+  }
+
+  @Override
+  public void close() {
+    if (source instanceof PrefetchedRecords prefetched) {
+      prefetched.close();
+    }
   }
 
   ReduceSummary createSummary(SegmentStore.Totals fetched, JobProgram program) {

@@ -7,6 +7,7 @@ import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.scratch.ScratchSpace;
 import dev.millrace.engine.segment.FingerprintFunction;
 import dev.millrace.engine.segment.SegmentSink;
+import dev.millrace.engine.stage.IdleProcessors;
 import dev.millrace.engine.task.TaskResult.ReduceSummary;
 import dev.millrace.engine.task.TaskResult.StagedFile;
 import java.io.IOException;
@@ -14,17 +15,20 @@ import java.io.InputStream;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
 
 /** Reduces one partition. {@link #run} waits until every map's segment has been accepted. */
 public final class ReduceTask implements Task, SegmentSink {
 
+  /** After each such number of records, merging may move to another thread. */
+  private static final int IDLE_CHECK_RECORD_COUNT = 1 << 17;
+
   private final TaskDefinition definition;
+  private final LongPredicate shouldPrefetch;
   private final TaskResources resources;
   private final ScratchSpace scratch;
   private final int mapCount;
-
   private final TaskContext context;
-
   private final SegmentStore segments;
   private final AtomicLong consumedRecordCount = new AtomicLong();
 
@@ -34,6 +38,22 @@ public final class ReduceTask implements Task, SegmentSink {
       TaskResources resources,
       int mapCount,
       FingerprintFunction fingerprint) {
+    this(
+        definition,
+        resources,
+        mapCount,
+        fingerprint,
+        recordCount ->
+            (recordCount + 1) % IDLE_CHECK_RECORD_COUNT == 0 && IdleProcessors.areAvailable());
+  }
+
+  ReduceTask(
+      TaskDefinition definition,
+      TaskResources resources,
+      int mapCount,
+      FingerprintFunction fingerprint,
+      LongPredicate shouldPrefetch) {
+    this.shouldPrefetch = shouldPrefetch;
     this.definition = definition;
     this.resources = resources;
     this.mapCount = mapCount;
@@ -101,10 +121,13 @@ public final class ReduceTask implements Task, SegmentSink {
     try (TaskOutput output = Attempts.createOutput(definition, resources, context, scratch)) {
       segments.awaitSegments();
       timer.endPhase("fetch");
-      var input = new ReduceInput(segments.mergeSegments(), context, consumedRecordCount);
-      timer.endPhase("merge");
-      definition.program().reduce(context, input, output.getSink());
-      ReduceSummary summary = input.createSummary(segments.getTotals(), definition.program());
+      ReduceSummary summary;
+      try (var input =
+          new ReduceInput(segments.mergeSegments(), shouldPrefetch, context, consumedRecordCount)) {
+        timer.endPhase("merge");
+        definition.program().reduce(context, input, output.getSink());
+        summary = input.createSummary(segments.getTotals(), definition.program());
+      }
       checkAllConsumed(consumedRecordCount.get());
       timer.endPhase("reduce");
       List<StagedFile> rows = Attempts.finishOutput(output);

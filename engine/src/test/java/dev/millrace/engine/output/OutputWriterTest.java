@@ -8,7 +8,9 @@ import dev.millrace.storage.routing.RoutingStorage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
@@ -52,6 +54,25 @@ class OutputWriterTest {
       writer.writeRows(ROWS, 0, ROWS.length, 1);
     }
     assertThat(directory).isEmptyDirectory();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "ZSTD"})
+  void storedBytesDoNotDependOnTheWritingThread(OutputCompression compression) throws IOException {
+    List<OutputSummary> summaries = new ArrayList<>();
+    for (boolean isIdle : new boolean[] {false, true}) {
+      StoragePath path = StoragePath.of(directory.resolve("idle-" + isIdle));
+      try (var writer = new OutputWriter(new RoutingStorage(), path, compression, () -> isIdle)) {
+        for (int count = 0; count < 40; count++) {
+          writer.writeRows(ROWS, count, ROWS.length - count, 1);
+          writer.writeRows(ROWS, 0, count, 1);
+        }
+        summaries.add(writer.finish());
+      }
+    }
+    assertThat(summaries.getLast()).isEqualTo(summaries.getFirst());
+    assertThat(Files.mismatch(directory.resolve("idle-true"), directory.resolve("idle-false")))
+        .isEqualTo(-1);
   }
 
   private byte[] writeInBlocks(OutputCompression compression, int blockBytes) throws IOException {

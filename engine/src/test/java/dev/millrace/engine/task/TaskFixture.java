@@ -40,6 +40,7 @@ final class TaskFixture {
   InputSplit split = new InputSplit(List.of());
   int partitionCount = 1;
   long scratchLimitBytes = Long.MAX_VALUE;
+  long recordsBeforePrefetching = Long.MAX_VALUE;
   private int attemptCount;
 
   TaskFixture(Path parentDirectory, long memoryBytes) throws IOException {
@@ -94,7 +95,11 @@ final class TaskFixture {
 
   ReduceTask createReduce(JobProgram program, int partition, int mapCount) {
     return new ReduceTask(
-        defineTask(program, partition), getResources(), mapCount, (_, digest) -> digest);
+        defineTask(program, partition),
+        getResources(),
+        mapCount,
+        (_, digest) -> digest,
+        recordCount -> recordCount >= recordsBeforePrefetching);
   }
 
   /** Runs a reduce that receives the segments in descending order of map index. */

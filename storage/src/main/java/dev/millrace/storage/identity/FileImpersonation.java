@@ -2,6 +2,7 @@ package dev.millrace.storage.identity;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import dev.millrace.storage.Libc;
 import dev.millrace.storage.StorageException;
 import java.io.IOException;
 import java.lang.foreign.Arena;

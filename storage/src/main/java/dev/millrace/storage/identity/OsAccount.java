@@ -3,6 +3,7 @@ package dev.millrace.storage.identity;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
+import dev.millrace.storage.Libc;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StorageUnavailableException;
 import java.lang.foreign.Arena;

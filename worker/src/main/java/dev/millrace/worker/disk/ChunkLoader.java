@@ -1,8 +1,9 @@
 package dev.millrace.worker.disk;
 
+import dev.millrace.storage.Libc;
 import java.io.IOException;
 import java.lang.foreign.Arena;
-import java.nio.ByteBuffer;
+import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,8 +25,12 @@ public final class ChunkLoader {
   /** One read is queued in the kernel while the disk performs another. */
   private static final int READS_PER_DISK = 2;
 
-  private static final ThreadLocal<ByteBuffer> DISCARDED_BYTES =
-      ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(MAX_CHUNK_BYTES));
+  private static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
+  private static final int O_RDONLY_CLOEXEC = 0x80000;
+  private static final int POSIX_FADV_RANDOM = 1;
+
+  private static final ThreadLocal<MemorySegment> DISCARDED_BYTES =
+      ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(MAX_CHUNK_BYTES));
 
   private record Chunk(Path file, long offset) {}
 
@@ -42,9 +47,12 @@ public final class ChunkLoader {
 
   /**
    * Waits until a chunk of {@code file} has been read. It reports no error, because the caller's
-   * own read does.
+   * own read does. On other systems than Linux it does nothing.
    */
   public void loadChunk(Path file, long offset, int length) throws IOException {
+    if (!IS_LINUX) {
+      return;
+    }
     Executor readers =
         readersByDevice.computeIfAbsent(
             Files.getAttribute(file, "unix:dev"),
@@ -52,16 +60,30 @@ public final class ChunkLoader {
     var chunk = new Chunk(file, offset);
     CompletableFuture<Boolean> read =
         pendingReads.computeIfAbsent(
-            chunk, _ -> CompletableFuture.supplyAsync(() -> tryReadChunk(chunk, length), readers));
+            chunk,
+            _ ->
+                CompletableFuture.supplyAsync(
+                    () -> tryReadChunk(chunk, Math.min(length, MAX_CHUNK_BYTES)), readers));
     read.join();
     pendingReads.remove(chunk, read);
   }
 
+  /**
+   * Turns off the kernel's read-ahead, for which Java has no call. It adds up to several MiB for
+   * each file, which evict other files' chunks before they have been served.
+   */
   private static boolean tryReadChunk(Chunk chunk, int length) {
-    try (FileChannel channel = FileChannel.open(chunk.file())) {
-      return channel.read(DISCARDED_BYTES.get().clear().limit(length), chunk.offset()) > 0;
-    } catch (IOException _) {
-      return false;
+    try (Arena arena = Arena.ofConfined()) {
+      long path = arena.allocateFrom(chunk.file().toString()).address();
+      int descriptor = Libc.callFunction("open", path, O_RDONLY_CLOEXEC);
+      if (descriptor < 0) {
+        return false;
+      }
+      Libc.callFunction("posix_fadvise", descriptor, 0, 0, POSIX_FADV_RANDOM);
+      long buffer = DISCARDED_BYTES.get().address();
+      int byteCount = Libc.callFunction("pread", descriptor, buffer, length, chunk.offset());
+      Libc.callFunction("close", descriptor);
+      return byteCount > 0;
     }
   }
 }

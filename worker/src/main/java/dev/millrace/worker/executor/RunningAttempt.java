@@ -129,7 +129,7 @@ final class RunningAttempt implements PartitionFetcher.Listener {
             .setBlockedNanos(readMeter.getBlockedNanos());
     PartitionFetcher currentFetcher = fetcher;
     if (currentFetcher != null) {
-      currentFetcher.addProgress(message);
+      message.setFetchedMapCount(currentFetcher.getFetchedMapCount());
     }
     if (progress != null && progress.isFetching()) {
       message.setPhase(AttemptPhase.FETCHING).setProcessedBytes(progress.inputBytes());

@@ -51,6 +51,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 
 /** Real map and reduce tasks, joined by real shuffle servers and a real fetcher. */
 final class ShuffleHarness implements AutoCloseable, PartitionFetcher.Listener {
@@ -76,6 +77,8 @@ final class ShuffleHarness implements AutoCloseable, PartitionFetcher.Listener {
   final AtomicInteger rejectedSegmentCount = new AtomicInteger();
   final BlockingQueue<OutputLost> losses = new LinkedBlockingQueue<>();
   final BlockingQueue<String> failures = new LinkedBlockingQueue<>();
+
+  volatile Consumer<int[]> segmentListener = _ -> {};
 
   private final Path directory;
   private final Storage storage = new RoutingStorage();
@@ -177,6 +180,7 @@ final class ShuffleHarness implements AutoCloseable, PartitionFetcher.Listener {
             MapFingerprint::computeTerm);
     SegmentSink sink =
         (mapIndexes, length, input) -> {
+          segmentListener.accept(mapIndexes);
           try {
             return task.acceptSegment(mapIndexes, length, input);
           } catch (CorruptSegmentException e) {

@@ -10,6 +10,7 @@ import dev.millrace.protocol.message.FetchRequest;
 import dev.millrace.protocol.message.MapAttemptList;
 import dev.millrace.protocol.message.SignedRequest;
 import dev.millrace.protocol.message.TaskKind;
+import dev.millrace.protocol.message.TransferTotal;
 import dev.millrace.protocol.transport.Frames;
 import dev.millrace.worker.Fixtures;
 import dev.millrace.worker.shuffle.client.PartitionFetcher;
@@ -31,6 +32,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Phaser;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -76,6 +78,56 @@ final class ShuffleTest {
       expectedRows.sort(byKey);
       assertThat(rows.equals(expectedRows)).as("rows equal the input, grouped by key").isTrue();
       assertThat(harness.losses).isEmpty();
+    }
+  }
+
+  @Test
+  void fetchesLargeSegmentsOfOneSourceInParallel() throws Exception {
+    try (var harness = new ShuffleHarness(directory, 4, 1, false)) {
+      ShuffleHarness.Server server = harness.startServer("a");
+      var expectedRows = new StringBuilder();
+      for (int mapIndex = 0; mapIndex < 4; mapIndex++) {
+        String rows = ("key\t" + Integer.toString(mapIndex).repeat(1000) + "\n").repeat(17_000);
+        expectedRows.append(rows);
+        harness.runMap(server, mapIndex, 0, rows);
+        harness.publishLocation(server.source(), mapIndex, 0);
+      }
+      // After the first segment, each of the others waits until all three are being received.
+      var barrier = new Phaser(3);
+      harness.segmentListener =
+          mapIndexes -> {
+            if (mapIndexes[0] > 0) {
+              barrier.arriveAndAwaitAdvance();
+            }
+          };
+
+      assertThat(harness.startReduce(0).get().contentEquals(expectedRows)).isTrue();
+      assertThat(harness.failures).isEmpty();
+    }
+  }
+
+  @Test
+  void reportsTheWaitForAStalledSourceAndFetchesFromTheOthers() throws Exception {
+    try (var harness = new ShuffleHarness(directory, 2, 1, false);
+        ServerSocket stalled = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      ShuffleHarness.Server server = harness.startServer("healthy");
+      harness.runMap(server, 1, 0, "key\t" + "v".repeat(1000));
+      harness.publishLocation(Fixtures.createSource("stalled", stalled.getLocalPort()), 0, 0);
+      harness.publishLocation(server.source(), 1, 0);
+      try (PartitionFetcher fetcher =
+          harness.createFetcher(
+              0, (_, length, input) -> input.readNBytes((int) length).length > 0)) {
+        fetcher.start();
+        await().atMost(Duration.ofMinutes(1)).until(() -> fetcher.getFetchedMapCount() == 1);
+        TransferTotal earlier = findTransfer(fetcher, "stalled");
+
+        Thread.sleep(50);
+
+        assertThat(findTransfer(fetcher, "healthy").getByteCount()).isGreaterThan(1000);
+        assertThat(findTransfer(fetcher, "stalled").getByteCount()).isZero();
+        assertThat(findTransfer(fetcher, "stalled").getWaitNanos() - earlier.getWaitNanos())
+            .isGreaterThanOrEqualTo(Duration.ofMillis(50).toNanos());
+      }
     }
   }
 
@@ -321,6 +373,13 @@ final class ShuffleTest {
       assertThat(sendRequest(server, valid)).contains("confidential");
       assertThat(harness.losses).isEmpty();
     }
+  }
+
+  private static TransferTotal findTransfer(PartitionFetcher fetcher, String workerId) {
+    return fetcher.listTransfers().stream()
+        .filter(total -> total.getPeerWorkerId().equals(workerId))
+        .findAny()
+        .orElseThrow();
   }
 
   /** Returns what precedes the segment in the response to a request for one map. */

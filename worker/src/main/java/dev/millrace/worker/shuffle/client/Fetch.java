@@ -27,6 +27,7 @@ final class Fetch {
   private final FetchRequest request;
   private final MapAttemptList maps;
   private final int bufferBytes;
+  private final long maxSegmentBytes;
   private final long startNanos = System.nanoTime();
   private final WaitTimer waitTimer = new WaitTimer();
   private final BitSet acceptedPositions = new BitSet();
@@ -36,8 +37,14 @@ final class Fetch {
   private boolean aborted;
   private long latencyMillis;
 
+  /** Creates a request that aborts itself after a segment of {@code maxSegmentBytes} or more. */
   Fetch(
-      ShuffleSource source, FetchRequest.Builder request, MapAttemptList maps, long expectedBytes) {
+      ShuffleSource source,
+      FetchRequest.Builder request,
+      MapAttemptList maps,
+      long expectedBytes,
+      long maxSegmentBytes) {
+    this.maxSegmentBytes = maxSegmentBytes;
     this.source = source;
     this.request = request.setMaps(maps.toByteString()).build();
     this.maps = maps;
@@ -85,10 +92,6 @@ final class Fetch {
 
   int getAcceptedCount() {
     return acceptedCount.get();
-  }
-
-  long getElapsedMillis() {
-    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
   }
 
   /** Returns the time until the response started. Call after run. */
@@ -141,7 +144,7 @@ final class Fetch {
   private void readResponse(ResponseStream stream, SegmentSink sink) throws IOException {
     DataInputStream input = new DataInputStream(stream);
     ShuffleSockets.readHeader(input);
-    latencyMillis = getElapsedMillis();
+    latencyMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
     int mapCount = maps.getMapIndexesCount();
     BitSet answeredPositions = new BitSet(mapCount);
     int unreadableCount = 0;
@@ -153,6 +156,10 @@ final class Fetch {
         unreadableCount += positions.length;
       } else if (length != ShuffleLimits.MISSING_OUTPUT_LENGTH) {
         deliverSegment(positions, length, stream, sink);
+      }
+      if (length >= maxSegmentBytes && answeredCount < mapCount) {
+        abort();
+        throw new SocketException("the remaining segments will be fetched in parallel");
       }
     }
     if (unreadableCount > 0) {

@@ -20,11 +20,18 @@ final class FetchPlan {
 
   private static final long INITIAL_SEGMENT_BYTES = 64;
 
+  /** Segments of this size are requested one by one, on several connections to each source. */
+  static final long LARGE_SEGMENT_BYTES = 16 << 20;
+
+  /** One processor receives less than a local source or a fast link delivers. */
+  private static final int MIN_LARGE_SEGMENT_CONNECTIONS = 8;
+
   private final LocationTable locations;
   private final int blockIndex;
   private final List<SourceState> sourcesById = new ArrayList<>();
   private final Queue<SourceState> readySources =
       new PriorityQueue<>(Comparator.comparingLong(source -> source.rank));
+  private final List<SourceState> additionalConnections = new ArrayList<>();
   private final boolean[] isFetched;
   private final boolean[] wasLocated;
   private final @Nullable SourceState[] requestedSources;
@@ -47,6 +54,15 @@ final class FetchPlan {
 
   long getMeanSegmentBytes() {
     return fetchedCount == 0 ? INITIAL_SEGMENT_BYTES : fetchedBytes / fetchedCount;
+  }
+
+  /** Returns whether requests should end after a large segment, to leave the rest to others. */
+  boolean hasFewSources() {
+    return sourcesById.size() < MIN_LARGE_SEGMENT_CONNECTIONS;
+  }
+
+  boolean isFetchingInParallel() {
+    return hasFewSources() && getMeanSegmentBytes() >= LARGE_SEGMENT_BYTES;
   }
 
   /** Queues newly located maps, and aborts each request that names a map which has moved. */
@@ -73,7 +89,14 @@ final class FetchPlan {
   }
 
   void findReadySources(long tick) {
+    while (isFetchingInParallel()
+        && sourcesById.size() + additionalConnections.size() < MIN_LARGE_SEGMENT_CONNECTIONS) {
+      sourcesById.forEach(source -> additionalConnections.add(source.createAdditionalConnection()));
+    }
     for (SourceState source : sourcesById) {
+      queueSourceIfReady(source, tick);
+    }
+    for (SourceState source : additionalConnections) {
       queueSourceIfReady(source, tick);
     }
   }
@@ -92,8 +115,8 @@ final class FetchPlan {
 
   /** Returns the maps that are still needed from {@code source}, or null if there are none. */
   @Nullable MapAttemptList startRequest(SourceState source) {
-    int[] mapIndexes =
-        new int[Math.min(source.pendingMaps.size(), ShuffleLimits.MAX_MAPS_PER_REQUEST)];
+    int maxCount = isFetchingInParallel() ? 1 : ShuffleLimits.MAX_MAPS_PER_REQUEST;
+    int[] mapIndexes = new int[Math.min(source.pendingMaps.size(), maxCount)];
     int count = 0;
     while (source.pendingMaps.size() > 0 && count < mapIndexes.length) {
       int mapIndex = source.pendingMaps.removeLast();
@@ -130,7 +153,7 @@ final class FetchPlan {
     }
     fetchedCount += acceptedPositions.cardinality();
     fetchedBytes += receivedBytes;
-    if (acceptedPositions.cardinality() < maps.getMapIndexesCount()) {
+    if (acceptedPositions.cardinality() < maps.getMapIndexesCount() || isFetchingInParallel()) {
       findReadySources(tick);
     } else {
       queueSourceIfReady(source, tick);
@@ -161,7 +184,10 @@ final class FetchPlan {
   }
 
   private boolean isReady(SourceState source, long tick) {
-    return !source.isRequested && tick >= source.retryTick && isWorthRequesting(source);
+    return !source.isRequested
+        && (!source.isAdditional || isFetchingInParallel())
+        && tick >= source.retryTick
+        && isWorthRequesting(source);
   }
 
   /** The first requests are never deferred, because they show how large segments are. */

@@ -2,10 +2,8 @@ package dev.millrace.worker.shuffle.client;
 
 import dev.millrace.engine.segment.CorruptSegmentException;
 import dev.millrace.engine.segment.SegmentSink;
-import dev.millrace.protocol.message.AttemptProgress;
 import dev.millrace.protocol.message.FetchRequest;
 import dev.millrace.protocol.message.MapAttemptList;
-import dev.millrace.protocol.message.SourceWait;
 import dev.millrace.protocol.message.TransferTotal;
 import dev.millrace.worker.shuffle.ShuffleKeys;
 import java.io.IOException;
@@ -33,8 +31,6 @@ public final class PartitionFetcher implements AutoCloseable {
   /** The limit that includes stalled requests, which do not count toward the others. */
   private static final int MAX_CONCURRENCY = 128;
 
-  private static final int MAX_REPORTED_WAITS = 4;
-
   /** Receives failures, on any thread. */
   public interface Listener {
     /** Called at most once a second for each source. */
@@ -53,7 +49,7 @@ public final class PartitionFetcher implements AutoCloseable {
   private final FetchPlan plan;
   private final SilencePolicy silencePolicy = new SilencePolicy();
   private final Thread timer = Thread.ofVirtual().unstarted(this::runTimer);
-  private final Map<SourceState, Fetch> fetches = new LinkedHashMap<>(); // Oldest first.
+  private final Map<SourceState, Fetch> fetches = new LinkedHashMap<>();
   private final TransferLedger transfers = new TransferLedger();
   private int stalledCount;
   private int slowCount;
@@ -88,22 +84,11 @@ public final class PartitionFetcher implements AutoCloseable {
     timer.start();
   }
 
-  /** Sets the fetched map count and the oldest requests of {@code progress}. */
-  public void addProgress(AttemptProgress.Builder progress) {
+  /** Returns the number of maps whose segments the sink has accepted. */
+  public int getFetchedMapCount() {
     synchronized (locations) {
-      int fetchedCount = plan.getFetchedCount();
-      for (Map.Entry<SourceState, Fetch> entry : fetches.entrySet()) {
-        Fetch fetch = entry.getValue();
-        fetchedCount += fetch.getAcceptedCount();
-        if (progress.getSourceWaitsCount() < MAX_REPORTED_WAITS && fetch.isWaitingForSource()) {
-          progress.addSourceWaits(
-              SourceWait.newBuilder()
-                  .setWorkerId(entry.getKey().source.getWorkerId())
-                  .setElapsedMillis((int) fetch.getElapsedMillis())
-                  .setReceivedBytes(fetch.getReceivedBytes()));
-        }
-      }
-      progress.setFetchedMapCount(fetchedCount);
+      return plan.getFetchedCount()
+          + fetches.values().stream().mapToInt(Fetch::getAcceptedCount).sum();
     }
   }
 
@@ -164,11 +149,18 @@ public final class PartitionFetcher implements AutoCloseable {
             .setVerify(source.needsVerification);
     var fetch =
         new Fetch(
-            source.source, request, maps, maps.getMapIndexesCount() * plan.getMeanSegmentBytes());
+            source.source,
+            request,
+            maps,
+            maps.getMapIndexesCount() * plan.getMeanSegmentBytes(),
+            plan.hasFewSources() ? FetchPlan.LARGE_SEGMENT_BYTES : Long.MAX_VALUE);
     source.observedBytes = 0;
     source.silentTicks = 0;
     fetches.put(source, fetch);
-    Thread.startVirtualThread(() -> runFetch(source, fetch));
+    // Virtual threads share two processors.
+    Thread.Builder thread =
+        plan.isFetchingInParallel() ? Thread.ofPlatform().daemon() : Thread.ofVirtual();
+    thread.start(() -> runFetch(source, fetch));
   }
 
   private void runFetch(SourceState source, Fetch fetch) {

@@ -52,6 +52,7 @@ final class SimulatedReducer {
   private final Random random;
   private final List<Request> requests = new ArrayList<>();
   private final BitSet consumedMaps = new BitSet();
+  private final long segmentBytes;
   private int appliedDeltaCount;
 
   SimulatedReducer(
@@ -59,6 +60,7 @@ final class SimulatedReducer {
     this.sources = sources;
     this.situations = situations;
     this.random = random;
+    segmentBytes = random.nextInt(5) == 0 ? FetchPlan.LARGE_SEGMENT_BYTES : 1000;
     locations = new LocationTable(mapCount);
     plan = new FetchPlan(locations, random.nextInt(512));
   }
@@ -163,6 +165,11 @@ final class SimulatedReducer {
 
   private void finishRequest(Request request) {
     requests.remove(request);
-    plan.finishRequest(request.source, request.maps, request.acceptedPositions, 1000, 0);
+    plan.finishRequest(
+        request.source,
+        request.maps,
+        request.acceptedPositions,
+        segmentBytes * request.acceptedPositions.cardinality(),
+        0);
   }
 }

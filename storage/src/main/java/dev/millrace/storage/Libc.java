@@ -1,4 +1,4 @@
-package dev.millrace.storage.identity;
+package dev.millrace.storage;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -17,7 +17,7 @@ import java.util.Collections;
  * Calls functions of the C library that take integers and pointers and return an {@code int}. Those
  * all travel in 64-bit registers, so one downcall handle, which is slow to link, serves them all.
  */
-final class Libc {
+public final class Libc {
   private static final int MAX_ARGUMENT_COUNT = 5;
   private static final Linker LINKER = Linker.nativeLinker();
 
@@ -32,14 +32,14 @@ final class Libc {
   private Libc() {}
 
   /** Returns the function's result, whatever it is. */
-  static int callFunction(String name, long... arguments) {
+  public static int callFunction(String name, long... arguments) {
     try (Arena arena = Arena.ofConfined()) {
       return invokeDowncall(name, arena.allocate(Linker.Option.captureStateLayout()), arguments);
     }
   }
 
   /** Returns the result of a function that reports a failure by -1 and {@code errno}. */
-  static int callChecked(String name, long... arguments) throws IOException {
+  public static int callChecked(String name, long... arguments) throws IOException {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment errno = arena.allocate(Linker.Option.captureStateLayout());
       int result = invokeDowncall(name, errno, arguments);
