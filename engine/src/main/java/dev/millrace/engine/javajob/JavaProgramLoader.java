@@ -3,6 +3,7 @@ package dev.millrace.engine.javajob;
 import dev.millrace.engine.bytecode.JarClasses;
 import dev.millrace.engine.bytecode.SplitRewriter;
 import dev.millrace.engine.bytecode.StateAnalysis;
+import dev.millrace.engine.bytecode.TextCheckRewriter;
 import dev.millrace.engine.collection.OrderRewriter;
 import dev.millrace.engine.program.JobParameters;
 import dev.millrace.engine.program.JobProgram;
@@ -147,6 +148,7 @@ public final class JavaProgramLoader {
 
   private boolean needsRewriting(ClassModel model) {
     return OrderRewriter.needsRewriting(model)
+        || TextCheckRewriter.needsRewriting(model)
         || (rewritesSplit && SplitRewriter.hasRewritableCall(model));
   }
 

@@ -5,6 +5,7 @@ import dev.millrace.api.TextAccess;
 import dev.millrace.engine.bytecode.LoaderBoundServices;
 import dev.millrace.engine.bytecode.OwnClasses;
 import dev.millrace.engine.bytecode.PartialSplit;
+import dev.millrace.engine.bytecode.TextChecks;
 import dev.millrace.engine.collection.EnumHashes;
 import dev.millrace.engine.collection.OrderedFactories;
 import java.net.MalformedURLException;
@@ -22,7 +23,11 @@ public sealed class JobClassLoader extends URLClassLoader
   /** The engine's classes that rewritten code calls. */
   private static final List<Class<?>> RUNTIME_CLASSES =
       List.of(
-          EnumHashes.class, LoaderBoundServices.class, OrderedFactories.class, PartialSplit.class);
+          EnumHashes.class,
+          LoaderBoundServices.class,
+          OrderedFactories.class,
+          PartialSplit.class,
+          TextChecks.class);
 
   static {
     registerAsParallelCapable();

@@ -5,6 +5,7 @@ import dev.millrace.engine.bytecode.InstructionRewriter;
 import dev.millrace.engine.bytecode.JarClasses;
 import dev.millrace.engine.bytecode.LoaderBoundCalls;
 import dev.millrace.engine.bytecode.OwnClasses;
+import dev.millrace.engine.bytecode.TextCheckRewriter;
 import dev.millrace.engine.collection.OrderRewriter;
 import java.io.IOException;
 import java.io.InputStream;
@@ -175,6 +176,7 @@ final class JobClassPath {
       registryChange = JdkRegistries.findChange(classFile);
       classFile = LoaderBoundCalls.rewriteClass(classFile);
       classFile = OrderRewriter.rewriteClass(classFile);
+      classFile = TextCheckRewriter.rewriteClass(classFile, ownClasses.contains(className));
       if (isReloaded(className)) {
         Optional<byte[]> instrumented = InitializerHook.instrumentClass(classFile);
         classFile = instrumented.orElse(classFile);

@@ -3,6 +3,7 @@ package dev.millrace.engine.javajob;
 import dev.millrace.api.Job;
 import dev.millrace.engine.bytecode.JarClasses;
 import dev.millrace.engine.bytecode.SplitRewriter;
+import dev.millrace.engine.bytecode.TextCheckRewriter;
 import dev.millrace.engine.collection.OrderRewriter;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassHierarchyResolver;
@@ -13,8 +14,8 @@ import java.nio.file.Path;
 import java.util.List;
 
 /**
- * Defines a job's classes as {@link OrderRewriter} and, optionally, {@link SplitRewriter} rewrite
- * them.
+ * Defines a job's classes as {@link OrderRewriter}, {@link TextCheckRewriter} and, optionally,
+ * {@link SplitRewriter} rewrite them.
  */
 final class RewritingClassLoader extends JobClassLoader {
   private final JarClasses classes;
@@ -42,6 +43,7 @@ final class RewritingClassLoader extends JobClassLoader {
               rewritesSplit
                   ? SplitRewriter.rewriteClass(model, hierarchy)
                   : ClassFile.of().transformClass(model, ClassTransform.ACCEPT_ALL));
+      classFile = TextCheckRewriter.rewriteClass(classFile, true);
       return defineClass(name, classFile, 0, classFile.length);
     } catch (IllegalArgumentException _) {
       return super.findJobClass(name); // A rewritten method would exceed the JVM's size limit.

@@ -1,0 +1,84 @@
+package dev.millrace.cli.run;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.cli.compile.JobCompiler;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A Text never equals a String, so a job that compares the two must not commit. */
+class TextComparisonTest extends LocalRunFixture {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "text.equals(\"c1\")",
+        "\"c1\".equals(text)",
+        "Objects.equals(\"c1\", text)",
+        "Set.of(\"c1\").contains(text)",
+        "List.of(Text.of(\"c1\")).indexOf(text.toString()) >= 0",
+        "new HashMap<>(Map.of(\"c1\", true)).getOrDefault(text, false)",
+        "Map.of(1, \"c1\").containsValue(text)",
+        "table.get(text.toString()) != null",
+        "new ArrayList<>(List.of(text)).removeAll(Set.of(\"c1\"))",
+        "Optional.of(text).filter(new HashSet<>(Set.of(\"c1\"))::contains).isPresent()",
+        "Optional.of(text).map(Map.of(\"c1\", 1)::get).isPresent()",
+        "Optional.of(text).filter(\"c1\"::equals).isPresent()"
+      })
+  void missBetweenTextAndStringFailsAJar(String condition) throws Exception {
+    // The match comes after the lookups that are always checked.
+    writeInput("a", "c2\n".repeat(10_000) + "c1\n");
+    Path jar = directory.resolve("job.jar");
+    Files.write(jar, JobCompiler.compileJob(writeJob(condition), null).jar());
+    assertThat(captureError(1, jar, "--file", writeTable(), "--max-bad-records=9"))
+        .contains("a Text never equals a String", "\"c1\"", "Filter.map(Filter.java:");
+  }
+
+  @Test
+  void rightLookupsKeepTheirResults() throws IOException {
+    writeInput("a", "c2\nc1\n");
+    String condition =
+        """
+        table.getOrDefault(text, text).contentEquals("acme")
+            && Optional.of(text).map(table::get).isPresent()
+            && Optional.of(text.toString()).filter("c1"::equals).isPresent()
+            && new LinkedHashSet<Object>(List.of("c1", Text.of("c1"))).contains(text)
+            && !Objects.equals(text, "c3")
+        """;
+    assertThat(computeParts(writeJob(condition), "--file", writeTable())).containsExactly("c1\n");
+  }
+
+  private Path writeTable() throws IOException {
+    return writeFile("table.tsv", "c1\tacme\n");
+  }
+
+  private Path writeJob(String condition) throws IOException {
+    return writeFile(
+        "Filter.java",
+        """
+        import dev.millrace.api.*;
+        import java.util.*;
+
+        public class Filter implements MapOnlyJob<Text, Void> {
+          private Map<Text, Text> table;
+
+          public void setUp(JobContext context) {
+            table = context.loadLookupTable("table.tsv");
+          }
+
+          public void map(Line line, Emitter<Text, Void> output) {
+            Text text = line.getText();
+            try {
+              if (%s) output.emit(text, null);
+            } catch (Exception exception) {
+              output.getCounter("ignored").increment();
+            }
+          }
+        }
+        """
+            .formatted(condition));
+  }
+}

@@ -1,0 +1,182 @@
+package dev.millrace.engine.bytecode;
+
+import static java.lang.constant.ConstantDescs.CD_Collection;
+import static java.lang.constant.ConstantDescs.CD_Map;
+import static java.lang.constant.ConstantDescs.CD_Object;
+import static java.lang.constant.ConstantDescs.CD_boolean;
+import static java.lang.constant.ConstantDescs.CD_int;
+import static java.lang.constant.ConstantDescs.CD_void;
+
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassModel;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.constantpool.MemberRefEntry;
+import java.lang.classfile.constantpool.MethodHandleEntry;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.constant.DynamicCallSiteDesc;
+import java.lang.constant.MethodHandleDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Inserts a call of {@link TextChecks} before each comparison and lookup that takes an Object. Type
+ * arguments are erased in a jar, so only the running job shows which types meet there.
+ */
+public final class TextCheckRewriter {
+  private static final ClassDesc CHECKS = ClassDesc.of(TextChecks.class.getName());
+  private static final MethodTypeDesc COMPARISON = MethodTypeDesc.of(CD_void, CD_Object, CD_Object);
+  private static final MethodTypeDesc LOOKUP = COMPARISON.insertParameterTypes(2, CD_int);
+
+  private static final String EQUALS = "equals(Ljava/lang/Object;)";
+  private static final String GET_OR_DEFAULT = "getOrDefault(Ljava/lang/Object;Ljava/lang/Object;)";
+  private static final Set<String> STATIC_COMPARISONS =
+      Set.of(
+          "java/util/Objects.equals",
+          "com/google/common/base/Objects.equal",
+          "kotlin/jvm/internal/Intrinsics.areEqual",
+          "scala/runtime/BoxesRunTime.equals");
+
+  private static final Map<String, String> CHECKS_BY_LOOKUP =
+      Map.ofEntries(
+          Map.entry("contains(Ljava/lang/Object;)", "checkLookup"),
+          Map.entry("containsKey(Ljava/lang/Object;)", "checkLookup"),
+          Map.entry("get(Ljava/lang/Object;)", "checkLookup"),
+          Map.entry("remove(Ljava/lang/Object;)", "checkLookup"),
+          Map.entry("indexOf(Ljava/lang/Object;)", "checkLookup"),
+          Map.entry("lastIndexOf(Ljava/lang/Object;)", "checkLookup"),
+          Map.entry(GET_OR_DEFAULT, "checkLookup"),
+          Map.entry("containsValue(Ljava/lang/Object;)", "checkValueLookup"),
+          Map.entry("containsAll(Ljava/util/Collection;)", "checkBulkLookup"),
+          Map.entry("removeAll(Ljava/util/Collection;)", "checkBulkLookup"),
+          Map.entry("retainAll(Ljava/util/Collection;)", "checkBulkLookup"));
+
+  private static final AtomicInteger SITE_COUNTER = new AtomicInteger();
+
+  private TextCheckRewriter() {}
+
+  public static boolean needsRewriting(ClassModel model) {
+    return InstructionRewriter.refersTo(
+        model,
+        member ->
+            isStaticComparison(member)
+                || getSignature(member).equals(EQUALS)
+                || CHECKS_BY_LOOKUP.containsKey(getSignature(member)));
+  }
+
+  /**
+   * Returns the rewritten class file, or {@code classFile} itself if it needs no change.
+   *
+   * @param isOwnClass false for a library's class, which is rewritten only if it calls the API
+   */
+  public static byte[] rewriteClass(byte[] classFile, boolean isOwnClass) {
+    ClassModel model = ClassFile.of().parse(classFile);
+    boolean isChecked =
+        isOwnClass
+            || InstructionRewriter.refersTo(
+                model, member -> member.owner().asInternalName().startsWith("dev/millrace/api/"));
+    return isChecked && needsRewriting(model)
+        ? InstructionRewriter.applyTransform(
+            model,
+            InstructionRewriter.createTransform(_ -> true, TextCheckRewriter::rewriteInstruction))
+        : classFile;
+  }
+
+  private static void rewriteInstruction(CodeBuilder code, CodeElement element) {
+    if (element instanceof InvokeInstruction call) {
+      insertCheck(code, call);
+    }
+    DynamicCallSiteDesc reference =
+        element instanceof InvokeDynamicInstruction call ? findCheckedReference(call) : null;
+    if (reference == null) {
+      code.with(element);
+    } else {
+      code.invokedynamic(reference);
+    }
+  }
+
+  private static void insertCheck(CodeBuilder code, InvokeInstruction call) {
+    String signature = getSignature(call.method());
+    boolean isVirtual =
+        call.opcode() == Opcode.INVOKEVIRTUAL || call.opcode() == Opcode.INVOKEINTERFACE;
+    String lookupCheck = CHECKS_BY_LOOKUP.get(signature);
+    if (isVirtual ? signature.equals(EQUALS) : isStaticComparison(call.method())) {
+      code.dup2().invokestatic(CHECKS, "checkComparison", COMPARISON);
+    } else if (isVirtual && lookupCheck != null) {
+      if (signature.equals(GET_OR_DEFAULT)) {
+        code.dup_x2().pop().dup2_x1(); // Copies the map and the key above the default value.
+      } else {
+        code.dup2();
+      }
+      code.loadConstant(Math.floorMod(SITE_COUNTER.getAndIncrement(), TextChecks.SITE_COUNT))
+          .invokestatic(CHECKS, lookupCheck, LOOKUP);
+    }
+  }
+
+  /** Returns the replacement of a method reference such as {@code blocklist::contains}, or null. */
+  private static @Nullable DynamicCallSiteDesc findCheckedReference(InvokeDynamicInstruction call) {
+    if (!call.bootstrapMethod().methodName().equals("metafactory")
+        || call.bootstrapArgs().size() != 3
+        || !(call.invokedynamic().bootstrap().arguments().get(1)
+            instanceof MethodHandleEntry target)) {
+      return null;
+    }
+    MethodTypeDesc type = findCheckedType(target.reference());
+    if (type == null) {
+      return null;
+    }
+    // A captured receiver must have exactly the type of the target's first parameter.
+    MethodTypeDesc factoryType = call.typeSymbol();
+    return DynamicCallSiteDesc.of(
+        call.bootstrapMethod(),
+        call.name().stringValue(),
+        factoryType.parameterCount() == 0
+            ? factoryType
+            : factoryType.changeParameterType(0, type.parameterType(0)),
+        call.bootstrapArgs().getFirst(),
+        MethodHandleDesc.ofMethod(
+            DirectMethodHandleDesc.Kind.STATIC,
+            CHECKS,
+            target.reference().name().stringValue(),
+            type),
+        call.bootstrapArgs().getLast());
+  }
+
+  private static @Nullable MethodTypeDesc findCheckedType(MemberRefEntry method) {
+    String owner = method.owner().asInternalName();
+    boolean isMap = owner.matches("java/util/(concurrent/)?\\w*Map");
+    boolean isCollection = owner.matches("java/util/(concurrent/)?\\w*(Collection|List|Set)");
+    return switch (getSignature(method)) {
+      case EQUALS ->
+          owner.matches("java/lang/(Object|String)|dev/millrace/api/Text")
+              ? MethodTypeDesc.of(CD_boolean, CD_Object, CD_Object)
+              : null;
+      case "contains(Ljava/lang/Object;)" ->
+          isCollection ? MethodTypeDesc.of(CD_boolean, CD_Collection, CD_Object) : null;
+      case "containsKey(Ljava/lang/Object;)" ->
+          isMap ? MethodTypeDesc.of(CD_boolean, CD_Map, CD_Object) : null;
+      case "get(Ljava/lang/Object;)" ->
+          isMap ? MethodTypeDesc.of(CD_Object, CD_Map, CD_Object) : null;
+      default -> null;
+    };
+  }
+
+  private static boolean isStaticComparison(MemberRefEntry method) {
+    return method.type().equalsString("(Ljava/lang/Object;Ljava/lang/Object;)Z")
+        && STATIC_COMPARISONS.contains(
+            method.owner().asInternalName() + "." + method.name().stringValue());
+  }
+
+  /** Returns a method's name and parameter descriptors. */
+  private static String getSignature(MemberRefEntry member) {
+    String descriptor = member.type().stringValue();
+    return member.name().stringValue() + descriptor.substring(0, descriptor.indexOf(')') + 1);
+  }
+}
