@@ -57,6 +57,11 @@ public final class OverflowDetector extends StorageOutput {
   }
 
   @Override
+  public void flush() throws IOException {
+    output.flush();
+  }
+
+  @Override
   public void close() {
     output.close();
   }

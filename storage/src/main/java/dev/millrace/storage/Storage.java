@@ -105,6 +105,12 @@ public interface Storage extends AutoCloseable {
   void publishFile(StoragePath file, byte[] content) throws StorageException;
 
   /**
+   * Says that {@link #publishFile} will soon create a file in {@code directory} that starts with
+   * {@code prefix}, so that storage can open it ahead of time. Does not block.
+   */
+  default void preparePublication(StoragePath directory, byte[] prefix) throws StorageException {}
+
+  /**
    * Atomically and durably moves a file or a non-empty directory to {@code target} if that is
    * absent. Of several callers with one target, or with one source directory, at most one succeeds.
    *

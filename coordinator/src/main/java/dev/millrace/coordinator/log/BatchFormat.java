@@ -15,11 +15,18 @@ final class BatchFormat {
 
   private BatchFormat() {}
 
+  /** Returns the bytes with which every batch starts. */
+  static byte[] encodePrefix() {
+    return ByteBuffer.allocate(2 * Integer.BYTES)
+        .putInt(MAGIC)
+        .putInt(LogRecords.FORMAT_VERSION)
+        .array();
+  }
+
   static byte[] encodeBatch(LogBatch batch) {
     byte[] payload = batch.toByteArray();
     return ByteBuffer.allocate(HEADER_BYTES + payload.length)
-        .putInt(MAGIC)
-        .putInt(LogRecords.FORMAT_VERSION)
+        .put(encodePrefix())
         .putInt(computeChecksum(ByteBuffer.wrap(payload)))
         .put(payload)
         .array();

@@ -65,6 +65,12 @@ public final class LogWriter {
         publishBatch(
             directory.getBatchFile(current), createBatch(current).addAllRecords(records).build());
     position = LogDirectory.advancePosition(current, 1);
+    try {
+      storage.preparePublication(
+          directory.getBatchFile(current).getParent(), BatchFormat.encodePrefix());
+    } catch (StorageException _) {
+      // The next write reports it.
+    }
     return length;
   }
 

@@ -35,6 +35,14 @@ final class HdfsOutput extends StorageOutput {
     runHadoop(path, () -> writeRange(bytes, offset, offset + length));
   }
 
+  /** Sets up the current block's pipeline, and does all that precedes the end of that block. */
+  @Override
+  public void flush() throws StorageException {
+    if (stream.getPos() > 0) {
+      runHadoop(path, this::prepareBlockEnd);
+    }
+  }
+
   @Override
   public void finish() throws StorageException {
     runHadoop(

@@ -53,6 +53,7 @@ public final class HdfsStorage implements Storage {
   private static final int BUFFER_BYTES = 64 << 10;
   private static final int DEFAULT_DATANODE_PORT = 9866;
 
+  private final HedgedFileWriter smallFiles = new HedgedFileWriter(this);
   private final DistributedFileSystem fileSystem;
   private final Configuration site;
   private final HdfsInputFiles inputFiles;
@@ -229,13 +230,18 @@ public final class HdfsStorage implements Storage {
 
   @Override
   public void publishFile(StoragePath file, byte[] content) throws StorageException {
-    StoragePath temporary = HedgedFileWriter.writeTemporaryFile(this, file.getParent(), content);
+    StoragePath temporary = smallFiles.writeTemporaryFile(file.getParent(), content);
     try {
       publishIfAbsent(temporary, file);
     } catch (PathExistsException e) {
       deleteRecursively(temporary);
       throw e;
     }
+  }
+
+  @Override
+  public void preparePublication(StoragePath directory, byte[] prefix) {
+    smallFiles.openSpareFiles(directory, prefix);
   }
 
   @Override

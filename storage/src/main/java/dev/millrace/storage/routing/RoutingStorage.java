@@ -126,6 +126,11 @@ public final class RoutingStorage implements Storage {
   }
 
   @Override
+  public void preparePublication(StoragePath directory, byte[] prefix) throws StorageException {
+    selectStorage(directory).preparePublication(directory, prefix);
+  }
+
+  @Override
   public void publishIfAbsent(StoragePath source, StoragePath target) throws StorageException {
     selectStorage(source).publishIfAbsent(source, target);
   }
