@@ -4,7 +4,9 @@ import dev.millrace.api.Mapper;
 import dev.millrace.api.Text;
 import java.time.Instant;
 
-/** Gives names and types to the fields of tab-separated logs. Run it with --output-format parquet. */
+/**
+ * Gives names and types to the fields of tab-separated logs. Run it with --output-format parquet.
+ */
 public class LogsToParquet implements Mapper<Line, Void, LogsToParquet.Event> {
   record Event(
       Text eventId,

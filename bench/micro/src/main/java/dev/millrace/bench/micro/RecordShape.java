@@ -1,10 +1,10 @@
 package dev.millrace.bench.micro;
 
 import dev.millrace.engine.program.Aggregates;
-import java.util.Collections;
 import dev.millrace.engine.program.RecordBatch;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.SplittableRandom;

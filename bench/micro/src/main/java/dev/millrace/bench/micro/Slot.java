@@ -1,9 +1,9 @@
 package dev.millrace.bench.micro;
 
-import dev.millrace.engine.program.Aggregates;
 import dev.millrace.engine.memory.TaskMemory;
 import dev.millrace.engine.merge.SegmentStore;
 import dev.millrace.engine.merge.SpillSet;
+import dev.millrace.engine.program.Aggregates;
 import dev.millrace.engine.program.RecordBatch;
 import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.program.TaskContext;
