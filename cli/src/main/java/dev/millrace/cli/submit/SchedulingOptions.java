@@ -2,6 +2,7 @@ package dev.millrace.cli.submit;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.millrace.cli.support.ByteSizeConverter;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.DeadlineConverter;
 import dev.millrace.cli.support.DurationConverter;
@@ -48,7 +49,7 @@ public final class SchedulingOptions {
       paramLabel = "TIME",
       converter = DeadlineConverter.class,
       description =
-          "Flag the job as at risk if it may end after 06:00, in over 90m or after an ISO time.")
+          "06:00, 90m or an ISO time. A job that may end later is at risk, and goes first in its priority.")
   private @Nullable Instant deadline;
 
   @Option(
@@ -70,6 +71,12 @@ public final class SchedulingOptions {
       description = "Start backup attempts for stragglers. Default: on.")
   private Toggle backups = Toggle.ON;
 
+  @Option(names = "--verify", paramLabel = "sample|all|off", description = "Run a few tasks, or all, twice, and fail if their results differ. Default: sample.")
+  private JobSubmission.Verify verify = JobSubmission.Verify.SAMPLE;
+
+  @Option(names = "--task-memory", paramLabel = "SIZE", converter = ByteSizeConverter.class, description = "The heap of each task, which takes as many slots as that needs. Default: one slot's.")
+  private @Nullable Long taskMemoryBytes;
+
   public static SchedulingOptions createDefault() {
     return new SchedulingOptions();
   }
@@ -77,7 +84,8 @@ public final class SchedulingOptions {
   void validateOptions() {
     OptionChecks.requireRange("--priority", priority, 0, ApiLimits.MAX_PRIORITY);
     OptionChecks.requireAtLeast("--max-attempts", maxAttempts, 1);
-    if (taskTimeout != null && taskTimeout.isZero()) {
+    if (taskMemoryBytes != null && taskMemoryBytes < ApiLimits.MIN_TASK_MEMORY_BYTES) { throw new CommandException(ExitCode.USAGE, "--task-memory must be at least " + (ApiLimits.MIN_TASK_MEMORY_BYTES >> 20) + "m"); }
+ if (taskTimeout != null && taskTimeout.isZero()) {
       throw new CommandException(ExitCode.USAGE, "--task-timeout must be longer than 0");
     }
   }
@@ -115,8 +123,7 @@ public final class SchedulingOptions {
         job.maxBadRecords(),
         taskTimeout == null ? null : taskTimeout.toMillis(),
         UUID.randomUUID().toString(),
-        job.overwrite(),
-        job.allowEmptyInput());
+job.overwrite(), job.allowEmptyInput(), verify, taskMemoryBytes);
   }
 
   private String getName(JobDefinition job) {

@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core;
 
+import java.util.List;
 import dev.millrace.coordinator.core.event.Effects;
 import dev.millrace.coordinator.core.event.Event;
 import dev.millrace.coordinator.core.event.Request;
@@ -76,7 +77,9 @@ final class EventRouter {
     }
   }
 
-  Effects takeEffects() {
+  List<String> chooseReplicaHosts() { return scheduler.chooseReplicaHosts(); }
+
+ Effects takeEffects() {
     // An assignment that the outbox held back could be stale by the time it is sent.
     if (outbox.isEpochDurable()) {
       scheduler.assignTasks();

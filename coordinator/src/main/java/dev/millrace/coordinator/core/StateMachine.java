@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core;
 
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -57,7 +58,10 @@ public final class StateMachine {
     return state.createSnapshot();
   }
 
-  private EventRouter getRouter() {
+  /** Returns healthy hosts for the replicas of the log, or none if every host is healthy. */
+ public List<String> chooseReplicaHosts() { return getRouter().chooseReplicaHosts(); }
+
+ private EventRouter getRouter() {
     return requireNonNull(router, "becomeLeader has not been called");
   }
 

@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.server;
 
+import dev.millrace.storage.HostPreferences;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.coordinator.commit.ArtifactStore;
@@ -49,9 +50,11 @@ final class Leader implements AutoCloseable {
   private static final int MAX_QUEUED_MESSAGES = 16_384;
   private static final long MAX_JOB_LOG_BYTES = 8L << 20;
   private static final long MAX_TOTAL_LOG_BYTES = 64L << 20;
-  private static final long ARTIFACT_CLEANUP_INTERVAL_MILLIS = 10 * 60_000;
+  private static final long REPLICA_CHOICE_INTERVAL_MILLIS = 500;
+ private static final long ARTIFACT_CLEANUP_INTERVAL_MILLIS = 10 * 60_000;
 
   private final ServerConfig config;
+ private final Storage storage;
   private final JobStorages jobStorages;
   private final StateMachine machine;
   private final LogFlusher log;
@@ -76,7 +79,7 @@ final class Leader implements AutoCloseable {
 
   Leader(ServerConfig config, Storage storage, JobStorages jobStorages, Standby.Election election) {
     this.jobStorages = jobStorages;
-    this.config = config;
+    this.config = config; this.storage = storage;
     machine = election.machine();
     log =
         new LogFlusher(
@@ -110,6 +113,7 @@ final class Leader implements AutoCloseable {
     Thread.ofPlatform().daemon().name("log-writer").start(() -> writeLog(isolated));
     taskLogThread.start();
     long nextTickMillis = 0;
+ long nextReplicaChoiceMillis = 0;
     long nextCleanupMillis = MonotonicClock.getMillis() + ARTIFACT_CLEANUP_INTERVAL_MILLIS;
     while (!ended) {
       Event event = events.poll(nextTickMillis - MonotonicClock.getMillis(), TimeUnit.MILLISECONDS);
@@ -124,6 +128,11 @@ final class Leader implements AutoCloseable {
       if (nowMillis >= nextTickMillis) {
         machine.apply(new Event.Tick(), nowMillis);
         nextTickMillis = nowMillis + StateMachine.TICK_INTERVAL_MILLIS;
+      }
+      if (nowMillis >= nextReplicaChoiceMillis) {
+        HostPreferences preferences = new HostPreferences(machine.chooseReplicaHosts(), List.of());
+        runInBackground(() -> storage.setHostPreferences(preferences));
+        nextReplicaChoiceMillis = nowMillis + REPLICA_CHOICE_INTERVAL_MILLIS;
       }
       if (nowMillis >= nextCleanupMillis) {
         runInBackground(this::deleteUnusedArtifacts);

@@ -409,6 +409,8 @@ components:
         requestId: {type: string}
         overwrite: {$ref: "#/components/schemas/Overwrite"}
         allowEmptyInput: {type: boolean}
+        verify: {$ref: "#/components/schemas/Verify"}
+        taskMemoryBytes: {type: integer, format: int64}
     JobSummary:
       type: object
       properties:
@@ -436,6 +438,9 @@ components:
         length: {type: integer, format: int64}
         recordCount: {type: integer, format: int64}
         crc32c: {type: string}
+    Verify:
+      type: string
+      enum: [SAMPLE, ALL, "OFF"]
     Overwrite:
       type: string
       enum: [NONE, PRESERVING_PARTITIONS, ALL]

@@ -1,5 +1,8 @@
 package dev.millrace.coordinator.core;
 
+import dev.millrace.coordinator.core.state.CoreConfig;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.coordinator.core.event.Request;
@@ -106,8 +109,18 @@ class BackupTest {
     assertThat(cluster.runJob(job).summary().elapsedMillis()).isLessThan(10_000);
   }
 
-  @Test
-  void aLargePartitionGetsNoBackupAndIsReported() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aFrozenExecutorOfTheOnlyTaskCostsUnderTwoSeconds(int workerCount) {
+    ModelCluster small = new ModelCluster(CoreConfig.DEFAULT, 1);
+    small.addWorkers(workerCount, 2);
+    ModelJob single = new ModelJob("single", 1, 0);
+    small.scheduleAction(300, small.workers.getFirst()::freezeExecutor);
+
+    assertThat(small.runJob(single).summary().elapsedMillis()).isBetween(2_000L, 3_000L);
+  }
+
+  @Test void aLargePartitionGetsNoBackupAndIsReported() {
     job.skew = 20;
     cluster.submitJob(job);
     cluster.runFor(12_000);

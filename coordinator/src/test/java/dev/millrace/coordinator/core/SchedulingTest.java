@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static dev.millrace.coordinator.core.model.ModelCluster.ADMINISTRATOR;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -160,7 +161,61 @@ class SchedulingTest {
   }
 
   @Test
-  void aPreemptedJobShowsNoEndButIsAtRisk() {
+  void aQueuedJobIsAtRiskAtOnceAndNamesTheJobThatBlocksIt() {
+    submitLongJob("long", "bob");
+    ModelJob job = new ModelJob("job", 24, 2);
+    job.request.setPriority(3).setDeadlineEpochMillis(cluster.getNowMillis() + 100_000);
+
+    JobSummary summary = cluster.submitJob(job).summary();
+
+    assertThat(summary.atRisk()).isTrue();
+    assertThat(summary.estimatedEndEpochMillis()).isNull();
+    assertThat(summary.waitingFor()).endsWith("job long (priority 4) holds 12");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"4, 30000, true", "4, 300000, false", "5, 30000, false"})
+  void onlyADeadlineAtRiskGoesFirstAndOnlyWithinItsPriority(int otherPriority, long deadlineMillis, boolean goesFirst) {
+    ModelJob job = new ModelJob("job", 240, 2);
+    job.request.setDeadlineEpochMillis(cluster.getNowMillis() + deadlineMillis);
+    ModelJob other = new ModelJob("other", 240, 2);
+    other.request.setUser("bob").setPriority(otherPriority);
+    cluster.submitJob(job);
+    cluster.runFor(2_500);
+    cluster.submitJob(other);
+    cluster.runFor(5_000);
+
+    assertThat(countRunningMaps(other) == 0).isEqualTo(goesFirst);
+    assertThat(cluster.awaitCommit(job).summary().elapsedMillis() < 30_000).isEqualTo(goesFirst);
+  }
+
+  @Test
+  void noEndIsShownWhileTheLastTaskHangs() {
+    ModelJob job = new ModelJob("job", 48, 0);
+    job.request.setBackupsEnabled(false);
+    cluster.scheduleAction(4_000, cluster.workers.getFirst()::freezeExecutor);
+    cluster.submitJob(job);
+    cluster.runFor(10_000);
+
+    assertThat(cluster.getStatus(job).summary().estimatedEndEpochMillis()).isNull();
+  }
+
+  @Test
+  void aRemoteMapReadsFromItsOwnRack() {
+    ModelJob job = new ModelJob("job", 240, 0);
+    cluster.linkBytesPerMilli = 1_250_000;
+    job.hostRacks = host -> Integer.parseInt(host.substring("host-".length())) % 2 == 0 ? "even" : "odd";
+    job.blockHosts = block -> List.of("host-" + block % 2);
+    ModelJob everywhere = new ModelJob("everywhere", 12, 0);
+    everywhere.hostRacks = job.hostRacks;
+    everywhere.blockHosts = block -> List.of("host-" + block);
+    cluster.runJob(everywhere); // Storage names the racks of the hosts that it uses.
+    cluster.runJob(job);
+
+    assertThat(cluster.getTimeline(job)).allMatch(attempt -> cluster.workers.indexOf(cluster.getWorker(attempt.workerId())) % 2 == attempt.taskIndex() % 2);
+  }
+
+  @Test void aPreemptedJobShowsNoEndButIsAtRisk() {
     ModelJob job = new ModelJob("job", 240, 2);
     job.request.setDeadlineEpochMillis(cluster.getNowMillis() + 60_000);
     cluster.submitJob(job);

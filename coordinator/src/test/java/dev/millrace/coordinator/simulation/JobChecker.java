@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.simulation;
 
+import dev.millrace.protocol.message.VerifyMode;
 import dev.millrace.coordinator.core.view.JobState;
 import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.coordinator.simulation.MemoryFileSystem.Node;
@@ -202,11 +203,12 @@ final class JobChecker {
     checkOutputLocation(files);
     if (state == JobState.FAILED) {
       String failure = status.summary().failure();
-      boolean retriesExhausted =
+      boolean isDetected = job.nondeterministic && job.request.getVerify() != VerifyMode.VERIFY_OFF && failure.contains("is nondeterministic");
+ boolean retriesExhausted =
           (job.alwaysFailing || job.nondeterministic)
               && failure.contains("failed " + SimulatedJob.MAX_ATTEMPTS + " times");
       Invariant.P5_JOBS_FINISH.check(
-          failureProvoked || retriesExhausted, () -> job.id + " failed: " + failure);
+          failureProvoked || retriesExhausted || isDetected, () -> job.id + " failed: " + failure);
       return;
     }
     Map<String, Long> expected =

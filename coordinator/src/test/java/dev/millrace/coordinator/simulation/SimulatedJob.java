@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.simulation;
 
+import dev.millrace.protocol.message.VerifyMode;
 import dev.millrace.protocol.MapFingerprint;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.JobRequest;
@@ -74,7 +75,7 @@ final class SimulatedJob {
             .setSplitBytes(1)
             .setReducerCount(reducerCount)
             .setPriority(loop.random.nextInt(3))
-            .setMaxAttempts(MAX_ATTEMPTS)
+            .setMaxAttempts(MAX_ATTEMPTS).setVerify(loop.drawElement(List.of(VerifyMode.VERIFY_OFF, VerifyMode.VERIFY_OFF, VerifyMode.VERIFY_SAMPLE, VerifyMode.VERIFY_ALL)))
             .setBackupsEnabled(loop.drawBoolean(0.8))
             .setMaxBadRecords(skipsRecords ? mapCount : 0)
             .build();

@@ -96,7 +96,7 @@ public final class Workload implements AutoCloseable {
             List.of("--param", "probe=" + probe.getAddress(), "--param", "job=" + jobId),
             // Each rerun of a nondeterministic map spends one of its attempts.
             job.template().kind() == JobKind.STAMP_ATTEMPT
-                ? List.of("--max-attempts", 100)
+                ? List.of("--max-attempts", 100, "--verify", "off")
                 : List.of());
     history.append(
         new JobSubmitted(

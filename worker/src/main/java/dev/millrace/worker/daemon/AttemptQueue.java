@@ -152,7 +152,7 @@ final class AttemptQueue {
   private void assignAttempts() {
     while (!queuedAttempts.isEmpty()) {
       LocalJob job = queuedAttempts.element().job;
-      Slot best = pool.selectSlot(job);
+      Slot best = pool.selectSlot(queuedAttempts.element());
       if (best == null) {
         return;
       }

@@ -1,5 +1,11 @@
 package dev.millrace.worker.daemon;
 
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import dev.millrace.protocol.message.TransferKind;
+import dev.millrace.protocol.message.TransferTotal;
+import static java.util.Objects.requireNonNull;
 import dev.millrace.protocol.AttemptNames;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.CopyEnded;
@@ -22,13 +28,18 @@ import org.slf4j.LoggerFactory;
 final class CopyDownloader {
   private static final Logger LOG = LoggerFactory.getLogger(CopyDownloader.class);
 
-  private final Object lock;
+  /** What the meter has counted of a download. */
+ private record Measurement(long startNanos, TransferTotal total) {}
+
+ private final Object lock;
   private final JobTable jobs;
   private final Executor diskThread;
   private final CoordinatorLink link;
-  private long downloadCount;
+  private final TransferMeter transfers;
+ private final Map<OutputDownload, Measurement> measurements = new HashMap<>();
+ private long downloadCount;
 
-  CopyDownloader(Object lock, JobTable jobs, Executor diskThread, CoordinatorLink link) {
+  CopyDownloader(Object lock, JobTable jobs, Executor diskThread, CoordinatorLink link, TransferMeter transfers) { this.transfers = transfers;
     this.lock = lock;
     this.jobs = jobs;
     this.diskThread = diskThread;
@@ -47,6 +58,7 @@ final class CopyDownloader {
     Path file = job.paths.getPartialCopyFile(downloadCount++);
     job.downloads.put(attempt, download);
     job.downloadThreadCount++;
+    measurements.put(download, new Measurement(System.nanoTime(), TransferTotal.newBuilder().setKind(TransferKind.SHUFFLE_FETCH).setPeerHost(command.getSource().getHost()).setPeerWorkerId(command.getSource().getWorkerId()).build()));
     Thread.startVirtualThread(
         () -> {
           boolean isComplete = tryDownload(job, command, download, file);
@@ -60,6 +72,15 @@ final class CopyDownloader {
     if (download != null) {
       download.close();
     }
+  }
+
+  /** Adds what has arrived since the previous call to the meter. Requires the lock. */
+  void measureTransfers() { measurements.replaceAll(this::measureDownload); }
+
+  private Measurement measureDownload(OutputDownload download, Measurement previous) {
+    TransferTotal total = previous.total().toBuilder().setByteCount(download.getReceivedBytes()).setWaitNanos(System.nanoTime() - previous.startNanos()).build();
+    transfers.addGrowth(List.of(previous.total()), List.of(total));
+    return new Measurement(previous.startNanos(), total);
   }
 
   private static boolean tryDownload(
@@ -84,7 +105,8 @@ final class CopyDownloader {
     boolean isMoved = isComplete && isCurrent(job, attempt, download) && tryMove(file, outputFile);
     boolean isInstalled = false;
     synchronized (lock) {
-      if (job.downloads.remove(attempt, download)) {
+      measureDownload(download, requireNonNull(measurements.remove(download)));
+ if (job.downloads.remove(attempt, download)) {
         if (isMoved) {
           jobs.addCopy(job, command.getInventoryEntry());
           isInstalled = true;

@@ -43,7 +43,10 @@ final class LocalAttempt {
     progress = AttemptProgress.newBuilder().setAttempt(start.getAttempt()).build();
   }
 
-  AttemptId getId() {
+  /** Returns the part of its ID that all attempts of its task share. */
+ AttemptId getTaskId() { return getId().toBuilder().clearEpoch().clearNumber().build(); }
+
+ AttemptId getId() {
     return start.getAttempt();
   }
 }

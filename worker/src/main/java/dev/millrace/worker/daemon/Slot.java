@@ -1,5 +1,9 @@
 package dev.millrace.worker.daemon;
 
+import dev.millrace.protocol.message.AttemptId;
+import java.util.HashSet;
+import java.util.Set;
+import dev.millrace.protocol.TaskSlots;
 import com.google.protobuf.ByteString;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptFailure;
@@ -66,6 +70,10 @@ final class Slot {
   /** The jobs that the executor knows, each with how much of the location list it has. */
   private final Map<LocalJob, LocationList.Position> sentLocations = new HashMap<>();
 
+  /** The executor's tasks that need two executors, without epoch and number. */
+  private final Set<AttemptId> verifiedTasks = new HashSet<>();
+
+  private @Nullable AttemptId latestTask;
   private ExecutorProcess executor;
 
   /** The user that the executor has become, if any. */
@@ -140,6 +148,15 @@ final class Slot {
     return definedJobCount == 0 || state == State.KILLED;
   }
 
+  /** Returns whether the executor is known to have run another attempt of the same task. */
+  boolean hasRunTask(LocalAttempt other) {
+    AttemptId task = other.getTaskId();
+    return task.equals(latestTask) || verifiedTasks.contains(task);
+  }
+
+  /** Returns how many slots' memory an attempt of {@code job} takes. */
+  int countSlots(LocalJob job) { return TaskSlots.countSlots(job.definition.getTaskMemoryBytes(), launcher.getSettings().getTaskMemoryBytes()); }
+
   long getLastUseNanos() {
     return lastUseNanos;
   }
@@ -179,8 +196,7 @@ final class Slot {
       return;
     }
     LocalJob job = current.job;
-    if (!isSuitable(job)) {
-      replaceExecutor();
+    if (!isSuitable(job) || (current.start.getNeedsOtherExecutor() && hasRunTask(current))) { replaceExecutor();
       return;
     }
     if (!job.isPrepared || (job.account != null && job.storageTokens == null)) {
@@ -196,7 +212,9 @@ final class Slot {
       }
       executor.send(ExecutorCommand.newBuilder().setDefineJob(current.job.definition));
     }
-    current.isSent = true;
+    latestTask = current.getTaskId();
+ if (current.start.getNeedsOtherExecutor()) { verifiedTasks.add(latestTask); }
+ current.isSent = true;
     current.sentNanos = System.nanoTime();
     lastUseNanos = current.sentNanos;
     holdsMemory = true;
@@ -236,7 +254,7 @@ final class Slot {
     sentLocations.replaceAll((_, _) -> LocationList.Position.START);
   }
 
-  void removeJob(LocalJob job) {
+  void removeJob(LocalJob job) { verifiedTasks.removeIf(task -> task.getJob().equals(job.getKey()));
     if (sentLocations.remove(job) != null) {
       executor.send(ExecutorCommand.newBuilder().setRemoveJob(job.getKey()));
     }
@@ -403,7 +421,7 @@ final class Slot {
     account = null;
     holdsMemory = false;
     state = State.STARTING;
-    sentLocations.clear();
+    sentLocations.clear(); verifiedTasks.clear(); latestTask = null;
     definedJobCount = 0;
     timeouts.resetSilence();
     startExecutor(current == null ? null : current.job);

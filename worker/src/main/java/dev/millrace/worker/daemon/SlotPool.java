@@ -35,18 +35,19 @@ final class SlotPool {
     return slots;
   }
 
-  /** Returns the idle slot for an attempt of {@code job}, or null if enough slots are busy. */
-  @Nullable Slot selectSlot(LocalJob job) {
-    Slot best = null;
+  /** Returns the idle slot for {@code attempt}, or null if the busy ones leave too little memory. */
+  @Nullable Slot selectSlot(LocalAttempt attempt) { LocalJob job = attempt.job;
+    // A task that runs twice is verified best by two executors.
+ Comparator<Slot> preference = Comparator.<Slot, Boolean>comparing(slot -> !slot.hasRunTask(attempt)).thenComparing(slot -> slot.rateReadiness(job));
+ Slot best = null;
     int busyCount = 0;
     for (Slot slot : slots) {
-      if (slot.getAttempt() != null) {
-        busyCount++;
-      } else if (best == null || slot.rateReadiness(job).compareTo(best.rateReadiness(job)) > 0) {
+      LocalAttempt running = slot.getAttempt();
+ if (running != null) { busyCount += slot.countSlots(running.job); } else if (best == null || preference.compare(slot, best) > 0) {
         best = slot;
       }
     }
-    if (best == null || busyCount >= maxBusyCount) {
+    if (best == null || (busyCount > 0 && busyCount + best.countSlots(job) > maxBusyCount)) {
       return null;
     }
     return best.rateReadiness(job) == Slot.Readiness.OTHER_JOB && canGrow() ? addSlot(job) : best;

@@ -89,7 +89,7 @@ public final class WorkerDaemon implements AutoCloseable {
             identity.getIsolatesUsers(),
             listener -> new Slot(this, launcher, link, listener));
     credentials = new CredentialRefresher(link, attempts, identity.getIsolatesUsers());
-    copies = new CopyDownloader(this, jobs, diskThread, link);
+    copies = new CopyDownloader(this, jobs, diskThread, link, transfers);
     locationRelay =
         new LocationRelay(this, link, () -> attempts.getSlots().forEach(Slot::forwardLocations));
   }
@@ -148,7 +148,7 @@ public final class WorkerDaemon implements AutoCloseable {
         credentials.requestIfDue(attempt.job);
       }
     }
-    attempts.measureTransfers();
+    attempts.measureTransfers(); copies.measureTransfers();
     heartbeat.addAllTransfers(transfers.takeIncrements());
     link.sendHeartbeat(heartbeat.build());
     jobs.startDeferredDiskWork();

@@ -1,5 +1,7 @@
 package dev.millrace.coordinator.core.cluster;
 
+import dev.millrace.protocol.message.JobRequest;
+import dev.millrace.protocol.config.ByteSizes;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.coordinator.core.state.LogicalClock;
@@ -126,6 +128,15 @@ public final class Cluster {
   /** Returns the workers that share the fate of {@code worker}, itself included. */
   public List<Worker> getFailureDomain(Worker worker) {
     return hasComparableHosts() ? worker.getHost().getWorkers() : List.of(worker);
+  }
+
+  /** Says why no connected worker can hold a task of {@code job}, or returns null. */
+  public @Nullable String findMemoryRefusal(JobRequest job) {
+    if (workersById.isEmpty() || getWorkers().stream().anyMatch(worker -> worker.countSlots(job) <= worker.getSlotCount())) {
+      return null;
+    }
+    long largestBytes = getWorkers().stream().mapToLong(worker -> worker.getSlotCount() * worker.getTaskMemoryBytes()).reduce(0, Math::max);
+    return "No worker can hold --task-memory " + ByteSizes.formatBytes(job.getTaskMemoryBytes()) + ": the largest has " + ByteSizes.formatBytes(largestBytes) + " in all of its slots";
   }
 
   /** Lists the hosts that are down, are starting, or have a slow disk or link. */

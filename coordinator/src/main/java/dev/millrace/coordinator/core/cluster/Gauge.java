@@ -9,6 +9,12 @@ final class Gauge {
 
   private static final double MIN_SPEED = 0.01;
 
+  /** The weight of the latest window in a moving mean of the speed. */
+  private static final double WINDOW_WEIGHT = 0.7;
+
+  /** A saturated disk delivers in bursts, with gaps of half a second. */
+  private static final double DISK_WINDOW_WEIGHT = 0.3;
+
   /** A shorter wait shows latency or noise, so it only proves a lower bound of the rate. */
   private static final double MIN_WAIT_MILLIS = 250;
 
@@ -126,6 +132,8 @@ final class Gauge {
     if (!hasLongWait() || 2 * bottleneckMillis < waitMillis || isStalledLink) {
       measured = Math.max(measured, speed);
     }
+    double weight = resource == Resource.DISK ? DISK_WINDOW_WEIGHT : WINDOW_WEIGHT;
+    measured = weight * measured + (1 - weight) * previousSpeed;
     speed = Math.clamp(speed, Math.min(measured, previousSpeed), Math.max(measured, previousSpeed));
     previousSpeed = measured;
     amount = 0;

@@ -107,7 +107,9 @@ public final class Attempt {
     return jobWorker.getWorker();
   }
 
-  /** Requires a running attempt. */
+  public int getSlotCount() { return jobWorker.getSlotsPerAttempt(); }
+
+ /** Requires a running attempt. */
   public ProgressMeter getProgress() {
     return requireNonNull(progress);
   }

@@ -64,6 +64,9 @@ public final class Job {
 
   private boolean isRemoved;
 
+ /** The slots of its running attempts. */
+ private int heldSlotCount;
+
   Job(JobLedger ledger, JobListener listener, long sequence, Cluster cluster) {
     this.ledger = ledger;
     this.listener = listener;
@@ -205,7 +208,9 @@ public final class Job {
     return reduces.getPending().isEmpty() ? null : reduces;
   }
 
-  public boolean isSmall() {
+  public int getHeldSlotCount() { return heldSlotCount; }
+
+ public boolean isSmall() {
     return ledger.getPlannedInputBytes() <= SMALL_JOB_INPUT_BYTES;
   }
 
@@ -245,7 +250,9 @@ public final class Job {
     hold = newHold;
   }
 
-  void markRemoved() {
+  void addHeldSlots(int count) { heldSlotCount += count; }
+
+ void markRemoved() {
     isRemoved = true;
   }
 

@@ -10,7 +10,8 @@ public final class JobWorker {
 
   private final Job job;
   private final Worker worker;
-  private int runningReducerCount;
+  private int runningMapCount;
+ private int runningReducerCount;
   private int fetchingReducerCount;
   private int finishedMapCount;
   private int finishedReduceCount;
@@ -36,9 +37,10 @@ public final class JobWorker {
     return worker;
   }
 
-  public int getRunningReducerCount() {
-    return runningReducerCount;
-  }
+  public int countRunningAttempts(Stage stage) { return stage.isMap() ? runningMapCount : runningReducerCount; }
+
+  /** Returns the slots that one attempt takes. */
+  public int getSlotsPerAttempt() { return worker.countSlots(job.getLedger().getRequest()); }
 
   public int getConsecutiveFailureCount() {
     return consecutiveFailureCount;
@@ -81,8 +83,10 @@ public final class JobWorker {
     }
   }
 
-  void addRunningReducers(int count) {
-    runningReducerCount += count;
+  void addRunningAttempts(Stage stage, int count) {
+    runningMapCount += stage.isMap() ? count : 0;
+    runningReducerCount += stage.isMap() ? 0 : count;
+    job.addHeldSlots(count * getSlotsPerAttempt());
   }
 
   /** Returns the new number. */

@@ -84,6 +84,17 @@ public final class TaskGraph {
     return List.copyOf(getLoad(worker).attempts);
   }
 
+  /** Returns how many of {@link #listAttempts}, from the first, hold slots. The rest wait. */
+  public int countSlotHolders(Worker worker) {
+    int freeCount = worker.getSlotCount();
+    int holderCount = 0;
+    for (Attempt attempt : getLoad(worker).attempts) {
+      freeCount -= attempt.getSlotCount();
+      holderCount += freeCount >= 0 ? 1 : 0;
+    }
+    return holderCount;
+  }
+
   public List<JobWorker> listJobWorkers(Worker worker) {
     return List.copyOf(getLoad(worker).jobWorkers);
   }
@@ -225,7 +236,7 @@ public final class TaskGraph {
     attempt.end(state, message, clock.getEpochMillis());
     attempt.getTask().removeRunning(attempt);
     attempt.getStage().removeRunning(attempt);
-    attempt.getJobWorker().addRunningReducers(attempt.getStage().isMap() ? 0 : -1);
+    attempt.getJobWorker().addRunningAttempts(attempt.getStage(), -1);
     attempt.getJob().getTally().countEnd(attempt);
     tally.countEnd(attempt);
     if (state == AttemptState.FAILED) {
@@ -262,11 +273,11 @@ public final class TaskGraph {
   public void releaseSlot(Attempt attempt) {
     Worker worker = attempt.getWorker();
     List<Attempt> attempts = getLoad(worker).attempts;
-    int position = attempts.indexOf(attempt);
-    attempts.remove(position);
-    cluster.addAssignedSlots(worker, -1);
-    if (position < worker.getSlotCount() && !worker.hasFreeSlot()) {
-      Attempt next = attempts.get(worker.getSlotCount() - 1);
+    int holderCount = countSlotHolders(worker);
+    holderCount -= attempts.indexOf(attempt) < holderCount ? 1 : 0;
+    attempts.remove(attempt);
+    cluster.addAssignedSlots(worker, -attempt.getSlotCount());
+    for (Attempt next : attempts.subList(holderCount, countSlotHolders(worker))) {
       if (next.isRunning()) {
         next.takeSlot(clock);
       }
@@ -331,9 +342,9 @@ public final class TaskGraph {
     attempt.start(clock.getActiveMillis(), isSentAhead);
     attempt.getTask().addRunning(attempt);
     attempt.getStage().addRunning(attempt);
-    attempt.getJobWorker().addRunningReducers(attempt.getStage().isMap() ? 0 : 1);
+    attempt.getJobWorker().addRunningAttempts(attempt.getStage(), 1);
     getLoad(attempt.getWorker()).attempts.add(attempt);
-    cluster.addAssignedSlots(attempt.getWorker(), 1);
+    cluster.addAssignedSlots(attempt.getWorker(), attempt.getSlotCount());
     setFetching(attempt, true);
     refreshTask(attempt.getTask());
   }

@@ -172,7 +172,8 @@ public final class JobQueries {
     JobState jobState = activity.attempts().started() == 0 ? JobState.QUEUED : JobState.RUNNING;
     long nowMillis = clock.getEpochMillis();
     long submitMillis = ledger.getSubmission().getSubmitEpochMillis();
-    RemainingTime remaining = activity.remainingTime();
+    boolean isStalled = activity.isStalled() || driver.getStorageOutage() != null || outbox.getLogStallMillis() >= REPORTED_LOG_STALL_MILLIS;
+ RemainingTime remaining = activity.remainingTime();
     long estimatedEndMillis = nowMillis + (remaining == null ? 0 : remaining.millis());
     return new JobSummary(
         request.getJobId(),
@@ -188,8 +189,8 @@ public final class JobQueries {
         null,
         Math.max(0, nowMillis - submitMillis),
         getDeadline(request),
-        remaining != null && remaining.isMeasured() ? estimatedEndMillis : null,
-        isAfterDeadline(request, estimatedEndMillis),
+        remaining != null && remaining.isMeasured() && !isStalled ? estimatedEndMillis : null,
+        isAfterDeadline(request, isStalled ? Long.MAX_VALUE : estimatedEndMillis),
         explainWait(driver, activity),
         null);
   }

@@ -65,9 +65,16 @@ public final class RequestHandler {
     }
   }
 
+  private void checkTaskMemory(JobRequest job) {
+    String refusal = scheduler.findMemoryRefusal(job);
+    if (refusal != null) {
+      throw new RequestRejectedException(RejectionReason.INVALID, refusal);
+    }
+  }
+
   private void routeRequest(long id, Request<?> request) {
     switch (request) {
-      case Request.SubmitJob(Caller caller, JobRequest job) -> admission.submitJob(id, caller, job);
+      case Request.SubmitJob(Caller caller, JobRequest job) -> { checkTaskMemory(job); admission.submitJob(id, caller, job); }
       case Request.CancelJob(Caller caller, String jobId) -> {
         cancelJob(caller, jobId);
         queries.sendStatusWhenDurable(id, jobId);

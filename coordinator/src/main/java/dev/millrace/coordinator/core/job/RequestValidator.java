@@ -86,7 +86,7 @@ final class RequestValidator {
         .clearPriority()
         .clearDeadlineEpochMillis()
         .clearBackupsEnabled()
-        .clearMaxAttempts()
+        .clearMaxAttempts().clearVerify().clearTaskMemoryBytes()
         .clearNoProgressTimeoutMillis()
         .build();
   }

@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core.recovery;
 
+import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.Attempt;
@@ -32,7 +33,10 @@ public final class RetryPolicy {
   private static final long UNSHARED_TIMEOUT_MILLIS = 3_000;
   private static final long UNSHARED_AFTER_PROGRESS_TIMEOUT_MILLIS = 120_000;
 
-  private static final class TaskFailures {
+  /** How long a job waits for a worker with enough memory. */
+ private static final long OVERSIZED_TIMEOUT_MILLIS = 10_000;
+
+ private static final class TaskFailures {
     private int ambiguousCount;
     private int workerFaultCount;
     private long firstWorkerFaultMillis;
@@ -44,6 +48,8 @@ public final class RetryPolicy {
 
     /** Since when every worker is known to lack the job's paths, or -1. */
     private long unsharedSinceMillis = -1;
+
+ private long oversizedSinceMillis = Long.MAX_VALUE;
   }
 
   private final Outbox outbox;
@@ -127,6 +133,20 @@ public final class RetryPolicy {
           .onFailure(
               "No worker shares the job's file: paths with the coordinator; use a shared mount or HDFS. "
                   + failures.unsharedMessage);
+    }
+  }
+
+  /** Fails a job that was admitted before any worker had registered, if none can hold a task. */
+  public void checkTaskMemory(Job job) {
+    JobLedger ledger = job.getLedger();
+    boolean hasNeverRun = job.getMaps().getWinners().getWinnerCount() == 0 && job.countRunningAttempts() == 0;
+    String refusal = hasNeverRun && ledger.getRequest().getTaskMemoryBytes() > 0 ? cluster.findMemoryRefusal(ledger.getRequest()) : null;
+    if (refusal != null) {
+      JobFailures failures = failuresByJob.computeIfAbsent(job, _ -> new JobFailures());
+      failures.oversizedSinceMillis = Math.min(failures.oversizedSinceMillis, clock.getActiveMillis());
+      if (clock.getActiveMillis() - failures.oversizedSinceMillis > OVERSIZED_TIMEOUT_MILLIS) {
+        job.getListener().onFailure(refusal);
+      }
     }
   }
 

@@ -7,13 +7,17 @@ import dev.millrace.coordinator.core.view.TaskCounts;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The scheduler's part of a job's status. */
+/**
+ * The scheduler's part of a job's status.
+ *
+ * @param isStalled whether it has work but cannot do any, so that nothing bounds its end
+ */
 public record JobActivity(
     TaskCounts maps,
     TaskCounts reduces,
     double progress,
     @Nullable RemainingTime remainingTime,
-    @Nullable String waitingFor,
+    boolean isStalled, @Nullable String waitingFor,
     AttemptCounts attempts,
     List<AttemptView> recentFailures) {
   /** The activity of a job that ended under a previous leader. */
@@ -21,9 +25,7 @@ public record JobActivity(
       new JobActivity(
           new TaskCounts(0, 0, 0),
           new TaskCounts(0, 0, 0),
-          0,
-          null,
-          null,
+          0, null, false, null,
           new AttemptTally().toView(),
           List.of());
 }

@@ -1,5 +1,8 @@
 package dev.millrace.coordinator.core.scheduler;
 
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.cluster.BoundedScan;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.graph.Attempt;
@@ -20,12 +23,12 @@ final class JobExplainer {
   private static final double MAP_PROGRESS_WEIGHT = 0.7;
 
   private final LogicalClock clock;
-  private final Cluster cluster;
+  private final Cluster cluster; private final TaskGraph graph;
   private final FetchFailurePolicy fetchFailures;
 
-  JobExplainer(LogicalClock clock, Cluster cluster, FetchFailurePolicy fetchFailures) {
+  JobExplainer(LogicalClock clock, Cluster cluster, TaskGraph graph, FetchFailurePolicy fetchFailures) {
     this.clock = clock;
-    this.cluster = cluster;
+    this.cluster = cluster; this.graph = graph;
     this.fetchFailures = fetchFailures;
   }
 
@@ -39,10 +42,20 @@ final class JobExplainer {
         countTasks(job.getMaps()),
         countTasks(job.getReduces()),
         progress,
-        RemainingTime.estimateForJob(job, cluster.getSlotCount(), nowMillis),
+        estimateRemainingTime(job), isStalled(job),
         explainWait(job, nowMillis),
         job.getTally().toView(),
         job.getTimeline().listRecentFailures());
+  }
+
+  @Nullable RemainingTime estimateRemainingTime(Job job) { return RemainingTime.estimateForJob(job, cluster.getSlotCount(), clock.getActiveMillis()); }
+
+  private boolean isStalled(Job job) {
+    if (job.getInfrastructureFailure() != null && job.getInfrastructureFailure().getCause() == FailureCause.STORAGE_UNAVAILABLE) {
+      return true;
+    }
+    return job.findRunnableStage() != null && job.countRunningAttempts() == 0
+        && (cluster.getIdleWorkers().isEmpty() || cluster.findMemoryRefusal(job.getLedger().getRequest()) != null);
   }
 
   private static TaskCounts countTasks(Stage stage) {
@@ -118,6 +131,10 @@ final class JobExplainer {
     if (cluster.getHealthyWorkerCount() == 0) {
       return "workers: all are draining or suspect";
     }
+    String refusal = cluster.findMemoryRefusal(runnable.getJob().getLedger().getRequest());
+    if (refusal != null) {
+      return "a larger worker. " + refusal;
+    }
     long failedCount = runnable.getJob().getTally().getFailed();
     return failedCount > 0 && cluster.getIdleWorkers().getHostCount() > 0
         ? "the retry delay after " + failedCount + " failed attempt(s)"
@@ -128,10 +145,19 @@ final class JobExplainer {
     return stage.getPending().size()
         + (stage.isMap() ? " map(s)" : " reduce(s)")
         + " queued, and the job holds "
-        + Math.min(stage.getJob().countRunningAttempts(), cluster.getSlotCount())
+        + Math.min(stage.getJob().getHeldSlotCount(), cluster.getSlotCount())
         + " of "
         + cluster.getSlotCount()
-        + " slots";
+        + " slots" + describeCompetitor(stage.getJob());
+  }
+
+  /** Names the other job that holds the most slots. */
+  private String describeCompetitor(Job job) {
+    return graph.listJobs().stream()
+        .filter(other -> !other.equals(job) && other.getHeldSlotCount() > 0)
+        .max(Comparator.comparingInt(Job::getHeldSlotCount))
+        .map(other -> "; job " + other.getLedger().getId() + " (priority " + other.getLedger().getPriority() + ") holds " + Math.min(other.getHeldSlotCount(), cluster.getSlotCount()))
+        .orElse("");
   }
 
   private String describeAttempt(Attempt attempt, long nowMillis) {

@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core.scheduler;
 
+import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.cluster.BoundedScan;
 import dev.millrace.coordinator.core.graph.DurationModel;
 import dev.millrace.coordinator.core.graph.Job;
@@ -11,13 +12,14 @@ import org.jspecify.annotations.Nullable;
  * The time that a job still needs if it keeps the slots that it holds.
  *
  * @param isMeasured false if much of {@code millis} is the assumed cost of unmeasured reducers, or
- *     the job holds no slot and one is assumed
+ *     the job holds no slot and one is assumed, or an attempt is overdue and shows no progress
  */
 public record RemainingTime(long millis, boolean isMeasured) {
   /** The assumed cost of a shuffled byte relative to an input byte, until a reducer is measured. */
   private static final double REDUCE_COST_FACTOR = 2;
 
   private static final double MAX_ASSUMED_FRACTION = 0.25;
+ private static final long MIN_STALL_MILLIS = 2_000;
 
   /** Class loading and JIT compilation distort the duration of a shorter first attempt. */
   private static final long WARM_UP_MILLIS = 10_000;
@@ -59,8 +61,18 @@ public record RemainingTime(long millis, boolean isMeasured) {
     double totalMillis = mapMillis + reduceMillis;
     return new RemainingTime(
         Math.round(totalMillis),
-        heldSlotCount > 0
-            && (areReducesMeasured || reduceMillis <= MAX_ASSUMED_FRACTION * totalMillis));
+        heldSlotCount > 0 && !hasOverdueAttempt(job.getMaps(), nowMillis) && !hasOverdueAttempt(job.getReduces(), nowMillis) && (areReducesMeasured || reduceMillis <= MAX_ASSUMED_FRACTION * totalMillis));
+  }
+
+  /** Nothing bounds an attempt that has stopped advancing for longer than its peers take in all. */
+  private static boolean hasOverdueAttempt(Stage stage, long nowMillis) {
+    return stage.getRunning().stream().limit(BoundedScan.LIMIT).anyMatch(attempt -> !isOvertaken(attempt)
+        && attempt.getProgress().getStalledMillis(nowMillis) > Math.max(MIN_STALL_MILLIS, attempt.getStepDurations().getTypicalMillis()));
+  }
+
+  /** Returns whether another attempt of its task has finished, or is expected to finish first. */
+  private static boolean isOvertaken(Attempt attempt) {
+    return !attempt.getTask().needsResult() || (attempt.isStraggling() && !attempt.getTask().getRunning().stream().allMatch(Attempt::isStraggling));
   }
 
   private static boolean hasRepresentativeDuration(Stage stage, long nowMillis) {
@@ -101,7 +113,7 @@ public record RemainingTime(long millis, boolean isMeasured) {
         .limit(BoundedScan.LIMIT)
         .mapToDouble(
             attempt ->
-                attempt.isStraggling() || attempt.getProgress().getPhase() == AttemptPhase.FETCHING
+                isOvertaken(attempt) || attempt.getProgress().getPhase() == AttemptPhase.FETCHING
                     ? 0
                     : attempt.getProgress().estimateRemainingMillis(nowMillis))
         .reduce(waveCount * taskMillis, Math::max);

@@ -1,5 +1,8 @@
 package dev.millrace.coordinator.core.scheduler;
 
+import dev.millrace.protocol.message.JobRequest;
+import dev.millrace.coordinator.core.scheduling.ReplicaAdvisor;
+import dev.millrace.coordinator.core.scheduling.SharedScans;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.coordinator.core.cluster.Cluster;
@@ -71,7 +74,8 @@ public final class Scheduler {
   private final SlowSourcePolicy slowSources;
   private final FailoverGrace grace;
   private final JobQueue queue;
-  private final TaskAssigner assigner;
+  private final SharedScans scans = new SharedScans();
+ private final TaskAssigner assigner;
   private final WorkerMembership membership;
   private final JobExplainer explainer;
   private long lastSweepMillis;
@@ -97,10 +101,10 @@ public final class Scheduler {
     slowSources = new SlowSourcePolicy(cluster, liveness, graph, catalog, costs);
     grace = new FailoverGrace(config, clock, graph);
     queue = new JobQueue(clock, cluster);
-    assigner = new TaskAssigner(clock, cluster, estimator, graph, catalog, queue);
+    assigner = new TaskAssigner(clock, cluster, estimator, graph, catalog, queue, scans);
     membership =
         new WorkerMembership(state, outbox, cluster, liveness, graph, catalog, fetchFailures);
-    explainer = new JobExplainer(clock, cluster, fetchFailures);
+    explainer = new JobExplainer(clock, cluster, graph, fetchFailures);
     graph.addListener(catalog);
     graph.addListener(queue);
   }
@@ -109,6 +113,7 @@ public final class Scheduler {
   public void addJob(JobLedger ledger, JobListener listener, boolean recovered) {
     Job job = graph.addJob(ledger, listener, recovered ? Job.Hold.ALL_TASKS : Job.Hold.NONE);
     catalog.addJob(job);
+ scans.addJob(job);
     if (recovered) {
       grace.addJob(job);
     }
@@ -126,6 +131,7 @@ public final class Scheduler {
     costs.removeJob(job);
     grace.removeJob(job);
     queue.removeJob(job);
+ scans.removeJob(job);
     passDue = true;
     return new RemovedJob(explainer.describeJob(job), job.getTimeline().toFinalTimeline(clock));
   }
@@ -231,10 +237,11 @@ public final class Scheduler {
     return membership.findWorker(workerId);
   }
 
-  /** Lists the hosts that are down, are starting, or have a slow disk or link. */
-  public List<String> listUnhealthyHosts() {
-    return cluster.listHostsUnfitForWrites().stream().map(Host::getName).toList();
-  }
+  /** Says why no connected worker can hold a task of {@code job}, or returns null. */
+  public @Nullable String findMemoryRefusal(JobRequest job) { return cluster.findMemoryRefusal(job); }
+
+  /** Returns healthy hosts for the replicas of a new file, or none if every host is healthy. */
+  public List<String> chooseReplicaHosts() { return ReplicaAdvisor.chooseReplicaHosts(null, cluster, clock.getActiveMillis()); }
 
   public ClusterActivity describeCluster() {
     int busySlots =
@@ -272,7 +279,21 @@ public final class Scheduler {
     queue.refreshTimedRanks();
     for (Job job : graph.listJobs()) {
       job.runIsolated(() -> retries.checkPathsShared(job));
-      job.runIsolated(() -> winners.checkCompletion(job));
+      job.runIsolated(() -> retries.checkTaskMemory(job));
+ job.runIsolated(() -> winners.checkCompletion(job));
+ job.runIsolated(() -> checkDeadline(job));
+    }
+  }
+
+  /** A job that was at risk stays ahead until its deadline, or it would soon be at risk again. */
+  private void checkDeadline(Job job) {
+    JobRequest request = job.getLedger().getRequest();
+    long availableMillis = request.getDeadlineEpochMillis() - clock.getEpochMillis();
+    if (!request.hasDeadlineEpochMillis() || availableMillis <= 0) {
+      queue.setUrgent(job, false);
+    } else if (!queue.isUrgent(job) && job.getHeldSlotCount() > 0) {
+      RemainingTime remaining = explainer.estimateRemainingTime(job);
+      queue.setUrgent(job, remaining != null && remaining.millis() > availableMillis);
     }
   }
 

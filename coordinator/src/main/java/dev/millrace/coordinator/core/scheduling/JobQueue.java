@@ -59,7 +59,8 @@ public final class JobQueue implements GraphListener {
     }
   }
 
-  private record ShareKey(int priority, String user) {}
+  /** Each of the jobs' priorities has two here, and the higher is for urgent jobs. */
+ private record ShareKey(int priority, String user) {}
 
   /** One user's jobs at one priority. */
   static final class Share {
@@ -148,6 +149,20 @@ public final class JobQueue implements GraphListener {
           }
         });
   }
+
+  public boolean isUrgent(Job job) { return getState(job).isUrgent(); }
+
+  /** Moves a job before the others of its priority, or back among them. */
+  public void setUrgent(Job job, boolean isUrgent) {
+    if (isUrgent != isUrgent(job)) {
+      getState(job).setUrgent(isUrgent);
+      onJobChanged(job);
+    }
+  }
+
+  @Nullable Entry findEntry(Job job) { return entries.get(job); }
+
+  int getJobCount() { return entries.size(); }
 
   QueuedJob getState(Job job) {
     return states.computeIfAbsent(job, _ -> new QueuedJob());
@@ -272,7 +287,8 @@ public final class JobQueue implements GraphListener {
     long ageMillis = state.updateAge(job.countRunningAttempts() > 0, clock.getActiveMillis());
     JobLedger ledger = job.getLedger();
     Stage stage = job.findRunnableStage();
-    int rank = toRank(ledger.getPriority());
+    int priority = 2 * ledger.getPriority() + (state.isUrgent() ? 1 : 0);
+ int rank = toRank(priority);
     boolean earlyDemand = job.getReduces().equals(stage) && job.countAwaitedMaps() > 0;
     int waitingCount = job.countAwaitedMaps() > 0 ? job.getFetchingReducers().size() : 0;
     int earlyRank = computeEarlyRank(state, rank, earlyDemand || waitingCount > 0);
@@ -283,15 +299,14 @@ public final class JobQueue implements GraphListener {
     }
     Share share =
         shares.computeIfAbsent(
-            new ShareKey(ledger.getPriority(), ledger.getRequest().getUser()), Share::new);
+            new ShareKey(priority, ledger.getRequest().getUser()), Share::new);
     addEntry(
         new Entry(
             job,
             state,
             share,
             job.isSmall() && ageMillis < EXPRESS_DURATION_MILLIS,
-            job.countRunningAttempts(),
-            stage == null ? NO_RANK : stageRank,
+            job.getHeldSlotCount(), stage == null ? NO_RANK : stageRank,
             waitingCount,
             earlyRank,
             ledger.getSubmission().getSubmitEpochMillis()

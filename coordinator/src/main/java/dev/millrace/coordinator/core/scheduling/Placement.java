@@ -35,20 +35,20 @@ final class Placement {
   private final Job job;
   private final PendingTasks pending;
   private final QueuedJob queued;
-  private final Cluster cluster;
+  private final SharedScans scans;
+ private final Cluster cluster;
   private final long nowMillis;
   private final boolean allowsRemoteReads;
 
   Placement(
       Stage stage,
       QueuedJob queued,
-      WorkerFilter filter,
-      Cluster cluster,
+      WorkerFilter filter, SharedScans scans, Cluster cluster,
       HostEstimator estimator,
       long nowMillis) {
     this.stage = stage;
     this.queued = queued;
-    this.filter = filter;
+    this.filter = filter; this.scans = scans;
     this.cluster = cluster;
     this.nowMillis = nowMillis;
     job = stage.getJob();
@@ -197,7 +197,8 @@ final class Placement {
     if (task.getNextReason() != AttemptReason.FIRST) {
       return Double.POSITIVE_INFINITY;
     }
-    double alternativeCount = pending.size();
+    if (scans.isReadByOtherJob(task)) { return 0; }
+ double alternativeCount = pending.size();
     int unhealthyCount = 0;
     for (Host other : task.getLocalHosts()) {
       if (!other.hasHealthyWorker()) {
@@ -211,13 +212,12 @@ final class Placement {
   }
 
   /** Prefers a repeated attempt, then the split with the most bytes in the reader's rack. */
-  private double scoreRemoteTask(Task task, Host host) {
+  private double scoreRemoteTask(Task task, Host host) { if (task.getNextReason() == AttemptReason.FIRST && scans.isReadByOtherJob(task)) { return 0; }
     if (task.getNextReason() != AttemptReason.FIRST
         || !stage.isMap()
         || !job.getInput().hasSeveralRacks()) {
       return Double.POSITIVE_INFINITY;
     }
-    return job.getInput()
-        .computeStoredFraction(task, other -> other.getRack().equals(host.getRack()));
+    return 1 + job.getInput().computeStoredFraction(task, other -> other.getRack().equals(host.getRack()));
   }
 }

@@ -11,6 +11,7 @@ final class QueuedJob {
   private final SequencedSet<Worker> warmWorkers = new LinkedHashSet<>();
 
   private final VerificationSample sample = new VerificationSample();
+ private final WaveBalancer waves = new WaveBalancer();
 
   /** Since when the job has had a task to start and has started none. */
   private long blockedSinceMillis;
@@ -21,10 +22,15 @@ final class QueuedJob {
   /** When the first of the currently waiting reducers could have started, or -1. */
   private long reducersWaitingSinceMillis = -1;
 
-  /** When its first attempt started, or -1. */
+  /** Its deadline is at risk, so it goes before the other jobs of its priority. */
+ private boolean isUrgent;
+
+ /** When its first attempt started, or -1. */
   private long firstStartMillis = -1;
 
-  VerificationSample getSample() {
+  WaveBalancer getWaves() { return waves; }
+
+ VerificationSample getSample() {
     return sample;
   }
 
@@ -46,7 +52,11 @@ final class QueuedJob {
     }
   }
 
-  void endLocalityWait() {
+  boolean isUrgent() { return isUrgent; }
+
+ void setUrgent(boolean urgent) { isUrgent = urgent; }
+
+ void endLocalityWait() {
     localityWaitSinceMillis = -1;
   }
 

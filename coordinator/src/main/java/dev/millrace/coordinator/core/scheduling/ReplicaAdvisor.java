@@ -1,5 +1,7 @@
 package dev.millrace.coordinator.core.scheduling;
 
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.Host;
 import dev.millrace.coordinator.core.cluster.Worker;
@@ -17,7 +19,7 @@ import java.util.Set;
  * Steers an attempt's reads and writes around unhealthy machines. Storage notices a dead one much
  * later than the scheduler does, and a slow one never.
  */
-final class ReplicaAdvisor {
+public final class ReplicaAdvisor {
   private static final int REPLICA_COUNT = 3;
 
   /** With this many waves of maps queued, a read from a slow local disk delays nothing. */
@@ -46,38 +48,30 @@ final class ReplicaAdvisor {
       }
     }
     start.addAllAvoidedHosts(avoidedHosts);
-    if (!stage.feedsReducers()
-        && ownHost.isStorage()
-        && !cluster.listHostsUnfitForWrites().isEmpty()) {
-      chooseReplicaHosts(ownHost, input.hasSeveralRacks(), cluster, nowMillis)
-          .forEach(host -> start.addReplicaHosts(host.getName()));
-    }
+    if (!stage.feedsReducers()) { start.addAllReplicaHosts(chooseReplicaHosts(ownHost, cluster, nowMillis)); }
     return start;
   }
 
-  /** Keeps the usual policy of HDFS: one replica on the writer's host, and two racks. */
-  private static List<Host> chooseReplicaHosts(
-      Host ownHost, boolean hasSeveralRacks, Cluster cluster, long nowMillis) {
-    List<Host> hosts = new ArrayList<>();
-    if (!ownHost.hasSlowDisk()) {
-      hosts.add(ownHost);
+  /**
+   * Returns no hosts while all are healthy. Otherwise it keeps the usual policy of HDFS: one replica on the writer's host, and two racks.
+   */
+  public static List<String> chooseReplicaHosts(@Nullable Host writer, Cluster cluster, long nowMillis) {
+    if (cluster.listHostsUnfitForWrites().isEmpty()) {
+      return List.of();
     }
+    List<Host> hosts = new ArrayList<>();
+    if (writer != null && writer.isStorage() && !writer.hasSlowDisk()) {
+      hosts.add(writer);
+    }
+    Function<Host, @Nullable Host> probe = host -> host.isStorage() && host.isFitForWrites(nowMillis) && !hosts.contains(host) ? host : null;
     while (hosts.size() < REPLICA_COUNT) {
-      boolean needsOtherRack = hasSeveralRacks && hosts.size() == 1;
-      Host next =
-          cluster.scanHealthyHosts(
-              host ->
-                  host.isStorage()
-                          && host.isFitForWrites(nowMillis)
-                          && !hosts.contains(host)
-                          && !(needsOtherRack && host.getRack().equals(hosts.getFirst().getRack()))
-                      ? host
-                      : null);
+      Host next = hosts.size() == 1 ? cluster.scanHealthyHosts(host -> host.getRack().equals(hosts.getFirst().getRack()) ? null : probe.apply(host)) : null;
+      next = next != null ? next : cluster.scanHealthyHosts(probe);
       if (next == null) {
         break;
       }
       hosts.add(next);
     }
-    return hosts;
+    return hosts.stream().map(Host::getName).toList();
   }
 }

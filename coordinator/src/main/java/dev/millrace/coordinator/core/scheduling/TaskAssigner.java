@@ -38,7 +38,8 @@ public final class TaskAssigner {
   private final TaskGraph graph;
   private final OutputCatalog catalog;
   private final JobQueue queue;
-  private final Preemptor preemptor;
+  private final SharedScans scans;
+ private final Preemptor preemptor;
 
   /** Workers that have reported on a map since the previous pass. */
   private final SequencedSet<Worker> sendAheadCandidates = new LinkedHashSet<>();
@@ -52,7 +53,7 @@ public final class TaskAssigner {
       HostEstimator estimator,
       TaskGraph graph,
       OutputCatalog catalog,
-      JobQueue queue) {
+      JobQueue queue, SharedScans scans) { this.scans = scans;
     this.clock = clock;
     this.cluster = cluster;
     this.estimator = estimator;
@@ -68,6 +69,7 @@ public final class TaskAssigner {
     sampleCandidates.add(attempt.getJob());
     if (attempt.getStage().isMap()) {
       sendAheadCandidates.add(attempt.getWorker());
+ scans.onMapFinished(attempt);
     }
   }
 
@@ -83,8 +85,8 @@ public final class TaskAssigner {
     }
     sendAheadCandidates.add(worker);
     List<Attempt> reducers = attempts.stream().filter(Attempt::isFetching).toList();
-    if (reducers.size() >= worker.getSlotCount()
-        && maps.stream().allMatch(map -> map.getProgress().getPhase() == AttemptPhase.STARTING)) {
+    boolean areMapsQueued = attempts.indexOf(maps.getFirst()) >= graph.countSlotHolders(worker);
+    if (areMapsQueued && !reducers.isEmpty() && reducers.stream().mapToInt(Attempt::getSlotCount).sum() + maps.getFirst().getSlotCount() > worker.getSlotCount()) {
       graph.cancelAttempt(reducers.getLast(), AttemptState.PREEMPTED, "A map was queued behind it");
     }
   }
@@ -134,6 +136,9 @@ public final class TaskAssigner {
       entry.state().restartBlockedTimer(clock.getActiveMillis());
       return false;
     }
+    if (scans.isSharing(job) && cluster.getIdleWorkers().scanHealthyWorkers(worker -> startCachedMap(entry, worker)) != null) {
+      return true;
+    }
     Placement placement = createPlacement(entry, false);
     if (tryTakeSlot(entry, placement, placement.findIdleMatch())) {
       return true;
@@ -150,7 +155,7 @@ public final class TaskAssigner {
         return true;
       }
     }
-    Placement.Match match = isFirstInLine ? findSendAheadMatch(placement) : null;
+    Placement.Match match = isFirstInLine && !scans.isSharing(job) ? findSendAheadMatch(placement) : null;
     if (match != null) {
       startMatch(entry, placement, match, true);
       entry.state().restartBlockedTimer(clock.getActiveMillis());
@@ -164,10 +169,38 @@ public final class TaskAssigner {
     return new Placement(
         stage,
         entry.state(),
-        new WorkerFilter(stage, entry.state(), cluster, catalog, nowMillis, isRelaxed),
-        cluster,
+        createFilter(stage, isRelaxed), scans, cluster,
         estimator,
         nowMillis);
+  }
+
+  private WorkerFilter createFilter(Stage stage, boolean isRelaxed) {
+    return new WorkerFilter(stage, queue.getState(stage.getJob()), cluster, catalog, clock.getActiveMillis(), isRelaxed, queue.getJobCount() == 1);
+  }
+
+  /**
+   * Gives a slot that is due to {@code entry} to a map whose input is in the worker's page cache. It
+   * may belong to another job of the same rank, unless that holds twice as many slots.
+   */
+  private @Nullable Task startCachedMap(JobQueue.Entry entry, Worker worker) {
+    Task next = entry.job().getMaps().getPending().getAll().findFirst();
+    if (next == null || next.getNextReason() != AttemptReason.FIRST || scans.needsDiskRead(entry.job(), worker, graph.listAttempts(worker))) {
+      return null;
+    }
+    for (Job job : scans.listGroup(entry.job())) {
+      JobQueue.Entry other = queue.findEntry(job);
+      if (other == null || other.demandRank() != entry.demandRank() || other.slotCount() > 2 * entry.slotCount()) {
+        continue;
+      }
+      WorkerFilter filter = createFilter(job.getMaps(), false);
+      Task task = filter.allowsWorker(worker) ? scans.findCachedMap(job, worker.getHost(), map -> filter.allowsTask(map, worker)) : null;
+      if (task != null) {
+        startAttempt(task, worker, task.getNextReason(), false);
+        other.state().restartBlockedTimer(clock.getActiveMillis());
+        return task;
+      }
+    }
+    return null;
   }
 
   /** Starts {@code idleMatch}, or without one preempts an attempt. */
@@ -205,9 +238,7 @@ public final class TaskAssigner {
     Stage stage = placement.getStage();
     Worker worker = match.worker();
     boolean hasBacklog = stage.getPending().size() >= cluster.getSlotCount();
-    if (hasBacklog
-        && !isSentAhead
-        && entry.state().getSample().isDue(stage)
+    if (!isSentAhead && entry.state().getSample().isDue(stage, cluster.getSlotCount(), queue.getJobCount() == 1)
         && tryStartSample(stage, worker)) {
       return;
     }
@@ -224,12 +255,7 @@ public final class TaskAssigner {
   }
 
   private void startAttempt(Task task, Worker worker, AttemptReason reason, boolean isSentAhead) {
-    graph.startAttempt(
-        task,
-        worker,
-        reason,
-        ReplicaAdvisor.buildHints(task, worker, cluster, clock.getActiveMillis()),
-        isSentAhead);
+    scans.onAttemptStarted(graph.startAttempt(task, worker, reason, ReplicaAdvisor.buildHints(task, worker, cluster, clock.getActiveMillis()), isSentAhead));
   }
 
   private void startSampleIfIdle(Stage stage) {
@@ -288,7 +314,7 @@ public final class TaskAssigner {
     }
     long typicalMillis = stage.getDurations().getTypicalMillis();
     int capacity = worker.getSlotCount();
-    for (Attempt attempt : graph.listAttempts(worker).subList(0, worker.getSlotCount())) {
+    for (Attempt attempt : graph.listAttempts(worker).subList(0, graph.countSlotHolders(worker))) {
       if (attempt.isRunning() && attempt.getStage().equals(stage)) {
         long ageMillis = clock.getActiveMillis() - attempt.getStartMillis();
         double remainingMillis =

@@ -48,19 +48,23 @@ final class WorkerFilter {
   /** Whether second choices are allowed: suspect workers, and more than a share of the reducers. */
   private final boolean isRelaxed;
 
+ /** See {@link WaveBalancer}. */
+ private final double mapsPerSlot;
+
   WorkerFilter(
       Stage stage,
       QueuedJob queued,
       Cluster cluster,
       OutputCatalog catalog,
       long nowMillis,
-      boolean isRelaxed) {
+      boolean isRelaxed, boolean isOnlyJob) {
     this.stage = stage;
     this.cluster = cluster;
     this.catalog = catalog;
     this.nowMillis = nowMillis;
     this.isRelaxed = isRelaxed;
     job = stage.getJob();
+ mapsPerSlot = isOnlyJob ? queued.getWaves().computeMapsPerSlot(stage, cluster) : 1;
     blockedMillis = queued.getBlockedMillis(nowMillis);
     long typicalMillis = stage.getDurations().getTypicalMillis();
     preferenceMillis =
@@ -74,11 +78,11 @@ final class WorkerFilter {
 
   static boolean canRunJob(Job job, Worker worker, long nowMillis) {
     JobWorker jobWorker = job.findJobWorker(worker);
-    return worker.isUsable() && (jobWorker == null || jobWorker.acceptsAttempts(nowMillis));
+    return worker.isUsable() && worker.countSlots(job.getLedger().getRequest()) <= worker.getSlotCount() && (jobWorker == null || jobWorker.acceptsAttempts(nowMillis));
   }
 
   boolean allowsWorker(Worker worker) {
-    if (!canRunJob(job, worker, nowMillis)) {
+    if (!canRunJob(job, worker, nowMillis) || exceedsMemory(worker)) {
       return false;
     }
     if (worker.equals(job.getColocation().getWorker()) || (isRelaxed && isOutOfChoices())) {
@@ -97,6 +101,10 @@ final class WorkerFilter {
 
   /** Requires a worker that {@link #allowsWorker} has accepted. */
   boolean allowsTask(Task task, Worker worker) {
+    JobWorker jobWorker = mapsPerSlot < 1 ? job.findJobWorker(worker) : null;
+    if (jobWorker != null && task.getNextReason() == AttemptReason.FIRST && jobWorker.countRunningAttempts(stage) >= mapsPerSlot * worker.getSlotCount()) {
+      return false;
+    }
     boolean isSecondAttempt = task.getNextReason() == AttemptReason.VERIFICATION;
     for (Attempt attempt : task.getRunning()) {
       // Only a frozen executor can be raced on its own worker.
@@ -141,12 +149,18 @@ final class WorkerFilter {
         || blockedMillis > Math.max(MIN_HEALTHY_WORKER_WAIT_MILLIS, preferenceMillis);
   }
 
+  /** An attempt that needs several slots may wait at a worker for other work, but not for peers. */
+  private boolean exceedsMemory(Worker worker) {
+    JobWorker jobWorker = job.findJobWorker(worker);
+    return jobWorker != null && jobWorker.getSlotsPerAttempt() > 1 && (jobWorker.countRunningAttempts(stage) + 1L) * jobWorker.getSlotsPerAttempt() > worker.getSlotCount();
+  }
+
   /** Reducers share their host's link, so the host with the most would end last. */
   private boolean hasShareOfReducers(Worker worker) {
     JobWorker jobWorker = stage.isMap() ? null : job.findJobWorker(worker);
     long reducerCount = (long) stage.getPending().size() + stage.getRunningCount();
     return jobWorker != null
-        && (long) jobWorker.getRunningReducerCount() * cluster.getHealthySlotCount()
+        && (long) jobWorker.countRunningAttempts(stage) * cluster.getHealthySlotCount()
             >= reducerCount * worker.getSlotCount();
   }
 

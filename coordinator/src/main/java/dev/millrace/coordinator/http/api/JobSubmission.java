@@ -21,7 +21,12 @@ public record JobSubmission(
     @Nullable Long noProgressTimeoutMillis,
     @Nullable String requestId,
     @Nullable Overwrite overwrite,
-    @Nullable Boolean allowEmptyInput) {
+    @Nullable Boolean allowEmptyInput,
+    @Nullable Verify verify,
+    @Nullable Long taskMemoryBytes) {
+  /** Which tasks run twice, so that a different digest fails the job. */
+  public enum Verify { SAMPLE, ALL, OFF }
+
   /** Which existing output directory the job may replace. */
   public enum Overwrite {
     NONE,

@@ -113,7 +113,8 @@ public final class DiskBoundCluster {
     job.blocksPerSplit = blocksPerSplit;
     job.splitBytes = blocksPerSplit * BLOCK_BYTES;
     job.blockHosts = hostsByBlock::get;
-    job.noise = 0.15;
+    job.splitsPerFile = 16 / blocksPerSplit;
+ job.noise = 0.15;
     job.copiesSucceed = true;
     return job;
   }

@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core.model;
 
+import dev.millrace.protocol.TaskSlots;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.coordinator.core.event.Event;
@@ -36,7 +37,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A worker that follows the control protocol and spends virtual time on its attempts. */
 public final class ModelWorker {
-  record Location(AttemptId attempt, @Nullable ModelWorker source) {}
+  public static final long SLOT_MEMORY_BYTES = 1L << 30;
+
+ record Location(AttemptId attempt, @Nullable ModelWorker source) {}
 
   /** The worker's copy of a job's location list. */
   static final class Locations {
@@ -292,7 +295,13 @@ public final class ModelWorker {
   }
 
   private List<ModelAttempt> listRunningAttempts() {
-    return List.copyOf(attempts.subList(0, Math.min(slotCount, attempts.size())));
+    List<ModelAttempt> running = new ArrayList<>();
+    int freeCount = slotCount;
+    for (ModelAttempt attempt : attempts) {
+      freeCount -= TaskSlots.countSlots(cluster.getJob(attempt.id.getJob()).request.getTaskMemoryBytes(), SLOT_MEMORY_BYTES);
+      if (freeCount >= 0) { running.add(attempt); }
+    }
+    return running;
   }
 
   private void openConnection() {
@@ -307,7 +316,7 @@ public final class ModelWorker {
                     .setWorkerId(id)
                     .setIncarnation(incarnation)
                     .setHost(host)
-                    .setSlotCount(slotCount)
+                    .setSlotCount(slotCount).setTaskMemoryBytes(SLOT_MEMORY_BYTES)
                     .setStartedAttemptCount(startedAttemptCount)
                     .addAllRunning(attempts.stream().map(attempt -> attempt.id).toList())
                     .addAllFinished(finished.values())

@@ -1,5 +1,6 @@
 package dev.millrace.worker.shuffle.client;
 
+import java.util.concurrent.atomic.AtomicLong;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.CopyOutput;
 import dev.millrace.protocol.message.FetchRequest;
@@ -26,6 +27,7 @@ public final class OutputDownload implements AutoCloseable {
   private static final int BUFFER_BYTES = 64 << 10;
 
   private final Socket socket = new Socket(Proxy.NO_PROXY);
+ private final AtomicLong receivedBytes = new AtomicLong();
 
   /** Writes the output that {@code command} names to {@code file}. */
   public void writeFile(CopyOutput command, ShuffleKeys keys, Path file) throws IOException {
@@ -49,13 +51,15 @@ public final class OutputDownload implements AutoCloseable {
       byte[] buffer = new byte[BUFFER_BYTES];
       for (long remaining = length; remaining > 0; remaining -= BUFFER_BYTES) {
         int count = (int) Math.min(remaining, BUFFER_BYTES);
-        input.readFully(buffer, 0, count);
+        input.readFully(buffer, 0, count); receivedBytes.addAndGet(count);
         output.write(buffer, 0, count);
       }
     }
   }
 
-  /** Makes {@link #writeFile} fail promptly. */
+  public long getReceivedBytes() { return receivedBytes.get(); }
+
+ /** Makes {@link #writeFile} fail promptly. */
   @Override
   public void close() {
     Closeables.closeQuietly(socket);

@@ -1,0 +1,93 @@
+package dev.millrace.coordinator.core;
+
+import dev.millrace.coordinator.core.state.CoreConfig;
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.millrace.coordinator.core.view.JobStatus;
+import dev.millrace.coordinator.core.model.ModelCluster;
+import dev.millrace.coordinator.core.model.ModelJob;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.millrace.protocol.message.StartAttempt;
+import dev.millrace.coordinator.core.event.StorageOperation;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.millrace.protocol.message.VerifyMode;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Tasks that run twice, so that a nondeterministic job fails. */
+class VerificationTest {
+  private final ModelCluster cluster = new ModelCluster(CoreConfig.DEFAULT, 1);
+
+  @ParameterizedTest
+  @CsvSource({"1, 1, Map", "1, 1, Reduce", "6, 4, Map", "400, 4, Map", "4, 400, Reduce"})
+  void theSampleFindsANondeterministicStage(int mapCount, int reducerCount, String stage) {
+    cluster.addWorkers(1, 4);
+    ModelJob job = createJob(mapCount, reducerCount, VerifyMode.VERIFY_SAMPLE);
+    job.noise = 0.1;
+    job.deterministic = !stage.equals("Map");
+    job.deterministicOutput = !stage.equals("Reduce");
+    cluster.submitJob(job);
+
+    assertThat(cluster.awaitEnd(job).summary().failure()).matches(stage + " \\d+ is nondeterministic: .*--verify off");
+    assertThat(cluster.storageOperations).noneMatch(StorageOperation.AssembleOutput.class::isInstance);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "7, 8", "61, 8", "796, 8"})
+  void theSampleIsSmallAndDelaysNothing(int mapCount, int reducerCount) {
+    cluster.addWorkers(2, 4);
+    ModelJob unverified = new ModelJob("unverified", mapCount, reducerCount);
+    long unverifiedMillis = cluster.runJob(unverified).summary().elapsedMillis();
+
+    JobStatus status = cluster.runJob(createJob(mapCount, reducerCount, VerifyMode.VERIFY_SAMPLE));
+
+    assertThat(status.summary().elapsedMillis()).isLessThanOrEqualTo(unverifiedMillis * 102 / 100);
+    assertThat(status.attempts().verifications()).isBetween(1L, 2L + mapCount / 100);
+    assertThat(status.attempts().backups()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 4})
+  void allRunsEveryTaskTwiceAndCountsItOnce(int workerCount) {
+    cluster.addWorkers(workerCount, 1);
+
+    JobStatus status = cluster.runJob(createJob(10, 3, VerifyMode.VERIFY_ALL));
+
+    assertThat(status.attempts().started()).isEqualTo(26);
+    assertThat(status.attempts().verifications()).isEqualTo(13);
+    assertThat(cluster.workers.getFirst().receivedStarts).allMatch(StartAttempt::getNeedsOtherExecutor);
+  }
+
+  @Test
+  void allFindsOneNondeterministicTaskAcrossAFailover() {
+    cluster.addWorkers(1, 1);
+    ModelJob job = createJob(10, 1, VerifyMode.VERIFY_ALL);
+    job.outcomeEditor = (_, ended) -> {
+          if (ended.getAttempt().getTaskIndex() == 7) {
+            ended.getResultBuilder().getMapBuilder().setDigest(cluster.getNowMillis());
+          }
+        };
+    cluster.submitJob(job);
+    cluster.runFor(15_800); // During the second attempt of map 7.
+    cluster.restartCoordinator();
+
+    assertThat(cluster.awaitEnd(job).summary().failure()).startsWith("Map 7 is nondeterministic");
+  }
+
+  @Test
+  void aRerunWithAnotherDigestFailsTheJob() {
+    cluster.addWorkers(4, 1);
+    ModelJob job = createJob(40, 4, VerifyMode.VERIFY_SAMPLE);
+    job.deterministic = false;
+    cluster.scheduleAction(2_500, cluster.workers.getFirst()::killProcess);
+    cluster.submitJob(job);
+
+    assertThat(cluster.awaitEnd(job).summary().elapsedMillis()).isLessThan(5_000);
+    assertThat(cluster.getStatus(job).summary().failure()).contains("is nondeterministic");
+  }
+
+  private static ModelJob createJob(int mapCount, int reducerCount, VerifyMode mode) {
+    ModelJob job = new ModelJob("job", mapCount, reducerCount);
+    job.request.setVerify(mode);
+    return job;
+  }
+}
