@@ -66,7 +66,9 @@ record MillraceEngine(
                 null,
                 null,
                 null,
-                null, null, null));
+                null,
+                null,
+                null));
     while (!status.summary().state().isTerminal()) {
       status = client.awaitJob(jobId, WAIT_MILLIS);
     }

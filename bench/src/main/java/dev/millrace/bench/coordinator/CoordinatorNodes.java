@@ -94,7 +94,9 @@ final class CoordinatorNodes implements AutoCloseable {
             null,
             null,
             null,
-            null, null, null));
+            null,
+            null,
+            null));
   }
 
   /** Waits for the commit, and verifies that it counts each task exactly once. */

@@ -146,7 +146,9 @@ final class Testbed implements AutoCloseable {
             null,
             null,
             null,
-            null, null, null));
+            null,
+            null,
+            null));
     return new SubmittedJob(id, spec);
   }
 

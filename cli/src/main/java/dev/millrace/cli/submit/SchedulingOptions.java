@@ -71,10 +71,19 @@ public final class SchedulingOptions {
       description = "Start backup attempts for stragglers. Default: on.")
   private Toggle backups = Toggle.ON;
 
-  @Option(names = "--verify", paramLabel = "sample|all|off", description = "Run a few tasks, or all, twice, and fail if their results differ. Default: sample.")
+  @Option(
+      names = "--verify",
+      paramLabel = "sample|all|off",
+      description =
+          "Run a few tasks, or all, twice, and fail if their results differ. Default: sample.")
   private JobSubmission.Verify verify = JobSubmission.Verify.SAMPLE;
 
-  @Option(names = "--task-memory", paramLabel = "SIZE", converter = ByteSizeConverter.class, description = "The heap of each task, which takes as many slots as that needs. Default: one slot's.")
+  @Option(
+      names = "--task-memory",
+      paramLabel = "SIZE",
+      converter = ByteSizeConverter.class,
+      description =
+          "The heap of each task, which takes as many slots as that needs. Default: one slot's.")
   private @Nullable Long taskMemoryBytes;
 
   public static SchedulingOptions createDefault() {
@@ -84,8 +93,12 @@ public final class SchedulingOptions {
   void validateOptions() {
     OptionChecks.requireRange("--priority", priority, 0, ApiLimits.MAX_PRIORITY);
     OptionChecks.requireAtLeast("--max-attempts", maxAttempts, 1);
-    if (taskMemoryBytes != null && taskMemoryBytes < ApiLimits.MIN_TASK_MEMORY_BYTES) { throw new CommandException(ExitCode.USAGE, "--task-memory must be at least " + (ApiLimits.MIN_TASK_MEMORY_BYTES >> 20) + "m"); }
- if (taskTimeout != null && taskTimeout.isZero()) {
+    if (taskMemoryBytes != null && taskMemoryBytes < ApiLimits.MIN_TASK_MEMORY_BYTES) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "--task-memory must be at least " + (ApiLimits.MIN_TASK_MEMORY_BYTES >> 20) + "m");
+    }
+    if (taskTimeout != null && taskTimeout.isZero()) {
       throw new CommandException(ExitCode.USAGE, "--task-timeout must be longer than 0");
     }
   }
@@ -123,7 +136,10 @@ public final class SchedulingOptions {
         job.maxBadRecords(),
         taskTimeout == null ? null : taskTimeout.toMillis(),
         UUID.randomUUID().toString(),
-job.overwrite(), job.allowEmptyInput(), verify, taskMemoryBytes);
+        job.overwrite(),
+        job.allowEmptyInput(),
+        verify,
+        taskMemoryBytes);
   }
 
   private String getName(JobDefinition job) {

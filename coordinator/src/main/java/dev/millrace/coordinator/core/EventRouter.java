@@ -1,6 +1,5 @@
 package dev.millrace.coordinator.core;
 
-import java.util.List;
 import dev.millrace.coordinator.core.event.Effects;
 import dev.millrace.coordinator.core.event.Event;
 import dev.millrace.coordinator.core.event.Request;
@@ -21,6 +20,7 @@ import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.WorkerMessage;
+import java.util.List;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
 
@@ -77,9 +77,11 @@ final class EventRouter {
     }
   }
 
-  List<String> chooseReplicaHosts() { return scheduler.chooseReplicaHosts(); }
+  List<String> chooseReplicaHosts() {
+    return scheduler.chooseReplicaHosts();
+  }
 
- Effects takeEffects() {
+  Effects takeEffects() {
     // An assignment that the outbox held back could be stale by the time it is sent.
     if (outbox.isEpochDurable()) {
       scheduler.assignTasks();

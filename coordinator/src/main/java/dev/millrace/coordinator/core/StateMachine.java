@@ -1,6 +1,5 @@
 package dev.millrace.coordinator.core;
 
-import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -9,6 +8,7 @@ import dev.millrace.coordinator.core.event.Event;
 import dev.millrace.coordinator.core.state.ClusterState;
 import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.protocol.log.LogRecord;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -59,9 +59,11 @@ public final class StateMachine {
   }
 
   /** Returns healthy hosts for the replicas of the log, or none if every host is healthy. */
- public List<String> chooseReplicaHosts() { return getRouter().chooseReplicaHosts(); }
+  public List<String> chooseReplicaHosts() {
+    return getRouter().chooseReplicaHosts();
+  }
 
- private EventRouter getRouter() {
+  private EventRouter getRouter() {
     return requireNonNull(router, "becomeLeader has not been called");
   }
 

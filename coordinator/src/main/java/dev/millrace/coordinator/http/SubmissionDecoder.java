@@ -1,6 +1,5 @@
 package dev.millrace.coordinator.http;
 
-import dev.millrace.protocol.message.VerifyMode;
 import static dev.millrace.coordinator.http.ApiException.requireField;
 import static dev.millrace.coordinator.http.ApiException.requireRange;
 import static java.util.Objects.requireNonNullElse;
@@ -13,6 +12,7 @@ import dev.millrace.protocol.message.Artifact;
 import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.protocol.message.OverwriteMode;
 import dev.millrace.protocol.message.Program;
+import dev.millrace.protocol.message.VerifyMode;
 import dev.millrace.protocol.security.Digests;
 import org.jspecify.annotations.Nullable;
 
@@ -41,11 +41,13 @@ final class SubmissionDecoder {
                   case PRESERVING_PARTITIONS -> OverwriteMode.OVERWRITE_PRESERVING_PARTITIONS;
                   case ALL -> OverwriteMode.OVERWRITE_ALL;
                 })
-            .setVerify(switch (requireNonNullElse(job.verify(), JobSubmission.Verify.SAMPLE)) {
- case SAMPLE -> VerifyMode.VERIFY_SAMPLE;
- case ALL -> VerifyMode.VERIFY_ALL;
- case OFF -> VerifyMode.VERIFY_OFF;
- }).setAllowEmptyInput(requireNonNullElse(job.allowEmptyInput(), false));
+            .setVerify(
+                switch (requireNonNullElse(job.verify(), JobSubmission.Verify.SAMPLE)) {
+                  case SAMPLE -> VerifyMode.VERIFY_SAMPLE;
+                  case ALL -> VerifyMode.VERIFY_ALL;
+                  case OFF -> VerifyMode.VERIFY_OFF;
+                })
+            .setAllowEmptyInput(requireNonNullElse(job.allowEmptyInput(), false));
     for (String uri : requireField("inputUris", job.inputUris())) {
       request.addInputUris(requireAbsoluteUri("an element of inputUris", uri));
     }
@@ -56,8 +58,12 @@ final class SubmissionDecoder {
     if (job.splitBytes() != null) {
       request.setSplitBytes(requireRange("splitBytes", job.splitBytes(), 1, 1L << 60));
     }
-    if (job.taskMemoryBytes() != null) { request.setTaskMemoryBytes(requireRange("taskMemoryBytes", job.taskMemoryBytes(), ApiLimits.MIN_TASK_MEMORY_BYTES, 1L << 50)); }
- if (job.maxAttempts() != null) {
+    if (job.taskMemoryBytes() != null) {
+      request.setTaskMemoryBytes(
+          requireRange(
+              "taskMemoryBytes", job.taskMemoryBytes(), ApiLimits.MIN_TASK_MEMORY_BYTES, 1L << 50));
+    }
+    if (job.maxAttempts() != null) {
       request.setMaxAttempts(requireRange("maxAttempts", job.maxAttempts(), 1, Integer.MAX_VALUE));
     }
     if (job.maxBadRecords() != null) {

@@ -1,6 +1,5 @@
 package dev.millrace.coordinator.server;
 
-import dev.millrace.storage.HostPreferences;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.coordinator.commit.ArtifactStore;
@@ -20,6 +19,7 @@ import dev.millrace.protocol.message.CredentialRequest;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.WorkerMessage;
 import dev.millrace.protocol.transport.MessageConnection;
+import dev.millrace.storage.HostPreferences;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import java.security.SecureRandom;
@@ -51,10 +51,10 @@ final class Leader implements AutoCloseable {
   private static final long MAX_JOB_LOG_BYTES = 8L << 20;
   private static final long MAX_TOTAL_LOG_BYTES = 64L << 20;
   private static final long REPLICA_CHOICE_INTERVAL_MILLIS = 500;
- private static final long ARTIFACT_CLEANUP_INTERVAL_MILLIS = 10 * 60_000;
+  private static final long ARTIFACT_CLEANUP_INTERVAL_MILLIS = 10 * 60_000;
 
   private final ServerConfig config;
- private final Storage storage;
+  private final Storage storage;
   private final JobStorages jobStorages;
   private final StateMachine machine;
   private final LogFlusher log;
@@ -79,7 +79,8 @@ final class Leader implements AutoCloseable {
 
   Leader(ServerConfig config, Storage storage, JobStorages jobStorages, Standby.Election election) {
     this.jobStorages = jobStorages;
-    this.config = config; this.storage = storage;
+    this.config = config;
+    this.storage = storage;
     machine = election.machine();
     log =
         new LogFlusher(
@@ -113,7 +114,7 @@ final class Leader implements AutoCloseable {
     Thread.ofPlatform().daemon().name("log-writer").start(() -> writeLog(isolated));
     taskLogThread.start();
     long nextTickMillis = 0;
- long nextReplicaChoiceMillis = 0;
+    long nextReplicaChoiceMillis = 0;
     long nextCleanupMillis = MonotonicClock.getMillis() + ARTIFACT_CLEANUP_INTERVAL_MILLIS;
     while (!ended) {
       Event event = events.poll(nextTickMillis - MonotonicClock.getMillis(), TimeUnit.MILLISECONDS);

@@ -1,14 +1,12 @@
 package dev.millrace.coordinator.core;
 
-import dev.millrace.coordinator.core.state.CoreConfig;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.coordinator.core.event.Request;
 import dev.millrace.coordinator.core.model.ModelCluster;
 import dev.millrace.coordinator.core.model.ModelJob;
 import dev.millrace.coordinator.core.model.ModelWorker;
+import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.coordinator.core.view.AttemptState;
 import dev.millrace.coordinator.core.view.AttemptView;
@@ -16,6 +14,8 @@ import dev.millrace.coordinator.core.view.WorkerView;
 import dev.millrace.protocol.message.TaskKind;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupTest {
   private final ModelCluster cluster = ModelCluster.withWorkers(10);
@@ -90,14 +90,11 @@ class BackupTest {
   }
 
   @Test
-  void aSlowLinkIsKnownToTheNextJobAndForgottenAfterAMinute() {
+  void aSlowLinkThatNothingConfirmsIsUsedAgain() {
     job.segmentBytes = 1 << 20;
     victim.linkSlowdown = 100;
     assertThat(cluster.runJob(job).attempts().backups()).isPositive();
-    ModelJob later = new ModelJob("later", 50, 9);
-    later.segmentBytes = job.segmentBytes;
-    assertThat(cluster.runJob(later).attempts().backups()).isZero();
-    cluster.runFor(61_000);
+    cluster.runFor(6_000);
 
     assertThat(cluster.sendRequest(new Request.GetMetrics()).suspectWorkers()).isZero();
   }
@@ -120,7 +117,8 @@ class BackupTest {
     assertThat(small.runJob(single).summary().elapsedMillis()).isBetween(2_000L, 3_000L);
   }
 
-  @Test void aLargePartitionGetsNoBackupAndIsReported() {
+  @Test
+  void aLargePartitionGetsNoBackupAndIsReported() {
     job.skew = 20;
     cluster.submitJob(job);
     cluster.runFor(12_000);

@@ -1,6 +1,5 @@
 package dev.millrace.coordinator.core;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static dev.millrace.coordinator.core.model.ModelCluster.ADMINISTRATOR;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -20,6 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SchedulingTest {
@@ -175,7 +175,8 @@ class SchedulingTest {
 
   @ParameterizedTest
   @CsvSource({"4, 30000, true", "4, 300000, false", "5, 30000, false"})
-  void onlyADeadlineAtRiskGoesFirstAndOnlyWithinItsPriority(int otherPriority, long deadlineMillis, boolean goesFirst) {
+  void onlyADeadlineAtRiskGoesFirstAndOnlyWithinItsPriority(
+      int otherPriority, long deadlineMillis, boolean goesFirst) {
     ModelJob job = new ModelJob("job", 240, 2);
     job.request.setDeadlineEpochMillis(cluster.getNowMillis() + deadlineMillis);
     ModelJob other = new ModelJob("other", 240, 2);
@@ -204,7 +205,8 @@ class SchedulingTest {
   void aRemoteMapReadsFromItsOwnRack() {
     ModelJob job = new ModelJob("job", 240, 0);
     cluster.linkBytesPerMilli = 1_250_000;
-    job.hostRacks = host -> Integer.parseInt(host.substring("host-".length())) % 2 == 0 ? "even" : "odd";
+    job.hostRacks =
+        host -> Integer.parseInt(host.substring("host-".length())) % 2 == 0 ? "even" : "odd";
     job.blockHosts = block -> List.of("host-" + block % 2);
     ModelJob everywhere = new ModelJob("everywhere", 12, 0);
     everywhere.hostRacks = job.hostRacks;
@@ -212,10 +214,15 @@ class SchedulingTest {
     cluster.runJob(everywhere); // Storage names the racks of the hosts that it uses.
     cluster.runJob(job);
 
-    assertThat(cluster.getTimeline(job)).allMatch(attempt -> cluster.workers.indexOf(cluster.getWorker(attempt.workerId())) % 2 == attempt.taskIndex() % 2);
+    assertThat(cluster.getTimeline(job))
+        .allMatch(
+            attempt ->
+                cluster.workers.indexOf(cluster.getWorker(attempt.workerId())) % 2
+                    == attempt.taskIndex() % 2);
   }
 
-  @Test void aPreemptedJobShowsNoEndButIsAtRisk() {
+  @Test
+  void aPreemptedJobShowsNoEndButIsAtRisk() {
     ModelJob job = new ModelJob("job", 240, 2);
     job.request.setDeadlineEpochMillis(cluster.getNowMillis() + 60_000);
     cluster.submitJob(job);

@@ -1,19 +1,22 @@
 package dev.millrace.coordinator.core;
 
-import dev.millrace.coordinator.core.state.CoreConfig;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.coordinator.core.event.RejectionReason;
 import dev.millrace.coordinator.core.model.ModelCluster;
 import dev.millrace.coordinator.core.model.ModelJob;
 import dev.millrace.coordinator.core.model.ModelWorker;
-import dev.millrace.coordinator.core.event.RejectionReason;
+import dev.millrace.coordinator.core.state.CoreConfig;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Jobs whose tasks need the memory of several slots. */
 class TaskMemoryTest {
   private final ModelCluster cluster = new ModelCluster(CoreConfig.DEFAULT, 1);
   private final ModelJob job = new ModelJob("job", 12, 3);
 
-  TaskMemoryTest() { job.request.setTaskMemoryBytes(5 * ModelWorker.SLOT_MEMORY_BYTES / 2); }
+  TaskMemoryTest() {
+    job.request.setTaskMemoryBytes(5 * ModelWorker.SLOT_MEMORY_BYTES / 2);
+  }
 
   @Test
   void aTaskTakesAsManySlotsAsItsMemoryNeedsAndSkipsSmallWorkers() {
@@ -53,7 +56,8 @@ class TaskMemoryTest {
   void aJobThatNoWorkerCanHoldIsRefused() {
     cluster.addWorkers(3, 2);
 
-    assertThat(cluster.expectRejection(cluster.buildSubmission(job))).isEqualTo(RejectionReason.INVALID);
+    assertThat(cluster.expectRejection(cluster.buildSubmission(job)))
+        .isEqualTo(RejectionReason.INVALID);
   }
 
   @Test
@@ -61,6 +65,7 @@ class TaskMemoryTest {
     cluster.submitJob(job);
     cluster.addWorkers(3, 2);
 
-    assertThat(cluster.awaitEnd(job).summary().failure()).startsWith("No worker can hold --task-memory");
+    assertThat(cluster.awaitEnd(job).summary().failure())
+        .startsWith("No worker can hold --task-memory");
   }
 }

@@ -1,17 +1,18 @@
 package dev.millrace.coordinator.core;
 
-import dev.millrace.coordinator.core.state.CoreConfig;
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.millrace.coordinator.core.view.JobStatus;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.coordinator.core.event.StorageOperation;
 import dev.millrace.coordinator.core.model.ModelCluster;
 import dev.millrace.coordinator.core.model.ModelJob;
-import org.junit.jupiter.params.ParameterizedTest;
+import dev.millrace.coordinator.core.state.CoreConfig;
+import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.protocol.message.StartAttempt;
-import dev.millrace.coordinator.core.event.StorageOperation;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import dev.millrace.protocol.message.VerifyMode;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tasks that run twice, so that a nondeterministic job fails. */
 class VerificationTest {
@@ -27,8 +28,10 @@ class VerificationTest {
     job.deterministicOutput = !stage.equals("Reduce");
     cluster.submitJob(job);
 
-    assertThat(cluster.awaitEnd(job).summary().failure()).matches(stage + " \\d+ is nondeterministic: .*--verify off");
-    assertThat(cluster.storageOperations).noneMatch(StorageOperation.AssembleOutput.class::isInstance);
+    assertThat(cluster.awaitEnd(job).summary().failure())
+        .matches(stage + " \\d+ is nondeterministic: .*--verify off");
+    assertThat(cluster.storageOperations)
+        .noneMatch(StorageOperation.AssembleOutput.class::isInstance);
   }
 
   @ParameterizedTest
@@ -54,14 +57,16 @@ class VerificationTest {
 
     assertThat(status.attempts().started()).isEqualTo(26);
     assertThat(status.attempts().verifications()).isEqualTo(13);
-    assertThat(cluster.workers.getFirst().receivedStarts).allMatch(StartAttempt::getNeedsOtherExecutor);
+    assertThat(cluster.workers.getFirst().receivedStarts)
+        .allMatch(StartAttempt::getNeedsOtherExecutor);
   }
 
   @Test
   void allFindsOneNondeterministicTaskAcrossAFailover() {
     cluster.addWorkers(1, 1);
     ModelJob job = createJob(10, 1, VerifyMode.VERIFY_ALL);
-    job.outcomeEditor = (_, ended) -> {
+    job.outcomeEditor =
+        (_, ended) -> {
           if (ended.getAttempt().getTaskIndex() == 7) {
             ended.getResultBuilder().getMapBuilder().setDigest(cluster.getNowMillis());
           }

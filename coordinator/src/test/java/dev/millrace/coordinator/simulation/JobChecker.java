@@ -1,11 +1,11 @@
 package dev.millrace.coordinator.simulation;
 
-import dev.millrace.protocol.message.VerifyMode;
 import dev.millrace.coordinator.core.view.JobState;
 import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.coordinator.simulation.MemoryFileSystem.Node;
 import dev.millrace.protocol.MapFingerprint;
 import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.VerifyMode;
 import dev.millrace.storage.StagingLayout;
 import dev.millrace.storage.StoragePath;
 import java.nio.ByteBuffer;
@@ -203,8 +203,11 @@ final class JobChecker {
     checkOutputLocation(files);
     if (state == JobState.FAILED) {
       String failure = status.summary().failure();
-      boolean isDetected = job.nondeterministic && job.request.getVerify() != VerifyMode.VERIFY_OFF && failure.contains("is nondeterministic");
- boolean retriesExhausted =
+      boolean isDetected =
+          job.nondeterministic
+              && job.request.getVerify() != VerifyMode.VERIFY_OFF
+              && failure.contains("is nondeterministic");
+      boolean retriesExhausted =
           (job.alwaysFailing || job.nondeterministic)
               && failure.contains("failed " + SimulatedJob.MAX_ATTEMPTS + " times");
       Invariant.P5_JOBS_FINISH.check(

@@ -1,11 +1,11 @@
 package dev.millrace.coordinator.simulation;
 
-import dev.millrace.protocol.message.VerifyMode;
 import dev.millrace.protocol.MapFingerprint;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.protocol.message.OverwriteMode;
 import dev.millrace.protocol.message.TaskKind;
+import dev.millrace.protocol.message.VerifyMode;
 import dev.millrace.storage.StoragePath;
 import java.util.List;
 
@@ -75,7 +75,14 @@ final class SimulatedJob {
             .setSplitBytes(1)
             .setReducerCount(reducerCount)
             .setPriority(loop.random.nextInt(3))
-            .setMaxAttempts(MAX_ATTEMPTS).setVerify(loop.drawElement(List.of(VerifyMode.VERIFY_OFF, VerifyMode.VERIFY_OFF, VerifyMode.VERIFY_SAMPLE, VerifyMode.VERIFY_ALL)))
+            .setMaxAttempts(MAX_ATTEMPTS)
+            .setVerify(
+                loop.drawElement(
+                    List.of(
+                        VerifyMode.VERIFY_OFF,
+                        VerifyMode.VERIFY_OFF,
+                        VerifyMode.VERIFY_SAMPLE,
+                        VerifyMode.VERIFY_ALL)))
             .setBackupsEnabled(loop.drawBoolean(0.8))
             .setMaxBadRecords(skipsRecords ? mapCount : 0)
             .build();

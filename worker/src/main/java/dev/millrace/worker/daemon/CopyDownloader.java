@@ -1,15 +1,13 @@
 package dev.millrace.worker.daemon;
 
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-import dev.millrace.protocol.message.TransferKind;
-import dev.millrace.protocol.message.TransferTotal;
 import static java.util.Objects.requireNonNull;
+
 import dev.millrace.protocol.AttemptNames;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.CopyEnded;
 import dev.millrace.protocol.message.CopyOutput;
+import dev.millrace.protocol.message.TransferKind;
+import dev.millrace.protocol.message.TransferTotal;
 import dev.millrace.protocol.message.WorkerMessage;
 import dev.millrace.worker.disk.LocalFiles;
 import dev.millrace.worker.shuffle.client.OutputDownload;
@@ -17,6 +15,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,18 +29,24 @@ import org.slf4j.LoggerFactory;
 final class CopyDownloader {
   private static final Logger LOG = LoggerFactory.getLogger(CopyDownloader.class);
 
-  /** What the meter has counted of a download. */
- private record Measurement(long startNanos, TransferTotal total) {}
-
- private final Object lock;
+  private final Object lock;
   private final JobTable jobs;
   private final Executor diskThread;
   private final CoordinatorLink link;
   private final TransferMeter transfers;
- private final Map<OutputDownload, Measurement> measurements = new HashMap<>();
- private long downloadCount;
 
-  CopyDownloader(Object lock, JobTable jobs, Executor diskThread, CoordinatorLink link, TransferMeter transfers) { this.transfers = transfers;
+  /** What the meter has counted of each download. */
+  private final Map<OutputDownload, TransferTotal> measurements = new HashMap<>();
+
+  private long downloadCount;
+
+  CopyDownloader(
+      Object lock,
+      JobTable jobs,
+      Executor diskThread,
+      CoordinatorLink link,
+      TransferMeter transfers) {
+    this.transfers = transfers;
     this.lock = lock;
     this.jobs = jobs;
     this.diskThread = diskThread;
@@ -58,7 +65,13 @@ final class CopyDownloader {
     Path file = job.paths.getPartialCopyFile(downloadCount++);
     job.downloads.put(attempt, download);
     job.downloadThreadCount++;
-    measurements.put(download, new Measurement(System.nanoTime(), TransferTotal.newBuilder().setKind(TransferKind.SHUFFLE_FETCH).setPeerHost(command.getSource().getHost()).setPeerWorkerId(command.getSource().getWorkerId()).build()));
+    measurements.put(
+        download,
+        TransferTotal.newBuilder()
+            .setKind(TransferKind.SHUFFLE_FETCH)
+            .setPeerHost(command.getSource().getHost())
+            .setPeerWorkerId(command.getSource().getWorkerId())
+            .build());
     Thread.startVirtualThread(
         () -> {
           boolean isComplete = tryDownload(job, command, download, file);
@@ -75,12 +88,18 @@ final class CopyDownloader {
   }
 
   /** Adds what has arrived since the previous call to the meter. Requires the lock. */
-  void measureTransfers() { measurements.replaceAll(this::measureDownload); }
+  void measureTransfers() {
+    measurements.replaceAll(this::measureDownload);
+  }
 
-  private Measurement measureDownload(OutputDownload download, Measurement previous) {
-    TransferTotal total = previous.total().toBuilder().setByteCount(download.getReceivedBytes()).setWaitNanos(System.nanoTime() - previous.startNanos()).build();
-    transfers.addGrowth(List.of(previous.total()), List.of(total));
-    return new Measurement(previous.startNanos(), total);
+  private TransferTotal measureDownload(OutputDownload download, TransferTotal previous) {
+    TransferTotal total =
+        previous.toBuilder()
+            .setByteCount(download.getReceivedBytes())
+            .setWaitNanos(download.getWaitNanos())
+            .build();
+    transfers.addGrowth(List.of(previous), List.of(total));
+    return total;
   }
 
   private static boolean tryDownload(
@@ -106,7 +125,7 @@ final class CopyDownloader {
     boolean isInstalled = false;
     synchronized (lock) {
       measureDownload(download, requireNonNull(measurements.remove(download)));
- if (job.downloads.remove(attempt, download)) {
+      if (job.downloads.remove(attempt, download)) {
         if (isMoved) {
           jobs.addCopy(job, command.getInventoryEntry());
           isInstalled = true;

@@ -44,9 +44,11 @@ final class LocalAttempt {
   }
 
   /** Returns the part of its ID that all attempts of its task share. */
- AttemptId getTaskId() { return getId().toBuilder().clearEpoch().clearNumber().build(); }
+  AttemptId getTaskId() {
+    return getId().toBuilder().clearEpoch().clearNumber().build();
+  }
 
- AttemptId getId() {
+  AttemptId getId() {
     return start.getAttempt();
   }
 }

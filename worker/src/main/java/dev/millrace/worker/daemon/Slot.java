@@ -1,12 +1,10 @@
 package dev.millrace.worker.daemon;
 
-import dev.millrace.protocol.message.AttemptId;
-import java.util.HashSet;
-import java.util.Set;
-import dev.millrace.protocol.TaskSlots;
 import com.google.protobuf.ByteString;
+import dev.millrace.protocol.TaskSlots;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptFailure;
+import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.AttemptResult;
 import dev.millrace.protocol.message.ExecutorCommand;
 import dev.millrace.protocol.message.ExecutorReport;
@@ -21,8 +19,10 @@ import dev.millrace.worker.process.ExecutorLauncher;
 import dev.millrace.worker.process.ExecutorProcess;
 import java.io.IOException;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -151,11 +151,14 @@ final class Slot {
   /** Returns whether the executor is known to have run another attempt of the same task. */
   boolean hasRunTask(LocalAttempt other) {
     AttemptId task = other.getTaskId();
-    return task.equals(latestTask) || verifiedTasks.contains(task);
+    return Objects.equals(task, latestTask) || verifiedTasks.contains(task);
   }
 
   /** Returns how many slots' memory an attempt of {@code job} takes. */
-  int countSlots(LocalJob job) { return TaskSlots.countSlots(job.definition.getTaskMemoryBytes(), launcher.getSettings().getTaskMemoryBytes()); }
+  int countSlots(LocalJob job) {
+    return TaskSlots.countSlots(
+        job.definition.getTaskMemoryBytes(), launcher.getSettings().getTaskMemoryBytes());
+  }
 
   long getLastUseNanos() {
     return lastUseNanos;
@@ -196,7 +199,8 @@ final class Slot {
       return;
     }
     LocalJob job = current.job;
-    if (!isSuitable(job) || (current.start.getNeedsOtherExecutor() && hasRunTask(current))) { replaceExecutor();
+    if (!isSuitable(job) || (current.start.getNeedsOtherExecutor() && hasRunTask(current))) {
+      replaceExecutor();
       return;
     }
     if (!job.isPrepared || (job.account != null && job.storageTokens == null)) {
@@ -213,8 +217,10 @@ final class Slot {
       executor.send(ExecutorCommand.newBuilder().setDefineJob(current.job.definition));
     }
     latestTask = current.getTaskId();
- if (current.start.getNeedsOtherExecutor()) { verifiedTasks.add(latestTask); }
- current.isSent = true;
+    if (current.start.getNeedsOtherExecutor()) {
+      verifiedTasks.add(current.getTaskId());
+    }
+    current.isSent = true;
     current.sentNanos = System.nanoTime();
     lastUseNanos = current.sentNanos;
     holdsMemory = true;
@@ -254,7 +260,8 @@ final class Slot {
     sentLocations.replaceAll((_, _) -> LocationList.Position.START);
   }
 
-  void removeJob(LocalJob job) { verifiedTasks.removeIf(task -> task.getJob().equals(job.getKey()));
+  void removeJob(LocalJob job) {
+    verifiedTasks.removeIf(task -> task.getJob().equals(job.getKey()));
     if (sentLocations.remove(job) != null) {
       executor.send(ExecutorCommand.newBuilder().setRemoveJob(job.getKey()));
     }
@@ -421,7 +428,9 @@ final class Slot {
     account = null;
     holdsMemory = false;
     state = State.STARTING;
-    sentLocations.clear(); verifiedTasks.clear(); latestTask = null;
+    sentLocations.clear();
+    verifiedTasks.clear();
+    latestTask = null;
     definedJobCount = 0;
     timeouts.resetSilence();
     startExecutor(current == null ? null : current.job);

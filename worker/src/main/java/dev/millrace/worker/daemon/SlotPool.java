@@ -35,15 +35,22 @@ final class SlotPool {
     return slots;
   }
 
-  /** Returns the idle slot for {@code attempt}, or null if the busy ones leave too little memory. */
-  @Nullable Slot selectSlot(LocalAttempt attempt) { LocalJob job = attempt.job;
+  /**
+   * Returns the idle slot for {@code attempt}, or null if the busy ones leave too little memory.
+   */
+  @Nullable Slot selectSlot(LocalAttempt attempt) {
+    LocalJob job = attempt.job;
     // A task that runs twice is verified best by two executors.
- Comparator<Slot> preference = Comparator.<Slot, Boolean>comparing(slot -> !slot.hasRunTask(attempt)).thenComparing(slot -> slot.rateReadiness(job));
- Slot best = null;
+    Comparator<Slot> preference =
+        Comparator.<Slot, Boolean>comparing(slot -> !slot.hasRunTask(attempt))
+            .thenComparing(slot -> slot.rateReadiness(job));
+    Slot best = null;
     int busyCount = 0;
     for (Slot slot : slots) {
       LocalAttempt running = slot.getAttempt();
- if (running != null) { busyCount += slot.countSlots(running.job); } else if (best == null || preference.compare(slot, best) > 0) {
+      if (running != null) {
+        busyCount += slot.countSlots(running.job);
+      } else if (best == null || preference.compare(slot, best) > 0) {
         best = slot;
       }
     }

@@ -148,7 +148,8 @@ public final class WorkerDaemon implements AutoCloseable {
         credentials.requestIfDue(attempt.job);
       }
     }
-    attempts.measureTransfers(); copies.measureTransfers();
+    attempts.measureTransfers();
+    copies.measureTransfers();
     heartbeat.addAllTransfers(transfers.takeIncrements());
     link.sendHeartbeat(heartbeat.build());
     jobs.startDeferredDiskWork();

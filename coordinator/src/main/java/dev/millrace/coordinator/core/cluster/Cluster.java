@@ -1,12 +1,12 @@
 package dev.millrace.coordinator.core.cluster;
 
-import dev.millrace.protocol.message.JobRequest;
-import dev.millrace.protocol.config.ByteSizes;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
+import dev.millrace.protocol.config.ByteSizes;
 import dev.millrace.protocol.log.StorageHost;
+import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.protocol.message.Register;
 import java.util.Collection;
 import java.util.Collections;
@@ -132,11 +132,20 @@ public final class Cluster {
 
   /** Says why no connected worker can hold a task of {@code job}, or returns null. */
   public @Nullable String findMemoryRefusal(JobRequest job) {
-    if (workersById.isEmpty() || getWorkers().stream().anyMatch(worker -> worker.countSlots(job) <= worker.getSlotCount())) {
+    if (workersById.isEmpty()
+        || getWorkers().stream()
+            .anyMatch(worker -> worker.countSlots(job) <= worker.getSlotCount())) {
       return null;
     }
-    long largestBytes = getWorkers().stream().mapToLong(worker -> worker.getSlotCount() * worker.getTaskMemoryBytes()).reduce(0, Math::max);
-    return "No worker can hold --task-memory " + ByteSizes.formatBytes(job.getTaskMemoryBytes()) + ": the largest has " + ByteSizes.formatBytes(largestBytes) + " in all of its slots";
+    long largestBytes =
+        getWorkers().stream()
+            .mapToLong(worker -> worker.getSlotCount() * worker.getTaskMemoryBytes())
+            .reduce(0, Math::max);
+    return "No worker can hold --task-memory "
+        + ByteSizes.formatBytes(job.getTaskMemoryBytes())
+        + ": the largest has "
+        + ByteSizes.formatBytes(largestBytes)
+        + " in all of its slots";
   }
 
   /** Lists the hosts that are down, are starting, or have a slow disk or link. */

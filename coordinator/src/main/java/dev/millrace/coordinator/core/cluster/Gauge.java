@@ -2,21 +2,28 @@ package dev.millrace.coordinator.core.cluster;
 
 import org.jspecify.annotations.Nullable;
 
-/** The estimated speed of one resource of one host or worker. */
+/**
+ * The estimated speed of one resource of one host or worker. It is slow after several windows in a
+ * row in which it was the bottleneck of its users and delivered little.
+ */
 final class Gauge {
-  /** Healthy machines differ by up to a factor of two, so a higher speed counts as typical. */
-  private static final double SLOW_SPEED = 0.4;
-
-  private static final double MIN_SPEED = 0.01;
-
-  /** The weight of the latest window in a moving mean of the speed. */
-  private static final double WINDOW_WEIGHT = 0.7;
-
-  /** A saturated disk delivers in bursts, with gaps of half a second. */
-  private static final double DISK_WINDOW_WEIGHT = 0.3;
+  private static final double MIN_SPEED = 0.02;
 
   /** A shorter wait shows latency or noise, so it only proves a lower bound of the rate. */
   private static final double MIN_WAIT_MILLIS = 250;
+
+  /** A link that moves less is stalled, which is a matter of liveness or of failed fetches. */
+  private static final double MIN_LINK_BYTES = 64 << 10;
+
+  private static final double MIN_LINK_BUSY_FRACTION = 0.8;
+  private static final int RECOVERY_WINDOW_COUNT = 2;
+
+  /**
+   * A slow link gets little traffic that could clear it, so its timeout starts short and doubles.
+   */
+  private static final long MIN_LINK_TIMEOUT_MILLIS = 5_000;
+
+  private static final long MAX_TIMEOUT_MILLIS = 60_000;
 
   private final Resource resource;
   private final Host host;
@@ -24,9 +31,17 @@ final class Gauge {
   /** The latest rate: bytes, or for a CPU typical milliseconds of work, in a millisecond. */
   private double rate;
 
-  private long lastSampleMillis;
+  /** Relative to the cluster's median, and 1 unless it is slow. */
   private double speed = 1;
-  private double previousSpeed = 1;
+
+  private long lastSampleMillis;
+  private long lastSlowWindowMillis;
+  private long timeoutMillis;
+  private int slowWindowCount;
+  private int fastWindowCount;
+
+  /** The moving mean of the speed in the slow windows. */
+  private double slowWindowSpeed;
 
   // The sums of the current window.
   private double amount;
@@ -35,7 +50,6 @@ final class Gauge {
   private double excusedMillis;
   private double longestWaitMillis;
   private double busyMillis;
-  private double windowRate;
 
   Gauge(Resource resource, Host host) {
     this.resource = resource;
@@ -54,26 +68,21 @@ final class Gauge {
     return rate;
   }
 
-  long getLastSampleMillis() {
-    return lastSampleMillis;
+  double getSpeed() {
+    return speed;
   }
 
   double getWaitMillis() {
     return waitMillis;
   }
 
-  /** Returns the speed relative to the cluster's median, which is 1 unless it is slow. */
-  double getSpeed() {
-    return isSlow() ? speed : 1;
-  }
-
   boolean isSlow() {
-    return speed < SLOW_SPEED;
+    return speed < 1;
   }
 
-  /** Returns whether it is slow, or was in the last window alone. */
+  /** Returns whether it is slow, or about to be found so. */
   boolean isProbablySlow() {
-    return Math.min(speed, previousSpeed) < SLOW_SPEED;
+    return isSlow() || slowWindowCount > 1;
   }
 
   /** Returns the mean wait for a byte in this window, which grows with load as well as slowness. */
@@ -87,6 +96,17 @@ final class Gauge {
     longestWaitMillis = Math.max(longestWaitMillis, sampleMillis);
   }
 
+  /** Concurrent requests share a disk or link, so it was busy for at most {@code windowMillis}. */
+  void measureWindow(double windowMillis) {
+    busyMillis =
+        Math.max(1, resource == Resource.CPU ? waitMillis : Math.min(waitMillis, windowMillis));
+  }
+
+  /** Returns whether it has been in demand, and has delivered what a healthy one does. */
+  boolean isSaturated(double typicalRate) {
+    return hasLongWait() && typicalRate > 0 && amount / busyMillis >= typicalRate / 2;
+  }
+
   /**
    * Records which resource on a sample's path caused {@code millis} of its wait, if that is known.
    */
@@ -98,44 +118,28 @@ final class Gauge {
     }
   }
 
-  /**
-   * Computes the window's rate. Concurrent requests share a disk or link, so it was busy for at
-   * most {@code windowMillis} however long they waited together.
-   */
-  void measureWindow(double windowMillis) {
-    busyMillis = resource == Resource.CPU ? waitMillis : Math.min(waitMillis, windowMillis);
-    windowRate = amount / Math.max(1, busyMillis);
-  }
-
-  /** Returns whether it has been in demand, and has delivered what a healthy one does. */
-  boolean isSaturated(double typicalRate) {
-    return hasLongWait() && typicalRate > 0 && windowRate >= SLOW_SPEED * typicalRate;
-  }
-
   /** Requires that the window has been measured and its waits attributed. */
   void updateRate(long nowMillis) {
     // Bytes that were already in a socket's buffer arrive faster than any link could carry them.
     double sustainedRate = amount / Math.max(MIN_WAIT_MILLIS, busyMillis);
-    if (rate == 0 || (hasLongWait() && 2 * excusedMillis < waitMillis)) {
-      rate = sustainedRate;
-    } else {
-      rate = Math.max(rate, (rate + sustainedRate) / 2);
-    }
+    boolean isLimit = hasLongWait() && 2 * excusedMillis < waitMillis;
+    rate = rate == 0 || isLimit ? sustainedRate : Math.max(rate, (rate + sustainedRate) / 2);
     lastSampleMillis = nowMillis;
   }
 
-  /** Ends the window. The speed changes only as far as two windows in a row agree. */
-  void updateSpeed(double typicalRate) {
-    double measured = typicalRate > 0 ? Math.clamp(windowRate / typicalRate, MIN_SPEED, 1) : 1;
-    // A link that moves nothing is a matter of liveness or of failed fetches.
-    boolean isStalledLink = amount == 0 && resource != Resource.CPU && resource != Resource.DISK;
-    if (!hasLongWait() || 2 * bottleneckMillis < waitMillis || isStalledLink) {
-      measured = Math.max(measured, speed);
+  /** Ends the window. */
+  void updateSpeed(double typicalRate, double windowMillis) {
+    double measured = typicalRate > 0 ? Math.max(MIN_SPEED, amount / busyMillis / typicalRate) : 1;
+    if (resource.isLink()
+        && (double) (lastSampleMillis - lastSlowWindowMillis) > 1.5 * windowMillis) {
+      slowWindowCount = 0;
     }
-    double weight = resource == Resource.DISK ? DISK_WINDOW_WEIGHT : WINDOW_WEIGHT;
-    measured = weight * measured + (1 - weight) * previousSpeed;
-    speed = Math.clamp(speed, Math.min(measured, previousSpeed), Math.max(measured, previousSpeed));
-    previousSpeed = measured;
+    if (measured >= resource.getSlowSpeed()) {
+      slowWindowCount = 0;
+      speed = ++fastWindowCount >= RECOVERY_WINDOW_COUNT ? 1 : speed;
+    } else if (wasBottleneck(windowMillis)) {
+      recordSlowWindow(measured);
+    }
     amount = 0;
     waitMillis = 0;
     bottleneckMillis = 0;
@@ -143,10 +147,44 @@ final class Gauge {
     longestWaitMillis = 0;
   }
 
+  /** Forgets what nothing has confirmed lately. */
+  void expireEstimate(long nowMillis) {
+    if (nowMillis - lastSlowWindowMillis > timeoutMillis) {
+      speed = 1;
+    }
+    if (nowMillis - lastSampleMillis > MAX_TIMEOUT_MILLIS) {
+      resetEstimate();
+    }
+  }
+
   void resetEstimate() {
     rate = 0;
     speed = 1;
-    previousSpeed = 1;
+    slowWindowCount = 0;
+    timeoutMillis = 0;
+  }
+
+  private void recordSlowWindow(double measured) {
+    fastWindowCount = 0;
+    slowWindowSpeed = slowWindowCount++ == 0 ? measured : (slowWindowSpeed + measured) / 2;
+    lastSlowWindowMillis = lastSampleMillis;
+    if (slowWindowCount >= resource.getSlowWindowCount()) {
+      if (!isSlow()) {
+        timeoutMillis =
+            resource.isLink()
+                ? Math.clamp(2 * timeoutMillis, MIN_LINK_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS)
+                : MAX_TIMEOUT_MILLIS;
+      }
+      speed = slowWindowSpeed;
+    }
+  }
+
+  private boolean wasBottleneck(double windowMillis) {
+    return hasLongWait()
+        && 2 * bottleneckMillis >= waitMillis
+        && (!resource.isLink()
+            || (amount >= MIN_LINK_BYTES
+                && bottleneckMillis >= MIN_LINK_BUSY_FRACTION * windowMillis));
   }
 
   private boolean hasLongWait() {

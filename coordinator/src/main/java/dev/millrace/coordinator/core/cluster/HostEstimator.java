@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -24,12 +23,10 @@ import org.jspecify.annotations.Nullable;
  * of a transfer can be found slow by it. See {@code journal/host-estimator.md}.
  */
 public final class HostEstimator {
-  /** An estimate that nothing has confirmed for this long is forgotten. */
-  private static final long EXPIRY_MILLIS = 60_000;
-
   private static final int HEARTBEATS_PER_WINDOW = 2;
   private static final int MIN_COMPARABLE_GAUGES = 3;
   private static final double BOTTLENECK_WAIT_FACTOR = 2;
+  private static final double SATURATED_WAIT_FACTOR = 4;
   private static final double BUSIER_WAIT_FACTOR = 1.5;
   private static final double NANOS_PER_MILLI = 1e6;
 
@@ -57,8 +54,7 @@ public final class HostEstimator {
   private final List<Flow> flows = new ArrayList<>();
   private final Set<Gauge> sampledGauges = new LinkedHashSet<>();
 
-  /** Ordered by the time of the last sample. */
-  private final SequencedSet<Gauge> knownGauges = new LinkedHashSet<>();
+  private final Set<Gauge> knownGauges = new LinkedHashSet<>();
 
   private final Map<Resource, Double> typicalRates = new EnumMap<>(Resource.class);
   private long windowStartMillis;
@@ -112,17 +108,20 @@ public final class HostEstimator {
     flows.clear();
     for (Gauge gauge : sampledGauges) {
       gauge.updateRate(nowMillis);
-      knownGauges.addLast(gauge);
+      knownGauges.add(gauge);
     }
-    while (!knownGauges.isEmpty()
-        && nowMillis - knownGauges.getFirst().getLastSampleMillis() > EXPIRY_MILLIS) {
-      changeGauge(knownGauges.removeFirst(), Gauge::resetEstimate);
+    for (Gauge gauge : knownGauges) {
+      changeGauge(gauge, changed -> changed.expireEstimate(nowMillis));
     }
+    knownGauges.removeIf(gauge -> gauge.getRate() == 0 && !gauge.isSlow());
     for (Resource resource : Resource.values()) {
       typicalRates.put(resource, resource == Resource.CPU ? 1 : computeMedianRate(resource));
     }
     for (Gauge gauge : sampledGauges) {
-      changeGauge(gauge, changed -> changed.updateSpeed(getTypicalRate(changed.getResource())));
+      changeGauge(
+          gauge,
+          changed ->
+              changed.updateSpeed(getTypicalRate(changed.getResource()), (double) windowMillis));
     }
     sampledGauges.clear();
   }
@@ -165,14 +164,14 @@ public final class HostEstimator {
     sampledGauges.add(gauge);
   }
 
-  /** A saturated resource whose other transfers wait about as long needs no further explanation. */
+  /** A saturated resource whose other transfers wait comparably needs no further explanation. */
   private @Nullable Gauge findBottleneck(Flow flow) {
     Optional<Gauge> saturated =
         flow.streamPath()
             .filter(
                 gauge ->
                     gauge.isSaturated(getTypicalRate(gauge.getResource()))
-                        && flow.getWaitPerByte() <= BOTTLENECK_WAIT_FACTOR * gauge.getWaitPerByte())
+                        && flow.getWaitPerByte() <= SATURATED_WAIT_FACTOR * gauge.getWaitPerByte())
             .max(Comparator.comparingDouble(Gauge::getWaitPerByte));
     return saturated.isPresent()
         ? saturated.get()

@@ -1,8 +1,8 @@
 package dev.millrace.coordinator.core.cluster;
 
-import dev.millrace.protocol.message.JobRequest;
-import dev.millrace.protocol.TaskSlots;
 import dev.millrace.coordinator.core.state.LogicalClock;
+import dev.millrace.protocol.TaskSlots;
+import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.protocol.message.Register;
 import dev.millrace.protocol.message.ShuffleSource;
 import java.util.Arrays;
@@ -175,10 +175,14 @@ public final class Worker {
     return assignedSlotCount < slotCount;
   }
 
-  /** Returns the slots that one attempt of {@code job} takes here, which can exceed those it has. */
- public int countSlots(JobRequest job) { return TaskSlots.countSlots(job.getTaskMemoryBytes(), taskMemoryBytes); }
+  /**
+   * Returns the slots that one attempt of {@code job} takes here, which can exceed those it has.
+   */
+  public int countSlots(JobRequest job) {
+    return TaskSlots.countSlots(job.getTaskMemoryBytes(), taskMemoryBytes);
+  }
 
- /** Returns the speed of a resource relative to the cluster's median: 1 unless it is slow. */
+  /** Returns the speed of a resource relative to the cluster's median: 1 unless it is slow. */
   public double getSpeed(Resource resource) {
     return getSlowerGauge(resource).getSpeed();
   }

@@ -107,9 +107,11 @@ public final class Attempt {
     return jobWorker.getWorker();
   }
 
-  public int getSlotCount() { return jobWorker.getSlotsPerAttempt(); }
+  public int getSlotCount() {
+    return jobWorker.getSlotsPerAttempt();
+  }
 
- /** Requires a running attempt. */
+  /** Requires a running attempt. */
   public ProgressMeter getProgress() {
     return requireNonNull(progress);
   }

@@ -64,8 +64,8 @@ public final class Job {
 
   private boolean isRemoved;
 
- /** The slots of its running attempts. */
- private int heldSlotCount;
+  /** The slots of its running attempts. */
+  private int heldSlotCount;
 
   Job(JobLedger ledger, JobListener listener, long sequence, Cluster cluster) {
     this.ledger = ledger;
@@ -208,9 +208,11 @@ public final class Job {
     return reduces.getPending().isEmpty() ? null : reduces;
   }
 
-  public int getHeldSlotCount() { return heldSlotCount; }
+  public int getHeldSlotCount() {
+    return heldSlotCount;
+  }
 
- public boolean isSmall() {
+  public boolean isSmall() {
     return ledger.getPlannedInputBytes() <= SMALL_JOB_INPUT_BYTES;
   }
 
@@ -250,9 +252,11 @@ public final class Job {
     hold = newHold;
   }
 
-  void addHeldSlots(int count) { heldSlotCount += count; }
+  void addHeldSlots(int count) {
+    heldSlotCount += count;
+  }
 
- void markRemoved() {
+  void markRemoved() {
     isRemoved = true;
   }
 

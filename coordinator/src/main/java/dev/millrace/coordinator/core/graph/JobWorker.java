@@ -11,7 +11,7 @@ public final class JobWorker {
   private final Job job;
   private final Worker worker;
   private int runningMapCount;
- private int runningReducerCount;
+  private int runningReducerCount;
   private int fetchingReducerCount;
   private int finishedMapCount;
   private int finishedReduceCount;
@@ -37,10 +37,14 @@ public final class JobWorker {
     return worker;
   }
 
-  public int countRunningAttempts(Stage stage) { return stage.isMap() ? runningMapCount : runningReducerCount; }
+  public int countRunningAttempts(Stage stage) {
+    return stage.isMap() ? runningMapCount : runningReducerCount;
+  }
 
   /** Returns the slots that one attempt takes. */
-  public int getSlotsPerAttempt() { return worker.countSlots(job.getLedger().getRequest()); }
+  public int getSlotsPerAttempt() {
+    return worker.countSlots(job.getLedger().getRequest());
+  }
 
   public int getConsecutiveFailureCount() {
     return consecutiveFailureCount;

@@ -81,12 +81,19 @@ public final class ProgressMeter {
     return nowMillis - stepStartMillis;
   }
 
-  public long getStalledMillis(long nowMillis) { return nowMillis - lastAdvanceMillis; }
+  public long getStalledMillis(long nowMillis) {
+    return nowMillis - lastAdvanceMillis;
+  }
 
- /** Returns the part of the current step that it had spent waiting for storage when it last reported. */
- public double getBlockedFraction() { return (double) blockedMillis / (double) Math.max(1, lastReportMillis - stepStartMillis); }
+  /**
+   * Returns the part of the current step that it had spent waiting for storage when it last
+   * reported.
+   */
+  public double getBlockedFraction() {
+    return (double) blockedMillis / (double) Math.max(1, lastReportMillis - stepStartMillis);
+  }
 
- /** Returns the time left in the phase. A stalled attempt is expected to stall as long again. */
+  /** Returns the time left in the phase. A stalled attempt is expected to stall as long again. */
   public double estimateRemainingMillis(long nowMillis) {
     return Math.max((1 - fraction) * phaseMillis, (double) getStalledMillis(nowMillis));
   }

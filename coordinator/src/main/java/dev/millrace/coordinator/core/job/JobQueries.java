@@ -172,8 +172,11 @@ public final class JobQueries {
     JobState jobState = activity.attempts().started() == 0 ? JobState.QUEUED : JobState.RUNNING;
     long nowMillis = clock.getEpochMillis();
     long submitMillis = ledger.getSubmission().getSubmitEpochMillis();
-    boolean isStalled = activity.isStalled() || driver.getStorageOutage() != null || outbox.getLogStallMillis() >= REPORTED_LOG_STALL_MILLIS;
- RemainingTime remaining = activity.remainingTime();
+    boolean isStalled =
+        activity.isStalled()
+            || driver.getStorageOutage() != null
+            || outbox.getLogStallMillis() >= REPORTED_LOG_STALL_MILLIS;
+    RemainingTime remaining = activity.remainingTime();
     long estimatedEndMillis = nowMillis + (remaining == null ? 0 : remaining.millis());
     return new JobSummary(
         request.getJobId(),

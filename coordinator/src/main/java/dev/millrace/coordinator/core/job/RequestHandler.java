@@ -74,7 +74,10 @@ public final class RequestHandler {
 
   private void routeRequest(long id, Request<?> request) {
     switch (request) {
-      case Request.SubmitJob(Caller caller, JobRequest job) -> { checkTaskMemory(job); admission.submitJob(id, caller, job); }
+      case Request.SubmitJob(Caller caller, JobRequest job) -> {
+        checkTaskMemory(job);
+        admission.submitJob(id, caller, job);
+      }
       case Request.CancelJob(Caller caller, String jobId) -> {
         cancelJob(caller, jobId);
         queries.sendStatusWhenDurable(id, jobId);

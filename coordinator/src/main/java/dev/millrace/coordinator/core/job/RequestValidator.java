@@ -86,7 +86,9 @@ final class RequestValidator {
         .clearPriority()
         .clearDeadlineEpochMillis()
         .clearBackupsEnabled()
-        .clearMaxAttempts().clearVerify().clearTaskMemoryBytes()
+        .clearMaxAttempts()
+        .clearVerify()
+        .clearTaskMemoryBytes()
         .clearNoProgressTimeoutMillis()
         .build();
   }

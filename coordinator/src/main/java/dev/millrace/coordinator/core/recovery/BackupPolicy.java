@@ -21,6 +21,11 @@ public final class BackupPolicy {
   private static final double SLOW_FACTOR = 2;
   private static final long MIN_DELAY_MILLIS = 750;
 
+  // Queues at healthy disks spread the durations of maps that wait for input, and their
+  // backups would take disk time from the others. Such a map must be overdue, and this much slower.
+  private static final double MAX_COMPUTING_BLOCKED_FRACTION = 0.2;
+  private static final double DISK_QUEUE_FACTOR = 3;
+
   private static final int MAX_CONCURRENT_ATTEMPTS = 3;
 
   private final LogicalClock clock;
@@ -90,6 +95,12 @@ public final class BackupPolicy {
               meter.getPhaseMillis() > 0 ? 0 : (1 - meter.getFraction()) * expectedMillis / speed);
     }
     double stepMillis = (double) meter.getStepMillis(nowMillis);
+    if (meter.getBlockedFraction() > MAX_COMPUTING_BLOCKED_FRACTION
+        && stepMillis
+            < Math.max(1, DISK_QUEUE_FACTOR * meter.getFraction()) * expectedMillis
+                + MIN_DELAY_MILLIS) {
+      return 0;
+    }
     boolean isSlow =
         expectedMillis > 0
             && Math.max(meter.getPhaseMillis(), stepMillis + remainingMillis)

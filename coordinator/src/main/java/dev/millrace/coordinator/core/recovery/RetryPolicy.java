@@ -1,12 +1,12 @@
 package dev.millrace.coordinator.core.recovery;
 
-import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
+import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.coordinator.core.view.AttemptState;
@@ -34,9 +34,9 @@ public final class RetryPolicy {
   private static final long UNSHARED_AFTER_PROGRESS_TIMEOUT_MILLIS = 120_000;
 
   /** How long a job waits for a worker with enough memory. */
- private static final long OVERSIZED_TIMEOUT_MILLIS = 10_000;
+  private static final long OVERSIZED_TIMEOUT_MILLIS = 10_000;
 
- private static final class TaskFailures {
+  private static final class TaskFailures {
     private int ambiguousCount;
     private int workerFaultCount;
     private long firstWorkerFaultMillis;
@@ -49,7 +49,7 @@ public final class RetryPolicy {
     /** Since when every worker is known to lack the job's paths, or -1. */
     private long unsharedSinceMillis = -1;
 
- private long oversizedSinceMillis = Long.MAX_VALUE;
+    private long oversizedSinceMillis = Long.MAX_VALUE;
   }
 
   private final Outbox outbox;
@@ -139,11 +139,16 @@ public final class RetryPolicy {
   /** Fails a job that was admitted before any worker had registered, if none can hold a task. */
   public void checkTaskMemory(Job job) {
     JobLedger ledger = job.getLedger();
-    boolean hasNeverRun = job.getMaps().getWinners().getWinnerCount() == 0 && job.countRunningAttempts() == 0;
-    String refusal = hasNeverRun && ledger.getRequest().getTaskMemoryBytes() > 0 ? cluster.findMemoryRefusal(ledger.getRequest()) : null;
+    boolean hasNeverRun =
+        job.getMaps().getWinners().getWinnerCount() == 0 && job.countRunningAttempts() == 0;
+    String refusal =
+        hasNeverRun && ledger.getRequest().getTaskMemoryBytes() > 0
+            ? cluster.findMemoryRefusal(ledger.getRequest())
+            : null;
     if (refusal != null) {
       JobFailures failures = failuresByJob.computeIfAbsent(job, _ -> new JobFailures());
-      failures.oversizedSinceMillis = Math.min(failures.oversizedSinceMillis, clock.getActiveMillis());
+      failures.oversizedSinceMillis =
+          Math.min(failures.oversizedSinceMillis, clock.getActiveMillis());
       if (clock.getActiveMillis() - failures.oversizedSinceMillis > OVERSIZED_TIMEOUT_MILLIS) {
         job.getListener().onFailure(refusal);
       }

@@ -71,6 +71,7 @@ public final class SlowSourcePolicy {
     boolean isDead = liveness.isProbablyDead(worker);
     if (!job.hasBackupsEnabled()
         || !job.needsMapOutput()
+        || costs.canPostpone(job.getMaps())
         || !(isDead || worker.isSlow(Resource.OUTBOUND_LINK))) {
       return;
     }
@@ -106,8 +107,7 @@ public final class SlowSourcePolicy {
 
   private boolean mayRerunMaps(OutputHolder holder, boolean isDead) {
     Job job = holder.getJob();
-    return !costs.canPostpone(job.getMaps())
-        && cluster.getHealthyWorkerCount() > 0
+    return cluster.getHealthyWorkerCount() > 0
         && (isDead || !liveness.isOverloaded())
         && !job.getLedger().hasNondeterministicMaps()
         && !holder.getWorker().equals(job.getColocation().getWorker());

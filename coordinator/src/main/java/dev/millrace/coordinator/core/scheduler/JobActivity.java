@@ -17,7 +17,8 @@ public record JobActivity(
     TaskCounts reduces,
     double progress,
     @Nullable RemainingTime remainingTime,
-    boolean isStalled, @Nullable String waitingFor,
+    boolean isStalled,
+    @Nullable String waitingFor,
     AttemptCounts attempts,
     List<AttemptView> recentFailures) {
   /** The activity of a job that ended under a previous leader. */
@@ -25,7 +26,10 @@ public record JobActivity(
       new JobActivity(
           new TaskCounts(0, 0, 0),
           new TaskCounts(0, 0, 0),
-          0, null, false, null,
+          0,
+          null,
+          false,
+          null,
           new AttemptTally().toView(),
           List.of());
 }

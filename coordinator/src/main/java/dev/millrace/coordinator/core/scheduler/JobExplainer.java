@@ -1,13 +1,11 @@
 package dev.millrace.coordinator.core.scheduler;
 
-import java.util.Comparator;
-import org.jspecify.annotations.Nullable;
-import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.cluster.BoundedScan;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.Stage;
+import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.recovery.FetchFailurePolicy;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.PartitionSkew;
@@ -15,7 +13,9 @@ import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.coordinator.core.view.TaskCounts;
 import dev.millrace.protocol.message.FailureCause;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** Estimates a job's progress and says what it is waiting for. */
 final class JobExplainer {
@@ -23,12 +23,15 @@ final class JobExplainer {
   private static final double MAP_PROGRESS_WEIGHT = 0.7;
 
   private final LogicalClock clock;
-  private final Cluster cluster; private final TaskGraph graph;
+  private final Cluster cluster;
+  private final TaskGraph graph;
   private final FetchFailurePolicy fetchFailures;
 
-  JobExplainer(LogicalClock clock, Cluster cluster, TaskGraph graph, FetchFailurePolicy fetchFailures) {
+  JobExplainer(
+      LogicalClock clock, Cluster cluster, TaskGraph graph, FetchFailurePolicy fetchFailures) {
     this.clock = clock;
-    this.cluster = cluster; this.graph = graph;
+    this.cluster = cluster;
+    this.graph = graph;
     this.fetchFailures = fetchFailures;
   }
 
@@ -42,20 +45,26 @@ final class JobExplainer {
         countTasks(job.getMaps()),
         countTasks(job.getReduces()),
         progress,
-        estimateRemainingTime(job), isStalled(job),
+        estimateRemainingTime(job),
+        isStalled(job),
         explainWait(job, nowMillis),
         job.getTally().toView(),
         job.getTimeline().listRecentFailures());
   }
 
-  @Nullable RemainingTime estimateRemainingTime(Job job) { return RemainingTime.estimateForJob(job, cluster.getSlotCount(), clock.getActiveMillis()); }
+  @Nullable RemainingTime estimateRemainingTime(Job job) {
+    return RemainingTime.estimateForJob(job, cluster.getSlotCount(), clock.getActiveMillis());
+  }
 
   private boolean isStalled(Job job) {
-    if (job.getInfrastructureFailure() != null && job.getInfrastructureFailure().getCause() == FailureCause.STORAGE_UNAVAILABLE) {
+    if (job.getInfrastructureFailure() != null
+        && job.getInfrastructureFailure().getCause() == FailureCause.STORAGE_UNAVAILABLE) {
       return true;
     }
-    return job.findRunnableStage() != null && job.countRunningAttempts() == 0
-        && (cluster.getIdleWorkers().isEmpty() || cluster.findMemoryRefusal(job.getLedger().getRequest()) != null);
+    return job.findRunnableStage() != null
+        && job.countRunningAttempts() == 0
+        && (cluster.getIdleWorkers().isEmpty()
+            || cluster.findMemoryRefusal(job.getLedger().getRequest()) != null);
   }
 
   private static TaskCounts countTasks(Stage stage) {
@@ -148,7 +157,8 @@ final class JobExplainer {
         + Math.min(stage.getJob().getHeldSlotCount(), cluster.getSlotCount())
         + " of "
         + cluster.getSlotCount()
-        + " slots" + describeCompetitor(stage.getJob());
+        + " slots"
+        + describeCompetitor(stage.getJob());
   }
 
   /** Names the other job that holds the most slots. */
@@ -156,7 +166,14 @@ final class JobExplainer {
     return graph.listJobs().stream()
         .filter(other -> !other.equals(job) && other.getHeldSlotCount() > 0)
         .max(Comparator.comparingInt(Job::getHeldSlotCount))
-        .map(other -> "; job " + other.getLedger().getId() + " (priority " + other.getLedger().getPriority() + ") holds " + Math.min(other.getHeldSlotCount(), cluster.getSlotCount()))
+        .map(
+            other ->
+                "; job "
+                    + other.getLedger().getId()
+                    + " (priority "
+                    + other.getLedger().getPriority()
+                    + ") holds "
+                    + Math.min(other.getHeldSlotCount(), cluster.getSlotCount()))
         .orElse("");
   }
 

@@ -1,7 +1,7 @@
 package dev.millrace.coordinator.core.scheduler;
 
-import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.cluster.BoundedScan;
+import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.graph.DurationModel;
 import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.Stage;
@@ -19,7 +19,7 @@ public record RemainingTime(long millis, boolean isMeasured) {
   private static final double REDUCE_COST_FACTOR = 2;
 
   private static final double MAX_ASSUMED_FRACTION = 0.25;
- private static final long MIN_STALL_MILLIS = 2_000;
+  private static final long MIN_STALL_MILLIS = 2_000;
 
   /** Class loading and JIT compilation distort the duration of a shorter first attempt. */
   private static final long WARM_UP_MILLIS = 10_000;
@@ -61,18 +61,29 @@ public record RemainingTime(long millis, boolean isMeasured) {
     double totalMillis = mapMillis + reduceMillis;
     return new RemainingTime(
         Math.round(totalMillis),
-        heldSlotCount > 0 && !hasOverdueAttempt(job.getMaps(), nowMillis) && !hasOverdueAttempt(job.getReduces(), nowMillis) && (areReducesMeasured || reduceMillis <= MAX_ASSUMED_FRACTION * totalMillis));
+        heldSlotCount > 0
+            && !hasOverdueAttempt(job.getMaps(), nowMillis)
+            && !hasOverdueAttempt(job.getReduces(), nowMillis)
+            && (areReducesMeasured || reduceMillis <= MAX_ASSUMED_FRACTION * totalMillis));
   }
 
   /** Nothing bounds an attempt that has stopped advancing for longer than its peers take in all. */
   private static boolean hasOverdueAttempt(Stage stage, long nowMillis) {
-    return stage.getRunning().stream().limit(BoundedScan.LIMIT).anyMatch(attempt -> !isOvertaken(attempt)
-        && attempt.getProgress().getStalledMillis(nowMillis) > Math.max(MIN_STALL_MILLIS, attempt.getStepDurations().getTypicalMillis()));
+    return stage.getRunning().stream()
+        .limit(BoundedScan.LIMIT)
+        .anyMatch(
+            attempt ->
+                !isOvertaken(attempt)
+                    && attempt.getProgress().getStalledMillis(nowMillis)
+                        > Math.max(
+                            MIN_STALL_MILLIS, attempt.getStepDurations().getTypicalMillis()));
   }
 
   /** Returns whether another attempt of its task has finished, or is expected to finish first. */
   private static boolean isOvertaken(Attempt attempt) {
-    return !attempt.getTask().needsResult() || (attempt.isStraggling() && !attempt.getTask().getRunning().stream().allMatch(Attempt::isStraggling));
+    return !attempt.getTask().needsResult()
+        || (attempt.isStraggling()
+            && !attempt.getTask().getRunning().stream().allMatch(Attempt::isStraggling));
   }
 
   private static boolean hasRepresentativeDuration(Stage stage, long nowMillis) {

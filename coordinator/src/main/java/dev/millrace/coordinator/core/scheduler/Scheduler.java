@@ -1,12 +1,8 @@
 package dev.millrace.coordinator.core.scheduler;
 
-import dev.millrace.protocol.message.JobRequest;
-import dev.millrace.coordinator.core.scheduling.ReplicaAdvisor;
-import dev.millrace.coordinator.core.scheduling.SharedScans;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.coordinator.core.cluster.Cluster;
-import dev.millrace.coordinator.core.cluster.Host;
 import dev.millrace.coordinator.core.cluster.HostEstimator;
 import dev.millrace.coordinator.core.cluster.LivenessMonitor;
 import dev.millrace.coordinator.core.cluster.Worker;
@@ -26,6 +22,8 @@ import dev.millrace.coordinator.core.recovery.RetryPolicy;
 import dev.millrace.coordinator.core.recovery.SlowSourcePolicy;
 import dev.millrace.coordinator.core.recovery.WinnerSelector;
 import dev.millrace.coordinator.core.scheduling.JobQueue;
+import dev.millrace.coordinator.core.scheduling.ReplicaAdvisor;
+import dev.millrace.coordinator.core.scheduling.SharedScans;
 import dev.millrace.coordinator.core.scheduling.TaskAssigner;
 import dev.millrace.coordinator.core.shuffle.OutputCatalog;
 import dev.millrace.coordinator.core.state.ClusterState;
@@ -41,6 +39,7 @@ import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.CopyEnded;
 import dev.millrace.protocol.message.Heartbeat;
 import dev.millrace.protocol.message.JobKey;
+import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.protocol.message.LocationRequest;
 import dev.millrace.protocol.message.OutputLost;
 import dev.millrace.protocol.message.Ping;
@@ -75,7 +74,7 @@ public final class Scheduler {
   private final FailoverGrace grace;
   private final JobQueue queue;
   private final SharedScans scans = new SharedScans();
- private final TaskAssigner assigner;
+  private final TaskAssigner assigner;
   private final WorkerMembership membership;
   private final JobExplainer explainer;
   private long lastSweepMillis;
@@ -113,7 +112,7 @@ public final class Scheduler {
   public void addJob(JobLedger ledger, JobListener listener, boolean recovered) {
     Job job = graph.addJob(ledger, listener, recovered ? Job.Hold.ALL_TASKS : Job.Hold.NONE);
     catalog.addJob(job);
- scans.addJob(job);
+    scans.addJob(job);
     if (recovered) {
       grace.addJob(job);
     }
@@ -131,7 +130,7 @@ public final class Scheduler {
     costs.removeJob(job);
     grace.removeJob(job);
     queue.removeJob(job);
- scans.removeJob(job);
+    scans.removeJob(job);
     passDue = true;
     return new RemovedJob(explainer.describeJob(job), job.getTimeline().toFinalTimeline(clock));
   }
@@ -238,10 +237,14 @@ public final class Scheduler {
   }
 
   /** Says why no connected worker can hold a task of {@code job}, or returns null. */
-  public @Nullable String findMemoryRefusal(JobRequest job) { return cluster.findMemoryRefusal(job); }
+  public @Nullable String findMemoryRefusal(JobRequest job) {
+    return cluster.findMemoryRefusal(job);
+  }
 
   /** Returns healthy hosts for the replicas of a new file, or none if every host is healthy. */
-  public List<String> chooseReplicaHosts() { return ReplicaAdvisor.chooseReplicaHosts(null, cluster, clock.getActiveMillis()); }
+  public List<String> chooseReplicaHosts() {
+    return ReplicaAdvisor.chooseReplicaHosts(null, cluster, clock.getActiveMillis());
+  }
 
   public ClusterActivity describeCluster() {
     int busySlots =
@@ -280,8 +283,8 @@ public final class Scheduler {
     for (Job job : graph.listJobs()) {
       job.runIsolated(() -> retries.checkPathsShared(job));
       job.runIsolated(() -> retries.checkTaskMemory(job));
- job.runIsolated(() -> winners.checkCompletion(job));
- job.runIsolated(() -> checkDeadline(job));
+      job.runIsolated(() -> winners.checkCompletion(job));
+      job.runIsolated(() -> checkDeadline(job));
     }
   }
 

@@ -60,7 +60,7 @@ public final class JobQueue implements GraphListener {
   }
 
   /** Each of the jobs' priorities has two here, and the higher is for urgent jobs. */
- private record ShareKey(int priority, String user) {}
+  private record ShareKey(int priority, String user) {}
 
   /** One user's jobs at one priority. */
   static final class Share {
@@ -150,7 +150,9 @@ public final class JobQueue implements GraphListener {
         });
   }
 
-  public boolean isUrgent(Job job) { return getState(job).isUrgent(); }
+  public boolean isUrgent(Job job) {
+    return getState(job).isUrgent();
+  }
 
   /** Moves a job before the others of its priority, or back among them. */
   public void setUrgent(Job job, boolean isUrgent) {
@@ -160,9 +162,13 @@ public final class JobQueue implements GraphListener {
     }
   }
 
-  @Nullable Entry findEntry(Job job) { return entries.get(job); }
+  @Nullable Entry findEntry(Job job) {
+    return entries.get(job);
+  }
 
-  int getJobCount() { return entries.size(); }
+  int getJobCount() {
+    return entries.size();
+  }
 
   QueuedJob getState(Job job) {
     return states.computeIfAbsent(job, _ -> new QueuedJob());
@@ -288,7 +294,7 @@ public final class JobQueue implements GraphListener {
     JobLedger ledger = job.getLedger();
     Stage stage = job.findRunnableStage();
     int priority = 2 * ledger.getPriority() + (state.isUrgent() ? 1 : 0);
- int rank = toRank(priority);
+    int rank = toRank(priority);
     boolean earlyDemand = job.getReduces().equals(stage) && job.countAwaitedMaps() > 0;
     int waitingCount = job.countAwaitedMaps() > 0 ? job.getFetchingReducers().size() : 0;
     int earlyRank = computeEarlyRank(state, rank, earlyDemand || waitingCount > 0);
@@ -298,15 +304,15 @@ public final class JobQueue implements GraphListener {
       state.endLocalityWait();
     }
     Share share =
-        shares.computeIfAbsent(
-            new ShareKey(priority, ledger.getRequest().getUser()), Share::new);
+        shares.computeIfAbsent(new ShareKey(priority, ledger.getRequest().getUser()), Share::new);
     addEntry(
         new Entry(
             job,
             state,
             share,
             job.isSmall() && ageMillis < EXPRESS_DURATION_MILLIS,
-            job.getHeldSlotCount(), stage == null ? NO_RANK : stageRank,
+            job.getHeldSlotCount(),
+            stage == null ? NO_RANK : stageRank,
             waitingCount,
             earlyRank,
             ledger.getSubmission().getSubmitEpochMillis()

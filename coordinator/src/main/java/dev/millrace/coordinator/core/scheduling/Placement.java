@@ -36,19 +36,22 @@ final class Placement {
   private final PendingTasks pending;
   private final QueuedJob queued;
   private final SharedScans scans;
- private final Cluster cluster;
+  private final Cluster cluster;
   private final long nowMillis;
   private final boolean allowsRemoteReads;
 
   Placement(
       Stage stage,
       QueuedJob queued,
-      WorkerFilter filter, SharedScans scans, Cluster cluster,
+      WorkerFilter filter,
+      SharedScans scans,
+      Cluster cluster,
       HostEstimator estimator,
       long nowMillis) {
     this.stage = stage;
     this.queued = queued;
-    this.filter = filter; this.scans = scans;
+    this.filter = filter;
+    this.scans = scans;
     this.cluster = cluster;
     this.nowMillis = nowMillis;
     job = stage.getJob();
@@ -157,7 +160,8 @@ final class Placement {
 
   /** If a split's only replica is behind a slow link, its map runs there instead of reading it. */
   private @Nullable Match matchLastReplica(Worker worker) {
-    if (!worker.isSlow(Resource.OUTBOUND_LINK) || !WorkerFilter.canRunJob(job, worker, nowMillis)) {
+    if (!(worker.isSlow(Resource.OUTBOUND_LINK) || worker.isSlow(Resource.INBOUND_LINK))
+        || !WorkerFilter.canRunJob(job, worker, nowMillis)) {
       return null;
     }
     Task task =
@@ -170,7 +174,10 @@ final class Placement {
                         && local.getAvoidedWorkers().isEmpty()
                         && job.getInput()
                                 .computeStoredFraction(
-                                    local, host -> host.getRemoteReadSpeed() == 1)
+                                    local,
+                                    host ->
+                                        !host.equals(worker.getHost())
+                                            && host.getRemoteReadSpeed() == 1)
                             < 0.5
                     ? Double.POSITIVE_INFINITY
                     : -1);
@@ -197,8 +204,10 @@ final class Placement {
     if (task.getNextReason() != AttemptReason.FIRST) {
       return Double.POSITIVE_INFINITY;
     }
-    if (scans.isReadByOtherJob(task)) { return 0; }
- double alternativeCount = pending.size();
+    if (scans.isReadByOtherJob(task)) {
+      return 0;
+    }
+    double alternativeCount = pending.size();
     int unhealthyCount = 0;
     for (Host other : task.getLocalHosts()) {
       if (!other.hasHealthyWorker()) {
@@ -212,12 +221,17 @@ final class Placement {
   }
 
   /** Prefers a repeated attempt, then the split with the most bytes in the reader's rack. */
-  private double scoreRemoteTask(Task task, Host host) { if (task.getNextReason() == AttemptReason.FIRST && scans.isReadByOtherJob(task)) { return 0; }
+  private double scoreRemoteTask(Task task, Host host) {
+    if (task.getNextReason() == AttemptReason.FIRST && scans.isReadByOtherJob(task)) {
+      return 0;
+    }
     if (task.getNextReason() != AttemptReason.FIRST
         || !stage.isMap()
         || !job.getInput().hasSeveralRacks()) {
       return Double.POSITIVE_INFINITY;
     }
-    return 1 + job.getInput().computeStoredFraction(task, other -> other.getRack().equals(host.getRack()));
+    return 1
+        + job.getInput()
+            .computeStoredFraction(task, other -> other.getRack().equals(host.getRack()));
   }
 }

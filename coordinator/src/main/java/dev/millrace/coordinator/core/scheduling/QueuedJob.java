@@ -11,7 +11,7 @@ final class QueuedJob {
   private final SequencedSet<Worker> warmWorkers = new LinkedHashSet<>();
 
   private final VerificationSample sample = new VerificationSample();
- private final WaveBalancer waves = new WaveBalancer();
+  private final WaveBalancer waves = new WaveBalancer();
 
   /** Since when the job has had a task to start and has started none. */
   private long blockedSinceMillis;
@@ -23,14 +23,16 @@ final class QueuedJob {
   private long reducersWaitingSinceMillis = -1;
 
   /** Its deadline is at risk, so it goes before the other jobs of its priority. */
- private boolean isUrgent;
+  private boolean isUrgent;
 
- /** When its first attempt started, or -1. */
+  /** When its first attempt started, or -1. */
   private long firstStartMillis = -1;
 
-  WaveBalancer getWaves() { return waves; }
+  WaveBalancer getWaves() {
+    return waves;
+  }
 
- VerificationSample getSample() {
+  VerificationSample getSample() {
     return sample;
   }
 
@@ -52,11 +54,15 @@ final class QueuedJob {
     }
   }
 
-  boolean isUrgent() { return isUrgent; }
+  boolean isUrgent() {
+    return isUrgent;
+  }
 
- void setUrgent(boolean urgent) { isUrgent = urgent; }
+  void setUrgent(boolean urgent) {
+    isUrgent = urgent;
+  }
 
- void endLocalityWait() {
+  void endLocalityWait() {
     localityWaitSinceMillis = -1;
   }
 

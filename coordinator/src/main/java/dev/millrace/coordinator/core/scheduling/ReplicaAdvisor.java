@@ -1,7 +1,5 @@
 package dev.millrace.coordinator.core.scheduling;
 
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.Host;
 import dev.millrace.coordinator.core.cluster.Worker;
@@ -14,6 +12,8 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Steers an attempt's reads and writes around unhealthy machines. Storage notices a dead one much
@@ -48,14 +48,18 @@ public final class ReplicaAdvisor {
       }
     }
     start.addAllAvoidedHosts(avoidedHosts);
-    if (!stage.feedsReducers()) { start.addAllReplicaHosts(chooseReplicaHosts(ownHost, cluster, nowMillis)); }
+    if (!stage.feedsReducers()) {
+      start.addAllReplicaHosts(chooseReplicaHosts(ownHost, cluster, nowMillis));
+    }
     return start;
   }
 
   /**
-   * Returns no hosts while all are healthy. Otherwise it keeps the usual policy of HDFS: one replica on the writer's host, and two racks.
+   * Returns no hosts while all are healthy. Otherwise it keeps the usual policy of HDFS: one
+   * replica on the writer's host, and two racks.
    */
-  public static List<String> chooseReplicaHosts(@Nullable Host writer, Cluster cluster, long nowMillis) {
+  public static List<String> chooseReplicaHosts(
+      @Nullable Host writer, Cluster cluster, long nowMillis) {
     if (cluster.listHostsUnfitForWrites().isEmpty()) {
       return List.of();
     }
@@ -63,9 +67,18 @@ public final class ReplicaAdvisor {
     if (writer != null && writer.isStorage() && !writer.hasSlowDisk()) {
       hosts.add(writer);
     }
-    Function<Host, @Nullable Host> probe = host -> host.isStorage() && host.isFitForWrites(nowMillis) && !hosts.contains(host) ? host : null;
+    Function<Host, @Nullable Host> probe =
+        host ->
+            host.isStorage() && host.isFitForWrites(nowMillis) && !hosts.contains(host)
+                ? host
+                : null;
     while (hosts.size() < REPLICA_COUNT) {
-      Host next = hosts.size() == 1 ? cluster.scanHealthyHosts(host -> host.getRack().equals(hosts.getFirst().getRack()) ? null : probe.apply(host)) : null;
+      Host next =
+          hosts.size() == 1
+              ? cluster.scanHealthyHosts(
+                  host ->
+                      host.getRack().equals(hosts.getFirst().getRack()) ? null : probe.apply(host))
+              : null;
       next = next != null ? next : cluster.scanHealthyHosts(probe);
       if (next == null) {
         break;

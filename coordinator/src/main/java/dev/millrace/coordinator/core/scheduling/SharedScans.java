@@ -1,24 +1,25 @@
 package dev.millrace.coordinator.core.scheduling;
 
-import java.util.ArrayList;
-import dev.millrace.coordinator.core.graph.Attempt;
+import static java.util.Objects.requireNonNull;
+
 import dev.millrace.coordinator.core.cluster.BoundedScan;
+import dev.millrace.coordinator.core.cluster.Host;
+import dev.millrace.coordinator.core.cluster.Worker;
+import dev.millrace.coordinator.core.graph.Attempt;
+import dev.millrace.coordinator.core.graph.Job;
+import dev.millrace.coordinator.core.graph.Task;
+import dev.millrace.protocol.message.InputRange;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import dev.millrace.coordinator.core.cluster.Host;
-import dev.millrace.protocol.message.InputRange;
-import dev.millrace.coordinator.core.graph.Job;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
 import java.util.SequencedSet;
 import java.util.Set;
-import dev.millrace.coordinator.core.graph.Task;
-import dev.millrace.coordinator.core.cluster.Worker;
-import static java.util.Objects.requireNonNull;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Lets jobs that read the same files share one read of each split. When a map of one job has read a
@@ -58,7 +59,10 @@ public final class SharedScans {
       if (mapsByFile == null) {
         mapsByFile = new HashMap<>();
         for (int index = 0; index < job.getMaps().getTaskCount(); index++) {
-          mapsByFile.merge(getFirstRange(index).getUri(), new MapRange(index, index + 1), (earlier, later) -> new MapRange(earlier.firstIndex(), later.endIndex()));
+          mapsByFile.merge(
+              getFirstRange(index).getUri(),
+              new MapRange(index, index + 1),
+              (earlier, later) -> new MapRange(earlier.firstIndex(), later.endIndex()));
         }
       }
       return mapsByFile;
@@ -73,12 +77,18 @@ public final class SharedScans {
       // All but the last split of a file have one length.
       long splitBytes = Math.max(1, getFirstRange(maps.firstIndex()).getLength());
       long count = (long) maps.endIndex() - maps.firstIndex();
-      int first = maps.firstIndex() + (int) Math.min(count, Math.ceilDiv(range.getOffset(), splitBytes));
-      int end = maps.firstIndex() + (int) Math.min(count, Math.ceilDiv(range.getOffset() + range.getLength(), splitBytes));
+      int first =
+          maps.firstIndex() + (int) Math.min(count, Math.ceilDiv(range.getOffset(), splitBytes));
+      int end =
+          maps.firstIndex()
+              + (int)
+                  Math.min(count, Math.ceilDiv(range.getOffset() + range.getLength(), splitBytes));
       return job.getMaps().getTasks().subList(first, end).stream().filter(Task::isPending).toList();
     }
 
-    private InputRange getFirstRange(int mapIndex) { return job.getLedger().getPlan().getSplits(mapIndex).getRanges(0); }
+    private InputRange getFirstRange(int mapIndex) {
+      return job.getLedger().getPlan().getSplits(mapIndex).getRanges(0);
+    }
 
     /** Returns whether the map was cached on the host that was to run it. */
     private boolean forgetMap(Task map, Host runner) {
@@ -86,7 +96,9 @@ public final class SharedScans {
       return host != null && getCachedMaps(host).remove(map) && host.equals(runner);
     }
 
-    private SequencedSet<Task> getCachedMaps(Host host) { return cachedMaps.computeIfAbsent(host, _ -> new LinkedHashSet<>()); }
+    private SequencedSet<Task> getCachedMaps(Host host) {
+      return cachedMaps.computeIfAbsent(host, _ -> new LinkedHashSet<>());
+    }
   }
 
   private final Map<Job, Scan> scans = new LinkedHashMap<>();
@@ -97,7 +109,10 @@ public final class SharedScans {
     }
     Scan scan = new Scan(job);
     for (Scan other : scans.values()) {
-      if (scan.group.size() < MAX_GROUP_SIZE && other.group.size() < MAX_GROUP_SIZE && !other.job.getMaps().getPending().isEmpty() && haveCommonFile(scan, other)) {
+      if (scan.group.size() < MAX_GROUP_SIZE
+          && other.group.size() < MAX_GROUP_SIZE
+          && !other.job.getMaps().getPending().isEmpty()
+          && haveCommonFile(scan, other)) {
         scan.group.add(other.job);
         other.group.add(job);
       }
@@ -120,7 +135,9 @@ public final class SharedScans {
   }
 
   /** Lists a sharing job, and then the others that read its files. */
-  List<Job> listGroup(Job job) { return List.copyOf(getScan(job).group); }
+  List<Job> listGroup(Job job) {
+    return List.copyOf(getScan(job).group);
+  }
 
   /** Returns whether the map should wait for the read of another job, or follow it. */
   boolean isReadByOtherJob(Task task) {
@@ -131,7 +148,10 @@ public final class SharedScans {
   /** Returns whether the next map of a sharing job has to keep the worker's disk busy. */
   boolean needsDiskRead(Job job, Worker worker, List<Attempt> workerAttempts) {
     Scan own = getScan(job);
-    int cachedCount = own.group.stream().mapToInt(member -> getScan(member).getCachedMaps(worker.getHost()).size()).sum();
+    int cachedCount =
+        own.group.stream()
+            .mapToInt(member -> getScan(member).getCachedMaps(worker.getHost()).size())
+            .sum();
     return cachedCount <= MAX_CACHED_MAPS_PER_SLOT * worker.getSlotCount()
         && job.getMaps().getPending().size() > own.readingHosts.size()
         && worker.getSlotCount() > 1
@@ -139,7 +159,8 @@ public final class SharedScans {
   }
 
   @Nullable Task findCachedMap(Job job, Host host, Predicate<Task> filter) {
-    return BoundedScan.findFirst(getScan(job).getCachedMaps(host), map -> map.isPending() && filter.test(map) ? map : null);
+    return BoundedScan.findFirst(
+        getScan(job).getCachedMaps(host), map -> map.isPending() && filter.test(map) ? map : null);
   }
 
   void onAttemptStarted(Attempt attempt) {
@@ -165,7 +186,13 @@ public final class SharedScans {
     List<Job> group = getScan(attempt.getJob()).group;
     for (Job job : group.subList(1, group.size())) {
       Scan other = getScan(job);
-      for (InputRange range : attempt.getJob().getLedger().getPlan().getSplits(attempt.getTask().getIndex()).getRangesList()) {
+      for (InputRange range :
+          attempt
+              .getJob()
+              .getLedger()
+              .getPlan()
+              .getSplits(attempt.getTask().getIndex())
+              .getRangesList()) {
         for (Task map : other.listPendingMaps(range)) {
           other.forgetMap(map, host);
           other.readingHosts.put(map, host);
@@ -179,14 +206,20 @@ public final class SharedScans {
 
   private boolean isReadingDisk(Attempt attempt) {
     Scan scan = scans.get(attempt.getJob());
-    return attempt.isRunning() && attempt.getStage().isMap() && (scan == null || !scan.cachedAttempts.contains(attempt));
+    return attempt.isRunning()
+        && attempt.getStage().isMap()
+        && (scan == null || !scan.cachedAttempts.contains(attempt));
   }
 
   private static boolean haveCommonFile(Scan first, Scan second) {
     Set<String> firstFiles = first.getMapsByFile().keySet();
     Set<String> secondFiles = second.getMapsByFile().keySet();
-    return firstFiles.size() < secondFiles.size() ? firstFiles.stream().anyMatch(secondFiles::contains) : secondFiles.stream().anyMatch(firstFiles::contains);
+    return firstFiles.size() < secondFiles.size()
+        ? firstFiles.stream().anyMatch(secondFiles::contains)
+        : secondFiles.stream().anyMatch(firstFiles::contains);
   }
 
-  private Scan getScan(Job job) { return requireNonNull(scans.get(job)); }
+  private Scan getScan(Job job) {
+    return requireNonNull(scans.get(job));
+  }
 }

@@ -14,7 +14,6 @@ import dev.millrace.coordinator.core.shuffle.OutputCatalog;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.coordinator.core.view.AttemptState;
-import dev.millrace.protocol.message.AttemptPhase;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -39,7 +38,7 @@ public final class TaskAssigner {
   private final OutputCatalog catalog;
   private final JobQueue queue;
   private final SharedScans scans;
- private final Preemptor preemptor;
+  private final Preemptor preemptor;
 
   /** Workers that have reported on a map since the previous pass. */
   private final SequencedSet<Worker> sendAheadCandidates = new LinkedHashSet<>();
@@ -53,7 +52,9 @@ public final class TaskAssigner {
       HostEstimator estimator,
       TaskGraph graph,
       OutputCatalog catalog,
-      JobQueue queue, SharedScans scans) { this.scans = scans;
+      JobQueue queue,
+      SharedScans scans) {
+    this.scans = scans;
     this.clock = clock;
     this.cluster = cluster;
     this.estimator = estimator;
@@ -69,7 +70,7 @@ public final class TaskAssigner {
     sampleCandidates.add(attempt.getJob());
     if (attempt.getStage().isMap()) {
       sendAheadCandidates.add(attempt.getWorker());
- scans.onMapFinished(attempt);
+      scans.onMapFinished(attempt);
     }
   }
 
@@ -86,7 +87,10 @@ public final class TaskAssigner {
     sendAheadCandidates.add(worker);
     List<Attempt> reducers = attempts.stream().filter(Attempt::isFetching).toList();
     boolean areMapsQueued = attempts.indexOf(maps.getFirst()) >= graph.countSlotHolders(worker);
-    if (areMapsQueued && !reducers.isEmpty() && reducers.stream().mapToInt(Attempt::getSlotCount).sum() + maps.getFirst().getSlotCount() > worker.getSlotCount()) {
+    if (areMapsQueued
+        && !reducers.isEmpty()
+        && reducers.stream().mapToInt(Attempt::getSlotCount).sum() + maps.getFirst().getSlotCount()
+            > worker.getSlotCount()) {
       graph.cancelAttempt(reducers.getLast(), AttemptState.PREEMPTED, "A map was queued behind it");
     }
   }
@@ -136,7 +140,9 @@ public final class TaskAssigner {
       entry.state().restartBlockedTimer(clock.getActiveMillis());
       return false;
     }
-    if (scans.isSharing(job) && cluster.getIdleWorkers().scanHealthyWorkers(worker -> startCachedMap(entry, worker)) != null) {
+    if (scans.isSharing(job)
+        && cluster.getIdleWorkers().scanHealthyWorkers(worker -> startCachedMap(entry, worker))
+            != null) {
       return true;
     }
     Placement placement = createPlacement(entry, false);
@@ -155,7 +161,8 @@ public final class TaskAssigner {
         return true;
       }
     }
-    Placement.Match match = isFirstInLine && !scans.isSharing(job) ? findSendAheadMatch(placement) : null;
+    Placement.Match match =
+        isFirstInLine && !scans.isSharing(job) ? findSendAheadMatch(placement) : null;
     if (match != null) {
       startMatch(entry, placement, match, true);
       entry.state().restartBlockedTimer(clock.getActiveMillis());
@@ -167,33 +174,43 @@ public final class TaskAssigner {
     Stage stage = requireNonNull(entry.job().findRunnableStage());
     long nowMillis = clock.getActiveMillis();
     return new Placement(
-        stage,
-        entry.state(),
-        createFilter(stage, isRelaxed), scans, cluster,
-        estimator,
-        nowMillis);
+        stage, entry.state(), createFilter(stage, isRelaxed), scans, cluster, estimator, nowMillis);
   }
 
   private WorkerFilter createFilter(Stage stage, boolean isRelaxed) {
-    return new WorkerFilter(stage, queue.getState(stage.getJob()), cluster, catalog, clock.getActiveMillis(), isRelaxed, queue.getJobCount() == 1);
+    return new WorkerFilter(
+        stage,
+        queue.getState(stage.getJob()),
+        cluster,
+        catalog,
+        clock.getActiveMillis(),
+        isRelaxed,
+        queue.getJobCount() == 1);
   }
 
   /**
-   * Gives a slot that is due to {@code entry} to a map whose input is in the worker's page cache. It
-   * may belong to another job of the same rank, unless that holds twice as many slots.
+   * Gives a slot that is due to {@code entry} to a map whose input is in the worker's page cache.
+   * It may belong to another job of the same rank, unless that holds twice as many slots.
    */
   private @Nullable Task startCachedMap(JobQueue.Entry entry, Worker worker) {
     Task next = entry.job().getMaps().getPending().getAll().findFirst();
-    if (next == null || next.getNextReason() != AttemptReason.FIRST || scans.needsDiskRead(entry.job(), worker, graph.listAttempts(worker))) {
+    if (next == null
+        || next.getNextReason() != AttemptReason.FIRST
+        || scans.needsDiskRead(entry.job(), worker, graph.listAttempts(worker))) {
       return null;
     }
     for (Job job : scans.listGroup(entry.job())) {
       JobQueue.Entry other = queue.findEntry(job);
-      if (other == null || other.demandRank() != entry.demandRank() || other.slotCount() > 2 * entry.slotCount()) {
+      if (other == null
+          || other.demandRank() != entry.demandRank()
+          || other.slotCount() > 2 * entry.slotCount()) {
         continue;
       }
       WorkerFilter filter = createFilter(job.getMaps(), false);
-      Task task = filter.allowsWorker(worker) ? scans.findCachedMap(job, worker.getHost(), map -> filter.allowsTask(map, worker)) : null;
+      Task task =
+          filter.allowsWorker(worker)
+              ? scans.findCachedMap(job, worker.getHost(), map -> filter.allowsTask(map, worker))
+              : null;
       if (task != null) {
         startAttempt(task, worker, task.getNextReason(), false);
         other.state().restartBlockedTimer(clock.getActiveMillis());
@@ -238,7 +255,8 @@ public final class TaskAssigner {
     Stage stage = placement.getStage();
     Worker worker = match.worker();
     boolean hasBacklog = stage.getPending().size() >= cluster.getSlotCount();
-    if (!isSentAhead && entry.state().getSample().isDue(stage, cluster.getSlotCount(), queue.getJobCount() == 1)
+    if (!isSentAhead
+        && entry.state().getSample().isDue(stage, cluster.getSlotCount(), queue.getJobCount() == 1)
         && tryStartSample(stage, worker)) {
       return;
     }
@@ -255,7 +273,13 @@ public final class TaskAssigner {
   }
 
   private void startAttempt(Task task, Worker worker, AttemptReason reason, boolean isSentAhead) {
-    scans.onAttemptStarted(graph.startAttempt(task, worker, reason, ReplicaAdvisor.buildHints(task, worker, cluster, clock.getActiveMillis()), isSentAhead));
+    scans.onAttemptStarted(
+        graph.startAttempt(
+            task,
+            worker,
+            reason,
+            ReplicaAdvisor.buildHints(task, worker, cluster, clock.getActiveMillis()),
+            isSentAhead));
   }
 
   private void startSampleIfIdle(Stage stage) {

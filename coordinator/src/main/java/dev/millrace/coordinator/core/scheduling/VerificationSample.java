@@ -14,8 +14,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the tasks that {@code --verify sample} runs twice: one of each stage, in a slot that would
- * otherwise be idle, or one in a hundred of a large stage, in the job's own slots.
+ * Chooses the tasks that {@code --verify sample} runs twice: one of each stage, in a slot that
+ * would otherwise be idle, or one in a hundred of a large stage, in the job's own slots.
  */
 final class VerificationSample {
   private static final int TASKS_PER_SAMPLE = 100;
@@ -33,10 +33,11 @@ final class VerificationSample {
     }
     int count = countsByKind.getOrDefault(stage.getKind(), 0);
     if (count < Math.min(stage.getTaskCount() / TASKS_PER_SAMPLE, MAX_SAMPLES_PER_STAGE)) {
-      return stage.getPending().size() >= slotCount && stage.getWinners().getWinnerCount() >= count * TASKS_PER_SAMPLE;
+      return stage.getPending().size() >= slotCount
+          && stage.getWinners().getWinnerCount() >= count * TASKS_PER_SAMPLE;
     }
     // One more map is free if the last wave is not full.
-    return count == 0 && stage.isMap() && isOnlyJob &&  stage.getTaskCount() % slotCount != 0;
+    return count == 0 && stage.isMap() && isOnlyJob && stage.getTaskCount() % slotCount != 0;
   }
 
   /** Returns whether the stage has no sample yet, and could take one in an idle slot. */

@@ -34,6 +34,8 @@ final class WorkerFilter {
   /** On a slower worker, a reducer would only fetch its partition for nothing. */
   private static final double MIN_REDUCER_SPEED = 1.0 / 6;
 
+  private static final int EARLY_BACKLOG_WAVES = 2;
+
   private final Stage stage;
   private final Job job;
   private final Cluster cluster;
@@ -48,8 +50,8 @@ final class WorkerFilter {
   /** Whether second choices are allowed: suspect workers, and more than a share of the reducers. */
   private final boolean isRelaxed;
 
- /** See {@link WaveBalancer}. */
- private final double mapsPerSlot;
+  /** See {@link WaveBalancer}. */
+  private final double mapsPerSlot;
 
   WorkerFilter(
       Stage stage,
@@ -57,14 +59,15 @@ final class WorkerFilter {
       Cluster cluster,
       OutputCatalog catalog,
       long nowMillis,
-      boolean isRelaxed, boolean isOnlyJob) {
+      boolean isRelaxed,
+      boolean isOnlyJob) {
     this.stage = stage;
     this.cluster = cluster;
     this.catalog = catalog;
     this.nowMillis = nowMillis;
     this.isRelaxed = isRelaxed;
     job = stage.getJob();
- mapsPerSlot = isOnlyJob ? queued.getWaves().computeMapsPerSlot(stage, cluster) : 1;
+    mapsPerSlot = isOnlyJob ? queued.getWaves().computeMapsPerSlot(stage, cluster) : 1;
     blockedMillis = queued.getBlockedMillis(nowMillis);
     long typicalMillis = stage.getDurations().getTypicalMillis();
     preferenceMillis =
@@ -78,7 +81,9 @@ final class WorkerFilter {
 
   static boolean canRunJob(Job job, Worker worker, long nowMillis) {
     JobWorker jobWorker = job.findJobWorker(worker);
-    return worker.isUsable() && worker.countSlots(job.getLedger().getRequest()) <= worker.getSlotCount() && (jobWorker == null || jobWorker.acceptsAttempts(nowMillis));
+    return worker.isUsable()
+        && worker.countSlots(job.getLedger().getRequest()) <= worker.getSlotCount()
+        && (jobWorker == null || jobWorker.acceptsAttempts(nowMillis));
   }
 
   boolean allowsWorker(Worker worker) {
@@ -102,7 +107,9 @@ final class WorkerFilter {
   /** Requires a worker that {@link #allowsWorker} has accepted. */
   boolean allowsTask(Task task, Worker worker) {
     JobWorker jobWorker = mapsPerSlot < 1 ? job.findJobWorker(worker) : null;
-    if (jobWorker != null && task.getNextReason() == AttemptReason.FIRST && jobWorker.countRunningAttempts(stage) >= mapsPerSlot * worker.getSlotCount()) {
+    if (jobWorker != null
+        && task.getNextReason() == AttemptReason.FIRST
+        && jobWorker.countRunningAttempts(stage) >= mapsPerSlot * worker.getSlotCount()) {
       return false;
     }
     boolean isSecondAttempt = task.getNextReason() == AttemptReason.VERIFICATION;
@@ -152,7 +159,10 @@ final class WorkerFilter {
   /** An attempt that needs several slots may wait at a worker for other work, but not for peers. */
   private boolean exceedsMemory(Worker worker) {
     JobWorker jobWorker = job.findJobWorker(worker);
-    return jobWorker != null && jobWorker.getSlotsPerAttempt() > 1 && (jobWorker.countRunningAttempts(stage) + 1L) * jobWorker.getSlotsPerAttempt() > worker.getSlotCount();
+    return jobWorker != null
+        && jobWorker.getSlotsPerAttempt() > 1
+        && (jobWorker.countRunningAttempts(stage) + 1L) * jobWorker.getSlotsPerAttempt()
+            > worker.getSlotCount();
   }
 
   /** Reducers share their host's link, so the host with the most would end last. */
@@ -180,12 +190,21 @@ final class WorkerFilter {
           ? canSendOutput(worker)
           : worker.getSpeed(Resource.CPU) >= MIN_REDUCER_SPEED;
     }
-    double speed = Math.min(worker.getSpeed(Resource.CPU), worker.getSpeed(Resource.INBOUND_LINK));
+    // A split of one block is read locally.
+    boolean receivesInput =
+        !stage.isMap() || job.getInput().getBlocks(stage.getTasks().getFirst()).size() > 1;
+    double speed =
+        Math.min(
+            worker.getSpeed(Resource.CPU),
+            receivesInput ? worker.getSpeed(Resource.INBOUND_LINK) : 1);
     return (speed == 1 || taskMillis / speed < backlogMillis + taskMillis) && canSendOutput(worker);
   }
 
+  /** Early in a stage, a map whose output has to be replaced after all wastes only an idle slot. */
   private boolean canSendOutput(Worker worker) {
-    if (!stage.feedsReducers() || !worker.isSlow(Resource.OUTBOUND_LINK)) {
+    if (!stage.feedsReducers()
+        || stage.getPending().size() > EARLY_BACKLOG_WAVES * cluster.getSlotCount()
+        || !worker.isSlow(Resource.OUTBOUND_LINK)) {
       return true;
     }
     int finishedCount = stage.getWinners().getWinnerCount();

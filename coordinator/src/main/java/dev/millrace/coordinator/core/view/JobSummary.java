@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
  * One row of the job list.
  *
  * @param progress from 0 to 1
- * @param atRisk whether the job has missed its deadline, is estimated to miss it, or has one and is making no progress
+ * @param atRisk whether the job has missed its deadline, is estimated to miss it, or has one and is
+ *     making no progress
  * @param waitingFor what an active job is waiting for
  * @param failure why the job failed
  */

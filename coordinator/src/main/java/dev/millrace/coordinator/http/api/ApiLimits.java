@@ -10,7 +10,7 @@ public final class ApiLimits {
   public static final long MAX_WAIT_MILLIS = 60_000;
   public static final int DEFAULT_PRIORITY = 4;
   public static final long MIN_TASK_MEMORY_BYTES = 64L << 20;
- public static final int MAX_PRIORITY = Caller.MAX_PRIORITY;
+  public static final int MAX_PRIORITY = Caller.MAX_PRIORITY;
 
   /** The highest priority of a token that was issued without an explicit right. */
   public static final int DEFAULT_USER_MAX_PRIORITY = 6;

@@ -25,7 +25,11 @@ public record JobSubmission(
     @Nullable Verify verify,
     @Nullable Long taskMemoryBytes) {
   /** Which tasks run twice, so that a different digest fails the job. */
-  public enum Verify { SAMPLE, ALL, OFF }
+  public enum Verify {
+    SAMPLE,
+    ALL,
+    OFF
+  }
 
   /** Which existing output directory the job may replace. */
   public enum Overwrite {

@@ -114,7 +114,7 @@ public final class DiskBoundCluster {
     job.splitBytes = blocksPerSplit * BLOCK_BYTES;
     job.blockHosts = hostsByBlock::get;
     job.splitsPerFile = 16 / blocksPerSplit;
- job.noise = 0.15;
+    job.noise = 0.15;
     job.copiesSucceed = true;
     return job;
   }

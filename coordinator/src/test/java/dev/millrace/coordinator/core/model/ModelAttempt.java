@@ -165,7 +165,8 @@ final class ModelAttempt {
     }
     if (!isMap() || job.reducerCount == 0) {
       result.addOutputs(
-          StagedFile.newBuilder().setLength(job.deterministicOutput ? 0 : cluster.random.nextInt(1 << 30))
+          StagedFile.newBuilder()
+              .setLength(job.deterministicOutput ? 0 : cluster.random.nextInt(1 << 30))
               .setName(id.getTaskIndex() + "-" + id.getEpoch() + "-" + id.getNumber())
               .setCrc32C((int) fingerprint));
     }

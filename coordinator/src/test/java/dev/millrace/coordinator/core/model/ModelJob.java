@@ -39,13 +39,13 @@ public final class ModelJob {
   public boolean copiesSucceed;
 
   public boolean deterministic = true;
- public boolean deterministicOutput = true;
+  public boolean deterministicOutput = true;
 
   /** Jobs with the same name and block size read the same blocks. */
   public String inputName;
 
   public int splitsPerFile = 1;
- public int blocksPerSplit = 1;
+  public int blocksPerSplit = 1;
 
   /** The replicas of each block, by its index in the whole input. */
   public IntFunction<List<String>> blockHosts = _ -> List.of();
@@ -57,7 +57,7 @@ public final class ModelJob {
 
   public ModelJob(String id, int mapCount, int reducerCount) {
     inputName = id;
- this.mapCount = mapCount;
+    this.mapCount = mapCount;
     this.reducerCount = reducerCount;
     request =
         JobRequest.newBuilder()
@@ -91,7 +91,9 @@ public final class ModelJob {
           plan.addSplitsBuilder()
               .addRanges(
                   InputRange.newBuilder()
-                      .setUri("file:/" + inputName + "/" + index / splitsPerFile).setFileLength(splitsPerFile * splitBytes).setOffset(index % splitsPerFile * splitBytes)
+                      .setUri("file:/" + inputName + "/" + index / splitsPerFile)
+                      .setFileLength(splitsPerFile * splitBytes)
+                      .setOffset(index % splitsPerFile * splitBytes)
                       .setLength(splitBytes));
       for (int block = index * blocksPerSplit; block < (index + 1) * blocksPerSplit; block++) {
         List<Integer> indexes =

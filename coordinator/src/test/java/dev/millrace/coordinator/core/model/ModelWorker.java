@@ -1,9 +1,9 @@
 package dev.millrace.coordinator.core.model;
 
-import dev.millrace.protocol.TaskSlots;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.coordinator.core.event.Event;
+import dev.millrace.protocol.TaskSlots;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.AttemptId;
@@ -39,7 +39,11 @@ import org.jspecify.annotations.Nullable;
 public final class ModelWorker {
   public static final long SLOT_MEMORY_BYTES = 1L << 30;
 
- record Location(AttemptId attempt, @Nullable ModelWorker source) {}
+  // A throttled disk pauses at times, and then catches up.
+  private static final int DISK_GAP_MILLIS = 450;
+  private static final int MEAN_MILLIS_BETWEEN_DISK_GAPS = 3_000;
+
+  record Location(AttemptId attempt, @Nullable ModelWorker source) {}
 
   /** The worker's copy of a job's location list. */
   static final class Locations {
@@ -94,6 +98,7 @@ public final class ModelWorker {
   private long connectionId = -1;
   private int heartbeatIntervalMillis = 200;
   private long nextHeartbeatMillis;
+  private long diskGapEndMillis;
   private final SharedRate outbound = new SharedRate();
   private final SharedRate inbound = new SharedRate();
 
@@ -220,7 +225,14 @@ public final class ModelWorker {
   }
 
   void startStep(int stepMillis) {
-    disk.startStep(stepMillis * cluster.diskBytesPerMilli / diskSlowdown);
+    if (cluster.hasDiskLimit()
+        && cluster.getNowMillis() >= diskGapEndMillis + DISK_GAP_MILLIS
+        && cluster.random.nextInt(MEAN_MILLIS_BETWEEN_DISK_GAPS / stepMillis) == 0) {
+      diskGapEndMillis = cluster.getNowMillis() + DISK_GAP_MILLIS;
+    }
+    long sinceGapMillis = cluster.getNowMillis() - diskGapEndMillis;
+    double burstFactor = sinceGapMillis < 0 ? 0.001 : sinceGapMillis < DISK_GAP_MILLIS ? 2 : 1;
+    disk.startStep(burstFactor * stepMillis * cluster.diskBytesPerMilli / diskSlowdown);
     outbound.startStep(stepMillis * cluster.outboundRate.applyAsDouble(this) / outboundSlowdown);
     inbound.startStep(stepMillis * cluster.inboundRate.applyAsDouble(this) / inboundSlowdown);
   }
@@ -298,8 +310,12 @@ public final class ModelWorker {
     List<ModelAttempt> running = new ArrayList<>();
     int freeCount = slotCount;
     for (ModelAttempt attempt : attempts) {
-      freeCount -= TaskSlots.countSlots(cluster.getJob(attempt.id.getJob()).request.getTaskMemoryBytes(), SLOT_MEMORY_BYTES);
-      if (freeCount >= 0) { running.add(attempt); }
+      freeCount -=
+          TaskSlots.countSlots(
+              cluster.getJob(attempt.id.getJob()).request.getTaskMemoryBytes(), SLOT_MEMORY_BYTES);
+      if (freeCount >= 0) {
+        running.add(attempt);
+      }
     }
     return running;
   }
@@ -316,7 +332,8 @@ public final class ModelWorker {
                     .setWorkerId(id)
                     .setIncarnation(incarnation)
                     .setHost(host)
-                    .setSlotCount(slotCount).setTaskMemoryBytes(SLOT_MEMORY_BYTES)
+                    .setSlotCount(slotCount)
+                    .setTaskMemoryBytes(SLOT_MEMORY_BYTES)
                     .setStartedAttemptCount(startedAttemptCount)
                     .addAllRunning(attempts.stream().map(attempt -> attempt.id).toList())
                     .addAllFinished(finished.values())

@@ -1,6 +1,5 @@
 package dev.millrace.worker.shuffle.client;
 
-import java.util.concurrent.atomic.AtomicLong;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.CopyOutput;
 import dev.millrace.protocol.message.FetchRequest;
@@ -17,6 +16,7 @@ import java.net.Proxy;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * One transfer of another worker's whole map output file. The bytes stay opaque: reducers verify
@@ -27,13 +27,19 @@ public final class OutputDownload implements AutoCloseable {
   private static final int BUFFER_BYTES = 64 << 10;
 
   private final Socket socket = new Socket(Proxy.NO_PROXY);
- private final AtomicLong receivedBytes = new AtomicLong();
+  private final AtomicLong receivedBytes = new AtomicLong();
+  private final WaitTimer waitTimer = new WaitTimer();
+
+  public OutputDownload() {
+    waitTimer.stopWaiting();
+  }
 
   /** Writes the output that {@code command} names to {@code file}. */
   public void writeFile(CopyOutput command, ShuffleKeys keys, Path file) throws IOException {
     ShuffleSource source = command.getSource();
     try (socket;
         OutputStream output = Files.newOutputStream(file)) {
+      waitTimer.startWaiting();
       DataInputStream input =
           ShuffleSockets.openResponse(
               socket,
@@ -51,15 +57,25 @@ public final class OutputDownload implements AutoCloseable {
       byte[] buffer = new byte[BUFFER_BYTES];
       for (long remaining = length; remaining > 0; remaining -= BUFFER_BYTES) {
         int count = (int) Math.min(remaining, BUFFER_BYTES);
-        input.readFully(buffer, 0, count); receivedBytes.addAndGet(count);
+        waitTimer.startWaiting();
+        input.readFully(buffer, 0, count);
+        waitTimer.stopWaiting();
+        receivedBytes.addAndGet(count);
         output.write(buffer, 0, count);
       }
     }
   }
 
-  public long getReceivedBytes() { return receivedBytes.get(); }
+  /** Returns for how long it has waited for the source, and not for its own disk. */
+  public long getWaitNanos() {
+    return waitTimer.getWaitNanos();
+  }
 
- /** Makes {@link #writeFile} fail promptly. */
+  public long getReceivedBytes() {
+    return receivedBytes.get();
+  }
+
+  /** Makes {@link #writeFile} fail promptly. */
   @Override
   public void close() {
     Closeables.closeQuietly(socket);
