@@ -175,8 +175,10 @@ public final class Encoders {
     if (length <= SHORT_COPY_BYTES && start <= source.length - SHORT_COPY_BYTES) {
       long first = Bytes.readWord(source, start);
       long second = Bytes.readWord(source, start + Long.BYTES);
-      // A match past the end of the range only causes the slow path.
-      if ((Bytes.matchBelow(first, ESCAPE + 1) | Bytes.matchBelow(second, ESCAPE + 1)) == 0) {
+      // Zeros may follow the range: in Parquet, the next value's length does.
+      int firstCount = Bytes.getMatchIndex(Bytes.matchBelow(first, ESCAPE + 1));
+      int secondCount = Bytes.getMatchIndex(Bytes.matchBelow(second, ESCAPE + 1));
+      if (firstCount + (secondCount & -(firstCount >>> 3)) >= length) {
         byte[] target = batch.reserveBytes(position + 1L + length);
         Bytes.writeWord(target, position, first);
         Bytes.writeWord(target, position + Long.BYTES, second);

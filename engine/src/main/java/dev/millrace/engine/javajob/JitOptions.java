@@ -11,7 +11,8 @@ public final class JitOptions {
         "-XX:CompileCommand=quiet",
         // C2 does not inline a method that it has already compiled to large code. A job's records
         // and views would then be allocated or not, depending on the order of compilation.
-        "-XX:CompileCommand=inline,*.map(Ldev/millrace/api/Line;Ldev/millrace/api/Emitter;)V",
+        // A signature cannot have a wildcard for the input record's class.
+        "-XX:CompileCommand=inline,*::map",
         "-XX:CompileCommand=inline,dev.millrace.engine.codec.GeneratedFactory*::*",
         "-XX:CompileCommand=inline,dev.millrace.engine.javajob.MapLoop*::emit",
         "-XX:CompileCommand=inline,dev.millrace.engine.codec.GeneratedCodec*::*",
