@@ -79,6 +79,8 @@ final class TrainingRun {
     // For String.split that would take 0.2 s.
     Path smallInput = generateInput(SMALL_FILE_EVENT_COUNT);
     runExample("BillingRollupStrings", smallInput);
+    runExample("LogsToParquet", smallInput, "--output-format=parquet");
+    runExample("BillingRollupTyped", directory.resolve("LogsToParquet"));
     runJob("streaming", smallInput, "--mapper=cat", "--reducer=cat", "--json");
     for (String command : List.of("status", "wait", "logs", "verify")) {
       runCommand(List.of(command, EXAMPLES.getFirst()));
@@ -98,9 +100,9 @@ final class TrainingRun {
     return input;
   }
 
-  private void runExample(String name, Path input) {
+  private void runExample(String name, Path input, String... options) {
     Path source = Distribution.getRootDirectory().resolve("examples/" + name + ".java");
-    runJob(name, input, source.toString());
+    runJob(name, input, Stream.concat(Stream.of(source.toString()), Stream.of(options)).toArray(String[]::new));
   }
 
   private void runJob(String jobId, Path input, String... programArguments) {

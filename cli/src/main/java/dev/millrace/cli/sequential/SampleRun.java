@@ -1,5 +1,8 @@
 package dev.millrace.cli.sequential;
 
+import dev.millrace.engine.codec.TableSink;
+import dev.millrace.engine.format.output.OutputOptions;
+import dev.millrace.engine.program.JobSettings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.millrace.cli.support.CommandException;
@@ -41,7 +44,7 @@ final class SampleRun {
     var collectedRows = new ByteArrayOutputStream();
     PrintStream destination =
         json ? new PrintStream(collectedRows, false, UTF_8) : job.standardOutput;
-    RowSink output = (bytes, offset, length, _) -> destination.write(bytes, offset, length);
+    RowSink output = OutputOptions.fromSettings(new JobSettings(job.definition.program().settings())).createPreview((bytes, offset, length, _) -> destination.write(bytes, offset, length));
     int reducerCount = Objects.requireNonNullElse(job.definition.reducerCount(), 1);
     try (SequentialRunner runner = job.createRunner(reducerCount)) {
       for (int index = 0; index < job.splits.size() && sample.remainingRecordCount > 0; index++) {
@@ -56,6 +59,9 @@ final class SampleRun {
       }
       for (int index = 0; index < reducerCount; index++) {
         runner.reducePartition(index, output);
+      }
+      if (output instanceof TableSink table) {
+        table.finish();
       }
       if (destination.checkError()) {
         throw new CommandException(ExitCode.FAILED, "cannot write the rows to stdout");

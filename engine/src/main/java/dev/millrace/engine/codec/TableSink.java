@@ -32,7 +32,9 @@ public final class TableSink implements RowSink {
 
   /** Fixes the columns before the first row, so that an output without rows has them too. */
   public void declareColumns(List<EncodedColumn> keyColumns, List<EncodedColumn> valueColumns) {
-    createWriter(Stream.concat(keyColumns.stream(), valueColumns.stream()).toList());
+    if (writer == null) {
+      createWriter(Stream.concat(keyColumns.stream(), valueColumns.stream()).toList());
+    }
   }
 
   private RowWriter createWriter(List<EncodedColumn> declared) {

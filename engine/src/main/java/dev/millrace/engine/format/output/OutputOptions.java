@@ -1,5 +1,6 @@
 package dev.millrace.engine.format.output;
 
+import dev.millrace.engine.codec.TableSink;
 import dev.millrace.engine.codec.RowWriter;
 import dev.millrace.engine.codec.TableSchema;
 import dev.millrace.engine.format.parquet.writer.ParquetWriter;
@@ -75,6 +76,18 @@ public record OutputOptions(
     return partitionColumns.isEmpty()
         ? settings
         : settings.withValue(PARTITION_COLUMNS, String.join(",", partitionColumns));
+  }
+
+  /**
+   * Returns a sink that shows a job's rows as uncompressed text, with their partition columns. The
+   * caller finishes it if it is a {@link TableSink}.
+   */
+  public RowSink createPreview(RowSink destination) {
+    OutputFormat shown = format == OutputFormat.PARQUET ? OutputFormat.JSON : format;
+    var options = new OutputOptions(shown, OutputCompression.NONE, hasHeader, List.of());
+    return options.needsColumns()
+        ? new TableSink(schema -> options.createWriter(schema, destination))
+        : destination;
   }
 
   /** Returns whether a program's own tab-separated rows are not already the output. */

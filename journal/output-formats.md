@@ -1,0 +1,35 @@
+# Output formats and partition directories
+
+## Where typed rows leave the job
+
+Programs hand finished tab-separated text to their sink, and that path is tuned. CSV, JSON and Parquet need types and nulls.
+
+| Option | Verdict |
+|---|---|
+| Parse the text again | Loses types, and cannot carry a tab or a line feed |
+| Pass Java objects | The aggregate loop and map-only jobs never create them, and partitioning must serialize rows anyway |
+| **Pass each column in its shuffle encoding, with its type** | Chosen. The default path is untouched, writers share `Decoder`, and a spill is a copy of bytes |
+
+`reduce` may write any type, so its columns are known only at the first row. For a task without rows we considered a Parquet file with the job's
+declared value type. That schema is wrong whenever `reduce` writes another type, and readers take the schema of a directory's first file. Such a task
+writes no file.
+
+## The Parquet writer
+
+The writer is ours, on the format's Thrift structures. parquet-java's would add about 9 MB of jars, and every byte must be the same on each machine and in each attempt,
+which is easier to guarantee in 700 lines than to audit in a library. It was not timed. DuckDB reads the files in the tests.
+
+A `BigDecimal` has no declared scale. The largest scale in each file would be exact and compact, but files of one job would differ in their
+schemas. `DECIMAL(38, 18)` is the same everywhere; what does not fit fails the job. Timestamps are microseconds, because that unit is the
+finest that all readers accept.
+
+## Thousands of directories
+
+| Option | Verdict |
+|---|---|
+| One open writer for each directory | A descriptor, an HDFS pipeline and a row group's memory for each |
+| Close the least recently used | Several files for each task and directory, and their number depends on the order of rows |
+| Sort rows by directory with the shuffle's sorter | A reducer's memory is in use for its merge |
+| **Buffer by directory, spill all buffers to one file, write one file at a time at the end** | Chosen. One descriptor, no sort, and row order is kept |
+
+The cost is that rows beyond the buffer pass through the worker's disk, and that a task's files are synced one after another.

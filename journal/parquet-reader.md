@@ -1,0 +1,41 @@
+# Reading typed columns, and Parquet
+
+All timings here were taken on a shared, heavily loaded 32-thread machine, so they are CPU times and good only as ratios.
+
+## One contract for rows and for column batches
+
+A typed job must be as fast on text as a job that uses `Line`, and on Parquet has about 150 ns an event for everything.
+
+| Option | Verdict |
+|---|---|
+| Readers fill typed vectors, and one loop builds records | Text would parse every column eagerly, and need a side channel for each row's error and for unescaped fields |
+| Readers return an `Object[]` for each row | Boxes every value |
+| **A `Column` with row-indexed getters, called from generated code** | Chosen. Parquet indexes a decoded batch, text parses in the getter, and a value that does not fit simply throws inside the map loop's handler for bad records |
+
+Generated bytecode gives each field its own call site, so the JIT inlines the getter and removes the record. Method handle combinators
+would have been shorter, but their virtual calls share one type profile.
+
+## Library or own decoder
+
+The rollup's four columns (timestamp, two strings, a long) from 4.56 million events that DuckDB wrote with Zstandard; each reader's column
+API, summing the values; process CPU time in the last eight of twelve passes.
+
+| Reader | ns an event |
+|---|---|
+| Hardwood 1.0.1, `ColumnReader`, one thread | 102 to 116 |
+| parquet-java 1.18.2, `ColumnReadStoreImpl` | 105 to 189 |
+| Reading and decompressing the pages, nothing else: the limit | 20 to 35 |
+| Own decoders (14% of a whole job's 300 ns, from its profile) | about 42 |
+
+Either library would spend 70% of the budget before `map` runs. So the page decoders are ours, and the rest is not: the Thrift structures come from
+`parquet-format-structures`, and the decompressors from zstd-jni, snappy-java, lz4-java, Brotli's decoder and the JDK.
+
+- Every decoder produces `long`s: a number's bits, or a byte range in the page or the dictionary. Dictionary look-up, null handling and lists
+  are therefore written once, and a `Text` is a view of the page. Outside lists a batch ends with the shortest page, so no value is copied.
+- UTF-8 is checked once for a dictionary, not for each row.
+- Reading whole column chunks would need 128 MB for a Spark row group. Each chunk's first window comes from one read-ahead stream over all of the
+  split's chunks, and only what exceeds the window is read on demand. Tests run the same files with windows from 1 byte up.
+- An empty `.parquet` file fails the job. An empty text file has no records; an empty Parquet file has lost them.
+
+The fixtures come from pyarrow, DuckDB and Spark, and the tests compute the expected rows from their indexes. One changed byte in five of them,
+2,000 times, gives either rows or an error that names the file.
