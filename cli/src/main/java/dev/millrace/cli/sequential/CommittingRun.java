@@ -6,11 +6,9 @@ import dev.millrace.coordinator.http.api.JobSubmission;
 import dev.millrace.engine.format.SplitInput;
 import dev.millrace.engine.format.output.OutputOptions;
 import dev.millrace.engine.format.output.TaskOutput;
-import dev.millrace.engine.memory.TaskMemory;
 import dev.millrace.engine.output.BadRecordWriter;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.TaskContext;
-import dev.millrace.engine.scratch.ScratchSpace;
 import dev.millrace.engine.sequential.SequentialRunner;
 import dev.millrace.storage.OutputListing;
 import dev.millrace.storage.OutputReplacement;
@@ -27,13 +25,11 @@ import java.util.UUID;
 
 /** Runs a whole job sequentially into a staging directory, and publishes that with one rename. */
 final class CommittingRun {
-  private static final long MEMORY_BYTES = 64 << 20;
 
   private final SequentialJob job;
   private final Storage storage;
   private final StagingLayout layout;
   private final OutputOptions options;
-  private final TaskMemory memory = new TaskMemory(MEMORY_BYTES);
   private final Set<StoragePath> partitionDirectories = new HashSet<>();
   private final int reducerCount;
   private boolean stagingDeleted;
@@ -101,8 +97,7 @@ final class CommittingRun {
         options,
         (relativePath, _) -> locatePart(relativePath),
         context,
-        new ScratchSpace(context, Long.MAX_VALUE),
-        memory);
+        new TaskOutput.Limits(TaskOutput.Limits.MAX_BUFFER_BYTES, _ -> {}));
   }
 
   private StoragePath locatePart(String relativePath) throws StorageException {

@@ -42,7 +42,7 @@ public final class ScratchSpace {
   }
 
   /** Called before each write, which is also where spills report progress and can be cancelled. */
-  void reserveBytes(long byteCount) {
+  public void reserveBytes(long byteCount) {
     context.checkCancelled();
     context.reportProgress();
     if (usedBytes.addAndGet(byteCount) > limitBytes) {

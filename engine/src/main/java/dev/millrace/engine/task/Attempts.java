@@ -47,8 +47,7 @@ final class Attempts {
         OutputOptions.fromSettings(definition.settings()),
         (_, index) -> appendSuffix(definition.stagedFile(), index == 0 ? "" : "." + index),
         context,
-        scratch,
-        resources.memory());
+        new TaskOutput.Limits(Math.min(TaskOutput.Limits.MAX_BUFFER_BYTES, resources.memory().getMergeBudgetBytes()), scratch::reserveBytes));
   }
 
   static List<StagedFile> finishOutput(TaskOutput output) {

@@ -1,12 +1,10 @@
 package dev.millrace.engine.format.output;
 
+import java.nio.file.Files;
 import dev.millrace.engine.codec.Decoder;
 import dev.millrace.engine.codec.EncodedColumn;
 import dev.millrace.engine.codec.EncodedRow;
-import dev.millrace.engine.memory.TaskMemory;
 import dev.millrace.engine.program.TaskFailure;
-import dev.millrace.engine.scratch.ScratchOutput;
-import dev.millrace.engine.scratch.ScratchSpace;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
@@ -32,19 +30,16 @@ final class PartitionStore implements AutoCloseable {
     private ByteBuffer rows = ByteBuffer.allocate(0);
   }
 
-  private final ScratchSpace scratch;
-  private final TaskMemory memory;
-  private final long limitBytes;
+  private final Path spillPath;
+  private final TaskOutput.Limits limits;
   private final List<Partition> partitions = new ArrayList<>();
   private long allocatedBytes;
-  private @Nullable Path spillPath;
-  private @Nullable ScratchOutput spill;
+  private @Nullable RandomAccessFile spill;
   private long spillBytes;
 
-  PartitionStore(ScratchSpace scratch, TaskMemory memory, long limitBytes) {
-    this.scratch = scratch;
-    this.memory = memory;
-    this.limitBytes = limitBytes;
+  PartitionStore(Path scratchDirectory, TaskOutput.Limits limits) {
+    this.spillPath = scratchDirectory.resolve("partitioned-rows");
+    this.limits = limits;
   }
 
   Partition createPartition() {
@@ -65,7 +60,7 @@ final class PartitionStore implements AutoCloseable {
       }
       partition.rows.putInt(length).put(column.getBytes(), column.getPosition(), length);
     }
-    if (allocatedBytes > limitBytes) {
+    if (allocatedBytes > limits.bufferBytes()) {
       spillRows();
     }
   }
@@ -73,10 +68,6 @@ final class PartitionStore implements AutoCloseable {
   /** Passes a partition's rows to {@code writer} and forgets them. No row may be added later. */
   void drainPartition(
       Partition partition, List<EncodedColumn> columns, Consumer<EncodedRow> writer) {
-    if (spill != null) {
-      spill.finish();
-      spill = null;
-    }
     for (Extent extent : partition.extents) {
       replayRows(readExtent(extent), columns, writer);
     }
@@ -85,32 +76,41 @@ final class PartitionStore implements AutoCloseable {
 
   @Override
   public void close() {
-    if (spill != null) {
-      spill.close();
-    } else if (spillPath != null) {
-      scratch.deleteFile(spillPath, spillBytes);
+    try {
+      if (spill != null) {
+        spill.close();
+        Files.delete(spillPath);
+      }
+    } catch (IOException _) {
+      // The file goes with the scratch directory.
     }
   }
 
   private void spillRows() {
-    if (spill == null) {
-      spillPath = scratch.allocateSpillPath();
-      spill = ScratchOutput.createFile(scratch, spillPath, memory);
-    }
-    for (Partition partition : partitions) {
-      byte[] rows = takeRows(partition);
-      if (rows.length > 0) {
-        partition.extents.add(new Extent(spillBytes, rows.length, computeChecksum(rows)));
-        spill.write(rows, 0, rows.length);
-        spillBytes += rows.length;
+    try {
+      if (spill == null) {
+        Files.createDirectories(spillPath.getParent());
+        spill = new RandomAccessFile(spillPath.toFile(), "rw");
       }
+      for (Partition partition : partitions) {
+        byte[] rows = takeRows(partition);
+        if (rows.length > 0) {
+          limits.scratchQuota().accept(rows.length);
+          partition.extents.add(new Extent(spillBytes, rows.length, computeChecksum(rows)));
+          spill.write(rows);
+          spillBytes += rows.length;
+        }
+      }
+    } catch (IOException e) {
+      throw TaskFailure.forDiskError(e);
     }
     allocatedBytes = 0;
   }
 
   private byte[] readExtent(Extent extent) {
     var rows = new byte[extent.length()];
-    try (var file = new RandomAccessFile(Objects.requireNonNull(spillPath).toFile(), "r")) {
+    RandomAccessFile file = Objects.requireNonNull(spill);
+    try {
       file.seek(extent.offset());
       file.readFully(rows);
       if (computeChecksum(rows) != extent.checksum()) {

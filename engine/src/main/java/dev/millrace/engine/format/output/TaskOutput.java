@@ -1,15 +1,14 @@
 package dev.millrace.engine.format.output;
 
+import java.util.function.LongConsumer;
 import dev.millrace.engine.codec.RowWriter;
 import dev.millrace.engine.codec.TableSchema;
 import dev.millrace.engine.codec.TableSink;
 import dev.millrace.engine.input.StorageFailures;
-import dev.millrace.engine.memory.TaskMemory;
 import dev.millrace.engine.output.OutputSummary;
 import dev.millrace.engine.output.OutputWriter;
 import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.program.TaskContext;
-import dev.millrace.engine.scratch.ScratchSpace;
 import dev.millrace.storage.StagingLayout;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
@@ -21,7 +20,14 @@ import org.jspecify.annotations.Nullable;
 
 /** The part files of one task. Closing it deletes a file that is not finished. */
 public final class TaskOutput implements AutoCloseable {
-  private static final int MAX_PARTITION_BUFFER_BYTES = 32 << 20;
+  /**
+   * Bounds the rows of a partitioned output, which are held until the task ends.
+   *
+   * @param scratchQuota called with the length of each write to the scratch directory; may throw
+   */
+  public record Limits(long bufferBytes, LongConsumer scratchQuota) {
+    public static final long MAX_BUFFER_BYTES = 32 << 20;
+  }
 
   /** Chooses where a file is written. */
   public interface FileLocator {
@@ -54,15 +60,13 @@ public final class TaskOutput implements AutoCloseable {
       OutputOptions options,
       FileLocator locator,
       TaskContext context,
-      ScratchSpace scratch,
-      TaskMemory memory) {
+      Limits limits) {
     this.storage = storage;
     this.options = options;
     this.locator = locator;
     this.context = context;
     store =
-        new PartitionStore(
-            scratch, memory, Math.min(MAX_PARTITION_BUFFER_BYTES, memory.getMergeBudgetBytes()));
+        new PartitionStore(context.getScratchDirectory(), limits);
     if (options.partitionColumns().isEmpty() && options.format() != OutputFormat.PARQUET) {
       openFile("");
     }

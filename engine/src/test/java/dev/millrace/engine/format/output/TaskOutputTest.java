@@ -17,13 +17,11 @@ import dev.millrace.engine.format.SplitInput;
 import dev.millrace.engine.format.parquet.FixtureRows.Row;
 import dev.millrace.engine.format.parquet.ParquetFixture;
 import dev.millrace.engine.javajob.JavaProgramLoader;
-import dev.millrace.engine.memory.TaskMemory;
 import dev.millrace.engine.output.OutputCompression;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
-import dev.millrace.engine.scratch.ScratchSpace;
 import dev.millrace.engine.sequential.SequentialRunner;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputManifest;
@@ -354,8 +352,7 @@ final class TaskOutputTest {
           return output.resolve(relativePath);
         },
         context,
-        new ScratchSpace(context, Long.MAX_VALUE),
-        new TaskMemory(256 << 10));
+        new TaskOutput.Limits(64 << 10, _ -> {}));
   }
 
   private static List<String> listFiles(Path root) throws IOException {
