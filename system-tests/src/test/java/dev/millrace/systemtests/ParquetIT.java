@@ -1,8 +1,8 @@
 package dev.millrace.systemtests;
 
-import dev.millrace.api.Emitter;
-import dev.millrace.api.Mapper;
-import dev.millrace.api.Text;
+import static dev.millrace.systemtests.SharedCluster.EXAMPLES;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.millrace.systemtests.client.Cli;
 import dev.millrace.systemtests.client.CommandResult;
 import java.io.IOException;
@@ -14,8 +14,6 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static dev.millrace.systemtests.SharedCluster.EXAMPLES;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** Turns logs into Parquet and reads that again, through the command line. */
 class ParquetIT {
@@ -28,12 +26,25 @@ class ParquetIT {
   void rollsUpSplitParquetFilesIntoCsv() throws IOException {
     Path table =
         SharedCluster.runAndCompare(
-            directory, CONVERTER, "--input", writeLogs(), "--split-size=64k", "--output-format=parquet");
-    assertThat(SharedCluster.listNames(table)).startsWith("part-00000.parquet", "part-00001.parquet");
+            directory,
+            CONVERTER,
+            "--input",
+            writeLogs(),
+            "--split-size=64k",
+            "--output-format=parquet");
+    assertThat(SharedCluster.listNames(table))
+        .startsWith("part-00000.parquet", "part-00001.parquet");
 
     Path totals =
         SharedCluster.runAndCompare(
-            directory, EXAMPLES.resolve("BillingRollupTyped.java"), "--input", table, "--split-size=2k", "--reducers=1", "--output-format=csv", "--output-header");
+            directory,
+            EXAMPLES.resolve("BillingRollupTyped.java"),
+            "--input",
+            table,
+            "--split-size=2k",
+            "--reducers=1",
+            "--output-format=csv",
+            "--output-header");
     assertThat(Files.readAllLines(totals.resolve("part-00000.csv")))
         .containsExactly(
             "campaignId,hour,impressions,clicks,costMicros",
@@ -45,7 +56,15 @@ class ParquetIT {
   void readsPartitionColumnsAndSkipsSamplesAndReplaysRows() throws IOException {
     Path table = directory.resolve("table");
     SharedCluster.getClient()
-        .runCommand("run", CONVERTER, "--input", writeLogs(), "--output", table, "--output-format=parquet", "--partition-by=campaign_id")
+        .runCommand(
+            "run",
+            CONVERTER,
+            "--input",
+            writeLogs(),
+            "--output",
+            table,
+            "--output-format=parquet",
+            "--partition-by=campaign_id")
         .requireSuccess();
     assertThat(SharedCluster.listNames(table)).containsExactly("campaign_id=c0", "campaign_id=c1");
     Path job =
@@ -64,13 +83,20 @@ class ParquetIT {
             """);
     List<Object> run = List.of(job, "--input", table, "--split-size=1k");
 
-    assertThat(Cli.runCommand("run", run, "--sample=2", "--output-format=parquet").requireSuccess().stdout())
+    assertThat(
+            Cli.runCommand("run", run, "--sample=2", "--output-format=parquet")
+                .requireSuccess()
+                .stdout())
         .isEqualTo("{\"key\":\"c0\",\"value\":-6}\n{\"key\":\"c0\",\"value\":-10}\n");
 
-    CommandResult failed = SharedCluster.getClient().runCommand("run", run, "--output", directory.resolve("failed"));
-    Matcher location = Pattern.compile("Bad record in (\\S+) at offset (\\d+)").matcher(failed.stderr());
+    CommandResult failed =
+        SharedCluster.getClient().runCommand("run", run, "--output", directory.resolve("failed"));
+    Matcher location =
+        Pattern.compile("Bad record in (\\S+) at offset (\\d+)").matcher(failed.stderr());
     assertThat(location.find()).as(failed.stderr()).isTrue();
-    assertThat(Cli.runCommand("run", run, "--replay", location.group(1) + ":" + location.group(2)).stderr())
+    assertThat(
+            Cli.runCommand("run", run, "--replay", location.group(1) + ":" + location.group(2))
+                .stderr())
         .contains("ArithmeticException", "row 2: campaignId=c1, costMicros=5");
 
     Path output = SharedCluster.runAndCompare(directory, run, "--max-bad-records=1");
@@ -84,7 +110,12 @@ class ParquetIT {
             .mapToObj(
                 index ->
                     "e%d\t2027-01-07T0%d:30:00.250Z\t%s\tc%d\tcr\tp\tu\tUS\ttv\t%d\turl\tagent"
-                        .formatted(index, index % 2, index % 2 == 0 ? "impression" : "click", index % 2, index))
+                        .formatted(
+                            index,
+                            index % 2,
+                            index % 2 == 0 ? "impression" : "click",
+                            index % 2,
+                            index))
             .toList());
   }
 }

@@ -102,7 +102,10 @@ final class TrainingRun {
 
   private void runExample(String name, Path input, String... options) {
     Path source = Distribution.getRootDirectory().resolve("examples/" + name + ".java");
-    runJob(name, input, Stream.concat(Stream.of(source.toString()), Stream.of(options)).toArray(String[]::new));
+    runJob(
+        name,
+        input,
+        Stream.concat(Stream.of(source.toString()), Stream.of(options)).toArray(String[]::new));
   }
 
   private void runJob(String jobId, Path input, String... programArguments) {

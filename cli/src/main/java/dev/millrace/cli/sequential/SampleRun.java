@@ -1,18 +1,18 @@
 package dev.millrace.cli.sequential;
 
-import dev.millrace.engine.codec.TableSink;
-import dev.millrace.engine.format.output.OutputOptions;
-import dev.millrace.engine.program.JobSettings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.cli.support.Formats;
+import dev.millrace.engine.codec.TableSink;
 import dev.millrace.engine.format.SplitInput;
+import dev.millrace.engine.format.output.OutputOptions;
 import dev.millrace.engine.input.LineCursor;
 import dev.millrace.engine.program.BadRecordSink;
 import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.InputSource;
+import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.sequential.SequentialRunner;
 import dev.millrace.engine.table.Projection;
@@ -44,7 +44,9 @@ final class SampleRun {
     var collectedRows = new ByteArrayOutputStream();
     PrintStream destination =
         json ? new PrintStream(collectedRows, false, UTF_8) : job.standardOutput;
-    RowSink output = OutputOptions.fromSettings(new JobSettings(job.definition.program().settings())).createPreview((bytes, offset, length, _) -> destination.write(bytes, offset, length));
+    RowSink output =
+        OutputOptions.fromSettings(new JobSettings(job.definition.program().settings()))
+            .createPreview((bytes, offset, length, _) -> destination.write(bytes, offset, length));
     int reducerCount = Objects.requireNonNullElse(job.definition.reducerCount(), 1);
     try (SequentialRunner runner = job.createRunner(reducerCount)) {
       for (int index = 0; index < job.splits.size() && sample.remainingRecordCount > 0; index++) {

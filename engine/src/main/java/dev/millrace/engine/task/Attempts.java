@@ -47,7 +47,9 @@ final class Attempts {
         OutputOptions.fromSettings(definition.settings()),
         (_, index) -> appendSuffix(definition.stagedFile(), index == 0 ? "" : "." + index),
         context,
-        new TaskOutput.Limits(Math.min(TaskOutput.Limits.MAX_BUFFER_BYTES, resources.memory().getMergeBudgetBytes()), scratch::reserveBytes));
+        new TaskOutput.Limits(
+            Math.min(TaskOutput.Limits.MAX_BUFFER_BYTES, resources.memory().getMergeBudgetBytes()),
+            scratch::reserveBytes));
   }
 
   static List<StagedFile> finishOutput(TaskOutput output) {

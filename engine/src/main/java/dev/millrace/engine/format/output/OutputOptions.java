@@ -1,8 +1,8 @@
 package dev.millrace.engine.format.output;
 
-import dev.millrace.engine.codec.TableSink;
 import dev.millrace.engine.codec.RowWriter;
 import dev.millrace.engine.codec.TableSchema;
+import dev.millrace.engine.codec.TableSink;
 import dev.millrace.engine.format.parquet.writer.ParquetWriter;
 import dev.millrace.engine.output.OutputCompression;
 import dev.millrace.engine.program.JobSettings;

@@ -1,6 +1,5 @@
 package dev.millrace.engine.format.output;
 
-import java.nio.file.Files;
 import dev.millrace.engine.codec.Decoder;
 import dev.millrace.engine.codec.EncodedColumn;
 import dev.millrace.engine.codec.EncodedRow;
@@ -8,6 +7,7 @@ import dev.millrace.engine.program.TaskFailure;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.millrace.engine.format.output;
 
-import java.util.function.LongConsumer;
 import dev.millrace.engine.codec.RowWriter;
 import dev.millrace.engine.codec.TableSchema;
 import dev.millrace.engine.codec.TableSink;
@@ -16,6 +15,7 @@ import dev.millrace.storage.StoragePath;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The part files of one task. Closing it deletes a file that is not finished. */
@@ -65,8 +65,7 @@ public final class TaskOutput implements AutoCloseable {
     this.options = options;
     this.locator = locator;
     this.context = context;
-    store =
-        new PartitionStore(context.getScratchDirectory(), limits);
+    store = new PartitionStore(context.getScratchDirectory(), limits);
     if (options.partitionColumns().isEmpty() && options.format() != OutputFormat.PARQUET) {
       openFile("");
     }
