@@ -38,4 +38,13 @@ public interface JobContext {
    * quotes, fails the job.
    */
   Map<Text, Text> loadLookupTable(String name);
+
+  /**
+   * Loads the result of a stage that was passed to {@link Pipeline.Stage#addLookup}, once for each
+   * executor. A key with two different values fails the job.
+   *
+   * @param keyType the key type of that stage
+   * @param resultType its result type
+   */
+  <K, V> Lookup<K, V> loadLookup(String stageName, Class<K> keyType, Class<V> resultType);
 }

@@ -1,6 +1,6 @@
 package dev.millrace.cli.compile;
 
-import dev.millrace.engine.program.Aggregates;
+import dev.millrace.engine.program.JobSettings;
 import java.util.List;
 
 /**
@@ -8,6 +8,7 @@ import java.util.List;
  *
  * @param className the binary name of the job's class
  * @param isMapOnly whether the job runs without reducers unless the user asks for some
+ * @param settings name the job's class, or describe a pipeline's stages
  * @param warnings messages to show before submission
  */
 @SuppressWarnings("ArrayRecordComponent") // The jar is only written out, never compared.
@@ -15,5 +16,5 @@ public record CompiledJob(
     byte[] jar,
     String className,
     boolean isMapOnly,
-    Aggregates aggregates,
+    JobSettings settings,
     List<String> warnings) {}

@@ -1,5 +1,12 @@
 package dev.millrace.cli.compile;
 
+import dev.millrace.api.Pipeline;
+import dev.millrace.engine.javajob.PipelineBuilder;
+import dev.millrace.engine.program.JobSettings;
+import dev.millrace.storage.pipeline.PipelineGraph;
+import java.util.Map;
+import java.util.Set;
+import java.util.LinkedHashSet;
 import dev.millrace.api.Mapper;
 import dev.millrace.cli.support.TemporaryDirectory;
 import dev.millrace.engine.bytecode.JarClasses;
@@ -19,7 +26,7 @@ import java.util.stream.Stream;
 import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
 
-/** Compiles a job if necessary, finds its class, and checks it without running any of its code. */
+/** Compiles a job if necessary, finds its class, and checks it. Of its code, only a pipeline's {@code define} runs. */
 public final class JobCompiler {
 
   private JobCompiler() {}
@@ -86,13 +93,33 @@ public final class JobCompiler {
       throws IOException, JobCompileException {
     JarClasses classes = JarClasses.readJar(jar, name -> !name.startsWith("META-INF/"));
     List<Path> classPath = Stream.concat(Stream.of(jar), libraries.stream()).toList();
-    String className = selectJobClass(listJobClasses(classes, classPath), jobFile, requestedName);
-    JobClass jobClass;
+    List<String> pipelineNames = listPipelines(classes);
+    List<String> names =
+        requestedName == null && !pipelineNames.isEmpty()
+            ? pipelineNames
+            : Stream.concat(pipelineNames.stream(), listJobClasses(classes, classPath).stream())
+                .toList();
+    String className = selectJobClass(names, jobFile, requestedName);
+    Map<String, String> settings;
+    List<String> jobNames = List.of(className);
+    boolean isMapOnly = false;
     try (var loader = new JobClassLoader(classPath)) {
-      jobClass = JobClass.inspect(loader.loadClass(className));
+      Class<?> type = loader.loadClass(className);
+      if (pipelineNames.contains(className)) {
+        PipelineGraph graph = PipelineBuilder.buildGraph(type.asSubclass(Pipeline.class));
+        settings = graph.toSettings();
+        jobNames =
+            graph.stages().stream()
+                .flatMap(stage -> new JobSettings(stage.settings()).getJobClassName().stream())
+                .toList();
+      } else {
+        JobClass jobClass = JobClass.inspect(type);
+        settings = jobClass.aggregates().addToSettings(JobSettings.forJavaJob(className)).values();
+        isMapOnly = jobClass.isMapOnly();
+      }
     } catch (IllegalArgumentException exception) {
       throw new JobCompileException(
-          className + " is not a valid job: " + exception.getMessage(), exception);
+          className + " is not a valid " + (pipelineNames.contains(className) ? "pipeline: " : "job: ") + exception.getMessage(), exception);
     } catch (ClassNotFoundException
         | TypeNotPresentException
         | SecurityException
@@ -100,10 +127,21 @@ public final class JobCompiler {
       throw new JobCompileException(
           "cannot load " + className + " from " + jobFile + ": " + thrown, thrown);
     }
-    List<String> warnings =
-        JobWarnings.findWarnings(classes, OwnClasses.forJar(jar, className), className);
+    Set<String> warnings = new LinkedHashSet<>();
+    for (String name : jobNames) {
+      warnings.addAll(JobWarnings.findWarnings(classes, OwnClasses.forJar(jar, name), name));
+    }
     return new CompiledJob(
-        Files.readAllBytes(jar), className, jobClass.isMapOnly(), jobClass.aggregates(), warnings);
+        Files.readAllBytes(jar), className, isMapOnly, new JobSettings(settings), List.copyOf(warnings));
+  }
+
+  private static List<String> listPipelines(JarClasses classes) {
+    return classes.getClasses().stream()
+        .filter(model -> !model.flags().has(AccessFlag.ABSTRACT))
+        .map(model -> model.thisClass().asInternalName())
+        .filter(name -> classes.findSupertypes(name).contains("dev/millrace/api/Pipeline"))
+        .map(name -> name.replace('/', '.'))
+        .toList();
   }
 
   private static List<String> listJobClasses(JarClasses classes, List<Path> classPath)

@@ -39,8 +39,7 @@ public final class VerifyCommand extends JobCommand {
       throw new CommandException(
           ExitCode.FAILED, "job " + jobId + " is " + job.state() + " and has no output to verify");
     }
-    if (report.partitions().size()
-        < (job.reduces().total() > 0 ? job.reduces() : job.maps()).total()) {
+    if (!listsAllFiles(report)) {
       throw new CommandException(
           ExitCode.FAILED,
           "the report of job " + jobId + " no longer lists all of its output files");
@@ -57,6 +56,15 @@ public final class VerifyCommand extends JobCommand {
             jobId, outputUri, problems.isEmpty(), report.outputFiles().size(), problems);
     json.printResult(result, VerifyCommand::formatResult);
     return (result.intact() ? ExitCode.SUCCESS : ExitCode.FAILED).getValue();
+  }
+
+  /** The coordinator drops the lists of old, large reports. A pipeline lists only some tasks. */
+  private static boolean listsAllFiles(JobReport report) {
+    JobSummary job = report.status().summary();
+    return report.status().stages().isEmpty()
+        ? report.partitions().size() >= (job.reduces().total() > 0 ? job.reduces() : job.maps()).total()
+        : report.outputFiles().stream().mapToLong(JobReport.OutputFileView::length).sum()
+            == report.status().totals().outputBytes();
   }
 
   private static String formatResult(Verification result) {

@@ -161,9 +161,9 @@ public final class ProgramOptions {
         Files.write(workDirectory.resolve(JobSettings.JAR_ARTIFACT_NAME), compiled.jar()));
     String name = compiled.className().substring(compiled.className().lastIndexOf('.') + 1);
     JobSettings settings =
-        JobSettings.forJavaJob(compiled.className())
+        compiled.settings()
             .withLibraryNames(files.addLibraries(libraries));
-    return createProgram(name, compiled.aggregates().addToSettings(settings), files);
+    return createProgram(name, settings, files);
   }
 
   private PreparedProgram createProgram(String name, JobSettings settings, ShippedFiles files) {

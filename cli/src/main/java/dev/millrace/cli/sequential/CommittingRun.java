@@ -1,5 +1,6 @@
 package dev.millrace.cli.sequential;
 
+import dev.millrace.engine.sequential.SequentialWriter;
 import dev.millrace.cli.support.OutputPaths;
 import dev.millrace.cli.support.Watchdog;
 import dev.millrace.coordinator.http.api.JobSubmission;
@@ -25,13 +26,9 @@ import java.util.UUID;
 
 /** Runs a whole job sequentially into a staging directory, and publishes that with one rename. */
 final class CommittingRun {
-
   private final SequentialJob job;
   private final Storage storage;
   private final StagingLayout layout;
-  private final OutputOptions options;
-  private final Set<StoragePath> partitionDirectories = new HashSet<>();
-  private final int reducerCount;
   private boolean stagingDeleted;
   private boolean stagingHoldsOldOutput;
 
@@ -45,26 +42,13 @@ final class CommittingRun {
             : OutputPaths.requireReplaceable(
                 storage, StoragePath.parse(outputUri), job.manifest.files());
     layout = new StagingLayout(output, UUID.randomUUID());
-    options = OutputOptions.fromSettings(new JobSettings(job.definition.program().settings()));
-    reducerCount = job.getReducerCount();
   }
 
   LocalResult runAndCommit() throws IOException {
     Runtime.getRuntime().addShutdownHook(new Thread(this::deleteStaging));
-    try (var _ = Watchdog.forPath(layout.getRoot());
-        SequentialRunner runner = job.createRunner(reducerCount)) {
-      storage.createDirectories(getPartDirectory());
-      storage.createDirectory(getBadRecordDirectory());
-      for (int splitIndex = 0; splitIndex < job.splits.size(); splitIndex++) {
-        mapSplit(runner, splitIndex);
-      }
-      for (int partitionIndex = 0; partitionIndex < reducerCount; partitionIndex++) {
-        try (TaskOutput part = createPart(partitionIndex)) {
-          runner.reducePartition(partitionIndex, part.getSink());
-          part.finish();
-        }
-      }
-      return publishOutput(runner);
+    try (var _ = Watchdog.forPath(layout.getRoot())) {
+      var directories = new SequentialWriter.Directories(getPartDirectory(), getBadRecordDirectory());
+      return publishOutput(job.writeFiles(directories, layout.getRoot()));
     } catch (StorageException e) {
       return LocalResult.createFailed(job.definition, String.valueOf(e.getMessage()));
     } finally {
@@ -72,59 +56,19 @@ final class CommittingRun {
     }
   }
 
-  private void mapSplit(SequentialRunner runner, int splitIndex) throws IOException {
-    StoragePath badRecordFile =
-        getBadRecordDirectory().resolve(StagingLayout.formatBadRecordName(splitIndex));
-    try (SplitInput input = job.openSplit(splitIndex);
-        var badRecords = new BadRecordWriter(storage, badRecordFile)) {
-      if (reducerCount > 0) {
-        runner.mapSplit(splitIndex, input, badRecords);
-      } else {
-        try (TaskOutput part = createPart(splitIndex)) {
-          runner.mapSplitToRows(splitIndex, input, badRecords, part.getSink());
-          part.finish();
-        }
-      }
-      badRecords.finish();
-    }
-  }
-
-  private TaskOutput createPart(int index) {
-    var context =
-        new TaskContext(index, reducerCount, job.getScratchDirectory().resolve("partitions"));
-    return new TaskOutput(
-        storage,
-        options,
-        (relativePath, _) -> locatePart(relativePath),
-        context,
-        new TaskOutput.Limits(TaskOutput.Limits.MAX_BUFFER_BYTES, _ -> {}));
-  }
-
-  private StoragePath locatePart(String relativePath) throws StorageException {
-    StoragePath file = getPartDirectory().resolve(relativePath);
-    if (relativePath.contains("/") && partitionDirectories.add(file.getParent())) {
-      storage.createDirectories(file.getParent());
-    }
-    return file;
-  }
-
   /** Excludes the shutdown hook, which could otherwise delete parts just before the rename. */
-  private synchronized LocalResult publishOutput(SequentialRunner runner) throws StorageException {
+  private synchronized LocalResult publishOutput(SequentialWriter.Outcome outcome) throws StorageException {
     if (stagingDeleted) {
       throw new StorageException("The run was interrupted");
     }
-    Map<String, Long> counters = runner.sumCounters();
-    for (String name : runner.listUnreadParameters()) {
+    for (String name : outcome.unreadParameters()) {
       System.err.println("Warning: No task read --param " + name + "; is its name misspelled?");
     }
     String badRecordsUri = null;
-    if (runner.getTotals().badRecords() > 0) {
+    if (outcome.totals().badRecords() > 0) {
       storage.syncDirectory(getBadRecordDirectory());
       storage.publishIfAbsent(getBadRecordDirectory(), layout.getBadRecordDirectory());
       badRecordsUri = layout.getBadRecordDirectory().toString();
-    }
-    for (StoragePath directory : partitionDirectories) {
-      storage.syncDirectory(directory);
     }
     storage.syncDirectory(getPartDirectory());
     if (job.definition.overwrite() == JobSubmission.Overwrite.NONE) {
@@ -138,7 +82,7 @@ final class CommittingRun {
             LocalResult.State.COMMITTED,
             layout.outputDirectory().toString(),
             null);
-    return new LocalResult(summary, runner.getTotals(), counters, badRecordsUri, null);
+    return new LocalResult(summary, outcome.totals(), outcome.counters(), badRecordsUri, null);
   }
 
   private void replaceOutput() throws StorageException {

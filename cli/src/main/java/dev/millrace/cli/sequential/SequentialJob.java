@@ -1,5 +1,9 @@
 package dev.millrace.cli.sequential;
 
+import dev.millrace.engine.sequential.SequentialWriter;
+import dev.millrace.engine.sequential.SequentialPipeline;
+import dev.millrace.storage.InputFile;
+import dev.millrace.storage.pipeline.PipelineGraph;
 import dev.millrace.cli.submit.JobDefinition;
 import dev.millrace.cli.submit.LocalArtifact;
 import dev.millrace.cli.support.CommandException;
@@ -36,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * A job's pinned input, splits and program in this process. While it is open, user code sees an
  * executor's time zone and locale, and what it prints goes to stderr.
  */
-final class SequentialJob implements AutoCloseable {
+final class SequentialJob implements SequentialPipeline.Environment, AutoCloseable {
   final JobDefinition definition;
   final Storage storage = new RoutingStorage();
   final InputManifest manifest;
@@ -53,16 +57,8 @@ final class SequentialJob implements AutoCloseable {
     this.definition = definition;
     settings = new JobSettings(definition.program().settings());
     try {
-      manifest =
-          InputManifest.pinInputs(
-              storage,
-              definition.inputUris().stream().map(StoragePath::parse).toList(),
-              definition.allowEmptyInput());
-      long defaultSplitBytes = SplitPlanner.computeDefaultSplitBytes(manifest.files());
-      splits =
-          SplitPlanner.planSplits(
-              manifest.files(),
-              Objects.requireNonNullElse(definition.splitBytes(), defaultSplitBytes));
+      manifest = pinInputs(definition.inputUris());
+      splits = planSplits(manifest.files());
     } catch (StorageException | IllegalArgumentException e) {
       ExitCode exitCode =
           e instanceof StorageUnavailableException ? ExitCode.FAILED : ExitCode.USAGE;
@@ -92,22 +88,61 @@ final class SequentialJob implements AutoCloseable {
     var runner =
         new SequentialRunner(
             loadProgram(), reducerCount, definition.maxBadRecords(), getScratchDirectory());
-    runner.setPartitioning(settings);
+    runner.applySettings(settings, storage);
     return runner;
   }
 
-  /** Loads the program from copies of its files, which the user may edit during the run. */
-  JobProgram loadProgram() throws IOException {
-    Path artifactDirectory = Files.createDirectory(directory.getPath().resolve("artifacts"));
-    for (LocalArtifact artifact : definition.program().artifacts()) {
-      Files.setPosixFilePermissions(
-          Files.copy(artifact.path(), artifactDirectory.resolve(artifact.name())),
-          PosixFilePermissions.fromString(artifact.executable() ? "r-x------" : "r--------"));
+  /** Runs the whole job or pipeline. A pipeline keeps its stages' files in {@code workDirectory}. */
+  SequentialWriter.Outcome writeFiles(SequentialWriter.Directories target, StoragePath workDirectory)
+      throws IOException {
+    if (isPipeline()) {
+      return new SequentialPipeline(
+              storage, settings, this, definition.reducerCount(), definition.maxBadRecords())
+          .runStages(target, workDirectory, getScratchDirectory());
     }
-    program =
-        ProgramLoader.withoutOptimization()
-            .loadProgram(settings, definition.program().parameters(), artifactDirectory);
+    var tasks = new SequentialWriter.Tasks(splits, getReducerCount());
+    return new SequentialWriter(storage, settings, tasks, target, getScratchDirectory())
+        .runJob(loadProgram(), definition.maxBadRecords());
+  }
+
+  /** Loads the program of a single job, which {@link #close} closes. */
+  JobProgram loadProgram() throws IOException {
+    if (isPipeline()) {
+      throw new CommandException(
+          ExitCode.USAGE,
+          "--sample, --replay and --total-order need a single job; run a pipeline locally with"
+              + " --sequential, or its first stage alone with --class");
+    }
+    program = loadProgram(settings);
     return program;
+  }
+
+  /** Loads a program from copies of its files, which the user may edit during the run. */
+  @Override
+  public JobProgram loadProgram(JobSettings programSettings) throws IOException {
+    Path artifactDirectory = directory.getPath().resolve("artifacts");
+    if (!Files.exists(artifactDirectory)) {
+      Files.createDirectory(artifactDirectory);
+      for (LocalArtifact artifact : definition.program().artifacts()) {
+        Files.setPosixFilePermissions(
+            Files.copy(artifact.path(), artifactDirectory.resolve(artifact.name())),
+            PosixFilePermissions.fromString(artifact.executable() ? "r-x------" : "r--------"));
+      }
+    }
+    return ProgramLoader.withoutOptimization()
+        .loadProgram(programSettings, definition.program().parameters(), artifactDirectory);
+  }
+
+  @Override
+  public List<InputFile> pinInput(String name) throws StorageException {
+    return pinInputs(PipelineGraph.selectInputUris(settings.values(), name, definition.inputUris()))
+        .files();
+  }
+
+  @Override
+  public SequentialWriter.Tasks planTasks(List<InputFile> files) {
+    return new SequentialWriter.Tasks(
+        planSplits(files), SplitPlanner.computeDefaultReducerCount(files));
   }
 
   @Override
@@ -120,6 +155,21 @@ final class SequentialJob implements AutoCloseable {
     }
     directory.close();
     storage.close();
+  }
+
+  private boolean isPipeline() {
+    return PipelineGraph.fromSettings(settings.values()).isPresent();
+  }
+
+  private InputManifest pinInputs(List<String> uris) throws StorageException {
+    return InputManifest.pinInputs(
+        storage, uris.stream().map(StoragePath::parse).toList(), definition.allowEmptyInput());
+  }
+
+  private List<InputSplit> planSplits(List<InputFile> files) {
+    long defaultSplitBytes = SplitPlanner.computeDefaultSplitBytes(files);
+    return SplitPlanner.planSplits(
+        files, Objects.requireNonNullElse(definition.splitBytes(), defaultSplitBytes));
   }
 
   private static void reportSkippedPaths(List<StoragePath> paths) {

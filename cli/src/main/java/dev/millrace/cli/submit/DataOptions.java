@@ -1,5 +1,6 @@
 package dev.millrace.cli.submit;
 
+import dev.millrace.storage.pipeline.PipelineGraph;
 import dev.millrace.cli.support.ByteSizeConverter;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
@@ -20,6 +21,12 @@ public final class DataOptions {
       required = true,
       description = "Files, directories or globs: local paths, file: or hdfs: URIs.")
   private List<String> inputs = new ArrayList<>();
+
+  @Option(
+      names = "--named-input",
+      paramLabel = "NAME=URI",
+      description = "Another input of a pipeline. Repeat a name to give it several URIs.")
+  private List<String> namedInputs = new ArrayList<>();
 
   @Option(
       names = "--output",
@@ -52,9 +59,14 @@ public final class DataOptions {
     OptionChecks.requireAtLeast("--reducers", reducerCount, 0);
     OptionChecks.requireAtLeast("--split-size", splitBytes, 1);
     OptionChecks.requireAtLeast("--max-bad-records", maxBadRecords, 0);
+    if (PipelineGraph.fromSettings(program.settings()).isPresent()) {
+      OptionChecks.requireAtLeast("--reducers of a pipeline", reducerCount, 1);
+    }
+    List<String> uris = inputs.stream().map(input -> resolveUri("--input", input)).toList();
+    PipelineInputs bound = PipelineInputs.bindInputs(program, uris, namedInputs);
     return new JobDefinition(
-        program,
-        inputs.stream().map(input -> resolveUri("--input", input)).toList(),
+        bound.program(),
+        bound.uris(),
         output == null ? null : resolveUri("--output", output),
         reducerCount,
         splitBytes,

@@ -1,5 +1,6 @@
 package dev.millrace.cli.submit;
 
+import dev.millrace.coordinator.core.view.StageView;
 import static dev.millrace.cli.support.Formats.formatCount;
 import static dev.millrace.cli.support.Formats.formatDuration;
 import static dev.millrace.cli.support.Formats.formatTime;
@@ -86,6 +87,22 @@ public final class JobFormatter {
     return formatCount(tasks.finished()) + "/" + formatCount(tasks.total());
   }
 
+  private static String formatStage(StageView stage) {
+    return switch (stage.state()) {
+      case PENDING -> "not started";
+      case RUNNING -> "running for " + formatDuration(stage.elapsedMillis());
+      case FAILED -> "failed after " + formatDuration(stage.elapsedMillis());
+      case FINISHED ->
+          "%s to %s in %s; %s, %s"
+              .formatted(
+                  formatCount(stage.inputRecords(), "record"),
+                  formatCount(stage.resultRecords()),
+                  formatDuration(stage.elapsedMillis()),
+                  formatCount(stage.mapCount(), "map"),
+                  formatCount(stage.reducerCount(), "reduce"));
+    };
+  }
+
   private static String formatRunning(TaskCounts tasks) {
     return tasks.running() == 0 ? "" : ", " + formatCount(tasks.running()) + " running";
   }
@@ -103,6 +120,7 @@ public final class JobFormatter {
       table.addRow("Skipped", formatCount(totals.badRecords(), "bad record") + location);
     }
     table.addRow("Tasks", formatAttempts(status.summary(), status.attempts()));
+    status.stages().forEach(stage -> table.addRow("Stage " + stage.name(), formatStage(stage)));
     if (!status.phaseMillis().isEmpty()) {
       table.addRow(
           "Task time",

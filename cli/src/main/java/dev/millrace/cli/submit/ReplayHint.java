@@ -11,6 +11,9 @@ public final class ReplayHint {
   private static final Pattern BAD_RECORD =
       Pattern.compile("Bad record in (.+?) at offset (\\d+):");
 
+  /** A pipeline has no replay. */
+  private static final Pattern STAGE_FAILURE = Pattern.compile("^(Job \\S+ failed: )?Stage \\S+: ");
+
   private ReplayHint() {}
 
   /**
@@ -21,6 +24,7 @@ public final class ReplayHint {
   public static String appendHint(String failure, List<String> arguments) {
     Matcher matcher = BAD_RECORD.matcher(failure);
     if (!matcher.find()
+        || failure.lines().anyMatch(STAGE_FAILURE.asPredicate())
         || arguments.stream().anyMatch(argument -> argument.startsWith("--replay"))) {
       return failure;
     }

@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.commit;
 
+import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.coordinator.core.event.StorageOperation;
 import dev.millrace.coordinator.core.event.StorageResult;
 import dev.millrace.storage.Storage;
@@ -47,11 +48,12 @@ public final class StorageOperationRunner {
           new StagingDirectory(storage, delete.plan()).deleteAttemptFiles();
           yield new StorageResult.Done();
         }
-        case StorageOperation.CreateStaging create ->
-            new StorageResult.Assembled(
-                new StagingDirectory(storage, create.plan()).create(random.nextLong()));
+        case StorageOperation.CreateStaging create -> createStaging(storage, create.plan());
         case StorageOperation.AssembleOutput assemble ->
-            new OutputAssembler(storage, assemble).assembleOutput(random.nextLong());
+            assemble.plan().hasPipeline()
+                ? PipelineStaging.assembleOutput(storage, assemble, random.nextLong())
+                : new OutputAssembler(storage, assemble).assembleOutput(random.nextLong());
+        case StorageOperation.PlanNextStage next -> planner.planNextStage(next);
         case StorageOperation.PublishOutput publish ->
             new OutputPublisher(storage, publish.plan(), publish.round(), publish.outputIdentity())
                 .publishOutput(publish.fileCount());
@@ -70,5 +72,13 @@ public final class StorageOperationRunner {
           ? new StorageResult.Unavailable(message)
           : new StorageResult.Failed(message);
     }
+  }
+
+  private StorageResult createStaging(Storage storage, JobPlan plan) throws StorageException {
+    long nonce = random.nextLong();
+    return new StorageResult.Assembled(
+        plan.hasPipeline()
+            ? PipelineStaging.createDirectories(storage, plan, nonce)
+            : new StagingDirectory(storage, plan).create(nonce));
   }
 }

@@ -76,7 +76,21 @@ final class SubmissionChecker {
       if (outputExists) {
         OutputReplacement.checkReplaceable(storage, output, manifest.files());
       }
-      return new StorageResult.Planned(buildPlan(operation, manifest, output));
+      JobPlan plan = buildPlan(operation, manifest, output);
+      Optional<PipelinePlanner> pipeline = PipelinePlanner.forRequest(storage, request);
+      return new StorageResult.Planned(
+          pipeline.isPresent() ? pipeline.get().planFirstStage(plan, manifest) : plan);
+    } catch (IllegalArgumentException e) {
+      return new StorageResult.Failed(String.valueOf(e.getMessage()));
+    }
+  }
+
+  StorageResult planNextStage(StorageOperation.PlanNextStage operation) throws StorageException {
+    try {
+      return new StorageResult.Planned(
+          PipelinePlanner.forRequest(storage, operation.request())
+              .orElseThrow()
+              .planNextStage(operation));
     } catch (IllegalArgumentException e) {
       return new StorageResult.Failed(String.valueOf(e.getMessage()));
     }

@@ -46,7 +46,7 @@ final class EventRouter {
 
     storage = new StorageDispatcher(outbox);
     scheduler = new Scheduler(config, state, outbox, clock);
-    registry = new JobRegistry(config, state, outbox, clock, storage, scheduler);
+    registry = new JobRegistry(config, state, outbox, clock, random, storage, scheduler);
     JobQueries queries = new JobQueries(state, outbox, clock, registry);
     JobAdmission admission =
         new JobAdmission(config, state, clock, random, storage, registry, queries);

@@ -57,7 +57,8 @@ record JobRedactor(Caller caller) {
         hideText(job.badRecordsUri()),
         job.warnings().isEmpty() ? List.of() : List.of(HIDDEN_TEXT),
         redactAttempts(job.summary(), job.recentFailures()),
-        null);
+        null,
+        job.stages());
   }
 
   JobReport redactReport(JobReport report) {
@@ -99,7 +100,7 @@ record JobRedactor(Caller caller) {
         attempt.endEpochMillis(),
         attempt.phase(),
         attempt.fetchedMapCount(),
-        HIDDEN_TEXT);
+        HIDDEN_TEXT, attempt.stage());
   }
 
   private static PartitionView hideKey(PartitionView partition) {

@@ -44,7 +44,7 @@ final class LocalCoordinatorService implements CoordinatorService {
   @Override
   public List<AttemptLog> readLogs(Caller caller, String jobId) {
     Leader leader = role.awaitLeader();
-    return leader.readTaskLogs(leader.call(new Request.GetJobKey(caller, jobId)));
+    return leader.call(new Request.ListJobKeys(caller, jobId)).stream().flatMap(key -> leader.readTaskLogs(key).stream()).toList();
   }
 
   @Override

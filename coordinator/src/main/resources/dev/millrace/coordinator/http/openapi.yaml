@@ -300,6 +300,7 @@ components:
         phase: {oneOf: [{$ref: "#/components/schemas/AttemptPhase"}, {type: "null"}]}
         fetchedMapCount: {type: integer}
         message: {type: [string, "null"]}
+        stage: {type: [string, "null"]}
     Caller:
       type: object
       properties:
@@ -388,6 +389,18 @@ components:
         warnings: {type: array, items: {type: string}}
         recentFailures: {type: array, items: {$ref: "#/components/schemas/AttemptView"}}
         requestId: {type: [string, "null"]}
+        stages: {type: array, items: {$ref: "#/components/schemas/StageView"}}
+    StageView:
+      type: object
+      properties:
+        name: {type: string}
+        state: {$ref: "#/components/schemas/StageState"}
+        mapCount: {type: integer}
+        reducerCount: {type: integer}
+        inputRecords: {type: integer, format: int64}
+        resultRecords: {type: integer, format: int64}
+        elapsedMillis: {type: integer, format: int64}
+    StageState: {type: string, enum: [PENDING, RUNNING, FINISHED, FAILED]}
     JobSubmission:
       type: object
       required: [id, program, inputUris, outputUri]

@@ -1,5 +1,6 @@
 package dev.millrace.engine.codec;
 
+import java.util.stream.Collectors;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -34,6 +35,14 @@ public record DataType(Kind kind, Class<?> javaClass, String name, List<DataType
   /** Returns the last part of {@link #name}: for a record's component, its declared name. */
   public String getSimpleName() {
     return name.substring(name.lastIndexOf('.') + 1);
+  }
+
+  /** Returns a text that is equal for equal types, whatever their names. */
+  public String getSignature() {
+    return javaClass.getTypeName()
+        + (javaClass.getTypeParameters().length == 0
+            ? ""
+            : components.stream().map(DataType::getSignature).collect(Collectors.joining(", ", "(", ")")));
   }
 
   /** Returns the element type of an Optional or a List. It has the same {@link #name}. */

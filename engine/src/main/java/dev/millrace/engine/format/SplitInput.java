@@ -1,5 +1,7 @@
 package dev.millrace.engine.format;
 
+import dev.millrace.engine.program.ResultBlock;
+import dev.millrace.engine.pipeline.ResultReader;
 import dev.millrace.engine.format.parquet.ParquetReader;
 import dev.millrace.engine.input.RangeReader;
 import dev.millrace.engine.input.RangeSequence;
@@ -19,7 +21,7 @@ import java.io.IOException;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** Reads a split as lines or as rows, whichever the program asks for. */
+/** Reads a split as lines, as rows or as a stage's result, whichever the program asks for. */
 public final class SplitInput implements InputSource, AutoCloseable {
   private final Storage storage;
   private final InputSplit split;
@@ -27,6 +29,7 @@ public final class SplitInput implements InputSource, AutoCloseable {
   private final Executor lastCheckExecutor;
   private final SplitReader lines;
   private volatile @Nullable RangeSequence<RowBatch> batches;
+  private volatile @Nullable RangeSequence<ResultBlock> results;
 
   public SplitInput(Storage storage, InputSplit split, JobSettings settings) {
     this(storage, split, settings, Runnable::run);
@@ -72,15 +75,27 @@ public final class SplitInput implements InputSource, AutoCloseable {
     return sequence.readNext();
   }
 
+  @Override
+  public @Nullable ResultBlock readResults() {
+    RangeSequence<ResultBlock> sequence = results;
+    if (sequence == null) {
+      sequence =
+          new RangeSequence<>(
+              storage, split, lastCheckExecutor, range -> new ResultReader(storage, range));
+      results = sequence;
+    }
+    return sequence.readNext();
+  }
+
   /** See {@link RangeSequence#getProcessedBytes}. */
   public long getProcessedBytes() {
-    RangeSequence<RowBatch> sequence = batches;
+    RangeSequence<?> sequence = results != null ? results : batches;
     return sequence == null ? lines.getProcessedBytes() : sequence.getProcessedBytes();
   }
 
   @Override
   public void close() {
-    try (RangeSequence<RowBatch> _ = batches) {
+    try (RangeSequence<RowBatch> _ = batches; RangeSequence<ResultBlock> _ = results) {
       lines.close();
     }
   }

@@ -1,5 +1,6 @@
 package dev.millrace.engine.javajob;
 
+import dev.millrace.engine.program.ResultSink;
 import dev.millrace.engine.codec.ColumnFormatter;
 import dev.millrace.engine.codec.Decoder;
 import dev.millrace.engine.codec.EncodedRow;
@@ -13,20 +14,22 @@ import org.jspecify.annotations.Nullable;
 /** Reduces a job with aggregates and no reduce method: writes each group's folded value. */
 final class AggregateLoop implements Runnable {
   private final JobInstance instance;
-  private final RowSink sink;
+  private final @Nullable RowSink sink;
+  private final @Nullable ResultOutput results;
   private final GroupCursor cursor;
   private final @Nullable KeyPartitioner partitioner;
   private final ColumnFormatter valueFormatter;
   private final RowBuffer rows = new RowBuffer();
   private final EncodedRow tableRow = new EncodedRow();
 
-  AggregateLoop(JobInstance instance, SortedRecords input, RowSink sink) {
+  AggregateLoop(JobInstance instance, SortedRecords input, RowSink output) {
     JobCode code = instance.code;
     this.instance = instance;
-    this.sink = sink;
+    this.sink = ResultSink.findRowSink(output);
     this.cursor = new GroupCursor(instance.guard, input, code, code.jobClass.hasSecondarySort());
     this.partitioner = KeyPartitioner.createIfNeeded(instance);
     this.valueFormatter = new ColumnFormatter(code.jobClass.valueType(), Encoding.VALUE);
+    this.results = output instanceof ResultSink result ? new ResultOutput(instance, cursor, result.records(), null) : null;
   }
 
   @Override
@@ -36,17 +39,25 @@ final class AggregateLoop implements Runnable {
     }
     while (cursor.nextGroup()) {
       writeGroup();
-      if (rows.isFull()) {
+      if (sink != null && rows.isFull()) {
         instance.context.checkCancelled();
         rows.flushTo(sink);
       }
     }
-    rows.flushTo(sink);
+    if (sink != null) {
+      rows.flushTo(sink);
+    }
+    if (results != null) {
+      results.flushRecords();
+    }
   }
 
   private void writeGroup() {
     Decoder value = cursor.foldGroup();
     checkPartition();
+    if (results != null) {
+      results.addEncodedRecord(value);
+    }
     try {
       if (sink instanceof TableSink table) {
         instance.context.checkCancelled();
@@ -55,7 +66,7 @@ final class AggregateLoop implements Runnable {
         valueFormatter.addColumns(
             value.getBytes(), value.getPosition(), value.getRemainingLength(), tableRow);
         table.writeRow(tableRow);
-      } else {
+      } else if (sink != null) {
         cursor.appendGroupColumns(rows);
         valueFormatter.appendColumns(
             value.getBytes(), value.getPosition(), value.getRemainingLength(), rows);

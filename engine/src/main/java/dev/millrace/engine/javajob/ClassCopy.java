@@ -1,5 +1,6 @@
 package dev.millrace.engine.javajob;
 
+import dev.millrace.engine.program.TaskFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.invoke.MethodHandles;
@@ -36,6 +37,9 @@ final class ClassCopy<T> {
       if (exception instanceof InvocationTargetException
           && exception.getCause() instanceof Error error) {
         throw error;
+      }
+      if (exception.getCause() instanceof TaskFailure failure) {
+        throw failure;
       }
       throw new LinkageError("cannot instantiate " + template, exception);
     }

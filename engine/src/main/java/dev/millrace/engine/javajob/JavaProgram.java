@@ -1,5 +1,6 @@
 package dev.millrace.engine.javajob;
 
+import dev.millrace.engine.program.ResultSink;
 import dev.millrace.api.JobContext.Phase;
 import dev.millrace.api.Partitioner;
 import dev.millrace.engine.codec.ColumnFormatter;
@@ -37,9 +38,22 @@ final class JavaProgram implements JobProgram {
 
   @Override
   public void mapToRows(TaskContext context, InputSource input, RowSink output) {
-    var sink = new RowFormattingSink(code, output);
-    map(context, input, sink);
-    sink.flushRows();
+    RowSink rowSink = ResultSink.findRowSink(output);
+    RowFormattingSink rows = rowSink == null ? null : new RowFormattingSink(code, rowSink);
+    map(
+        context,
+        input,
+        batch -> {
+          if (output instanceof ResultSink result) {
+            result.records().writeBatch(batch);
+          }
+          if (rows != null) {
+            rows.writeBatch(batch);
+          }
+        });
+    if (rows != null) {
+      rows.flushRows();
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.millrace.engine.javajob;
 
+import dev.millrace.api.JoinMapper;
 import dev.millrace.api.GroupBy;
 import dev.millrace.api.Line;
 import dev.millrace.api.MapOnlyJob;
@@ -49,6 +50,9 @@ public record JobClass(
     checkReducerTypes(type, keyType, valueType);
     boolean hasCombiner = overridesMethod(type, "combine", Consumer.class);
     checkPartitioner(type);
+    if (JoinMapper.class.isAssignableFrom(type)) {
+      resolveInputType(type, JoinMapper.class, 1);
+    }
     boolean isSumJob = SumJob.class.isAssignableFrom(type);
     if (isSumJob && (hasCombiner || overridesMethod(type, "reduce", Output.class))) {
       throw new IllegalArgumentException(
@@ -64,7 +68,7 @@ public record JobClass(
     }
     return new JobClass(
         findConstructor(type),
-        resolveInputType(type),
+        resolveInputType(type, Mapper.class, 0),
         keyType,
         valueType,
         countGroupColumns(type, keyType),
@@ -74,6 +78,11 @@ public record JobClass(
 
   public Class<?> getJavaClass() {
     return constructor.getDeclaringClass();
+  }
+
+  /** Returns {@link #inputType}, or the same for the right source of a {@link JoinMapper}. */
+  @Nullable DataType getInputType(boolean isRightSource) {
+    return isRightSource ? resolveInputType(getJavaClass(), JoinMapper.class, 1) : inputType;
   }
 
   public boolean isMapOnly() {
@@ -91,8 +100,8 @@ public record JobClass(
     return groupColumnCount < keyType.getColumns().size();
   }
 
-  private static @Nullable DataType resolveInputType(Class<?> type) {
-    Class<?> inputClass = TypeResolver.findArgumentClass(type, Mapper.class, 0);
+  private static @Nullable DataType resolveInputType(Class<?> type, Class<?> base, int index) {
+    Class<?> inputClass = TypeResolver.findArgumentClass(type, base, index);
     if (inputClass == Line.class) {
       return null;
     }
@@ -100,7 +109,7 @@ public record JobClass(
       throw new IllegalArgumentException(
           "a Mapper's input must be Line or a record, but is " + inputClass.getName());
     }
-    return TypeResolver.resolveTypeArgument(type, Mapper.class, 0, "input");
+    return TypeResolver.resolveTypeArgument(type, base, index, "input");
   }
 
   private static void checkReducerTypes(Class<?> type, DataType keyType, DataType valueType) {

@@ -18,8 +18,7 @@ final class JobCode {
   /** Whether a line or a view of it may be used after the map call that received it. */
   final boolean mayRetainViews;
 
-  /** Null if the job maps lines. */
-  final @Nullable InputBinding inputBinding;
+  final StageCode stageCode;
 
   final Codec keyCodec;
   final Codec valueCodec;
@@ -37,9 +36,7 @@ final class JobCode {
   JobCode(JobClass jobClass, boolean mayRetainViews) {
     this.jobClass = jobClass;
     this.mayRetainViews = mayRetainViews;
-    DataType inputType = jobClass.inputType();
-    this.inputBinding =
-        inputType == null ? null : InputBinding.bindRecord(inputType, mayRetainViews);
+    this.stageCode = new StageCode(jobClass, mayRetainViews);
     this.keyCodec = CodecGenerator.generateCodec(jobClass.keyType(), Encoding.KEY);
     this.valueCodec = CodecGenerator.generateCodec(jobClass.valueType(), Encoding.VALUE);
     this.shuffleCodec =

@@ -1,5 +1,8 @@
 package dev.millrace.engine.javajob;
 
+import dev.millrace.api.Emitter;
+import dev.millrace.api.JoinMapper;
+import dev.millrace.api.Lookup;
 import dev.millrace.api.Counter;
 import dev.millrace.api.JobContext;
 import dev.millrace.api.Mapper;
@@ -46,6 +49,31 @@ final class JobInstance implements JobContext {
           "The job's constructor failed", Objects.requireNonNull(exception.getCause()));
     } catch (ReflectiveOperationException | Error thrown) {
       throw guard.toFailure("The job's class failed to initialize", thrown);
+    }
+  }
+
+  /** Returns the job, or for a split of a join's right source a mapper that calls mapRight. */
+  @SuppressWarnings("unchecked") // JobClass has resolved the right input's type.
+  Mapper<Object, Object, Object> getMapper() {
+    if (job instanceof JoinMapper<?, ?, ?, ?> && !context.getStage().isStage()) {
+      throw new TaskFailure(
+          TaskFailure.Kind.INVALID_JOB, "A JoinMapper runs only as a stage of a Pipeline");
+    }
+    return context.getStage().isRightSource(context.getTaskIndex())
+        ? new RightMapper((JoinMapper<Object, Object, Object, Object>) job)
+        : job;
+  }
+
+  private record RightMapper(JoinMapper<Object, Object, Object, Object> join)
+      implements Mapper<Object, Object, Object> {
+    @Override
+    public void map(Object input, Emitter<Object, Object> output) throws Exception {
+      join.mapRight(input, output);
+    }
+
+    @Override
+    public void finishMap(Emitter<Object, Object> output) throws Exception {
+      join.finishMap(output);
     }
   }
 
@@ -141,5 +169,15 @@ final class JobInstance implements JobContext {
   @Override
   public Map<Text, Text> loadLookupTable(String name) {
     return loadSideFile(name, SideFiles.LOOKUP_TABLE_PARSER);
+  }
+
+  @Override
+  public <K, V> Lookup<K, V> loadLookup(String stageName, Class<K> keyType, Class<V> resultType) {
+    try {
+      return new StageLookup<>(this, sideFiles, stageName, keyType, resultType);
+    } catch (TaskFailure failure) {
+      guard.recordFailure(failure);
+      throw failure;
+    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.millrace.engine.javajob;
 
+import dev.millrace.engine.program.StageSettings;
 import dev.millrace.api.Counter;
 import dev.millrace.api.Emitter;
 import dev.millrace.api.Line;
@@ -30,6 +31,7 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
   private final Counters counters;
   private final InputSource input;
   private final @Nullable InputBinding inputBinding;
+  private final @Nullable ResultRows results;
   private final LineScanner scanner;
   private final RecordSink sink;
   private final Codec keyCodec;
@@ -44,13 +46,19 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
   private long inputRecordCount;
 
   MapLoop(JobInstance instance, InputSource input, RecordSink sink) {
-    this.job = instance.job;
+    this.job = instance.getMapper();
     this.context = instance.context;
     this.guard = instance.guard;
     this.counters = instance.counters;
     this.input = input;
-    this.inputBinding = instance.code.inputBinding;
-    this.scanner = new LineScanner(input, !instance.code.mayRetainViews);
+    StageSettings stage = context.getStage();
+    boolean isRightSource = stage.isRightSource(context.getTaskIndex());
+    String sourceStage = stage.findSourceStage(context.getTaskIndex()).orElse(null);
+    StageCode stageCode = instance.code.stageCode;
+    this.inputBinding = sourceStage == null ? stageCode.bindFiles(isRightSource) : null;
+    this.results = sourceStage == null ? null : stageCode.createRows(isRightSource, sourceStage);
+    this.scanner =
+        new LineScanner(input, !instance.code.mayRetainViews);
     this.sink = sink;
     this.keyCodec = instance.code.keyCodec;
     this.valueCodec =
@@ -63,7 +71,13 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
 
   @Override
   public void run() {
-    if (inputBinding == null) {
+    if (results != null) {
+      while (results.readBlock(input)) {
+        context.checkCancelled();
+        mapBlock(results, results);
+        context.reportProgress();
+      }
+    } else if (inputBinding == null) {
       for (LineBlock block = scanner.readBlock(); block != null; block = scanner.readBlock()) {
         context.checkCancelled();
         mapBlock(block);

@@ -1,5 +1,7 @@
 package dev.millrace.engine.javajob;
 
+import dev.millrace.engine.program.ResultSink;
+import java.util.Objects;
 import dev.millrace.api.Counter;
 import dev.millrace.api.Output;
 import dev.millrace.api.Reducer;
@@ -28,7 +30,8 @@ final class ReduceLoop implements Runnable, Output {
   private final GroupCursor cursor;
   private final ValuesFactory valuesFactory;
   private final ObjectFormatter formatter;
-  private final @Nullable TableOutput tableOutput;
+  private final @Nullable ResultOutput results;
+  private final Output userOutput;
   private final RowBuffer rows = new RowBuffer();
 
   /** Formatted at the group's first row: a key without rows need not be writable. */
@@ -36,7 +39,7 @@ final class ReduceLoop implements Runnable, Output {
 
   private boolean isKeyFormatted;
 
-  ReduceLoop(JobInstance instance, SortedRecords input, RowSink sink) {
+  ReduceLoop(JobInstance instance, SortedRecords input, RowSink output) {
     JobCode code = instance.code;
     this.job = instance.getReducer();
     this.context = instance.context;
@@ -44,20 +47,28 @@ final class ReduceLoop implements Runnable, Output {
     this.counters = instance.counters;
     this.keyCodec = code.keyCodec;
     this.partitioner = KeyPartitioner.createIfNeeded(instance);
-    this.sink = sink;
+    this.sink = Objects.requireNonNullElse(ResultSink.findRowSink(output), output);
     this.cursor = new GroupCursor(guard, input, code, code.jobClass.hasSecondarySort());
     this.valuesFactory = code.groupValues.createInstance(cursor, code.valueCodec);
     this.formatter = new ObjectFormatter(code.outputCodecs);
-    this.tableOutput =
-        sink instanceof TableSink table
+    Output rowOutput =
+        this.sink instanceof TableSink table
             ? new TableOutput(instance, cursor, formatter, table)
+            : this;
+    this.results =
+        output instanceof ResultSink result
+            ? new ResultOutput(instance, cursor, result.records(), result.rows() == null ? null : rowOutput)
             : null;
+    this.userOutput = results == null ? rowOutput : results;
   }
 
   @Override
   public void run() {
     while (cursor.nextGroup()) {
       reduceGroup();
+    }
+    if (results != null) {
+      results.flushRecords();
     }
     flushRows();
   }
@@ -73,7 +84,7 @@ final class ReduceLoop implements Runnable, Output {
       job.reduce(
           keyCodec.decode(cursor.openKey()),
           valuesFactory.createValues(),
-          tableOutput == null ? this : tableOutput);
+          userOutput);
     } catch (Throwable thrown) {
       throw guard.toFailure("reduce failed for key " + cursor.describeKey(), thrown);
     }

@@ -1,5 +1,6 @@
 package dev.millrace.engine.javajob;
 
+import java.util.function.Supplier;
 import dev.millrace.api.SideFile;
 import dev.millrace.api.Text;
 import dev.millrace.engine.program.JobSettings;
@@ -23,6 +24,8 @@ final class SideFiles {
 
   /** Keyed by the file's name and the parser's class. */
   private final Map<Map.Entry<String, Class<?>>, ParsedFile> parsedFiles = new HashMap<>();
+
+  private final Map<String, Map<Text, byte[]>> stageResults = new HashMap<>();
 
   /** The files that were read since they were last polled. Loading a job reads its jar. */
   private final Set<String> readNames = new HashSet<>(Set.of(JobSettings.JAR_ARTIFACT_NAME));
@@ -51,6 +54,12 @@ final class SideFiles {
               value, parser.equals(LOOKUP_TABLE_PARSER) ? null : new ObjectSnapshot(value)));
     }
     return value;
+  }
+
+  /** Returns the encoded entries of a stage's result, which only the first call reads. */
+  synchronized Map<Text, byte[]> loadStageResult(
+      String stageName, Supplier<Map<Text, byte[]>> reader) {
+    return stageResults.computeIfAbsent(stageName, _ -> reader.get());
   }
 
   /** Discards each parsed file that may have changed, so that the next task parses it again. */

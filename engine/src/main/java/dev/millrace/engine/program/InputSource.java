@@ -4,7 +4,7 @@ import dev.millrace.engine.table.Projection;
 import dev.millrace.engine.table.RowBatch;
 import org.jspecify.annotations.Nullable;
 
-/** The records that one split owns, in order. A program reads either chunks or batches. */
+/** The records that one split owns, in order. A program reads only one kind. */
 public interface InputSource {
   /** Returns the next chunk, or null at the end of the split. */
   @Nullable InputChunk readChunk();
@@ -19,5 +19,10 @@ public interface InputSource {
    */
   default @Nullable RowBatch readBatch(Projection projection) {
     throw new UnsupportedOperationException("this source has only lines");
+  }
+
+  /** Returns the next records of an earlier stage's result, or null at the end of the split. */
+  default @Nullable ResultBlock readResults() {
+    throw new UnsupportedOperationException("this source is not the result of a stage");
   }
 }

@@ -1,5 +1,8 @@
 package dev.millrace.engine.program;
 
+import dev.millrace.storage.Storage;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -23,6 +26,8 @@ public final class TaskContext {
   private final Map<String, CsvEvidence> csvEvidenceByUri = new LinkedHashMap<>();
   private final AtomicLong inputRecordCount = new AtomicLong();
   private final AtomicLong progressCount = new AtomicLong();
+  private volatile StageSettings stage = new StageSettings(new JobSettings(Map.of()));
+  private volatile @Nullable Storage storage;
   private long badRecordCount;
   private volatile boolean cancelled;
   private volatile Supplier<Optional<String>> keyDescriber = Optional::empty;
@@ -51,6 +56,21 @@ public final class TaskContext {
     this.scratchDirectory = scratchDirectory;
     this.maxBadRecords = maxBadRecords;
     this.badRecords = badRecords;
+  }
+
+  /** Sets the task's role in a pipeline, and the storage that holds the stages' results. */
+  public void setStage(StageSettings stage, Storage storage) {
+    this.stage = stage;
+    this.storage = storage;
+  }
+
+  public StageSettings getStage() {
+    return stage;
+  }
+
+  /** Requires {@link #setStage}. */
+  public Storage getStorage() {
+    return Objects.requireNonNull(storage);
   }
 
   public int getTaskIndex() {

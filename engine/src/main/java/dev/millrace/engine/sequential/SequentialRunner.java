@@ -1,5 +1,9 @@
 package dev.millrace.engine.sequential;
 
+import dev.millrace.engine.program.StageSettings;
+import dev.millrace.engine.program.ResultSink;
+import dev.millrace.engine.program.RecordSink;
+import dev.millrace.storage.Storage;
 import dev.millrace.engine.codec.TableSink;
 import dev.millrace.engine.program.BadRecordSink;
 import dev.millrace.engine.program.FinishedTasks;
@@ -41,6 +45,7 @@ public final class SequentialRunner implements Closeable {
   private long outputRecordCount;
   private long badRecordCount;
   private JobSettings settings = new JobSettings(Map.of());
+  private @Nullable Storage storage;
 
   public SequentialRunner(
       JobProgram program, int reducerCount, long maxBadRecords, Path scratchDirectory) {
@@ -51,9 +56,10 @@ public final class SequentialRunner implements Closeable {
     sorter = new ReferenceSorter(scratchDirectory, SORT_MEMORY_BYTES);
   }
 
-  /** Applies the job's {@link RangePartitioner}, if {@code jobSettings} has any. */
-  public void setPartitioning(JobSettings jobSettings) {
+  /** Applies the job's {@link RangePartitioner} and its role in a pipeline, if it has them. */
+  public void applySettings(JobSettings jobSettings, Storage stageStorage) {
     settings = jobSettings;
+    storage = stageStorage;
   }
 
   public void mapSplit(int splitIndex, InputSource input, BadRecordSink badRecords)
@@ -111,8 +117,12 @@ public final class SequentialRunner implements Closeable {
 
   private TaskContext startTask(int taskIndex, BadRecordSink badRecords) throws IOException {
     Path taskDirectory = Files.createDirectory(scratchDirectory.resolve("task"));
-    return new TaskContext(
+    var context = new TaskContext(
         taskIndex, reducerCount, taskDirectory, maxBadRecords - badRecordCount, badRecords);
+    if (storage != null) {
+      context.setStage(new StageSettings(settings), storage);
+    }
+    return context;
   }
 
   private void finishTask(TaskContext context) throws IOException {
@@ -123,6 +133,14 @@ public final class SequentialRunner implements Closeable {
   }
 
   private void countRows(RowSink output, Consumer<RowSink> task) {
+    if (output instanceof ResultSink(RecordSink records, RowSink rows)) {
+      if (rows == null) {
+        task.accept(output);
+      } else {
+        countRows(rows, counted -> task.accept(new ResultSink(records, counted)));
+      }
+      return;
+    }
     if (output instanceof TableSink table) {
       long earlierCount = table.getRowCount();
       task.accept(table);

@@ -1,5 +1,6 @@
 package dev.millrace.engine.task;
 
+import dev.millrace.engine.program.StageSettings;
 import dev.millrace.engine.format.output.OutputOptions;
 import dev.millrace.engine.format.output.TaskOutput;
 import dev.millrace.engine.input.StorageFailures;
@@ -23,6 +24,7 @@ final class Attempts {
   static TaskResult runAttempt(
       TaskDefinition definition, Storage storage, TaskContext context, Supplier<TaskResult> body) {
     try {
+      context.setStage(new StageSettings(definition.settings()), storage);
       context.checkCancelled();
       checkShared(storage, definition.stagedFile().getParent());
       return body.get();

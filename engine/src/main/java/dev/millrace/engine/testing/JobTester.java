@@ -1,5 +1,9 @@
 package dev.millrace.engine.testing;
 
+import dev.millrace.api.Pipeline;
+import dev.millrace.engine.javajob.PipelineBuilder;
+import dev.millrace.storage.pipeline.PipelineGraph;
+import org.apache.commons.io.function.IOFunction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.millrace.api.Mapper;
@@ -45,14 +49,25 @@ import org.jspecify.annotations.Nullable;
 public final class JobTester {
   private final Class<?> jobClass;
   private final Map<String, byte[]> inputFiles = new TreeMap<>();
+  private final Map<String, Map<String, byte[]>> namedInputs = new TreeMap<>();
   private final Map<String, byte[]> sideFiles = new TreeMap<>();
   private final Map<String, String> parameters = new TreeMap<>();
-  private JobSettings settings = new JobSettings(Map.of());
+  private JobSettings settings;
   private @Nullable Integer reducerCount;
   private long maxBadRecords;
 
   public JobTester(Class<? extends Mapper<?, ?, ?>> jobClass) {
+    this(jobClass, new JobSettings(Map.of()));
+  }
+
+  private JobTester(Class<?> jobClass, JobSettings settings) {
     this.jobClass = jobClass;
+    this.settings = settings;
+  }
+
+  /** Returns a tester on which {@link #runPipeline} runs {@code pipelineClass}. */
+  public static JobTester forPipeline(Class<? extends Pipeline> pipelineClass) {
+    return new JobTester(pipelineClass, new JobSettings(PipelineBuilder.buildGraph(pipelineClass).toSettings()));
   }
 
   /** Adds an input file that holds {@code lines} and sorts after those of earlier calls. */
@@ -67,6 +82,12 @@ public final class JobTester {
 
   public JobTester addInputFile(String path, byte[] content) {
     inputFiles.put(path, content.clone());
+    return this;
+  }
+
+  /** Adds a file to the input of a pipeline that {@code --named-input} would give. */
+  public JobTester addNamedInputFile(String inputName, String path, String content) {
+    namedInputs.computeIfAbsent(inputName, _ -> new TreeMap<>()).put(path, content.getBytes(UTF_8));
     return this;
   }
 
@@ -110,11 +131,37 @@ public final class JobTester {
    * @throws TaskFailure if the job fails
    */
   public JobResult runJob() {
+    return runIsolated(this::runInDirectory);
+  }
+
+  /**
+   * Runs the pipeline. Returns the rows of each published stage by its name, each with the counters
+   * and the skipped records of the whole pipeline.
+   *
+   * @throws TaskFailure if a stage fails
+   */
+  public Map<String, JobResult> runPipeline() {
+    return runIsolated(
+        directory -> {
+          writeFiles(sideFiles, directory.resolve("artifacts"));
+          Map<String, List<StoragePath>> inputs = new TreeMap<>();
+          inputs.put(PipelineGraph.DEFAULT_INPUT, writeFiles(inputFiles, directory.resolve("input")));
+          for (Map.Entry<String, Map<String, byte[]>> input : namedInputs.entrySet()) {
+            inputs.put(
+                input.getKey(),
+                writeFiles(input.getValue(), directory.resolve("input-" + inputs.size())));
+          }
+          return new PipelineTestRun(jobClass, parameters, inputs, directory)
+              .runStages(settings, reducerCount, maxBadRecords);
+        });
+  }
+
+  private static <T> T runIsolated(IOFunction<Path, T> body) {
     RegionalDefaults testDefaults = RegionalDefaults.readFromJvm();
     try {
       Path directory = Files.createTempDirectory("millrace-test");
       try {
-        return runInDirectory(directory);
+        return body.apply(directory);
       } finally {
         testDefaults.applyToJvm();
         LocalTrees.deleteTree(directory);

@@ -44,7 +44,7 @@ public sealed interface Request<T> {
    * Finds the key under which workers send the job's task logs. Requires the job's owner or an
    * administrator.
    */
-  record GetJobKey(Caller caller, String jobId) implements Request<JobKey> {}
+  record ListJobKeys(Caller caller, String jobId) implements Request<List<JobKey>> {}
 
   /** Finds the submission of a queued or running job, for a worker that needs its credentials. */
   record FindActiveJob(String jobId, JobKey key) implements Request<Optional<JobRequest>> {}

@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core.event;
 
+import dev.millrace.protocol.log.FinishedStage;
 import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.protocol.message.InputRange;
@@ -73,6 +74,14 @@ public sealed interface StorageOperation {
    * Published.
    */
   record TombstoneOutput(JobKey job, JobPlan plan, int round, String outputIdentity)
+      implements StorageOperation {}
+
+  /**
+   * Pins the result of a pipeline's stage, which has been assembled in {@code round}, and plans
+   * what follows it. Writes nothing, and ends as Planned.
+   */
+  record PlanNextStage(
+      JobKey job, JobRequest request, JobPlan plan, int round, FinishedStage finished)
       implements StorageOperation {}
 
   /** Deletes the staging directory of an ended job or an abandoned submission. Ends as Done. */

@@ -172,7 +172,7 @@ public final class Attempt {
         isRunning() ? null : endEpochMillis,
         progress == null ? null : progress.getPhase(),
         progress == null ? 0 : progress.getFetchedMapCount(),
-        message);
+        message, null);
   }
 
   void start(long nowMillis, boolean sentAhead) {

@@ -79,6 +79,6 @@ public final class Timeline {
         winner.getEndEpochMillis(),
         null,
         0,
-        null);
+        null, null);
   }
 }

@@ -1,5 +1,8 @@
 package dev.millrace.coordinator.core.job;
 
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
+import dev.millrace.protocol.message.JobKey;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.coordinator.core.event.Command;
@@ -32,11 +35,13 @@ final class HistoryKeeper {
   /** A shorter list of files saves too little to be dropped. */
   private static final int MIN_TRIMMED_FILES = 1_000;
 
+  private record StageTimeline(@Nullable String name, FinalTimeline timeline) {}
+
   private final CoreConfig config;
   private final JobHistory history;
   private final Outbox outbox;
   private final Map<String, JobActivity> finalActivities = new HashMap<>();
-  private final SequencedMap<String, FinalTimeline> finalTimelines = new LinkedHashMap<>();
+  private final SequencedMap<String, List<StageTimeline>> finalTimelines = new LinkedHashMap<>();
   private long retainedAttemptCount;
 
   HistoryKeeper(CoreConfig config, JobHistory history, Outbox outbox) {
@@ -45,9 +50,27 @@ final class HistoryKeeper {
     this.outbox = outbox;
   }
 
-  void addJob(String jobId, Scheduler.RemovedJob job) {
-    finalActivities.put(jobId, job.activity());
-    retainTimeline(jobId, job.timeline());
+  /** Adds an ended job, or an ended stage of a pipeline. */
+  void addLedger(String jobId, @Nullable String stageName, Scheduler.RemovedJob job) {
+    finalActivities.put(jobId, addEarlierActivity(jobId, job.activity()));
+    retainTimeline(jobId, new StageTimeline(stageName, job.timeline()));
+  }
+
+  /** Adds the attempts of a pipeline's earlier stages to {@code activity}. */
+  JobActivity addEarlierActivity(String jobId, JobActivity activity) {
+    JobActivity earlier = finalActivities.get(jobId);
+    if (earlier == null) {
+      return activity;
+    }
+    return new JobActivity(
+        activity.maps(),
+        activity.reduces(),
+        activity.progress(),
+        activity.remainingTime(),
+        activity.isStalled(),
+        activity.waitingFor(),
+        earlier.attempts().add(activity.attempts()),
+        activity.recentFailures().isEmpty() ? earlier.recentFailures() : activity.recentFailures());
   }
 
   JobActivity getActivity(String jobId) {
@@ -55,8 +78,10 @@ final class HistoryKeeper {
   }
 
   List<AttemptView> getTimeline(String jobId) {
-    FinalTimeline timeline = finalTimelines.get(jobId);
-    return timeline == null ? List.of() : timeline.listAttempts();
+    return finalTimelines.getOrDefault(jobId, List.of()).stream()
+        .flatMap(
+            stage -> stage.timeline().listAttempts().stream().map(view -> view.withStage(stage.name())))
+        .toList();
   }
 
   /** Evicts the oldest jobs above the limits, except those whose staging directory remains. */
@@ -85,8 +110,9 @@ final class HistoryKeeper {
     String jobId = job.getSubmission().getRequest().getJobId();
     outbox.appendRecord(
         LogRecord.newBuilder().setJobEvicted(JobEvicted.newBuilder().setJobId(jobId)));
-    outbox.runWhenDurable(
-        () -> outbox.emitCommand(new Command.DeleteTaskLogs(job.getSubmission().getJob())));
+    for (JobKey key : new PipelineProgress(job.getSubmission()).listKeys()) {
+      outbox.runWhenDurable(() -> outbox.emitCommand(new Command.DeleteTaskLogs(key)));
+    }
     finalActivities.remove(jobId);
     removeTimeline(jobId);
   }
@@ -113,17 +139,20 @@ final class HistoryKeeper {
     }
   }
 
-  private void retainTimeline(String jobId, FinalTimeline timeline) {
+  private void retainTimeline(String jobId, StageTimeline stage) {
+    FinalTimeline timeline = stage.timeline();
     while (!finalTimelines.isEmpty()
         && retainedAttemptCount + timeline.getAttemptCount() > MAX_HISTORY_ATTEMPTS) {
       removeTimeline(finalTimelines.firstEntry().getKey());
     }
-    finalTimelines.put(jobId, timeline);
+    finalTimelines.computeIfAbsent(jobId, _ -> new ArrayList<>()).add(stage);
     retainedAttemptCount += timeline.getAttemptCount();
   }
 
   private void removeTimeline(String jobId) {
-    FinalTimeline timeline = finalTimelines.remove(jobId);
-    retainedAttemptCount -= timeline == null ? 0 : timeline.getAttemptCount();
+    List<StageTimeline> stages = finalTimelines.remove(jobId);
+    if (stages != null) {
+      stages.forEach(stage -> retainedAttemptCount -= stage.timeline().getAttemptCount());
+    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core.job;
 
+import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.coordinator.core.event.RejectionReason;
 import dev.millrace.coordinator.core.event.RequestRejectedException;
 import dev.millrace.coordinator.core.event.StorageOperation;
@@ -32,18 +33,26 @@ import org.jspecify.annotations.Nullable;
  *                                                                            |
  * Before the decision any step can fail the job directly.                  failed
  * </pre>
+ *
+ * A stage of a pipeline ends after "assemble", where the driver of the next ledger takes over.
  */
 final class JobDriver implements JobListener {
   /** Receives the outcome; {@code failure} is null for a committed job. */
   interface EndListener {
     void onJobEnded(JobDriver driver, @Nullable String failure);
+
+    /** The driver's stage of a pipeline has finished, and {@code nextPlan} follows it. */
+    void onStageFinished(JobDriver driver, JobPlan nextPlan);
   }
+
+  static final String STARTED = "started";
 
   private static final long TOMBSTONE_RETRY_DELAY_MILLIS = 5_000;
   private static final long VERIFY_RETRY_DELAY_MILLIS = 1_000;
 
   final JobLedger ledger;
   final StorageSequence storage;
+  final PipelineProgress pipeline;
   private final Scheduler scheduler;
   private final Outbox outbox;
   private final LogicalClock clock;
@@ -61,6 +70,7 @@ final class JobDriver implements JobListener {
 
   private @Nullable String deferredFailure;
   private boolean foundCommitted;
+  private @Nullable JobPlan plannedStage;
 
   JobDriver(
       JobLedger ledger,
@@ -71,6 +81,7 @@ final class JobDriver implements JobListener {
       EndListener endListener) {
     this.ledger = ledger;
     this.storage = storage;
+    this.pipeline = new PipelineProgress(ledger.getSubmission());
     this.scheduler = scheduler;
     this.outbox = outbox;
     this.clock = clock;
@@ -80,7 +91,7 @@ final class JobDriver implements JobListener {
   void startJob(boolean recovered) {
     scheduler.addJob(ledger, this, recovered);
     if (!recovered) {
-      onMilestone("started");
+      onMilestone(STARTED);
     } else if (!ledger.isCommitDecided()) {
       mayHaveCommitted = true;
       verifyStaging();
@@ -99,7 +110,9 @@ final class JobDriver implements JobListener {
   }
 
   @Override
-  public void onFailure(String message) {
+  public void onFailure(String cause) {
+    String stageName = pipeline.findStageName();
+    String message = stageName == null ? cause : "Stage " + stageName + ": " + cause;
     if (!mayHaveCommitted) {
       failJob(message);
     } else if (deferredFailure == null) {
@@ -189,6 +202,7 @@ final class JobDriver implements JobListener {
       failJob(deferredFailure);
     } else {
       onVerified(result);
+      finishStage();
     }
   }
 
@@ -206,6 +220,9 @@ final class JobDriver implements JobListener {
     onMilestone("tasksFinished");
     String mismatch = Reconciler.findMismatch(ledger.buildTotals().build());
     String violation = ledger.findViolation();
+    if (violation == null) {
+      violation = pipeline.findViolation(ledger.buildTotals().build());
+    }
     if (mismatch != null) {
       onFailure("Reconciliation failed, so nothing was committed: " + mismatch);
     } else if (violation != null) {
@@ -221,7 +238,7 @@ final class JobDriver implements JobListener {
       totals.addWarnings(
           "The job's output was found committed, but the log is older than that commit, so its totals, counters and report may lack tasks.");
     }
-    return totals.build();
+    return pipeline.addTotals(totals.build());
   }
 
   /** Returns the storage error that the job is waiting on. */
@@ -260,7 +277,9 @@ final class JobDriver implements JobListener {
     if (deferredFailure != null) {
       return;
     }
-    if (result instanceof StorageResult.Assembled(String outputIdentity)) {
+    if (result instanceof StorageResult.Assembled && pipeline.findStageName() != null) {
+      planNextStage();
+    } else if (result instanceof StorageResult.Assembled(String outputIdentity)) {
       onMilestone("assembled");
       outbox.appendRecord(
           LogRecord.newBuilder()
@@ -282,6 +301,33 @@ final class JobDriver implements JobListener {
     }
   }
 
+  private void planNextStage() {
+    JobTotals totals = ledger.buildTotals().putAllMilestoneMillis(milestoneMillis).build();
+    storage.runOperation(
+        new StorageOperation.PlanNextStage(
+            ledger.getKey(),
+            ledger.getSubmission().getRequest(),
+            ledger.getPlan(),
+            ledger.getCommitRound(),
+            pipeline.describeStage(ledger, totals, clock.getEpochMillis())),
+        result -> {
+          if (!(result instanceof StorageResult.Planned(JobPlan nextPlan))) {
+            onFailure("Cannot read the result: " + describeFailure(result));
+          } else {
+            plannedStage = nextPlan;
+            finishStage();
+          }
+        });
+  }
+
+  /** Waits until storage has shown that the pipeline has not committed already. */
+  private void finishStage() {
+    if (plannedStage != null && !ended && !mayHaveCommitted) {
+      ended = true;
+      endListener.onStageFinished(this, plannedStage);
+    }
+  }
+
   private void publishOutput() {
     storage.runOperation(
         new StorageOperation.PublishOutput(
@@ -289,7 +335,7 @@ final class JobDriver implements JobListener {
             ledger.getPlan(),
             ledger.getCommitRound(),
             ledger.getOutputIdentity(),
-            ledger.getOutputFileCount()),
+            buildTotals().getOutputFileCount()),
         result -> {
           if (result instanceof StorageResult.Published) {
             onPublished();

@@ -117,7 +117,7 @@ public final class JobQueries {
           activity,
           driver.ledger.findLargestPartition().orElse(null),
           null,
-          driver.ledger.getRequest());
+          driver.ledger.getSubmission());
     }
     JobEnded job = getEndedJob(jobId);
     PartitionSummary largest =
@@ -136,7 +136,7 @@ public final class JobQueries {
         registry.getActivity(jobId),
         largest,
         badRecordsUri,
-        job.getSubmission().getRequest());
+        job.getSubmission());
   }
 
   /** The report of an active job includes winners that may not be durable yet. */
@@ -149,7 +149,7 @@ public final class JobQueries {
                 .setSubmission(driver.ledger.getSubmission())
                 .setTotals(driver.buildTotals())
                 .addAllInputFiles(driver.ledger.getInputFiles())
-                .addAllPartitions(JobReports.listPartitions(driver.ledger))
+                .addAllPartitions(driver.pipeline.addPartitions(JobReports.listPartitions(driver.ledger)))
                 .build();
     return JobReports.buildReport(getStatus(jobId), files);
   }
@@ -169,7 +169,8 @@ public final class JobQueries {
   private JobSummary summarizeActiveJob(JobDriver driver, JobActivity activity) {
     JobLedger ledger = driver.ledger;
     JobRequest request = ledger.getRequest();
-    JobState jobState = activity.attempts().started() == 0 ? JobState.QUEUED : JobState.RUNNING;
+    PipelineProgress pipeline = driver.pipeline;
+    JobState jobState = activity.attempts().started() == 0 && !pipeline.hasFinishedStages() ? JobState.QUEUED : JobState.RUNNING;
     long nowMillis = clock.getEpochMillis();
     long submitMillis = ledger.getSubmission().getSubmitEpochMillis();
     boolean isStalled =
@@ -183,16 +184,16 @@ public final class JobQueries {
         request.getName(),
         request.getUser(),
         ledger.getPriority(),
-        ledger.isComplete() ? JobState.COMMITTING : jobState,
-        activity.progress(),
-        activity.maps(),
-        activity.reduces(),
+        isCommitting(driver) ? JobState.COMMITTING : jobState,
+        pipeline.scaleProgress(activity.progress()),
+        pipeline.addMaps(activity.maps()),
+        pipeline.addReduces(activity.reduces()),
         ledger.getPlan().getOutputUri(),
         submitMillis,
         null,
         Math.max(0, nowMillis - submitMillis),
         getDeadline(request),
-        remaining != null && remaining.isMeasured() && !isStalled ? estimatedEndMillis : null,
+        remaining != null && remaining.isMeasured() && !isStalled && pipeline.isInLastStage() ? estimatedEndMillis : null,
         isAfterDeadline(request, isStalled ? Long.MAX_VALUE : estimatedEndMillis),
         explainWait(driver, activity),
         null);
@@ -207,7 +208,11 @@ public final class JobQueries {
           + outbox.getLogStallMillis() / 1000
           + " s";
     }
-    return driver.ledger.isComplete() ? "the output to be published" : activity.waitingFor();
+    return isCommitting(driver) ? "the output to be published" : activity.waitingFor();
+  }
+
+  private static boolean isCommitting(JobDriver driver) {
+    return driver.ledger.isComplete() && driver.pipeline.isInLastStage();
   }
 
   private static JobSummary summarizeEndedJob(JobEnded job) {
@@ -243,7 +248,8 @@ public final class JobQueries {
       JobActivity activity,
       @Nullable PartitionSummary largest,
       @Nullable String badRecordsUri,
-      JobRequest request) {
+      JobSubmitted submission) {
+    JobRequest request = submission.getRequest();
     DataTotals data =
         new DataTotals(
             totals.getPlannedInputBytes(),
@@ -265,6 +271,7 @@ public final class JobQueries {
         .forEachOrdered(entry -> milestoneMillis.put(entry.getKey(), entry.getValue()));
     PartitionView skewed =
         largest != null
+ && !submission.getPlan().hasPipeline()
                 && PartitionSkew.isSkewed(
                     largest.getReduce().getConsumed().getByteCount(),
                     totals.getProduced().getByteCount(),
@@ -282,7 +289,8 @@ public final class JobQueries {
         badRecordsUri,
         List.copyOf(totals.getWarningsList()),
         activity.recentFailures(),
-        request.getRequestId().isEmpty() ? null : request.getRequestId());
+        request.getRequestId().isEmpty() ? null : request.getRequestId(),
+ new PipelineProgress(submission).listStages(summary.state().isTerminal(), summary.elapsedMillis()));
   }
 
   private static @Nullable Long getDeadline(JobRequest request) {

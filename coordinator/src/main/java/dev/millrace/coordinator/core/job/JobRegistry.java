@@ -1,5 +1,11 @@
 package dev.millrace.coordinator.core.job;
 
+import dev.millrace.protocol.log.JobPlan;
+import java.util.ArrayList;
+import java.util.random.RandomGenerator;
+import com.google.protobuf.ByteString;
+import dev.millrace.protocol.message.JobRequest;
+import dev.millrace.coordinator.core.state.HeapEstimates;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.coordinator.core.scheduler.JobActivity;
@@ -24,9 +30,11 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Starts and ends jobs. */
-public final class JobRegistry {
+public final class JobRegistry implements JobDriver.EndListener {
   final StagingCleaner staging;
   private final HistoryKeeper history;
+  private final CoreConfig config;
+  private final RandomGenerator random;
   private final ClusterState state;
   private final Outbox outbox;
   private final LogicalClock clock;
@@ -43,8 +51,11 @@ public final class JobRegistry {
       ClusterState state,
       Outbox outbox,
       LogicalClock clock,
+      RandomGenerator random,
       StorageDispatcher dispatcher,
       Scheduler scheduler) {
+    this.config = config;
+    this.random = random;
     this.state = state;
     this.outbox = outbox;
     this.clock = clock;
@@ -124,12 +135,19 @@ public final class JobRegistry {
 
   JobActivity getActivity(String jobId) {
     JobLedger ledger = state.findActiveJob(jobId);
-    return ledger != null ? scheduler.describeJob(ledger.getKey()) : history.getActivity(jobId);
+    return ledger != null
+        ? history.addEarlierActivity(jobId, scheduler.describeJob(ledger.getKey()))
+        : history.getActivity(jobId);
   }
 
   List<AttemptView> getTimeline(String jobId) {
     JobLedger ledger = state.findActiveJob(jobId);
-    return ledger != null ? scheduler.buildTimeline(ledger.getKey()) : history.getTimeline(jobId);
+    List<AttemptView> attempts = new ArrayList<>(history.getTimeline(jobId));
+    if (ledger != null) {
+      String stageName = new PipelineProgress(ledger.getSubmission()).findStageName();
+      scheduler.buildTimeline(ledger.getKey()).forEach(view -> attempts.add(view.withStage(stageName)));
+    }
+    return attempts;
   }
 
   /** Runs {@code callback} once: when the job's end is durable, or after the timeout. */
@@ -169,19 +187,56 @@ public final class JobRegistry {
             scheduler,
             outbox,
             clock,
-            this::endJob);
+            this);
     drivers.put(ledger.getId(), driver);
     return driver;
   }
 
-  private void endJob(JobDriver driver, @Nullable String failure) {
-    JobLedger ledger = driver.ledger;
+  /** Starts the next ledger at once: its storage operations wait for the log, as all do. */
+  @Override
+  public void onStageFinished(JobDriver driver, JobPlan nextPlan) {
+    JobLedger finished = driver.ledger;
+    String excess = findExcess(finished.getRequest(), nextPlan);
+    if (excess != null) {
+      onJobEnded(driver, excess);
+      return;
+    }
+    // A new key, because workers may hold attempts of a start that never became durable.
+    JobKey key = JobKey.newBuilder().setHigh(random.nextLong()).setLow(random.nextLong()).build();
+    byte[] shuffleSecret = new byte[finished.getSubmission().getShuffleSecret().size()];
+    random.nextBytes(shuffleSecret);
+    outbox.appendRecord(
+        LogRecord.newBuilder()
+            .setStageStarted(
+                finished.getSubmission().toBuilder()
+                    .setJob(key)
+                    .setPlan(nextPlan)
+                    .setShuffleSecret(ByteString.copyFrom(shuffleSecret))
+                    .clearCommitRound()));
+    history.addLedger(
+        finished.getId(), driver.pipeline.findStageName(), scheduler.removeJob(finished.getKey()));
+    JobDriver next = createDriver(requireNonNull(state.findActiveJob(key)));
+    runForJob(key, () -> next.startJob(false));
+  }
 
-    JobSubmitted submission =
-        ledger.getSubmission().toBuilder()
-            .clearShuffleSecret()
-            .setPlan(ledger.getPlan().toBuilder().clearSplits())
-            .build();
+  /** A logged stage that exhausted the heap would also stop every successor. */
+  private @Nullable String findExcess(JobRequest request, JobPlan plan) {
+    long taskCount = (long) plan.getSplitsCount() + plan.getReducerCount();
+    return taskCount > config.maxActiveTasks()
+            || plan.getReducerCount() > config.maxReducerCount()
+            || HeapEstimates.estimateActiveJobBytes(request, plan) > config.getMaxActiveBytes()
+        ? "The next stage has "
+            + plan.getSplitsCount()
+            + " maps and "
+            + plan.getReducerCount()
+            + " reducers, more than the coordinator allows; use a larger split size or fewer reducers"
+        : null;
+  }
+
+  @Override
+  public void onJobEnded(JobDriver driver, @Nullable String failure) {
+    JobLedger ledger = driver.ledger;
+    JobSubmitted submission = driver.pipeline.trimSubmission();
     outbox.appendRecord(
         LogRecord.newBuilder()
             .setJobEnded(
@@ -194,9 +249,9 @@ public final class JobRegistry {
                     .setEndEpochMillis(clock.getEpochMillis())
                     .setTotals(driver.buildTotals())
                     .addAllInputFiles(ledger.getInputFiles())
-                    .addAllPartitions(JobReports.listPartitions(ledger))));
+                    .addAllPartitions(driver.pipeline.addPartitions(JobReports.listPartitions(ledger)))));
     // After the record, which the messages that remove the job from workers must wait for.
-    history.addJob(ledger.getId(), scheduler.removeJob(ledger.getKey()));
+    history.addLedger(ledger.getId(), driver.pipeline.findStageName(), scheduler.removeJob(ledger.getKey()));
     outbox.runWhenDurable(() -> reportEnd(ledger.getId(), failure));
     staging.deleteStaging(submission, driver.storage);
   }

@@ -97,10 +97,10 @@ public final class RequestHandler {
       case Request.GetTimeline(String jobId) ->
           outbox.sendReply(
               id, registry.getTimeline(queries.getSubmission(jobId).getRequest().getJobId()));
-      case Request.GetJobKey(Caller caller, String jobId) -> {
+      case Request.ListJobKeys(Caller caller, String jobId) -> {
         JobSubmitted submission = queries.getSubmission(jobId);
         RequestValidator.checkOwner(caller, submission.getRequest());
-        outbox.sendReply(id, submission.getJob());
+        outbox.sendReply(id, new PipelineProgress(submission).listKeys());
       }
       case Request.FindActiveJob(String jobId, JobKey key) ->
           outbox.sendReply(

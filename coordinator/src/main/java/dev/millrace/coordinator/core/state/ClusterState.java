@@ -36,6 +36,7 @@ public final class ClusterState {
     switch (record.getBodyCase()) {
       case LEADER_ELECTED -> leader = record.getLeaderElected();
       case JOB_SUBMITTED -> addJob(new JobLedger(record.getJobSubmitted()));
+      case STAGE_STARTED -> startStage(new JobLedger(record.getStageStarted()));
       case PRIORITY_CHANGED ->
           getJob(record.getPriorityChanged().getJob())
               .setPriority(record.getPriorityChanged().getPriority());
@@ -83,6 +84,13 @@ public final class ClusterState {
     jobsByKey.put(job.getKey(), job);
     jobsById.put(job.getId(), job);
     reservations.reservePath(job.getPlan().getOutputUri(), job.getId());
+  }
+
+  private void startStage(JobLedger stage) {
+    JobLedger previous = requireNonNull(jobsById.put(stage.getId(), stage));
+    stage.setPriority(previous.getPriority());
+    jobsByKey.remove(previous.getKey());
+    jobsByKey.put(stage.getKey(), stage);
   }
 
   private void endJob(JobEnded ended) {

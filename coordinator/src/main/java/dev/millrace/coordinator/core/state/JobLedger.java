@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core.state;
 
+import dev.millrace.storage.pipeline.PipelineGraph;
 import dev.millrace.protocol.LogRecords;
 import dev.millrace.protocol.log.AttemptSpent;
 import dev.millrace.protocol.log.CommitDecided;
@@ -33,10 +34,13 @@ public final class JobLedger {
   /** What the commit and the report need of an output task's winner, which is slow to parse. */
   public record Part(PartitionSummary summary, int commitRound) {}
 
+  public static final String UNREAD_PARAMETER_PREFIX = "No task read --param ";
+
   private static final int MAX_COUNTERS = 10_000;
   private static final int MAX_OUTPUT_FILES = 1_000_000;
 
   private final JobSubmitted submission;
+  private final JobRequest request;
   private final WinnerTable maps;
   private final WinnerTable reduces;
   private final @Nullable Part[] parts;
@@ -53,6 +57,7 @@ public final class JobLedger {
 
   JobLedger(JobSubmitted submission) {
     this.submission = submission;
+    request = applyStageSettings(submission);
     maps = new WinnerTable(submission.getPlan().getSplitsCount());
     reduces = new WinnerTable(submission.getPlan().getReducerCount());
     parts = new Part[getWinners(getOutputKind()).getTaskCount()];
@@ -75,8 +80,9 @@ public final class JobLedger {
     return getRequest().getJobId();
   }
 
+  /** Returns the request; in a pipeline, with the settings of the ledger's stage. */
   public JobRequest getRequest() {
-    return submission.getRequest();
+    return request;
   }
 
   public JobPlan getPlan() {
@@ -228,7 +234,7 @@ public final class JobLedger {
             .setFinishedReducerCount(reduces.getWinnerCount())
             .setPlannedInputBytes(plannedInputBytes);
     for (String name : totals.listUnreadParameters(maps.getTaskCount() + reduces.getTaskCount())) {
-      builder.addWarnings("No task read --param " + name + "; is its name misspelled?");
+      builder.addWarnings(UNREAD_PARAMETER_PREFIX + name + "; is its name misspelled?");
     }
     if (hasNondeterministicMaps()) {
       builder.addWarnings(
@@ -299,6 +305,18 @@ public final class JobLedger {
     }
   }
 
+  private static JobRequest applyStageSettings(JobSubmitted submission) {
+    if (!submission.getPlan().hasPipeline()) {
+      return submission.getRequest();
+    }
+    JobRequest.Builder request = submission.getRequest().toBuilder();
+    request
+        .getProgramBuilder()
+        .clearSettings()
+        .putAllSettings(submission.getPlan().getPipeline().getStageSettingsMap());
+    return request.build();
+  }
+
   private static long sumRangeBytes(PlannedSplit split) {
     long bytes = 0;
     for (InputRange range : split.getRangesList()) {
@@ -308,6 +326,9 @@ public final class JobLedger {
   }
 
   private static List<InputFileSummary> listInputFiles(JobPlan plan) {
+    if (plan.hasPipeline()) {
+      return plan.getPipeline().getInputFilesList();
+    }
     Map<String, Long> lengths = new LinkedHashMap<>();
     for (PlannedSplit split : plan.getSplitsList()) {
       split

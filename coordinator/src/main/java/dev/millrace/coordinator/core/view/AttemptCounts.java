@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core.view;
 
+import java.util.TreeMap;
 import java.util.Map;
 
 /**
@@ -25,4 +26,10 @@ public record AttemptCounts(
     long backupSlotMillis,
     long localInputBytes,
     long remoteInputBytes,
-    Map<String, Long> inputBytesByHost) {}
+    Map<String, Long> inputBytesByHost) {
+  public AttemptCounts add(AttemptCounts other) {
+    Map<String, Long> bytesByHost = new TreeMap<>(inputBytesByHost);
+    other.inputBytesByHost.forEach((host, bytes) -> bytesByHost.merge(host, bytes, Long::sum));
+    return new AttemptCounts(started + other.started, failed + other.failed, lost + other.lost, preempted + other.preempted, backups + other.backups, backupsWon + other.backupsWon, reruns + other.reruns, verifications + other.verifications, slotMillis + other.slotMillis, backupSlotMillis + other.backupSlotMillis, localInputBytes + other.localInputBytes, remoteInputBytes + other.remoteInputBytes, bytesByHost);
+  }
+}

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param phase of a running attempt, as of its last heartbeat
  * @param fetchedMapCount of a running reduce attempt, as of its last heartbeat
+ * @param stage the name of its stage, in the timeline of a pipeline
  */
 public record AttemptView(
     TaskKind kind,
@@ -22,4 +23,9 @@ public record AttemptView(
     @Nullable Long endEpochMillis,
     @Nullable AttemptPhase phase,
     int fetchedMapCount,
-    @Nullable String message) {}
+    @Nullable String message,
+    @Nullable String stage) {
+  public AttemptView withStage(@Nullable String stageName) {
+    return new AttemptView(kind, taskIndex, epoch, number, workerId, reason, state, startEpochMillis, endEpochMillis, phase, fetchedMapCount, message, stageName);
+  }
+}

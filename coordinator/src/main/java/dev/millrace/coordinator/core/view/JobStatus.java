@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param skewedPartition the largest finished partition, if it is far above the mean
  * @param recentFailures the latest failed attempts
  * @param requestId of the submission that started the job; any other submission has reattached
+ * @param stages of a pipeline, whose totals are the sums over them; empty for a single job
  */
 public record JobStatus(
     JobSummary summary,
@@ -25,4 +26,5 @@ public record JobStatus(
     @Nullable String badRecordsUri,
     List<String> warnings,
     List<AttemptView> recentFailures,
-    @Nullable String requestId) {}
+    @Nullable String requestId,
+    List<StageView> stages) {}

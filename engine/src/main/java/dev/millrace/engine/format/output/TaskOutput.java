@@ -1,5 +1,11 @@
 package dev.millrace.engine.format.output;
 
+import dev.millrace.engine.program.StageSettings;
+import dev.millrace.engine.program.ResultSink;
+import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.engine.pipeline.ResultWriter;
+import dev.millrace.engine.output.OutputCompression;
+import dev.millrace.storage.pipeline.StageLayout;
 import dev.millrace.engine.codec.RowWriter;
 import dev.millrace.engine.codec.TableSchema;
 import dev.millrace.engine.codec.TableSink;
@@ -50,9 +56,16 @@ public final class TaskOutput implements AutoCloseable {
   private final PartitionStore store;
   private final List<PartFile> finishedFiles = new ArrayList<>();
   private final TableSink table = new TableSink(this::createWriter);
+  private final @Nullable OpenFile recordFile;
+  private final @Nullable ResultWriter records;
   private @Nullable OpenFile current;
+  private int fileCount;
 
-  private record OpenFile(String relativePath, StoragePath location, OutputWriter writer) {}
+  private record OpenFile(String relativePath, StoragePath location, OutputWriter writer) {
+    PartFile finish() {
+      return new PartFile(relativePath, location, writer.finish());
+    }
+  }
 
   /** Creates the file at once if there is certain to be exactly one. */
   public TaskOutput(
@@ -66,12 +79,29 @@ public final class TaskOutput implements AutoCloseable {
     this.locator = locator;
     this.context = context;
     store = new PartitionStore(context.getScratchDirectory(), limits);
-    if (options.partitionColumns().isEmpty() && options.format() != OutputFormat.PARQUET) {
-      openFile("");
+    StageSettings stage = context.getStage();
+    recordFile =
+        stage.keepsResult()
+            ? createFile(StageLayout.RECORD_DIRECTORY + "/", "", OutputCompression.NONE)
+            : null;
+    records = recordFile == null ? null : new ResultWriter(recordFile.writer(), stage.keepsKeys());
+    try {
+      if (stage.writesRows() && options.partitionColumns().isEmpty() && options.format() != OutputFormat.PARQUET) {
+        openFile("");
+      }
+    } catch (TaskFailure e) {
+      close();
+      throw e;
     }
   }
 
   public RowSink getSink() {
+    return records == null
+        ? getRowSink()
+        : new ResultSink(records, context.getStage().writesRows() ? getRowSink() : null);
+  }
+
+  private RowSink getRowSink() {
     return options.needsColumns() ? table : Objects.requireNonNull(current).writer();
   }
 
@@ -82,12 +112,16 @@ public final class TaskOutput implements AutoCloseable {
   public List<PartFile> finish() {
     table.finish();
     finishFile();
+    if (records != null) {
+      records.finish();
+      finishedFiles.add(Objects.requireNonNull(recordFile).finish());
+    }
     return finishedFiles;
   }
 
   @Override
   public void close() {
-    try (store) {
+    try (store; OutputWriter _ = recordFile == null ? null : recordFile.writer()) {
       if (current != null) {
         current.writer().close();
       }
@@ -108,16 +142,16 @@ public final class TaskOutput implements AutoCloseable {
 
   private OutputWriter openFile(String directory) {
     finishFile();
-    String relativePath =
-        directory + StagingLayout.formatPartName(context.getTaskIndex()) + options.getFileSuffix();
+    String prefix = context.getStage().isStage() ? StageLayout.ROW_DIRECTORY + "/" : "";
+    current = createFile(prefix + directory, options.getFileSuffix(), options.getFileCompression());
+    return current.writer();
+  }
+
+  private OpenFile createFile(String directory, String suffix, OutputCompression compression) {
+    String relativePath = directory + StagingLayout.formatPartName(context.getTaskIndex()) + suffix;
     try {
-      StoragePath location = locator.locateFile(relativePath, finishedFiles.size());
-      current =
-          new OpenFile(
-              relativePath,
-              location,
-              new OutputWriter(storage, location, options.getFileCompression()));
-      return current.writer();
+      StoragePath location = locator.locateFile(relativePath, fileCount++);
+      return new OpenFile(relativePath, location, new OutputWriter(storage, location, compression));
     } catch (StorageException e) {
       throw StorageFailures.toTaskFailure(e);
     }
@@ -125,8 +159,7 @@ public final class TaskOutput implements AutoCloseable {
 
   private void finishFile() {
     if (current != null) {
-      finishedFiles.add(
-          new PartFile(current.relativePath(), current.location(), current.writer().finish()));
+      finishedFiles.add(current.finish());
       current = null;
     }
   }

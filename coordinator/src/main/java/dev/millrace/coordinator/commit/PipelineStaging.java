@@ -1,0 +1,120 @@
+package dev.millrace.coordinator.commit;
+
+import dev.millrace.coordinator.commit.StagingDirectory.Round;
+import dev.millrace.coordinator.core.event.StorageOperation.AssembleOutput;
+import dev.millrace.coordinator.core.event.StorageResult;
+import dev.millrace.protocol.log.FinishedStage;
+import dev.millrace.protocol.log.JobPlan;
+import dev.millrace.protocol.log.PipelinePlan;
+import dev.millrace.protocol.message.OverwriteMode;
+import dev.millrace.storage.ConcurrentCalls;
+import dev.millrace.storage.PathExistsException;
+import dev.millrace.storage.PathNotFoundException;
+import dev.millrace.storage.Storage;
+import dev.millrace.storage.StorageException;
+import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.pipeline.StageLayout;
+
+/**
+ * The staging directory of a pipeline. Stage N has a {@link StagingDirectory} of its own, {@code
+ * stage-N}, whose last round is assembled but never published. After the last stage, the rows of
+ * the published stages move into the pipeline's round 0, which commits as that of a single job.
+ */
+final class PipelineStaging {
+  private PipelineStaging() {}
+
+  /**
+   * Creates the directories of the pipeline and of all stages, so that no paused leader can create
+   * one later. Returns the result of {@link StagingDirectory#create}.
+   */
+  static String createDirectories(Storage storage, JobPlan plan, long nonce)
+      throws StorageException {
+    int stageCount = plan.getPipeline().getStageNamesCount();
+    JobPlan root =
+        plan.toBuilder()
+            .setAttemptDirectoryUri(getAttemptDirectory(plan, stageCount, stageCount))
+            .build();
+    String identity = new StagingDirectory(storage, root).create(nonce);
+    ConcurrentCalls.runForEachIndex(
+        StoragePath.parse(plan.getStagingUri()),
+        stageCount,
+        index -> new StagingDirectory(storage, selectStage(plan, index)).create(nonce));
+    return identity;
+  }
+
+  static StorageResult assembleOutput(Storage storage, AssembleOutput operation, long nonce)
+      throws StorageException {
+    JobPlan plan = operation.plan();
+    int index = plan.getPipeline().getFinishedStagesCount();
+    if (index == plan.getPipeline().getStageNamesCount()) {
+      collectStages(storage, plan);
+      return new OutputAssembler(storage, operation).assembleOutput(nonce);
+    }
+    var stageOperation =
+        new AssembleOutput(
+            operation.job(),
+            selectStage(plan, index),
+            operation.round(),
+            operation.parts(),
+            operation.badRecordFiles());
+    return new OutputAssembler(storage, stageOperation).assembleOutput(nonce);
+  }
+
+  /** Returns the directory of the stage that {@code plan} runs. */
+  static StagingDirectory getStageDirectory(Storage storage, JobPlan plan) {
+    return new StagingDirectory(
+        storage, selectStage(plan, plan.getPipeline().getFinishedStagesCount()));
+  }
+
+  /** Returns a stage's attempt directory or, for the index {@code stageCount}, the pipeline's. */
+  static String getAttemptDirectory(JobPlan plan, int index, int stageCount) {
+    return (index == stageCount ? plan.getStagingUri() : getStageUri(plan, index)) + "/attempts";
+  }
+
+  static Round getRound(FinishedStage stage) {
+    return new Round(StoragePath.parse(stage.getDirectoryUri()));
+  }
+
+  private static String getStageUri(JobPlan plan, int index) {
+    return plan.getStagingUri() + "/stage-" + index;
+  }
+
+  private static JobPlan selectStage(JobPlan plan, int index) {
+    return JobPlan.newBuilder()
+        .setOutputUri(plan.getOutputUri())
+        .setOverwrite(OverwriteMode.OVERWRITE_NONE)
+        .setStagingUri(getStageUri(plan, index))
+        .setAttemptDirectoryUri(
+            getAttemptDirectory(plan, index, plan.getPipeline().getStageNamesCount()))
+        .build();
+  }
+
+  private static void collectStages(Storage storage, JobPlan plan) throws StorageException {
+    PipelinePlan pipeline = plan.getPipeline();
+    Round target = new StagingDirectory(storage, plan).getRound(0);
+    for (int index = 0; index < pipeline.getFinishedStagesCount(); index++) {
+      FinishedStage stage = pipeline.getFinishedStages(index);
+      String name = pipeline.getStageNames(index);
+      if (stage.getTotals().getOutputFileCount() > 0) {
+        StoragePath rows = getRound(stage).getOutput().resolve(StageLayout.ROW_DIRECTORY);
+        moveDirectory(storage, rows, target.getOutput().resolve(name));
+      }
+      if (stage.getTotals().getBadRecords() > 0) {
+        storage.createDirectory(target.getBadRecords());
+        storage.syncDirectory(target.directory());
+        moveDirectory(storage, getRound(stage).getBadRecords(), target.getBadRecords().resolve(name));
+        storage.syncDirectory(target.getBadRecords());
+      }
+    }
+  }
+
+  /** The publication counts the files, so it detects a source that is lost instead of moved. */
+  private static void moveDirectory(Storage storage, StoragePath source, StoragePath target)
+      throws StorageException {
+    try {
+      storage.publishIfAbsent(source, target);
+    } catch (PathNotFoundException | PathExistsException _) {
+      // An earlier try, or another leader, has moved it.
+    }
+  }
+}

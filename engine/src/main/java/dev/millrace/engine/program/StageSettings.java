@@ -1,0 +1,75 @@
+package dev.millrace.engine.program;
+
+import dev.millrace.storage.pipeline.StageLayout;
+import java.util.Optional;
+
+/** What a job's settings say about its role as a stage of a pipeline. A single job has none. */
+public record StageSettings(JobSettings settings) {
+  private static final String UNPUBLISHED = "stage.unpublished";
+  private static final String NAME = "stage.name";
+  private static final String KEEPS_RESULT = "stage.keeps-result";
+  private static final String KEEPS_KEYS = "stage.keeps-keys";
+  private static final String RESULT_CLASS = "stage.result-class";
+  private static final String SOURCE_PREFIX = "stage.source.";
+  private static final String LOOKUP_TYPE_PREFIX = "stage.lookup-type.";
+
+  public StageSettings withName(String name, boolean isPublished) {
+    return with(NAME, name).with(UNPUBLISHED, Boolean.toString(!isPublished));
+  }
+
+  /** Declares that a later stage uses the result, and whether any needs its keys. */
+  public StageSettings withResult(boolean keepsKeys) {
+    return with(KEEPS_RESULT, "true").with(KEEPS_KEYS, Boolean.toString(keepsKeys));
+  }
+
+  public StageSettings withResultClass(Class<?> resultClass) {
+    return with(RESULT_CLASS, resultClass.getName());
+  }
+
+  public StageSettings withSourceStage(int sourceIndex, String stageName) {
+    return with(SOURCE_PREFIX + sourceIndex, stageName);
+  }
+
+  public StageSettings withLookupType(String stageName, String typeSignature) {
+    return with(LOOKUP_TYPE_PREFIX + stageName, typeSignature);
+  }
+
+  public boolean isStage() {
+    return settings.getValue(NAME).isPresent();
+  }
+
+  public boolean writesRows() {
+    return !settings.isEnabled(UNPUBLISHED);
+  }
+
+  public boolean keepsResult() {
+    return settings.isEnabled(KEEPS_RESULT);
+  }
+
+  public boolean keepsKeys() {
+    return settings.isEnabled(KEEPS_KEYS);
+  }
+
+  /** Returns the binary name of the result's class, or empty if that is the job's value type. */
+  public Optional<String> getResultClassName() {
+    return settings.getValue(RESULT_CLASS);
+  }
+
+  public boolean isRightSource(int splitIndex) {
+    return StageLayout.getSourceIndex(settings.values(), splitIndex) == 1;
+  }
+
+  /** Returns the stage whose result a split belongs to, or empty for a split of input files. */
+  public Optional<String> findSourceStage(int splitIndex) {
+    return settings.getValue(
+        SOURCE_PREFIX + StageLayout.getSourceIndex(settings.values(), splitIndex));
+  }
+
+  public Optional<String> findLookupType(String stageName) {
+    return settings.getValue(LOOKUP_TYPE_PREFIX + stageName);
+  }
+
+  private StageSettings with(String key, String value) {
+    return new StageSettings(settings.withValue(key, value));
+  }
+}

@@ -1,0 +1,156 @@
+package dev.millrace.engine.sequential;
+
+import dev.millrace.engine.program.JobProgram;
+import dev.millrace.engine.program.JobSettings;
+import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.engine.sequential.SequentialRunner.Totals;
+import dev.millrace.engine.sequential.SequentialWriter.Directories;
+import dev.millrace.engine.sequential.SequentialWriter.Outcome;
+import dev.millrace.engine.sequential.SequentialWriter.Tasks;
+import dev.millrace.storage.InputFile;
+import dev.millrace.storage.InputSplit;
+import dev.millrace.storage.Storage;
+import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.pipeline.PipelineGraph;
+import dev.millrace.storage.pipeline.PipelineGraph.Source;
+import dev.millrace.storage.pipeline.PipelineGraph.Stage;
+import dev.millrace.storage.pipeline.StageLayout;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The definition of a pipeline's result: run each stage, in order, as a sequential job. */
+public final class SequentialPipeline {
+  /** What differs between the command line and a unit test. */
+  public interface Environment {
+    /** Pins the files of a named input. */
+    List<InputFile> pinInput(String name) throws IOException;
+
+    /** Divides files into splits, and derives a reducer count from them. */
+    Tasks planTasks(List<InputFile> files);
+
+    JobProgram loadProgram(JobSettings stageSettings) throws IOException;
+  }
+
+  private final Storage storage;
+  private final JobSettings settings;
+  private final PipelineGraph graph;
+  private final Environment environment;
+  private final @Nullable Integer reducerCount;
+  private final long maxBadRecords;
+  private final Map<Source, Tasks> tasksBySource = new HashMap<>();
+  private final Map<String, StageLayout.Result> resultsByStage = new HashMap<>();
+  private final Map<String, Long> counters = new TreeMap<>();
+  private @Nullable List<String> unreadParameters;
+  private Totals totals = new Totals(0, 0, 0);
+
+  /**
+   * Creates a run of the pipeline that {@code settings} describe.
+   *
+   * @param reducerCount for each stage that sets none; null to derive it from the stage's input
+   */
+  public SequentialPipeline(
+      Storage storage,
+      JobSettings settings,
+      Environment environment,
+      @Nullable Integer reducerCount,
+      long maxBadRecords) {
+    this.storage = storage;
+    this.settings = settings;
+    this.graph = PipelineGraph.fromSettings(settings.values()).orElseThrow();
+    this.environment = environment;
+    this.reducerCount = reducerCount;
+    this.maxBadRecords = maxBadRecords;
+  }
+
+  /**
+   * Runs the stages in {@code workDirectory}, and gives each that is published or has skipped
+   * records a subdirectory of {@code target}.
+   */
+  public Outcome runStages(Directories target, StoragePath workDirectory, Path scratchDirectory)
+      throws IOException {
+    for (String name : graph.listInputNames()) {
+      tasksBySource.put(new Source(false, name), environment.planTasks(environment.pinInput(name)));
+    }
+    storage.createDirectories(target.parts());
+    storage.createDirectories(target.badRecords());
+    for (Stage stage : graph.stages()) {
+      try {
+        runStage(stage, target, workDirectory.resolve("stage-" + stage.name()), scratchDirectory);
+      } catch (TaskFailure e) {
+        throw new TaskFailure(e.getKind(), "Stage " + stage.name() + ": " + e.getMessage(), e);
+      }
+    }
+    return new Outcome(totals, counters, Objects.requireNonNull(unreadParameters));
+  }
+
+  private void runStage(
+      Stage stage, Directories target, StoragePath directory, Path scratchDirectory)
+      throws IOException {
+    Map<String, String> overrides = new TreeMap<>(stage.settings());
+    List<InputSplit> splits = new ArrayList<>();
+    int derivedReducerCount = 1;
+    for (Source source : stage.sources()) {
+      splits.addAll(getTasks(source).splits());
+      derivedReducerCount = Math.max(derivedReducerCount, getTasks(source).reducerCount());
+    }
+    StageLayout.putLeftSplitCount(overrides, getTasks(stage.sources().getFirst()).splits().size());
+    for (String name : stage.lookups()) {
+      StageLayout.putLookup(overrides, name, Objects.requireNonNull(resultsByStage.get(name)));
+    }
+    var stageSettings = new JobSettings(PipelineGraph.mergeSettings(settings.values(), overrides));
+    var tasks = new Tasks(splits, stage.chooseReducerCount(reducerCount, derivedReducerCount));
+    var directories = new Directories(directory, directory.resolve("bad-records"));
+    Outcome outcome;
+    try (JobProgram program = environment.loadProgram(stageSettings)) {
+      outcome =
+          new SequentialWriter(storage, stageSettings, tasks, directories, scratchDirectory)
+              .runJob(program, maxBadRecords - totals.badRecords());
+    }
+    addOutcome(outcome);
+
+    int taskCount = tasks.reducerCount() > 0 ? tasks.reducerCount() : splits.size();
+    var result = new StageLayout.Result(directory, taskCount);
+    resultsByStage.put(stage.name(), result);
+    Source source = Source.forStage(stage.name());
+    if (graph.isRead(source, 0)) {
+      tasksBySource.put(source, environment.planTasks(result.pinFiles(storage).files()));
+    }
+    StoragePath rows = directory.resolve(StageLayout.ROW_DIRECTORY);
+    if (storage.exists(rows)) {
+      storage.publishIfAbsent(rows, target.parts().resolve(stage.name()));
+    }
+    if (outcome.totals().badRecords() > 0) {
+      storage.publishIfAbsent(directories.badRecords(), target.badRecords().resolve(stage.name()));
+    }
+  }
+
+  private Tasks getTasks(Source source) {
+    return Objects.requireNonNull(tasksBySource.get(source));
+  }
+
+  private void addOutcome(Outcome stage) {
+    unreadParameters =
+        unreadParameters == null
+            ? stage.unreadParameters()
+            : unreadParameters.stream().filter(stage.unreadParameters()::contains).toList();
+    totals =
+        new Totals(
+            totals.inputRecords() + stage.totals().inputRecords(),
+            totals.outputRecords() + stage.totals().outputRecords(),
+            totals.badRecords() + stage.totals().badRecords());
+    for (Map.Entry<String, Long> counter : stage.counters().entrySet()) {
+      try {
+        counters.merge(counter.getKey(), counter.getValue(), Math::addExact);
+      } catch (ArithmeticException _) {
+        throw TaskFailure.forCounterOverflow(counter.getKey());
+      }
+    }
+  }
+}

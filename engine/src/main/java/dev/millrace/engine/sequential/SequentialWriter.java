@@ -1,0 +1,116 @@
+package dev.millrace.engine.sequential;
+
+import dev.millrace.engine.format.SplitInput;
+import dev.millrace.engine.format.output.OutputOptions;
+import dev.millrace.engine.format.output.TaskOutput;
+import dev.millrace.engine.memory.TaskMemory;
+import dev.millrace.engine.output.BadRecordWriter;
+import dev.millrace.engine.program.JobProgram;
+import dev.millrace.engine.program.JobSettings;
+import dev.millrace.engine.program.StageSettings;
+import dev.millrace.engine.program.TaskContext;
+import dev.millrace.engine.scratch.ScratchSpace;
+import dev.millrace.storage.InputSplit;
+import dev.millrace.storage.StagingLayout;
+import dev.millrace.storage.Storage;
+import dev.millrace.storage.StorageException;
+import dev.millrace.storage.StoragePath;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Runs a whole job with a {@link SequentialRunner}, and writes and syncs its files. */
+public final class SequentialWriter {
+  /** The splits of a job or of one source of a stage, and their number of reducers. */
+  public record Tasks(List<InputSplit> splits, int reducerCount) {}
+
+  /** Where the part files and the skipped records go. Missing directories are created. */
+  public record Directories(StoragePath parts, StoragePath badRecords) {}
+
+  /** What a job or a pipeline has counted. */
+  public record Outcome(SequentialRunner.Totals totals, Map<String, Long> counters, List<String> unreadParameters) {}
+
+  private final Storage storage;
+  private final JobSettings settings;
+  private final Tasks tasks;
+  private final Directories directories;
+  private final Path scratchDirectory;
+  private final Set<StoragePath> subdirectories = new HashSet<>();
+
+  public SequentialWriter(
+      Storage storage,
+      JobSettings settings,
+      Tasks tasks,
+      Directories directories,
+      Path scratchDirectory) {
+    this.storage = storage;
+    this.settings = settings;
+    this.tasks = tasks;
+    this.directories = directories;
+    this.scratchDirectory = scratchDirectory;
+  }
+
+  public Outcome runJob(JobProgram program, long maxBadRecords) throws IOException {
+    storage.createDirectories(directories.parts());
+    storage.createDirectories(directories.badRecords());
+    try (var runner =
+        new SequentialRunner(program, tasks.reducerCount(), maxBadRecords, scratchDirectory)) {
+      runner.applySettings(settings, storage);
+      for (int splitIndex = 0; splitIndex < tasks.splits().size(); splitIndex++) {
+        mapSplit(runner, splitIndex);
+      }
+      for (int partitionIndex = 0; partitionIndex < tasks.reducerCount(); partitionIndex++) {
+        try (TaskOutput part = createPart(partitionIndex)) {
+          runner.reducePartition(partitionIndex, part.getSink());
+          part.finish();
+        }
+      }
+      for (StoragePath directory : subdirectories) {
+        storage.syncDirectory(directory);
+      }
+      storage.syncDirectory(directories.parts());
+      storage.syncDirectory(directories.badRecords());
+      return new Outcome(runner.getTotals(), runner.sumCounters(), runner.listUnreadParameters());
+    }
+  }
+
+  private void mapSplit(SequentialRunner runner, int splitIndex) throws IOException {
+    StoragePath badRecordFile =
+        directories.badRecords().resolve(StagingLayout.formatBadRecordName(splitIndex));
+    try (var input = new SplitInput(storage, tasks.splits().get(splitIndex), settings);
+        var badRecords = new BadRecordWriter(storage, badRecordFile)) {
+      if (tasks.reducerCount() > 0) {
+        runner.mapSplit(splitIndex, input, badRecords);
+      } else {
+        try (TaskOutput part = createPart(splitIndex)) {
+          runner.mapSplitToRows(splitIndex, input, badRecords, part.getSink());
+          part.finish();
+        }
+      }
+      badRecords.finish();
+    }
+  }
+
+  private TaskOutput createPart(int index) {
+    var context =
+        new TaskContext(index, tasks.reducerCount(), scratchDirectory.resolve("partitions"));
+    context.setStage(new StageSettings(settings), storage);
+    return new TaskOutput(
+        storage,
+        OutputOptions.fromSettings(settings),
+        (relativePath, _) -> locatePart(relativePath),
+        context,
+        new TaskOutput.Limits(TaskOutput.Limits.MAX_BUFFER_BYTES, _ -> {}));
+  }
+
+  private StoragePath locatePart(String relativePath) throws StorageException {
+    StoragePath file = directories.parts().resolve(relativePath);
+    if (relativePath.contains("/") && subdirectories.add(file.getParent())) {
+      storage.createDirectories(file.getParent());
+    }
+    return file;
+  }
+}
