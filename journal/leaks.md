@@ -79,3 +79,14 @@ With `--jobs 300 --leak-threads`, every job left a thread, and each executor had
 | A task left in the common pool | Only the task's thread group was searched | All platform threads are searched for frames of user code |
 | Native memory | Nothing measured it between jobs | Anonymous memory beyond the committed heap is limited to 256 MiB when the executor changes jobs. It is not checked between one job's tasks, which may keep a large native table on purpose |
 | A side file deleted during an attempt gave a committed wrong row | The check read through a descriptor that it had opened before, and ignored a missing path | The path must still lead to the same inode. Reinstalling therefore leaves intact files alone; otherwise each repair would fail the other slots' attempts, which would start another repair |
+
+## A reducer that fills the heap
+
+A reducer that collected 40 million values took 219 s to fail on a loaded machine: four attempts, each with dozens of full collections
+that freed less and less. The serial collector has no overhead limit.
+
+| Attempt | Result |
+|---|---|
+| The monitor thread reads the collectors' beans once the heap is 98% full, and sends a failure | Never fired (157 s). Between collections it ran for milliseconds, too few to load the management classes |
+| Drop `-XX:+ExitOnOutOfMemoryError` and catch the error in the reduce loop, to name the key | Not built: user code could catch the error and commit a wrong row |
+| Chosen: load the beans at 70%, and halt with the JVM's own message after two futile collections | The worker appends the key and the partition's size from the latest progress report. The second such failure ends the job |

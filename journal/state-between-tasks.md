@@ -102,3 +102,39 @@ The check reads through a descriptor that it opened before the attempt, because 
 file. A write that changes the modification time used to fail the job, although another process may have been the writer. Spending an
 attempt for it still failed 8 of the check's 53 jobs, because its deterministic jobs allow one attempt, so it now counts like a killed executor. The first version of that never repaired the file: the
 check after an attempt replaced the worker fault from the check before it. The independent check found this with one surviving worker.
+
+## Third design: only the job's own classes start fresh
+
+The second design was too strict and too slow. It refused a lazy singleton, a Scala `lazy val` and an enum switch compiled by Eclipse. Its
+snapshots called `iterator` on the job's objects, so a static Guava `cartesianProduct` crashed the task, and a view that creates new entries
+made a read-only side file look modified. Reloading libraries made 1,000 small tasks take 127 s with Gson and 335 s with Jackson, against 4 s.
+
+| Question | Options | Choice |
+|---|---|---|
+| What starts fresh | Everything; nothing; the job's own classes | Own classes, in a loader of their own. What a library remembers is outside the definition of a deterministic function |
+| How to reset them | Run `<clinit>` again in place; define them again | Define them again. Resetting needs `final` removed and the order of lazy initialization imitated, which changes meaning |
+| An own static field that holds a library's object | Treat it as the library's memory; inspect it | Inspect it: a Guava multiset or a Scala map is the job's state. Only loggers are exempt, because a reload would get the same object |
+| How to inspect JDK collections | Their methods; their fields | Fields, so no code of the job runs. A snapshot now only decides whether to reload, and fails nothing |
+
+Two loaders differ from plain Java's one in four ways, each of which has a test:
+
+| Difference | Handling |
+|---|---|
+| A library resolves a job's class by name, as Kryo does, and the JVM remembers the answer | The library loader delegates to the own loader, and is then discarded with it |
+| A library refuses an initializer's second registration of a name | The job's class is initialized right after a reload; if that fails, the libraries are reloaded too. An initializer that runs later is not covered |
+| Native methods bind only within one loader, and a file can belong to only one | Own classes that use JNI share one loader with the libraries. A second loader gets a copy of the file |
+| `DriverManager` looks for drivers once in a JVM | Each loader's drivers are initialized before its first lookup |
+
+`bench/run libraries`, in seconds for the whole command, on four slots of a loaded machine. The library jobs include about 1 s for resolving `//DEPS`.
+
+| Job | Two loaders | Ratio |
+|---|---|---|
+| No library | 1.48 1.80 1.53 | 1 |
+| Static `Gson` | 3.88 3.84 4.04 | 2.5 |
+| Static `ObjectMapper` | 5.76 6.31 5.71 | 3.8 |
+| protobuf | 2.91 2.65 2.86 | 1.9 |
+| Static Log4j2 logger | 3.00 2.81 2.61 | 1.8 |
+
+A profile of the Jackson job put 14% of the tasks' samples in the initial snapshot, mostly in listing fields, 11% in generating codecs and 9% in
+searching bytecode for CSV calls. Field lists and scalar codecs are now cached, loops are copied on first use, and the search is gone.
+A full collection after each reload, which looked for leaked loaders, now runs only when the heap has doubled.

@@ -2,15 +2,15 @@ package dev.millrace.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.millrace.systemtests.cluster.TestCluster;
-import dev.millrace.systemtests.support.Polling;
-import dev.millrace.systemtests.client.CommandResult;
-import dev.millrace.systemtests.cluster.ClusterSpec;
-import dev.millrace.systemtests.client.ClusterClient;
-import dev.millrace.systemtests.client.Cli;
 import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.coordinator.core.view.StageState;
 import dev.millrace.coordinator.core.view.StageView;
+import dev.millrace.systemtests.client.Cli;
+import dev.millrace.systemtests.client.ClusterClient;
+import dev.millrace.systemtests.client.CommandResult;
+import dev.millrace.systemtests.cluster.ClusterSpec;
+import dev.millrace.systemtests.cluster.TestCluster;
+import dev.millrace.systemtests.support.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -94,7 +94,14 @@ class PipelineIT {
     assertThat(SharedCluster.readRows(output.resolve("hourly")).stream().sorted())
         .isEqualTo(
             expected.entrySet().stream()
-                .map(row -> "%s\t%d\t%d\t%d".formatted(row.getKey(), row.getValue()[0], row.getValue()[1], row.getValue()[2]))
+                .map(
+                    row ->
+                        "%s\t%d\t%d\t%d"
+                            .formatted(
+                                row.getKey(),
+                                row.getValue()[0],
+                                row.getValue()[1],
+                                row.getValue()[2]))
                 .toList());
     assertThat(SharedCluster.readRows(output.resolve("top")))
         .isEqualTo(
@@ -190,7 +197,8 @@ class PipelineIT {
       while (random.nextInt(5) == 0) {
         long clickCost = random.nextInt(500_000);
         clicks.addAll(
-            Collections.nCopies(1 + random.nextInt(2), formatClick("k" + clicks.size(), id, clickCost)));
+            Collections.nCopies(
+                1 + random.nextInt(2), formatClick("k" + clicks.size(), id, clickCost)));
         row[1]++;
         row[2] += clickCost;
       }

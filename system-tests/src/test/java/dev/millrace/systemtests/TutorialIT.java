@@ -31,7 +31,11 @@ class TutorialIT {
       CommandResult result = Cli.runProcess(shell).requireSuccess();
       assertThat(result.stdout())
           .contains(
-              "spring-sale\t2027-01-07T09:00:00Z\t2\t0.34\t0.2100\n", "Café Noir\t35\nSmith, Inc.\t200\n", "exit code 1", "Acme\t5\n", "\tAcme,n/a\n");
+              "spring-sale\t2027-01-07T09:00:00Z\t2\t0.34\t0.2100\n",
+              "Café Noir\t35\nSmith, Inc.\t200\n",
+              "exit code 1",
+              "Acme\t5\n",
+              "\tAcme,n/a\n");
     } finally {
       Cli.runCommand("cluster", "stop", "--dir", directory.resolve("cluster"));
     }

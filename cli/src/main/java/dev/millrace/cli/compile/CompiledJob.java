@@ -13,8 +13,4 @@ import java.util.List;
  */
 @SuppressWarnings("ArrayRecordComponent") // The jar is only written out, never compared.
 public record CompiledJob(
-    byte[] jar,
-    String className,
-    boolean isMapOnly,
-    JobSettings settings,
-    List<String> warnings) {}
+    byte[] jar, String className, boolean isMapOnly, JobSettings settings, List<String> warnings) {}

@@ -1,32 +1,35 @@
 package dev.millrace.cli.compile;
 
-import dev.millrace.api.Pipeline;
-import dev.millrace.engine.javajob.PipelineBuilder;
-import dev.millrace.engine.program.JobSettings;
-import dev.millrace.storage.pipeline.PipelineGraph;
-import java.util.Map;
-import java.util.Set;
-import java.util.LinkedHashSet;
 import dev.millrace.api.Mapper;
+import dev.millrace.api.Pipeline;
 import dev.millrace.cli.support.TemporaryDirectory;
 import dev.millrace.engine.bytecode.JarClasses;
 import dev.millrace.engine.bytecode.JobWarnings;
 import dev.millrace.engine.bytecode.OwnClasses;
 import dev.millrace.engine.javajob.JobClass;
 import dev.millrace.engine.javajob.JobClassLoader;
+import dev.millrace.engine.javajob.PipelineBuilder;
+import dev.millrace.engine.program.JobSettings;
 import dev.millrace.storage.IoErrors;
+import dev.millrace.storage.pipeline.PipelineGraph;
 import java.io.IOException;
 import java.lang.classfile.ClassModel;
 import java.lang.reflect.AccessFlag;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
 
-/** Compiles a job if necessary, finds its class, and checks it. Of its code, only a pipeline's {@code define} runs. */
+/**
+ * Compiles a job if necessary, finds its class, and checks it. Of its code, only a pipeline's
+ * {@code define} runs.
+ */
 public final class JobCompiler {
 
   private JobCompiler() {}
@@ -119,7 +122,11 @@ public final class JobCompiler {
       }
     } catch (IllegalArgumentException exception) {
       throw new JobCompileException(
-          className + " is not a valid " + (pipelineNames.contains(className) ? "pipeline: " : "job: ") + exception.getMessage(), exception);
+          className
+              + " is not a valid "
+              + (pipelineNames.contains(className) ? "pipeline: " : "job: ")
+              + exception.getMessage(),
+          exception);
     } catch (ClassNotFoundException
         | TypeNotPresentException
         | SecurityException
@@ -132,7 +139,11 @@ public final class JobCompiler {
       warnings.addAll(JobWarnings.findWarnings(classes, OwnClasses.forJar(jar, name), name));
     }
     return new CompiledJob(
-        Files.readAllBytes(jar), className, isMapOnly, new JobSettings(settings), List.copyOf(warnings));
+        Files.readAllBytes(jar),
+        className,
+        isMapOnly,
+        new JobSettings(settings),
+        List.copyOf(warnings));
   }
 
   private static List<String> listPipelines(JarClasses classes) {

@@ -62,7 +62,8 @@ public final class VerifyCommand extends JobCommand {
   private static boolean listsAllFiles(JobReport report) {
     JobSummary job = report.status().summary();
     return report.status().stages().isEmpty()
-        ? report.partitions().size() >= (job.reduces().total() > 0 ? job.reduces() : job.maps()).total()
+        ? report.partitions().size()
+            >= (job.reduces().total() > 0 ? job.reduces() : job.maps()).total()
         : report.outputFiles().stream().mapToLong(JobReport.OutputFileView::length).sum()
             == report.status().totals().outputBytes();
   }

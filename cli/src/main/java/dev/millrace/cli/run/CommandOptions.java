@@ -7,6 +7,7 @@ import dev.millrace.engine.streaming.KeyFields;
 import dev.millrace.engine.streaming.SortOrder;
 import dev.millrace.engine.streaming.StreamingSettings;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -54,6 +55,11 @@ final class CommandOptions {
       description = "The key order, such as '-k1,1 -k2,2nr'. Default: by bytes.")
   private String sortOptions = "";
 
+  @Option(
+      names = "--mapper-per-split",
+      description = "Start one mapper for all small files of a split, which is much faster.")
+  private boolean isMapperPerSplit;
+
   StreamingSettings createSettings() {
     OptionChecks.requireAtLeast("--key-fields", keyFieldCount, 1);
     OptionChecks.requireAtLeast("--partition-fields", partitionFieldCount, 1);
@@ -76,7 +82,8 @@ final class CommandOptions {
         parseSortOrder(),
         new KeyFields('\t', groupFieldCount),
         null,
-        unsortedOutput);
+        unsortedOutput,
+        isMapperPerSplit ? Set.of(StreamingSettings.Mode.MAPPER_PER_SPLIT) : Set.of());
   }
 
   private SortOrder parseSortOrder() {

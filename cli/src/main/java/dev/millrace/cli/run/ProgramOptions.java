@@ -11,6 +11,7 @@ import dev.millrace.cli.support.ExitCode;
 import dev.millrace.engine.format.InputFormat;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.python.PythonProgram;
+import dev.millrace.protocol.config.UserPaths;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
@@ -58,6 +59,19 @@ public final class ProgramOptions {
   private List<String> jars = new ArrayList<>();
 
   @Option(
+      names = "--archive",
+      paramLabel = "URI[#NAME]",
+      description = "A zip or tar file that a Python or streaming job sees as the directory NAME.")
+  private List<String> archives = new ArrayList<>();
+
+  @Option(
+      names = "--python",
+      paramLabel = "PATH",
+      description =
+          "A Python job's interpreter on the workers, or in an archive. Default: python3.")
+  private @Nullable String interpreter;
+
+  @Option(
       names = "--input-format",
       paramLabel = "FORMAT",
       description = "text, tsv, csv, json or parquet. Default: by suffix and magic number.")
@@ -84,9 +98,11 @@ public final class ProgramOptions {
   public PreparedProgram prepareProgram(Path workDirectory) throws IOException {
     var files = new ShippedFiles(workDirectory);
     sideFiles.forEach(uri -> files.addFile(files.fetchFile("--file", uri)));
-    if (!jars.isEmpty() && (jobFile == null || isPythonJob())) {
-      throw new CommandException(ExitCode.USAGE, "--jars applies only to a Java job");
-    }
+    boolean isJavaJob = jobFile != null && !isPythonJob();
+    requireJobKind("--jars", jars.isEmpty() || isJavaJob, "Java");
+    requireJobKind("--archive", archives.isEmpty() || !isJavaJob, "Python or streaming");
+    requireJobKind("--python", interpreter == null || isPythonJob(), "Python");
+    archives.forEach(archive -> files.addArchive("--archive", archive));
     if (jobFile == null && commands != null && className == null) {
       return createProgram("streaming", commands.createSettings().toSettings(), files);
     }
@@ -132,17 +148,37 @@ public final class ProgramOptions {
 
   private PreparedProgram preparePythonJob(Path source, ShippedFiles files) {
     files.addFile(source);
-    if (className != null) {
-      throw new CommandException(ExitCode.USAGE, "--class applies only to a Java job");
-    }
-    PythonJobFile functions = PythonJobFile.inspectFile(source);
+    requireJobKind("--class", className == null, "Java");
+    String command = resolveInterpreter(files);
+    PythonJobFile functions = PythonJobFile.inspectFile(source, command);
     hasReduce = functions.hasReduce();
     String name = source.getFileName().toString();
+    JobSettings settings =
+        PythonProgram.addColumns(
+            PythonProgram.createSettings(name, functions.hasCombine()), functions.columns());
     return createProgram(
         name,
-        PythonProgram.addColumns(
-            PythonProgram.createSettings(name, functions.hasCombine()), functions.columns()),
+        interpreter == null ? settings : PythonProgram.addInterpreter(settings, command),
         files);
+  }
+
+  /** Makes a relative path absolute, unless it leads into a shipped archive. */
+  private String resolveInterpreter(ShippedFiles files) {
+    if (interpreter == null) {
+      return PythonProgram.DEFAULT_INTERPRETER;
+    }
+    if (interpreter.isBlank()) {
+      throw new CommandException(ExitCode.USAGE, "--python must not be empty");
+    }
+    Path path = Path.of(UserPaths.expandHome(interpreter)).normalize();
+    boolean isShipped = !path.isAbsolute() && files.containsName(path.getName(0).toString());
+    return isShipped || !interpreter.contains("/") ? interpreter : path.toAbsolutePath().toString();
+  }
+
+  private static void requireJobKind(String option, boolean isValid, String jobKind) {
+    if (!isValid) {
+      throw new CommandException(ExitCode.USAGE, option + " applies only to a " + jobKind + " job");
+    }
   }
 
   private PreparedProgram prepareJavaJob(Path source, ShippedFiles files, Path workDirectory)
@@ -160,9 +196,7 @@ public final class ProgramOptions {
     files.addFile(
         Files.write(workDirectory.resolve(JobSettings.JAR_ARTIFACT_NAME), compiled.jar()));
     String name = compiled.className().substring(compiled.className().lastIndexOf('.') + 1);
-    JobSettings settings =
-        compiled.settings()
-            .withLibraryNames(files.addLibraries(libraries));
+    JobSettings settings = compiled.settings().withLibraryNames(files.addLibraries(libraries));
     return createProgram(name, settings, files);
   }
 
@@ -175,7 +209,7 @@ public final class ProgramOptions {
     }
     return new PreparedProgram(
         name,
-        outputFiles.addToSettings(settings.withHeader(hasHeader)).values(),
+        outputFiles.addToSettings(files.addToSettings(settings.withHeader(hasHeader))).values(),
         parameters,
         files.toArtifacts(commands != null));
   }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.engine.pipe.CommandRunner;
+import dev.millrace.engine.python.PythonProgram;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -13,12 +14,15 @@ import java.util.List;
 record PythonJobFile(boolean hasCombine, boolean hasReduce, List<String> columns) {
   private static final String COLUMN_PREFIX = "column ";
 
-  /** Checks the syntax and the signatures of {@code file} with this machine's python3. */
-  static PythonJobFile inspectFile(Path file) {
+  /**
+   * Checks the syntax and the signatures of {@code file} with {@code interpreter} or, if only the
+   * workers have that, with this machine's python3.
+   */
+  static PythonJobFile inspectFile(Path file, String interpreter) {
     String script = CommandRunner.readScript(PythonJobFile.class, "inspect_job.py");
     try {
       Process process =
-          new ProcessBuilder("python3", "-IS", "-c", script, file.toString())
+          new ProcessBuilder(interpreter, "-IS", "-c", script, file.toString())
               .redirectErrorStream(true)
               .start();
       String output = new String(process.getInputStream().readAllBytes(), UTF_8);
@@ -34,6 +38,9 @@ record PythonJobFile(boolean hasCombine, boolean hasReduce, List<String> columns
               .map(line -> line.substring(COLUMN_PREFIX.length()))
               .toList());
     } catch (IOException e) {
+      if (!interpreter.equals(PythonProgram.DEFAULT_INTERPRETER)) {
+        return inspectFile(file, PythonProgram.DEFAULT_INTERPRETER);
+      }
       throw new CommandException(
           ExitCode.USAGE, file + " needs python3 on the PATH: " + e.getMessage(), e);
     }

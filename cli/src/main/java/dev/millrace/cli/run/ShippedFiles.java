@@ -4,6 +4,8 @@ import dev.millrace.cli.submit.DataOptions;
 import dev.millrace.cli.submit.LocalArtifact;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
+import dev.millrace.engine.pipe.CommandFiles;
+import dev.millrace.engine.program.JobSettings;
 import dev.millrace.protocol.config.UserPaths;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.routing.RoutingStorage;
@@ -14,11 +16,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** Collects the files that travel with a job, each under a distinct name. */
 public final class ShippedFiles {
   private final Map<String, Path> pathsByName = new TreeMap<>();
+  private final List<String> archiveNames = new ArrayList<>();
   private final Path downloadDirectory;
 
   public ShippedFiles(Path downloadDirectory) {
@@ -48,6 +52,43 @@ public final class ShippedFiles {
       throw new CommandException(
           ExitCode.USAGE, "cannot ship " + source + ": " + e.getMessage(), e);
     }
+  }
+
+  /** Adds {@code URI[#NAME]}, and returns the name. */
+  public String addNamedFile(String option, String uriAndName) {
+    String[] parts = uriAndName.split("#", 2);
+    Path source = fetchFile(option, parts[0]);
+    String name = parts.length > 1 ? parts[1] : String.valueOf(source.getFileName());
+    addFile(name, source);
+    return name;
+  }
+
+  /** Adds {@code URI[#NAME]} as an archive that tasks see unpacked. */
+  public void addArchive(String option, String uriAndName) {
+    archiveNames.add(addNamedFile(option, uriAndName));
+  }
+
+  /** Returns whether a task finds {@code name} in its working directory. */
+  boolean containsName(String name) {
+    return pathsByName.containsKey(name);
+  }
+
+  /** Returns the name under which the local file {@code path} is shipped. */
+  public Optional<String> findShippedName(Path path) {
+    for (Map.Entry<String, Path> file : pathsByName.entrySet()) {
+      try {
+        if (Files.isSameFile(path, file.getValue())) {
+          return Optional.of(file.getKey());
+        }
+      } catch (IOException _) {
+        break; // The path exists only on the workers.
+      }
+    }
+    return Optional.empty();
+  }
+
+  public JobSettings addToSettings(JobSettings settings) {
+    return CommandFiles.addArchives(settings, archiveNames);
   }
 
   /** Returns the jars' names, which are numbered because two groups may use one file name. */

@@ -1,16 +1,9 @@
 package dev.millrace.cli.sequential;
 
-import dev.millrace.engine.sequential.SequentialWriter;
 import dev.millrace.cli.support.OutputPaths;
 import dev.millrace.cli.support.Watchdog;
 import dev.millrace.coordinator.http.api.JobSubmission;
-import dev.millrace.engine.format.SplitInput;
-import dev.millrace.engine.format.output.OutputOptions;
-import dev.millrace.engine.format.output.TaskOutput;
-import dev.millrace.engine.output.BadRecordWriter;
-import dev.millrace.engine.program.JobSettings;
-import dev.millrace.engine.program.TaskContext;
-import dev.millrace.engine.sequential.SequentialRunner;
+import dev.millrace.engine.sequential.SequentialWriter;
 import dev.millrace.storage.OutputListing;
 import dev.millrace.storage.OutputReplacement;
 import dev.millrace.storage.StagingLayout;
@@ -18,10 +11,7 @@ import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import java.io.IOException;
-import java.util.HashSet;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.UUID;
 
 /** Runs a whole job sequentially into a staging directory, and publishes that with one rename. */
@@ -47,7 +37,8 @@ final class CommittingRun {
   LocalResult runAndCommit() throws IOException {
     Runtime.getRuntime().addShutdownHook(new Thread(this::deleteStaging));
     try (var _ = Watchdog.forPath(layout.getRoot())) {
-      var directories = new SequentialWriter.Directories(getPartDirectory(), getBadRecordDirectory());
+      var directories =
+          new SequentialWriter.Directories(getPartDirectory(), getBadRecordDirectory());
       return publishOutput(job.writeFiles(directories, layout.getRoot()));
     } catch (StorageException e) {
       return LocalResult.createFailed(job.definition, String.valueOf(e.getMessage()));
@@ -57,7 +48,8 @@ final class CommittingRun {
   }
 
   /** Excludes the shutdown hook, which could otherwise delete parts just before the rename. */
-  private synchronized LocalResult publishOutput(SequentialWriter.Outcome outcome) throws StorageException {
+  private synchronized LocalResult publishOutput(SequentialWriter.Outcome outcome)
+      throws StorageException {
     if (stagingDeleted) {
       throw new StorageException("The run was interrupted");
     }

@@ -1,9 +1,5 @@
 package dev.millrace.cli.sequential;
 
-import dev.millrace.engine.sequential.SequentialWriter;
-import dev.millrace.engine.sequential.SequentialPipeline;
-import dev.millrace.storage.InputFile;
-import dev.millrace.storage.pipeline.PipelineGraph;
 import dev.millrace.cli.submit.JobDefinition;
 import dev.millrace.cli.submit.LocalArtifact;
 import dev.millrace.cli.support.CommandException;
@@ -14,7 +10,10 @@ import dev.millrace.engine.format.SplitInput;
 import dev.millrace.engine.loader.ProgramLoader;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.JobSettings;
+import dev.millrace.engine.sequential.SequentialPipeline;
 import dev.millrace.engine.sequential.SequentialRunner;
+import dev.millrace.engine.sequential.SequentialWriter;
+import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputManifest;
 import dev.millrace.storage.InputSplit;
 import dev.millrace.storage.SplitPlanner;
@@ -22,6 +21,7 @@ import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.StorageUnavailableException;
+import dev.millrace.storage.pipeline.PipelineGraph;
 import dev.millrace.storage.routing.RoutingStorage;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -92,9 +92,11 @@ final class SequentialJob implements SequentialPipeline.Environment, AutoCloseab
     return runner;
   }
 
-  /** Runs the whole job or pipeline. A pipeline keeps its stages' files in {@code workDirectory}. */
-  SequentialWriter.Outcome writeFiles(SequentialWriter.Directories target, StoragePath workDirectory)
-      throws IOException {
+  /**
+   * Runs the whole job or pipeline. A pipeline keeps its stages' files in {@code workDirectory}.
+   */
+  SequentialWriter.Outcome writeFiles(
+      SequentialWriter.Directories target, StoragePath workDirectory) throws IOException {
     if (isPipeline()) {
       return new SequentialPipeline(
               storage, settings, this, definition.reducerCount(), definition.maxBadRecords())
@@ -113,7 +115,7 @@ final class SequentialJob implements SequentialPipeline.Environment, AutoCloseab
           "--sample, --replay and --total-order need a single job; run a pipeline locally with"
               + " --sequential, or its first stage alone with --class");
     }
-    program = loadProgram(settings);
+    program = loadProgram(settings.withMapCount(splits.size()));
     return program;
   }
 

@@ -2,16 +2,23 @@ package dev.millrace.cli.streaming;
 
 import static dev.millrace.cli.streaming.HadoopProperties.refuseSetting;
 
+import dev.millrace.cli.run.ShippedFiles;
 import dev.millrace.engine.output.OutputCompression;
 import dev.millrace.engine.pipe.ShellWords;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.streaming.KeyFields;
 import dev.millrace.engine.streaming.SortOrder;
 import dev.millrace.engine.streaming.StreamingSettings;
+import dev.millrace.engine.streaming.StreamingSettings.Mode;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -40,8 +47,11 @@ final class HadoopProgramOptions {
   private static final Pattern COMMAND_WORD =
       Pattern.compile("(['\"])(.*?)(?:\\1|\\z)|[^ '\"]+", Pattern.DOTALL);
 
-  @Option(names = "-mapper", paramLabel = "CMD", description = "The map command. Default: cat.")
-  private String mapper = StreamingSettings.IDENTITY_COMMAND;
+  @Option(
+      names = "-mapper",
+      paramLabel = "CMD",
+      description = "The map command. Default: each line is a value, with its offset as the key.")
+  private @Nullable String mapper;
 
   @Option(
       names = "-reducer",
@@ -61,7 +71,10 @@ final class HadoopProgramOptions {
       description = "HashPartitioner or KeyFieldBasedPartitioner.")
   private @Nullable String partitioner;
 
-  @Option(names = "-inputformat", paramLabel = "CLASS", description = "Only TextInputFormat.")
+  @Option(
+      names = "-inputformat",
+      paramLabel = "CLASS",
+      description = "TextInputFormat, or CombineTextInputFormat for many small files.")
   private String inputFormat = "TextInputFormat";
 
   @Option(names = "-outputformat", paramLabel = "CLASS", description = "Only TextOutputFormat.")
@@ -78,12 +91,24 @@ final class HadoopProgramOptions {
     return reducer.equals(NO_REDUCER) ? 0 : Optional.ofNullable(reducerCount).orElse(configured);
   }
 
-  JobSettings createSettings(HadoopProperties properties) {
-    requireClass("-inputformat", inputFormat, "TextInputFormat");
+  JobSettings createSettings(HadoopProperties properties, ShippedFiles files) {
+    Set<Mode> modes = EnumSet.of(Mode.HADOOP);
+    if (isHadoopClass(inputFormat, "CombineTextInputFormat")) {
+      modes.add(Mode.MAPPER_PER_SPLIT);
+    } else {
+      requireClass("-inputformat", inputFormat, "TextInputFormat");
+    }
     requireClass("-outputformat", outputFormat, "TextOutputFormat");
     properties.requireValue("stream.non.zero.exit.is.failure", "true");
     properties.requireValue("stream.map.input.ignoreKey", "true");
     KeyFields mapKey = getKeyFields(properties, "map");
+    SortOrder sortOrder = getSortOrder(properties);
+    if (mapper == null) {
+      modes.add(Mode.INPUT_OFFSETS);
+      mapKey = KeyFields.FIRST_FIELD;
+      sortOrder =
+          sortOrder.equals(SortOrder.BYTES) ? SortOrder.parseOptions('\t', "-n") : sortOrder;
+    }
     KeyFields outputKey = getKeyFields(properties, "reduce");
     String outputSeparator =
         properties
@@ -105,18 +130,21 @@ final class HadoopProgramOptions {
     }
     var settings =
         new StreamingSettings(
-            toShellCommand("-mapper", mapper),
-            combiner == null ? null : toShellCommand("-combiner", combiner),
+            mapper == null
+                ? StreamingSettings.IDENTITY_COMMAND
+                : toShellCommand("-mapper", mapper, files),
+            combiner == null ? null : toShellCommand("-combiner", combiner, files),
             isIdentityReducer
                 ? StreamingSettings.IDENTITY_COMMAND
-                : toShellCommand("-reducer", reducer),
+                : toShellCommand("-reducer", reducer, files),
             mapKey,
             findPartitionKey(properties).orElse(mapKey),
-            getSortOrder(properties),
+            sortOrder,
             outputKey,
             outputSeparator,
-            unsortedOutput);
-    return getCompression(properties).addToSettings(settings.toSettings());
+            unsortedOutput,
+            modes);
+    return getCompression(properties).addToSettings(files.addToSettings(settings.toSettings()));
   }
 
   /** As in Hadoop, the options have no effect without the partitioner that reads them. */
@@ -180,18 +208,21 @@ final class HadoopProgramOptions {
     };
   }
 
-  private static String toShellCommand(String option, String command) {
+  private static String toShellCommand(String option, String command, ShippedFiles files) {
     List<String> words =
         COMMAND_WORD
             .matcher(command)
             .results()
             .map(word -> word.group(1) == null ? word.group() : word.group(2))
             .filter(word -> !word.isEmpty())
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
     if (words.isEmpty()
         || command.startsWith("org.apache.hadoop.")
         || command.equalsIgnoreCase("aggregate")) {
       throw refuseSetting(option + " " + command, "name an executable");
+    }
+    if (words.getFirst().contains("/")) {
+      files.findShippedName(Path.of(words.getFirst())).ifPresent(name -> words.set(0, "./" + name));
     }
     return ShellWords.quoteWords(words);
   }

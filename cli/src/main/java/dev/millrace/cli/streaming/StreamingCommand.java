@@ -6,13 +6,22 @@ import dev.millrace.cli.submit.DataOptions;
 import dev.millrace.cli.submit.JobDefinition;
 import dev.millrace.cli.submit.PreparedProgram;
 import dev.millrace.cli.submit.SubmitOptions;
+import dev.millrace.cli.support.Formats;
 import dev.millrace.cli.support.OptionChecks;
 import dev.millrace.cli.support.TemporaryDirectory;
 import dev.millrace.engine.program.JobSettings;
+import dev.millrace.engine.streaming.StreamingProgram;
+import dev.millrace.storage.InputFile;
+import dev.millrace.storage.InputManifest;
+import dev.millrace.storage.StorageException;
+import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.routing.RoutingStorage;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.regex.Pattern;
@@ -51,6 +60,13 @@ public final class StreamingCommand implements Callable<Integer> {
       description = "Files to ship to the working directory.")
   private List<String> files = new ArrayList<>();
 
+  @Option(
+      names = {"-archives", "-cacheArchive"},
+      paramLabel = "URI[#NAME]",
+      split = ",",
+      description = "Zip or tar files to unpack in the working directory.")
+  private List<String> archives = new ArrayList<>();
+
   @Option(names = "-cmdenv", paramLabel = "NAME=VALUE", description = "An environment variable.")
   private Map<String, String> environment = new TreeMap<>();
 
@@ -67,22 +83,28 @@ public final class StreamingCommand implements Callable<Integer> {
   public Integer call() throws Exception {
     try (var workDirectory = TemporaryDirectory.create()) {
       JobDefinition job = defineJob(workDirectory.getPath());
+      reportRepeatedInput(job.inputUris());
       return sequential.runOrSubmitJob(() -> job, submission);
     }
   }
 
   private JobDefinition defineJob(Path workDirectory) {
     var properties = new HadoopProperties(definitions);
-    JobSettings settings = program.createSettings(properties);
+    var shipped = new ShippedFiles(workDirectory);
+    files.forEach(file -> shipped.addNamedFile("-files", file));
+    archives.forEach(archive -> shipped.addArchive("-archives", archive));
+    JobSettings settings = program.createSettings(properties, shipped);
     int reducerCount = program.getReducerCount(properties);
     OptionChecks.requireAtLeast("-numReduceTasks", reducerCount, 0);
     String name = properties.findText("mapreduce.job.name", "mapred.job.name").orElse("streaming");
     properties.checkUnreadProperties();
-    Map<String, String> parameters = new TreeMap<>(definitions);
+    Map<String, String> parameters = new TreeMap<>();
+    parameters.put("mapreduce_job_user_name", System.getProperty("user.name"));
+    definitions.forEach(
+        (key, value) -> parameters.put(StreamingProgram.toVariableName(key), value));
     parameters.putAll(environment);
     return new JobDefinition(
-        new PreparedProgram(
-            name, settings.values(), parameters, collectFiles(workDirectory).toArtifacts(true)),
+        new PreparedProgram(name, settings.values(), parameters, shipped.toArtifacts(true)),
         inputs.stream()
             .flatMap(PATH_SEPARATOR::splitAsStream)
             .map(input -> DataOptions.resolveUri("-input", input))
@@ -93,14 +115,28 @@ public final class StreamingCommand implements Callable<Integer> {
         0);
   }
 
-  private ShippedFiles collectFiles(Path workDirectory) {
-    var shipped = new ShippedFiles(workDirectory);
-    for (String file : files) {
-      String[] uriAndName = file.split("#", 2);
-      Path source = shipped.fetchFile("-files", uriAndName[0]);
-      shipped.addFile(
-          uriAndName.length > 1 ? uriAndName[1] : String.valueOf(source.getFileName()), source);
+  /** Hadoop reads a file once for each input that names it. */
+  private static void reportRepeatedInput(List<String> uris) {
+    if (uris.size() < 2) {
+      return;
     }
-    return shipped;
+    Set<StoragePath> paths = new HashSet<>();
+    try (var storage = new RoutingStorage()) {
+      for (String uri : uris) {
+        for (InputFile file :
+            InputManifest.pinInputs(storage, List.of(StoragePath.parse(uri))).files()) {
+          if (!paths.add(file.path())) {
+            System.err.println(
+                Formats.escapeControlCharacters(
+                    "Warning: several inputs name "
+                        + file.path()
+                        + ". Unlike Hadoop, Millrace reads each file once."));
+            return;
+          }
+        }
+      }
+    } catch (StorageException _) {
+      // The job's own listing reports the error, unless only this client lacks access.
+    }
   }
 }

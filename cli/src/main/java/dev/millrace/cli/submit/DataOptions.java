@@ -1,12 +1,12 @@
 package dev.millrace.cli.submit;
 
-import dev.millrace.storage.pipeline.PipelineGraph;
 import dev.millrace.cli.support.ByteSizeConverter;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.cli.support.OptionChecks;
 import dev.millrace.protocol.config.UserPaths;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.pipeline.PipelineGraph;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

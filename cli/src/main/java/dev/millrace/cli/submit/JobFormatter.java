@@ -1,6 +1,5 @@
 package dev.millrace.cli.submit;
 
-import dev.millrace.coordinator.core.view.StageView;
 import static dev.millrace.cli.support.Formats.formatCount;
 import static dev.millrace.cli.support.Formats.formatDuration;
 import static dev.millrace.cli.support.Formats.formatTime;
@@ -15,6 +14,7 @@ import dev.millrace.coordinator.core.view.DataTotals;
 import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.coordinator.core.view.JobSummary;
 import dev.millrace.coordinator.core.view.PartitionView;
+import dev.millrace.coordinator.core.view.StageView;
 import dev.millrace.coordinator.core.view.TaskCounts;
 import dev.millrace.protocol.AttemptNames;
 import java.util.Comparator;

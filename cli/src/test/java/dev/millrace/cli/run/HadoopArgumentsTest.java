@@ -3,7 +3,11 @@ package dev.millrace.cli.run;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -49,7 +53,9 @@ class HadoopArgumentsTest extends LocalRunFixture {
                 "-Dmapreduce.job.output.key.comparator.class="
                     + "org.apache.hadoop.mapreduce.lib.partition.KeyFieldBasedComparator",
                 "-Dmapreduce.map.output.key.field.separator=.",
-                "-Dmapreduce.partition.keycomparator.options=-k2,2nr"))
+                "-Dmapreduce.partition.keycomparator.options=-k2,2nr",
+                "-mapper",
+                "cat"))
         .containsExactly("b.10\ty\na.9\tx\n");
   }
 
@@ -84,6 +90,68 @@ class HadoopArgumentsTest extends LocalRunFixture {
   }
 
   @Test
+  void runsTheShippedCopyOfAScriptThatIsNamedByItsPath() throws IOException {
+    writeInput("a", "x\n");
+    Path script = writeFile("mapper.sh", "#!/bin/sh\ncat\n"); // Only the copy is executable.
+    assertThat(computeParts("-file", script, "-mapper", script, "-reducer", script + " unused"))
+        .containsExactly("x\t\n");
+  }
+
+  @Test
+  void withoutAMapperTheOffsetIsANumericKey() throws IOException {
+    writeInput("a", "one\n\ntwo\tx\r\nthree\n");
+    assertThat(computeParts()).containsExactly("0\tone\n4\t\n5\ttwo\tx\n12\tthree\n");
+  }
+
+  @Test
+  void carriageReturnInOutputEndsARecord() throws IOException {
+    writeInput("a", "x\n");
+    assertThat(computeParts("-mapper", "printf 'c\\t1\\rb\\t2\\r\\na\\t3\\r'"))
+        .containsExactly("a\t3\nb\t2\nc\t1\n");
+  }
+
+  @Test
+  void setsHadoopsVariables() throws IOException {
+    writeInput("a", "x\nyz\n");
+    String mapper =
+        "printenv A.B mapreduce_map_input_length mapreduce_job_maps mapreduce_job_user_name";
+    assertThat(computeParts("-cmdenv", "A.B=7", "-mapper", mapper, "-reducer", "NONE"))
+        .containsExactly("7\t\n5\t\n1\t\n" + System.getProperty("user.name") + "\t\n");
+  }
+
+  @Test
+  void mapperReceivesEmptyLinesOfEachFileOrSplit() throws IOException {
+    writeInput("a", "\na\n\r\nb\n\n");
+    writeInput("b", "\n\n");
+    assertThat(computeParts("-mapper", "wc -l", "-reducer", "NONE")).containsExactly("5\t\n2\t\n");
+    assertThat(computeParts("-mapper", "wc -l", "-inputformat", "CombineTextInputFormat"))
+        .containsExactly("7\t\n");
+  }
+
+  @Test
+  void warnsThatAFileNamedTwiceIsReadOnce() throws IOException {
+    writeInput("a", "x\n");
+    assertThat(runJob("-input", input.resolve("a"), "-mapper", "cat").stderr())
+        .contains("several inputs name", "reads each file once");
+    assertThat(output.resolve("part-00000")).hasContent("x\t");
+  }
+
+  @Test
+  void unpacksArchives() throws IOException {
+    writeInput("a", "x\n");
+    Path archive = directory.resolve("tables.zip");
+    try (var zip = new ZipOutputStream(Files.newOutputStream(archive))) {
+      zip.putNextEntry(new ZipEntry("rates/a.txt"));
+      zip.write('7');
+    }
+    String archives = archive + "," + archive + "#alias";
+    assertThat(
+            computeParts(
+                "-archives", archives, "-mapper", "paste tables.zip/rates/a.txt alias/rates/a.txt"))
+        .containsExactly("7\t7\n");
+  }
+
+  @Test
   void compressesOutputWithHadoopsCodecName() throws IOException {
     writeInput("a", "x\n");
     runJob(
@@ -104,7 +172,7 @@ class HadoopArgumentsTest extends LocalRunFixture {
     "-partitioner, com.example.Partitioner",
     "-reducer, aggregate",
     "-io, typedbytes",
-    "-archives, environment.zip"
+    "-libjars, library.jar"
   })
   void refusesByNameWhatWouldChangeTheResult(String option, String value) throws IOException {
     writeInput("a", "x\n");

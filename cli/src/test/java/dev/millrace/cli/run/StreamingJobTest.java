@@ -16,7 +16,7 @@ class StreamingJobTest extends LocalRunFixture {
     writeInput("1", "\uFEFFb\t9\r\n\r\na\t2\tx");
     writeInput("2", "b\t1\nc\n");
     assertThat(computeParts("--mapper", "cat", "--split-size", 5))
-        .containsExactly("a\t2\tx\nb\t9\nb\t1\nc\t\n");
+        .containsExactly("\t\na\t2\tx\nb\t9\nb\t1\nc\t\n");
   }
 
   @Test

@@ -108,7 +108,8 @@ final class PipelinePlanner {
       derivedReducerCount = Math.max(derivedReducerCount, tasks.getReducerCount());
     }
     StageLayout.putLeftSplitCount(
-        settings, pipeline.getSourcesOrThrow(stage.sources().getFirst().toString()).getSplitsCount());
+        settings,
+        pipeline.getSourcesOrThrow(stage.sources().getFirst().toString()).getSplitsCount());
     for (String name : stage.lookups()) {
       FinishedStage table = pipeline.getFinishedStages(pipeline.getStageNamesList().indexOf(name));
       StageLayout.putLookup(settings, name, locateResult(table));
@@ -120,7 +121,9 @@ final class PipelinePlanner {
         .setReducerCount(
             stage.chooseReducerCount(
                 request.hasReducerCount() ? request.getReducerCount() : null, derivedReducerCount))
-        .setPipeline(pipeline.putAllStageSettings(PipelineGraph.mergeSettings(request.getProgram().getSettingsMap(), settings)))
+        .setPipeline(
+            pipeline.putAllStageSettings(
+                PipelineGraph.mergeSettings(request.getProgram().getSettingsMap(), settings)))
         .build();
   }
 

@@ -102,7 +102,8 @@ final class PipelineStaging {
       if (stage.getTotals().getBadRecords() > 0) {
         storage.createDirectory(target.getBadRecords());
         storage.syncDirectory(target.directory());
-        moveDirectory(storage, getRound(stage).getBadRecords(), target.getBadRecords().resolve(name));
+        moveDirectory(
+            storage, getRound(stage).getBadRecords(), target.getBadRecords().resolve(name));
         storage.syncDirectory(target.getBadRecords());
       }
     }

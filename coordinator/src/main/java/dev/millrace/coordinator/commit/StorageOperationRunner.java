@@ -1,8 +1,8 @@
 package dev.millrace.coordinator.commit;
 
-import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.coordinator.core.event.StorageOperation;
 import dev.millrace.coordinator.core.event.StorageResult;
+import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;

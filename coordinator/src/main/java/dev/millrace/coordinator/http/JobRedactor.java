@@ -100,7 +100,8 @@ record JobRedactor(Caller caller) {
         attempt.endEpochMillis(),
         attempt.phase(),
         attempt.fetchedMapCount(),
-        HIDDEN_TEXT, attempt.stage());
+        HIDDEN_TEXT,
+        attempt.stage());
   }
 
   private static PartitionView hideKey(PartitionView partition) {

@@ -44,7 +44,9 @@ final class LocalCoordinatorService implements CoordinatorService {
   @Override
   public List<AttemptLog> readLogs(Caller caller, String jobId) {
     Leader leader = role.awaitLeader();
-    return leader.call(new Request.ListJobKeys(caller, jobId)).stream().flatMap(key -> leader.readTaskLogs(key).stream()).toList();
+    return leader.call(new Request.ListJobKeys(caller, jobId)).stream()
+        .flatMap(key -> leader.readTaskLogs(key).stream())
+        .toList();
   }
 
   @Override

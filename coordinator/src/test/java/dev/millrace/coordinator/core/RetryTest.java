@@ -21,8 +21,7 @@ class RetryTest {
   private final ModelJob job = new ModelJob("job", 40, 2);
 
   @ParameterizedTest
-  @EnumSource(
-      names = {"USER_CODE", "EXECUTOR_EXIT", "MEMORY_LIMIT", "SCRATCH_LIMIT", "NO_PROGRESS"})
+  @EnumSource(names = {"USER_CODE", "EXECUTOR_EXIT", "SCRATCH_LIMIT", "NO_PROGRESS"})
   void aTasksOwnFailureSpendsItsLimitOnDifferentMachines(FailureCause cause) {
     failAttempts(cause, (_, id) -> id.getTaskIndex() == 3);
 
@@ -44,6 +43,15 @@ class RetryTest {
     failAttempts(cause, (_, id) -> id.getTaskIndex() == 3 && id.getNumber() < 6);
 
     assertThat(cluster.awaitCommit(job).attempts().failed()).isEqualTo(6);
+  }
+
+  @Test
+  void aTaskThatRunsOutOfMemoryTwiceFailsTheJob() {
+    failAttempts(FailureCause.MEMORY_LIMIT, (_, id) -> id.getTaskIndex() == 3);
+
+    assertThat(cluster.awaitEnd(job).summary().failure())
+        .startsWith("Map 3 ran out of memory twice")
+        .endsWith("injected");
   }
 
   @Test

@@ -1,8 +1,8 @@
 package dev.millrace.engine.codec;
 
-import java.util.stream.Collectors;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 
 /**
  * An input, key or value type, with all type variables resolved.
@@ -42,7 +42,9 @@ public record DataType(Kind kind, Class<?> javaClass, String name, List<DataType
     return javaClass.getTypeName()
         + (javaClass.getTypeParameters().length == 0
             ? ""
-            : components.stream().map(DataType::getSignature).collect(Collectors.joining(", ", "(", ")")));
+            : components.stream()
+                .map(DataType::getSignature)
+                .collect(Collectors.joining(", ", "(", ")")));
   }
 
   /** Returns the element type of an Optional or a List. It has the same {@link #name}. */

@@ -1,16 +1,16 @@
 package dev.millrace.engine.format;
 
-import dev.millrace.engine.program.ResultBlock;
-import dev.millrace.engine.pipeline.ResultReader;
 import dev.millrace.engine.format.parquet.ParquetReader;
 import dev.millrace.engine.input.RangeReader;
 import dev.millrace.engine.input.RangeSequence;
 import dev.millrace.engine.input.RangeSource;
 import dev.millrace.engine.input.SplitReader;
 import dev.millrace.engine.line.TextRows;
+import dev.millrace.engine.pipeline.ResultReader;
 import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.InputSource;
 import dev.millrace.engine.program.JobSettings;
+import dev.millrace.engine.program.ResultBlock;
 import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.table.Projection;
 import dev.millrace.engine.table.RowBatch;
@@ -58,6 +58,14 @@ public final class SplitInput implements InputSource, AutoCloseable {
   }
 
   @Override
+  public long getRangeLength(String uri) {
+    return split.ranges().stream()
+        .filter(range -> range.file().path().toString().equals(uri))
+        .mapToLong(InputSplit.Range::length)
+        .sum();
+  }
+
+  @Override
   public void recycle(InputChunk chunk) {
     lines.recycle(chunk);
   }
@@ -95,7 +103,8 @@ public final class SplitInput implements InputSource, AutoCloseable {
 
   @Override
   public void close() {
-    try (RangeSequence<RowBatch> _ = batches; RangeSequence<ResultBlock> _ = results) {
+    try (RangeSequence<RowBatch> _ = batches;
+        RangeSequence<ResultBlock> _ = results) {
       lines.close();
     }
   }

@@ -1,12 +1,12 @@
 package dev.millrace.engine.javajob;
 
-import dev.millrace.engine.program.ResultSink;
 import dev.millrace.engine.codec.ColumnFormatter;
 import dev.millrace.engine.codec.Decoder;
 import dev.millrace.engine.codec.EncodedRow;
 import dev.millrace.engine.codec.Encoding;
 import dev.millrace.engine.codec.RowBuffer;
 import dev.millrace.engine.codec.TableSink;
+import dev.millrace.engine.program.ResultSink;
 import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.program.SortedRecords;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +29,10 @@ final class AggregateLoop implements Runnable {
     this.cursor = new GroupCursor(instance.guard, input, code, code.jobClass.hasSecondarySort());
     this.partitioner = KeyPartitioner.createIfNeeded(instance);
     this.valueFormatter = new ColumnFormatter(code.jobClass.valueType(), Encoding.VALUE);
-    this.results = output instanceof ResultSink result ? new ResultOutput(instance, cursor, result.records(), null) : null;
+    this.results =
+        output instanceof ResultSink result
+            ? new ResultOutput(instance, cursor, result.records(), null)
+            : null;
   }
 
   @Override

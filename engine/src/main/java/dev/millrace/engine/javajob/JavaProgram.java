@@ -1,6 +1,5 @@
 package dev.millrace.engine.javajob;
 
-import dev.millrace.engine.program.ResultSink;
 import dev.millrace.api.JobContext.Phase;
 import dev.millrace.api.Partitioner;
 import dev.millrace.engine.codec.ColumnFormatter;
@@ -9,6 +8,7 @@ import dev.millrace.engine.program.InputSource;
 import dev.millrace.engine.program.JobParameters;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.RecordSink;
+import dev.millrace.engine.program.ResultSink;
 import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.program.TaskContext;

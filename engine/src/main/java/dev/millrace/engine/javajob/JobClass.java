@@ -1,7 +1,7 @@
 package dev.millrace.engine.javajob;
 
-import dev.millrace.api.JoinMapper;
 import dev.millrace.api.GroupBy;
+import dev.millrace.api.JoinMapper;
 import dev.millrace.api.Line;
 import dev.millrace.api.MapOnlyJob;
 import dev.millrace.api.Mapper;

@@ -3,11 +3,9 @@ package dev.millrace.engine.javajob;
 import dev.millrace.engine.codec.Codec;
 import dev.millrace.engine.codec.CodecGenerator;
 import dev.millrace.engine.codec.ColumnFormatter;
-import dev.millrace.engine.codec.DataType;
 import dev.millrace.engine.codec.Encoding;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The classes that are loaded, generated and copied for one job class. Holds no data of any job.

@@ -1,10 +1,10 @@
 package dev.millrace.engine.javajob;
 
+import dev.millrace.api.Counter;
 import dev.millrace.api.Emitter;
+import dev.millrace.api.JobContext;
 import dev.millrace.api.JoinMapper;
 import dev.millrace.api.Lookup;
-import dev.millrace.api.Counter;
-import dev.millrace.api.JobContext;
 import dev.millrace.api.Mapper;
 import dev.millrace.api.Output;
 import dev.millrace.api.Reducer;

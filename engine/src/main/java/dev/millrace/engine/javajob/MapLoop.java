@@ -1,6 +1,5 @@
 package dev.millrace.engine.javajob;
 
-import dev.millrace.engine.program.StageSettings;
 import dev.millrace.api.Counter;
 import dev.millrace.api.Emitter;
 import dev.millrace.api.Line;
@@ -12,6 +11,7 @@ import dev.millrace.engine.line.LineScanner;
 import dev.millrace.engine.program.InputSource;
 import dev.millrace.engine.program.RecordBatch;
 import dev.millrace.engine.program.RecordSink;
+import dev.millrace.engine.program.StageSettings;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.table.Column;
@@ -57,8 +57,7 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
     StageCode stageCode = instance.code.stageCode;
     this.inputBinding = sourceStage == null ? stageCode.bindFiles(isRightSource) : null;
     this.results = sourceStage == null ? null : stageCode.createRows(isRightSource, sourceStage);
-    this.scanner =
-        new LineScanner(input, !instance.code.mayRetainViews);
+    this.scanner = new LineScanner(input, !instance.code.mayRetainViews);
     this.sink = sink;
     this.keyCodec = instance.code.keyCodec;
     this.valueCodec =

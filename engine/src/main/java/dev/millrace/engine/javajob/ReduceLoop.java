@@ -1,7 +1,5 @@
 package dev.millrace.engine.javajob;
 
-import dev.millrace.engine.program.ResultSink;
-import java.util.Objects;
 import dev.millrace.api.Counter;
 import dev.millrace.api.Output;
 import dev.millrace.api.Reducer;
@@ -11,10 +9,12 @@ import dev.millrace.engine.codec.Codec;
 import dev.millrace.engine.codec.ObjectFormatter;
 import dev.millrace.engine.codec.RowBuffer;
 import dev.millrace.engine.codec.TableSink;
+import dev.millrace.engine.program.ResultSink;
 import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +57,8 @@ final class ReduceLoop implements Runnable, Output {
             : this;
     this.results =
         output instanceof ResultSink result
-            ? new ResultOutput(instance, cursor, result.records(), result.rows() == null ? null : rowOutput)
+            ? new ResultOutput(
+                instance, cursor, result.records(), result.rows() == null ? null : rowOutput)
             : null;
     this.userOutput = results == null ? rowOutput : results;
   }
@@ -81,10 +82,7 @@ final class ReduceLoop implements Runnable, Output {
         partitioner.checkPartition(
             cursor.getKeyBytes(), cursor.getKeyLength(), context.getTaskIndex());
       }
-      job.reduce(
-          keyCodec.decode(cursor.openKey()),
-          valuesFactory.createValues(),
-          userOutput);
+      job.reduce(keyCodec.decode(cursor.openKey()), valuesFactory.createValues(), userOutput);
     } catch (Throwable thrown) {
       throw guard.toFailure("reduce failed for key " + cursor.describeKey(), thrown);
     }

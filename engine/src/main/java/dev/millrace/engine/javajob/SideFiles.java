@@ -1,6 +1,5 @@
 package dev.millrace.engine.javajob;
 
-import java.util.function.Supplier;
 import dev.millrace.api.SideFile;
 import dev.millrace.api.Text;
 import dev.millrace.engine.program.JobSettings;
@@ -10,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One job's side files, and their parsed forms that its tasks in this process share. */

@@ -14,7 +14,9 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** What is generated on demand, because it depends on a job's sources and on who uses its result. */
+/**
+ * What is generated on demand, because it depends on a job's sources and on who uses its result.
+ */
 final class StageCode {
   private final JobClass jobClass;
   private final boolean mayRetainViews;

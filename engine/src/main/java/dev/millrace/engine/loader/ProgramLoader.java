@@ -6,7 +6,6 @@ import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.python.PythonProgram;
 import dev.millrace.engine.streaming.StreamingProgram;
-import dev.millrace.engine.streaming.StreamingSettings;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
@@ -44,7 +43,6 @@ public final class ProgramLoader {
     if (PythonProgram.isPythonJob(settings)) {
       return new PythonProgram(settings, parameters, artifactDirectory);
     }
-    return new StreamingProgram(
-        StreamingSettings.fromSettings(settings), parameters, artifactDirectory);
+    return new StreamingProgram(settings, parameters, artifactDirectory);
   }
 }

@@ -7,13 +7,11 @@ import dev.millrace.engine.program.TaskFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 
 /** Runs a task's commands in a private working directory that links to the job's shipped files. */
 public final class CommandRunner {
@@ -38,12 +36,12 @@ public final class CommandRunner {
   private final TaskContext context;
   private final Path workingDirectory;
 
-  public CommandRunner(TaskContext context, Path artifactDirectory) {
+  public CommandRunner(TaskContext context, CommandFiles files) {
     this.context = context;
     try {
       Path scratchDirectory = Files.createDirectories(context.getScratchDirectory());
       workingDirectory = Files.createTempDirectory(scratchDirectory, "work-").toAbsolutePath();
-      linkArtifacts(artifactDirectory);
+      files.linkFiles(workingDirectory, context);
     } catch (IOException e) {
       throw TaskFailure.forDiskError(e);
     }
@@ -101,20 +99,5 @@ public final class CommandRunner {
     }
     variables.merge("PATH", workingDirectory.toString(), (rest, first) -> first + ":" + rest);
     return builder;
-  }
-
-  private void linkArtifacts(Path artifactDirectory) throws IOException {
-    try (DirectoryStream<Path> artifacts = Files.newDirectoryStream(artifactDirectory)) {
-      for (Path artifact : artifacts) {
-        Path target = workingDirectory.resolve(artifact.getFileName());
-        Optional<byte[]> script = ScriptText.convertScript(artifact);
-        if (script.isPresent()) {
-          Files.write(target, script.get());
-          Files.setPosixFilePermissions(target, Files.getPosixFilePermissions(artifact));
-        } else {
-          Files.createSymbolicLink(target, artifact.toAbsolutePath());
-        }
-      }
-    }
   }
 }

@@ -1,26 +1,26 @@
 package dev.millrace.engine.pipeline;
 
-import dev.millrace.engine.program.TaskContext;
-import dev.millrace.engine.input.StorageFailures;
-import dev.millrace.storage.InputFile;
-import dev.millrace.storage.pipeline.StageLayout;
-import java.util.function.Consumer;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import dev.millrace.engine.input.RangeSource;
+import dev.millrace.engine.input.StorageFailures;
 import dev.millrace.engine.program.RecordBatch;
 import dev.millrace.engine.program.ResultBlock;
+import dev.millrace.engine.program.TaskContext;
 import dev.millrace.storage.FileRange;
+import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputSplit;
 import dev.millrace.storage.PinnedFile;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
+import dev.millrace.storage.pipeline.StageLayout;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the blocks of a {@link ResultWriter}'s file that start within a range. */

@@ -49,7 +49,11 @@ public final class ResultWriter implements RecordSink {
       content = reserveBytes(content, contentLength + length);
       lengths = reserveBytes(lengths, lengthsLength + 2 * MAX_LENGTH_BYTES);
       System.arraycopy(
-          batch.getBytes(), batch.getValueOffset(index) - keyLength, content, contentLength, length);
+          batch.getBytes(),
+          batch.getValueOffset(index) - keyLength,
+          content,
+          contentLength,
+          length);
       contentLength += length;
       lengthsLength = ByteArrays.writeVarint(lengths, lengthsLength, keyLength);
       lengthsLength = ByteArrays.writeVarint(lengths, lengthsLength, length - keyLength);

@@ -9,6 +9,11 @@ public interface InputSource {
   /** Returns the next chunk, or null at the end of the split. */
   @Nullable InputChunk readChunk();
 
+  /** Returns how many stored bytes of the file {@code uri} the split covers, or 0 if unknown. */
+  default long getRangeLength(String uri) {
+    return 0;
+  }
+
   /** Declares that nothing refers to the latest chunk, so that its array may be overwritten. */
   default void recycle(InputChunk chunk) {}
 

@@ -18,6 +18,7 @@ public record JobSettings(Map<String, String> values) {
   public static final String JAR_ARTIFACT_NAME = "millrace-job.jar";
 
   private static final String JOB_CLASS = "java.class";
+  private static final String MAP_COUNT = "job.mapCount";
   private static final String LIBRARIES = "java.libraries";
   private static final String ENCODING = "input.encoding";
   private static final String HEADER = "input.header";
@@ -45,7 +46,16 @@ public record JobSettings(Map<String, String> values) {
     return withNames(LIBRARIES, names);
   }
 
-  /** Returns a list of file names, which cannot contain a slash. */
+  /** Returns the number of splits, which the process that runs a task adds after planning. */
+  public int getMapCount() {
+    return getValue(MAP_COUNT).map(Integer::parseInt).orElse(0);
+  }
+
+  public JobSettings withMapCount(int mapCount) {
+    return withValue(MAP_COUNT, Integer.toString(mapCount));
+  }
+
+  /** Returns a list of names, which cannot contain a slash. */
   public List<String> getNames(String key) {
     return getValue(key).map(names -> List.of(names.split("/"))).orElse(List.of());
   }

@@ -1,16 +1,16 @@
 package dev.millrace.engine.program;
 
 import dev.millrace.storage.Storage;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One task attempt's identity, counters, progress and cancellation flag. Thread-safe. */
 public final class TaskContext {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.millrace.engine.pipe.ByteBlock;
 import dev.millrace.engine.pipe.PipeProtocol;
+import dev.millrace.engine.program.JobParameters;
 import dev.millrace.engine.program.RecordBatch;
 import dev.millrace.engine.program.RecordSink;
 import dev.millrace.engine.program.RowSink;
@@ -12,12 +13,14 @@ import dev.millrace.engine.program.TaskFailure;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /** Decodes the frames that one task's Python process writes. */
 final class FrameReader implements PipeProtocol.Consumer {
   private static final int HEADER_BYTES = 1 + Integer.BYTES;
 
   private final TaskContext context;
+  private final JobParameters parameters;
   private final RecordSink records;
   private final RowSink rows;
   private final RecordBatch batch;
@@ -28,16 +31,18 @@ final class FrameReader implements PipeProtocol.Consumer {
 
   private boolean done;
 
-  FrameReader(TaskContext context, RecordSink records) {
-    this(context, records, (_, _, _, _) -> {});
+  FrameReader(TaskContext context, JobParameters parameters, RecordSink records) {
+    this(context, parameters, records, (_, _, _, _) -> {});
   }
 
-  FrameReader(TaskContext context, RowSink rows) {
-    this(context, _ -> {}, rows);
+  FrameReader(TaskContext context, JobParameters parameters, RowSink rows) {
+    this(context, parameters, _ -> {}, rows);
   }
 
-  private FrameReader(TaskContext context, RecordSink records, RowSink rows) {
+  private FrameReader(
+      TaskContext context, JobParameters parameters, RecordSink records, RowSink rows) {
     this.context = context;
+    this.parameters = parameters;
     this.records = records;
     this.rows = rows;
     batch = new RecordBatch(context.getPartitionCount(), 0);
@@ -112,6 +117,8 @@ final class FrameReader implements PipeProtocol.Consumer {
         checkFrame(partCount == 2);
         context.addToCounter(getText(0), getLong(1));
       }
+      case FrameType.READ_PARAMETERS ->
+          IntStream.range(0, partCount).forEach(index -> parameters.readValue(getText(index)));
       case FrameType.ERROR -> {
         checkFrame(partCount == 1);
         throw createFailure(getText(0));

@@ -29,6 +29,9 @@ final class FrameType {
   /** From Python: a counter's name and 64-bit amount. */
   static final byte COUNTER = 'C';
 
+  /** From Python: the names of the parameters that the job has read. */
+  static final byte READ_PARAMETERS = 'N';
+
   /** From Python, last: the task's failure message. */
   static final byte ERROR = 'E';
 

@@ -2,10 +2,12 @@ package dev.millrace.engine.python;
 
 import dev.millrace.engine.pipe.ByteBlock;
 import dev.millrace.engine.pipe.CombinerOutput;
+import dev.millrace.engine.pipe.CommandFiles;
 import dev.millrace.engine.pipe.CommandRunner;
 import dev.millrace.engine.pipe.PipeProtocol;
 import dev.millrace.engine.pipe.ShellWords;
 import dev.millrace.engine.program.InputSource;
+import dev.millrace.engine.program.JobParameters;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.RecordSink;
@@ -21,26 +23,28 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 
 /** Runs the functions map, combine and reduce of a Python file, in one process for each call. */
 public final class PythonProgram implements JobProgram {
+  public static final String DEFAULT_INTERPRETER = "python3";
+
   private static final String JOB_FILE = "python.file";
   private static final String HAS_COMBINE = "python.combine";
   private static final String COLUMNS = "python.columns";
+  private static final String INTERPRETER = "python.interpreter";
   private static final String RUNNER_SCRIPT = "millrace_runner.py";
   private static final List<String> RUNTIME_SCRIPTS =
       List.of(RUNNER_SCRIPT, "millrace_codec.py", "millrace_context.py", "millrace_csv.py");
 
   private final JobSettings settings;
-  private final Map<String, String> parameters;
-  private final Path artifactDirectory;
+  private final JobParameters parameters;
+  private final CommandFiles files;
 
   public PythonProgram(
       JobSettings settings, Map<String, String> parameters, Path artifactDirectory) {
     this.settings = settings;
-    this.parameters = new TreeMap<>(parameters);
-    this.artifactDirectory = artifactDirectory;
+    this.parameters = new JobParameters(parameters);
+    files = new CommandFiles(settings, artifactDirectory);
   }
 
   /** Returns the settings of the job in the artifact {@code fileName}. */
@@ -57,19 +61,31 @@ public final class PythonProgram implements JobProgram {
     return columns.isEmpty() ? settings : settings.withValue(COLUMNS, String.join("\n", columns));
   }
 
+  /** Returns {@code settings} with a command or path that replaces {@link #DEFAULT_INTERPRETER}. */
+  public static JobSettings addInterpreter(JobSettings settings, String interpreter) {
+    return settings.withValue(INTERPRETER, interpreter);
+  }
+
   public static boolean isPythonJob(JobSettings settings) {
     return settings.getValue(JOB_FILE).isPresent();
   }
 
   @Override
   public void map(TaskContext context, InputSource input, RecordSink output) {
-    runPhase(context, "map", produceMapInput(context, input), new FrameReader(context, output));
+    runPhase(
+        context,
+        "map",
+        produceMapInput(context, input),
+        new FrameReader(context, parameters, output));
   }
 
   @Override
   public void mapToRows(TaskContext context, InputSource input, RowSink output) {
     runPhase(
-        context, "map-only", produceMapInput(context, input), new FrameReader(context, output));
+        context,
+        "map-only",
+        produceMapInput(context, input),
+        new FrameReader(context, parameters, output));
   }
 
   @Override
@@ -83,8 +99,8 @@ public final class PythonProgram implements JobProgram {
       runPhase(
           context,
           "combine",
-          new FrameWriter(parameters).produceGroups(input, checkedOutput::addSentKey),
-          new FrameReader(context, checkedOutput));
+          new FrameWriter(parameters.getValues()).produceGroups(input, checkedOutput::addSentKey),
+          new FrameReader(context, parameters, checkedOutput));
     }
   }
 
@@ -93,8 +109,8 @@ public final class PythonProgram implements JobProgram {
     runPhase(
         context,
         "reduce",
-        new FrameWriter(parameters).produceGroups(input, _ -> {}),
-        new FrameReader(context, output));
+        new FrameWriter(parameters.getValues()).produceGroups(input, _ -> {}),
+        new FrameReader(context, parameters, output));
   }
 
   /** Maps a split on this process's terminal, with pdb at an exception. Returns the exit status. */
@@ -114,7 +130,7 @@ public final class PythonProgram implements JobProgram {
         new ArrayList<>(
             prepareCommand(context, context.getPartitionCount() == 0 ? "map-only" : "map"));
     command.add(frameFile.toString());
-    return new CommandRunner(context, artifactDirectory)
+    return new CommandRunner(context, files)
         .createProcessBuilder(command, Map.of())
         .inheritIO()
         .start()
@@ -127,10 +143,17 @@ public final class PythonProgram implements JobProgram {
   }
 
   @Override
-  public void close() {}
+  public List<String> listUnreadParameters() {
+    return parameters.listUnreadNames();
+  }
+
+  @Override
+  public void close() {
+    files.close();
+  }
 
   private PipeProtocol.Producer produceMapInput(TaskContext context, InputSource input) {
-    var writer = new FrameWriter(parameters);
+    var writer = new FrameWriter(parameters.getValues());
     List<Field> columns =
         settings.getValue(COLUMNS).orElse("").lines().map(PythonProgram::parseColumn).toList();
     return columns.isEmpty()
@@ -146,13 +169,14 @@ public final class PythonProgram implements JobProgram {
 
   private void runPhase(
       TaskContext context, String phase, PipeProtocol.Producer input, FrameReader output) {
-    new CommandRunner(context, artifactDirectory)
-        .runCommand(
-            "python3, running " + getJobFile() + ",",
-            "exec " + ShellWords.quoteWords(prepareCommand(context, phase)),
-            Map.of(),
-            input,
-            output);
+    String description = getInterpreter() + ", running " + getJobFile() + ",";
+    String command = "exec " + ShellWords.quoteWords(prepareCommand(context, phase));
+    files.runCommands(
+        context, runner -> runner.runCommand(description, command, Map.of(), input, output));
+  }
+
+  private String getInterpreter() {
+    return settings.getValue(INTERPRETER).orElse(DEFAULT_INTERPRETER);
   }
 
   /** Writes the runtime's scripts to the task's scratch directory. */
@@ -168,7 +192,7 @@ public final class PythonProgram implements JobProgram {
       throw TaskFailure.forDiskError(e);
     }
     return List.of(
-        "python3",
+        getInterpreter(),
         directory.resolve(RUNNER_SCRIPT).toString(),
         getJobFile(),
         phase,

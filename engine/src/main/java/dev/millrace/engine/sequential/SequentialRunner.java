@@ -1,9 +1,5 @@
 package dev.millrace.engine.sequential;
 
-import dev.millrace.engine.program.StageSettings;
-import dev.millrace.engine.program.ResultSink;
-import dev.millrace.engine.program.RecordSink;
-import dev.millrace.storage.Storage;
 import dev.millrace.engine.codec.TableSink;
 import dev.millrace.engine.program.BadRecordSink;
 import dev.millrace.engine.program.FinishedTasks;
@@ -11,8 +7,12 @@ import dev.millrace.engine.program.InputSource;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.RangePartitioner;
+import dev.millrace.engine.program.RecordSink;
+import dev.millrace.engine.program.ResultSink;
 import dev.millrace.engine.program.RowSink;
+import dev.millrace.engine.program.StageSettings;
 import dev.millrace.engine.program.TaskContext;
+import dev.millrace.storage.Storage;
 import dev.millrace.storage.file.LocalTrees;
 import java.io.Closeable;
 import java.io.IOException;
@@ -117,8 +117,9 @@ public final class SequentialRunner implements Closeable {
 
   private TaskContext startTask(int taskIndex, BadRecordSink badRecords) throws IOException {
     Path taskDirectory = Files.createDirectory(scratchDirectory.resolve("task"));
-    var context = new TaskContext(
-        taskIndex, reducerCount, taskDirectory, maxBadRecords - badRecordCount, badRecords);
+    var context =
+        new TaskContext(
+            taskIndex, reducerCount, taskDirectory, maxBadRecords - badRecordCount, badRecords);
     if (storage != null) {
       context.setStage(new StageSettings(settings), storage);
     }

@@ -3,13 +3,11 @@ package dev.millrace.engine.sequential;
 import dev.millrace.engine.format.SplitInput;
 import dev.millrace.engine.format.output.OutputOptions;
 import dev.millrace.engine.format.output.TaskOutput;
-import dev.millrace.engine.memory.TaskMemory;
 import dev.millrace.engine.output.BadRecordWriter;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.StageSettings;
 import dev.millrace.engine.program.TaskContext;
-import dev.millrace.engine.scratch.ScratchSpace;
 import dev.millrace.storage.InputSplit;
 import dev.millrace.storage.StagingLayout;
 import dev.millrace.storage.Storage;
@@ -31,7 +29,8 @@ public final class SequentialWriter {
   public record Directories(StoragePath parts, StoragePath badRecords) {}
 
   /** What a job or a pipeline has counted. */
-  public record Outcome(SequentialRunner.Totals totals, Map<String, Long> counters, List<String> unreadParameters) {}
+  public record Outcome(
+      SequentialRunner.Totals totals, Map<String, Long> counters, List<String> unreadParameters) {}
 
   private final Storage storage;
   private final JobSettings settings;

@@ -6,16 +6,25 @@ import dev.millrace.engine.pipe.PipeProtocol;
 import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.InputSource;
 import dev.millrace.engine.program.TaskContext;
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 
-/** Supplies a split's records as LF-terminated lines, one file at a time. */
+/**
+ * Supplies a split's records as LF-terminated lines, one file at a time unless the files are
+ * concatenated.
+ */
 final class MapperInput implements PipeProtocol.Producer {
   private final TaskContext context;
   private final InputSource input;
+  private final boolean addsOffsets;
+  private final boolean concatenatesFiles;
   private @Nullable InputChunk chunk;
   private String currentPath = "";
 
-  MapperInput(TaskContext context, InputSource input) {
+  MapperInput(
+      TaskContext context, InputSource input, boolean addsOffsets, boolean concatenatesFiles) {
+    this.addsOffsets = addsOffsets;
+    this.concatenatesFiles = concatenatesFiles;
     this.context = context;
     this.input = input;
     chunk = input.readChunk();
@@ -31,9 +40,16 @@ final class MapperInput implements PipeProtocol.Producer {
 
   @Override
   public void fillBlock(ByteBlock block) {
-    while (!block.isFull() && chunk != null && chunk.path().equals(currentPath)) {
+    while (!block.isFull()
+        && chunk != null
+        && (concatenatesFiles || chunk.path().equals(currentPath))) {
       int recordCount = 0;
-      for (var lines = new LineCursor(chunk); lines.advance(); recordCount++) {
+      for (var lines = LineCursor.withEmptyLines(chunk); lines.advance(); recordCount++) {
+        if (addsOffsets) {
+          byte[] key =
+              (chunk.getOffset(lines.getStart()) + "\t").getBytes(StandardCharsets.US_ASCII);
+          block.appendBytes(key, 0, key.length);
+        }
         block.appendBytes(chunk.bytes(), lines.getStart(), lines.getEnd());
         block.appendByte('\n');
       }

@@ -3,14 +3,17 @@ package dev.millrace.engine.streaming;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.millrace.engine.pipe.CombinerOutput;
-import dev.millrace.engine.pipe.CommandRunner;
+import dev.millrace.engine.pipe.CommandFiles;
+import dev.millrace.engine.pipe.PipeProtocol;
 import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.InputSource;
 import dev.millrace.engine.program.JobProgram;
+import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.RecordSink;
 import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.program.TaskContext;
+import dev.millrace.engine.streaming.StreamingSettings.Mode;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
@@ -26,14 +29,16 @@ public final class StreamingProgram implements JobProgram {
 
   private final StreamingSettings settings;
   private final Map<String, String> parameters;
-  private final Path artifactDirectory;
+  private final int mapCount;
+  private final CommandFiles files;
 
   /** Creates a program whose commands receive {@code parameters} as environment variables. */
   public StreamingProgram(
-      StreamingSettings settings, Map<String, String> parameters, Path artifactDirectory) {
-    this.settings = settings;
+      JobSettings jobSettings, Map<String, String> parameters, Path artifactDirectory) {
+    settings = StreamingSettings.fromSettings(jobSettings);
     this.parameters = new TreeMap<>(parameters);
-    this.artifactDirectory = artifactDirectory;
+    mapCount = jobSettings.getMapCount();
+    files = new CommandFiles(jobSettings, artifactDirectory);
   }
 
   @Override
@@ -91,43 +96,69 @@ public final class StreamingProgram implements JobProgram {
   }
 
   @Override
-  public void close() {}
+  public void close() {
+    files.close();
+  }
+
+  /** Returns the name under which a property appears in the environment. */
+  public static String toVariableName(String name) {
+    return name.replaceAll("[^0-9A-Za-z]", "_");
+  }
 
   static String formatKey(byte[] bytes, int start, int end) {
     return new String(bytes, start, Math.min(end - start, MAX_DISPLAYED_KEY_BYTES), UTF_8);
   }
 
   /**
-   * Starts one process for each file, because scripts read the file's name from the environment.
+   * Starts one process for each file by default, because a script may skip its first line or read
+   * the file's name from the environment.
    */
   private void runMapper(TaskContext context, InputSource input, LineConsumer output) {
-    var runner = new CommandRunner(context, artifactDirectory);
-    var lines = new MapperInput(context, input);
-    for (InputChunk first = lines.startFile(); first != null; first = lines.startFile()) {
-      Map<String, String> environment = createEnvironment(context, true);
-      putVariable(environment, "mapreduce_map_input_file", "map_input_file", first.path());
-      putVariable(environment, "mapreduce_map_input_start", "map_input_start", first.fileOffset());
-      var header = first.layout().header();
-      if (header != null) {
-        environment.put("millrace_input_header", new String(header.line(), UTF_8));
-      }
-      String description =
-          "The mapper '%s', reading %s from offset %d,"
-              .formatted(settings.mapper(), first.path(), first.fileOffset());
-      runner.runCommand(description, settings.mapper(), environment, lines, output);
+    boolean isIdentity =
+        settings.mapper().matches("((/usr)?/bin/)?cat") && !files.containsFile("cat");
+    boolean isPerSplit = isIdentity || hasMode(Mode.MAPPER_PER_SPLIT);
+    var lines = new MapperInput(context, input, hasMode(Mode.INPUT_OFFSETS), isPerSplit);
+    files.runCommands(
+        context,
+        runner -> {
+          for (InputChunk first = lines.startFile(); first != null; first = lines.startFile()) {
+            Map<String, String> environment = createEnvironment(context, true);
+            if (!isPerSplit) {
+              addFileVariables(environment, first, input);
+            }
+            String description =
+                "The mapper '%s', reading %s from offset %d,"
+                    .formatted(settings.mapper(), first.path(), first.fileOffset());
+            runner.runCommand(
+                description, settings.mapper(), environment, lines, splitLines(output));
+          }
+        });
+  }
+
+  private static void addFileVariables(
+      Map<String, String> environment, InputChunk first, InputSource input) {
+    putVariable(environment, "mapreduce_map_input_file", "map_input_file", first.path());
+    putVariable(environment, "mapreduce_map_input_start", "map_input_start", first.fileOffset());
+    putVariable(
+        environment,
+        "mapreduce_map_input_length",
+        "map_input_length",
+        input.getRangeLength(first.path()));
+    var header = first.layout().header();
+    if (header != null) {
+      environment.put("millrace_input_header", new String(header.line(), UTF_8));
     }
   }
 
   private void runOnSortedRecords(
       TaskContext context, String role, String command, ReducerInput input, LineConsumer output) {
     if (input.hasRecords()) {
-      new CommandRunner(context, artifactDirectory)
-          .runCommand(
-              "The " + role + " '" + command + "'",
-              command,
-              createEnvironment(context, !role.equals("reducer")),
-              input,
-              output);
+      String description = "The " + role + " '" + command + "'";
+      Map<String, String> environment = createEnvironment(context, !role.equals("reducer"));
+      files.runCommands(
+          context,
+          runner ->
+              runner.runCommand(description, command, environment, input, splitLines(output)));
     }
   }
 
@@ -135,7 +166,8 @@ public final class StreamingProgram implements JobProgram {
   private Map<String, String> createEnvironment(TaskContext context, boolean isMapTask) {
     Map<String, String> environment = new HashMap<>();
     parameters.forEach(
-        (name, value) -> environment.put(name.replaceAll("[^0-9A-Za-z]", "_"), value));
+        (name, value) ->
+            environment.put(hasMode(Mode.HADOOP) ? name : toVariableName(name), value));
     String taskId = "0_0000_%s_%06d".formatted(isMapTask ? "m" : "r", context.getTaskIndex());
     putVariable(environment, "mapreduce_task_id", "mapred_tip_id", "task_" + taskId);
     putVariable(
@@ -146,7 +178,16 @@ public final class StreamingProgram implements JobProgram {
         environment, "mapreduce_task_partition", "mapred_task_partition", context.getTaskIndex());
     putVariable(
         environment, "mapreduce_job_reduces", "mapred_reduce_tasks", context.getPartitionCount());
+    putVariable(environment, "mapreduce_job_maps", "mapred_map_tasks", mapCount);
     return environment;
+  }
+
+  private PipeProtocol.Consumer splitLines(LineConsumer output) {
+    return hasMode(Mode.HADOOP) ? new CarriageReturnSplitter(output) : output;
+  }
+
+  private boolean hasMode(Mode mode) {
+    return settings.modes().contains(mode);
   }
 
   private static void putVariable(

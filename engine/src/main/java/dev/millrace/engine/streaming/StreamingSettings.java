@@ -4,6 +4,8 @@ import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.TaskFailure;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +27,18 @@ public record StreamingSettings(
     SortOrder sortOrder,
     KeyFields outputKey,
     @Nullable String outputSeparator,
-    boolean unsortedOutput) {
+    boolean unsortedOutput,
+    Set<Mode> modes) {
+  /** A deviation from the default protocol. */
+  public enum Mode {
+    /** A CR also ends an output line, and parameters keep their names in the environment. */
+    HADOOP,
+    /** The mapper reads each line after its offset and a tab. */
+    INPUT_OFFSETS,
+    /** One mapper process reads all files of a split. */
+    MAPPER_PER_SPLIT
+  }
+
   /** The mapper or reducer of a job that names none. */
   public static final String IDENTITY_COMMAND = "cat";
 
@@ -37,6 +50,7 @@ public record StreamingSettings(
   private static final String SORT_ORDER = "streaming.sortOrder";
   private static final String OUTPUT_KEY = "streaming.outputKey";
   private static final String OUTPUT_SEPARATOR = "streaming.outputSeparator";
+  private static final String MODES = "streaming.modes";
   private static final String UNSORTED_OUTPUT = "streaming.unsortedOutput";
 
   public static boolean isStreamingJob(JobSettings settings) {
@@ -56,7 +70,8 @@ public record StreamingSettings(
           settings.getValue(SORT_ORDER).map(SortOrder::parseSetting).orElse(SortOrder.BYTES),
           parseKeyFields(settings, OUTPUT_KEY),
           settings.getValue(OUTPUT_SEPARATOR).orElse(null),
-          settings.isEnabled(UNSORTED_OUTPUT));
+          settings.isEnabled(UNSORTED_OUTPUT),
+          settings.getNames(MODES).stream().map(Mode::valueOf).collect(Collectors.toSet()));
     } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
       throw new TaskFailure(
           TaskFailure.Kind.INVALID_JOB, "Invalid streaming settings: " + e.getMessage(), e);
@@ -78,7 +93,8 @@ public record StreamingSettings(
     if (outputSeparator != null) {
       values.put(OUTPUT_SEPARATOR, outputSeparator);
     }
-    return new JobSettings(values);
+    return new JobSettings(values)
+        .withNames(MODES, modes.stream().map(Mode::name).sorted().toList());
   }
 
   private static KeyFields parseKeyFields(JobSettings settings, String name) {

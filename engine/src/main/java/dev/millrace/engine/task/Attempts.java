@@ -1,10 +1,10 @@
 package dev.millrace.engine.task;
 
-import dev.millrace.engine.program.StageSettings;
 import dev.millrace.engine.format.output.OutputOptions;
 import dev.millrace.engine.format.output.TaskOutput;
 import dev.millrace.engine.input.StorageFailures;
 import dev.millrace.engine.output.OutputSummary;
+import dev.millrace.engine.program.StageSettings;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.scratch.ScratchSpace;

@@ -1,16 +1,14 @@
 package dev.millrace.engine.testing;
 
-import dev.millrace.api.Pipeline;
-import dev.millrace.engine.javajob.PipelineBuilder;
-import dev.millrace.storage.pipeline.PipelineGraph;
-import org.apache.commons.io.function.IOFunction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.millrace.api.Mapper;
+import dev.millrace.api.Pipeline;
 import dev.millrace.engine.format.InputFormat;
 import dev.millrace.engine.format.SplitInput;
 import dev.millrace.engine.javajob.JavaProgramLoader;
 import dev.millrace.engine.javajob.JobClass;
+import dev.millrace.engine.javajob.PipelineBuilder;
 import dev.millrace.engine.javajob.RegionalDefaults;
 import dev.millrace.engine.program.BadRecordSink;
 import dev.millrace.engine.program.JobProgram;
@@ -23,6 +21,7 @@ import dev.millrace.storage.InputManifest;
 import dev.millrace.storage.InputSplit;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.file.LocalTrees;
+import dev.millrace.storage.pipeline.PipelineGraph;
 import dev.millrace.storage.routing.RoutingStorage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -34,6 +33,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import org.apache.commons.io.file.PathUtils;
+import org.apache.commons.io.function.IOFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,7 +67,8 @@ public final class JobTester {
 
   /** Returns a tester on which {@link #runPipeline} runs {@code pipelineClass}. */
   public static JobTester forPipeline(Class<? extends Pipeline> pipelineClass) {
-    return new JobTester(pipelineClass, new JobSettings(PipelineBuilder.buildGraph(pipelineClass).toSettings()));
+    return new JobTester(
+        pipelineClass, new JobSettings(PipelineBuilder.buildGraph(pipelineClass).toSettings()));
   }
 
   /** Adds an input file that holds {@code lines} and sorts after those of earlier calls. */
@@ -145,7 +146,8 @@ public final class JobTester {
         directory -> {
           writeFiles(sideFiles, directory.resolve("artifacts"));
           Map<String, List<StoragePath>> inputs = new TreeMap<>();
-          inputs.put(PipelineGraph.DEFAULT_INPUT, writeFiles(inputFiles, directory.resolve("input")));
+          inputs.put(
+              PipelineGraph.DEFAULT_INPUT, writeFiles(inputFiles, directory.resolve("input")));
           for (Map.Entry<String, Map<String, byte[]>> input : namedInputs.entrySet()) {
             inputs.put(
                 input.getKey(),

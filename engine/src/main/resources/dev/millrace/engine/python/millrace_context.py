@@ -8,6 +8,39 @@ from millrace_csv import FileLayout
 UTC = datetime.timezone.utc  # PickleWriter.java refers to it.
 
 
+class Parameters(dict):
+    """A dict that records which of its names are looked up. Iterating over it reads all."""
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self._read_names = set()
+
+    def list_read_names(self):
+        return [name for name in self._read_names if isinstance(name, str)]
+
+    def _track_lookup(method):
+        def call(self, name, *arguments):
+            if dict.__contains__(self, name):
+                self._read_names.add(name)
+            return method(self, name, *arguments)
+
+        return call
+
+    def _track_iteration(method):
+        def call(self):
+            self._read_names.update(dict.keys(self))
+            return method(self)
+
+        return call
+
+    __getitem__, __contains__, get, pop, setdefault = map(
+        _track_lookup, (dict.__getitem__, dict.__contains__, dict.get, dict.pop, dict.setdefault)
+    )
+    __iter__, keys, values, items, copy = map(
+        _track_iteration, (dict.__iter__, dict.keys, dict.values, dict.items, dict.copy)
+    )
+
+
 class Context:
     """Passed to each function that has a last parameter named context."""
 

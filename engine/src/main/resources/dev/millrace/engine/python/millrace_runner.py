@@ -18,7 +18,7 @@ import sys
 import types
 
 from millrace_codec import decode_key, encode_key, format_row
-from millrace_context import Context, Values
+from millrace_context import Context, Parameters, Values
 from millrace_csv import FileLayout, may_be_fragment
 
 FRAME_HEADER = struct.Struct("<cI")
@@ -38,7 +38,8 @@ class Task:
         self.sink = sink
         self.frames = self.read_frames()
         strings = [part.decode() for part in next(self.frames)]
-        self.context = Context(dict(zip(strings[::2], strings[1::2])))
+        self.parameters = Parameters(zip(strings[::2], strings[1::2]))
+        self.context = Context(self.parameters)
         self.counters = collections.Counter()
         self.output_type = b"R"
         self.output = []
@@ -79,6 +80,7 @@ class Task:
         self.flush_output()
         self.commit_counts()
         self.write_counters()
+        self.write_frame(b"N", [name.encode() for name in self.parameters.list_read_names()])
 
     def write_counters(self):
         for name, amount in self.counters.items():

@@ -124,7 +124,9 @@ class PipelineTest {
 
     @Override
     public void map(Line line, Emitter<Text, BigDecimal> output) {
-      prices.findValue(line.getText()).ifPresent(price -> output.emit(price.word(), price.amount()));
+      prices
+          .findValue(line.getText())
+          .ifPresent(price -> output.emit(price.word(), price.amount()));
     }
   }
 
@@ -133,7 +135,11 @@ class PipelineTest {
     public void define(Graph graph) {
       Stage prices = graph.addStage("prices", Prices.class, graph.getInput("prices"));
       Stage counts = graph.addStage("counts", WordCount.class, graph.getInput());
-      graph.addStage("cost", Cost.class, graph.getInput()).addLookup(prices).addLookup(counts).publish();
+      graph
+          .addStage("cost", Cost.class, graph.getInput())
+          .addLookup(prices)
+          .addLookup(counts)
+          .publish();
     }
   }
 
@@ -150,7 +156,9 @@ class PipelineTest {
         .hasMessageContaining("must pass that to addLookup");
     assertThatThrownBy(tester.setParameter("table", "counts")::runPipeline)
         .hasMessageContainingAll("the result of stage counts is", "java.lang.Long");
-    tester.setParameter("table", "prices").addNamedInputFile("prices", "3.csv", "word,amount\na,3\n");
+    tester
+        .setParameter("table", "prices")
+        .addNamedInputFile("prices", "3.csv", "word,amount\na,3\n");
     assertThatThrownBy(tester::runPipeline)
         .hasMessageContaining("two different values for key \"a\"");
   }
@@ -233,7 +241,8 @@ class PipelineTest {
             Cyclic.class, "which must be added before it")
         .forEach(
             (type, message) ->
-                assertThatThrownBy(() -> JobTester.forPipeline(type)).hasMessageContaining(message));
+                assertThatThrownBy(() -> JobTester.forPipeline(type))
+                    .hasMessageContaining(message));
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
 import java.io.ByteArrayOutputStream;
@@ -187,7 +188,7 @@ class CommandRunnerTest {
   }
 
   private void runCommand(String command, PipeProtocol.Producer producer) {
-    new CommandRunner(context, artifactDirectory)
+    new CommandRunner(context, new CommandFiles(new JobSettings(Map.of()), artifactDirectory))
         .runCommand("The command", command, Map.of(), producer, output);
   }
 

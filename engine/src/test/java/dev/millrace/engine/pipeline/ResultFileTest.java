@@ -82,7 +82,8 @@ class ResultFileTest {
 
   private static byte[] writeRecords(List<Map.Entry<String, String>> records, int batchSize) {
     var file = new ByteArrayOutputStream();
-    var writer = new ResultWriter((bytes, offset, length, _) -> file.write(bytes, offset, length), true);
+    var writer =
+        new ResultWriter((bytes, offset, length, _) -> file.write(bytes, offset, length), true);
     var batch = new RecordBatch(0, 0);
     for (Map.Entry<String, String> record : records) {
       byte[] key = record.getKey().getBytes(ISO_8859_1);
@@ -109,8 +110,16 @@ class ResultFileTest {
           for (int index = 0; index < block.recordCount(); index++) {
             records.add(
                 Map.entry(
-                    new String(block.bytes(), block.getKeyOffset(index), block.getKeyLength(index), ISO_8859_1),
-                    new String(block.bytes(), block.getValueOffset(index), block.getValueLength(index), ISO_8859_1)));
+                    new String(
+                        block.bytes(),
+                        block.getKeyOffset(index),
+                        block.getKeyLength(index),
+                        ISO_8859_1),
+                    new String(
+                        block.bytes(),
+                        block.getValueOffset(index),
+                        block.getValueLength(index),
+                        ISO_8859_1)));
           }
         }
         assertThat(reader.getProcessedBytes()).isEqualTo(range.length());

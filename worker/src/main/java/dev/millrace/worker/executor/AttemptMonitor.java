@@ -21,7 +21,7 @@ final class AttemptMonitor {
 
   private final Thread taskThread;
   private final ResourceLimits limits;
-  private final HeapExhaustionDetector heap = new HeapExhaustionDetector();
+  private final HeapGuard heapGuard = new HeapGuard();
   private volatile @Nullable RunningAttempt currentAttempt;
   private volatile @Nullable Thread parkedThread;
   private @Nullable Thread schedulerProbe;
@@ -65,6 +65,7 @@ final class AttemptMonitor {
     long nextCheckTick = RESOURCE_CHECK_TICKS;
     int cancelledTicks = 0;
     for (long tick = 0; attempt.equals(currentAttempt); tick++) {
+      heapGuard.checkHeap();
       TaskProgress progress = attempt.getTaskProgress();
       attempt.reportProgress(progress);
       if (progress != null
@@ -74,9 +75,6 @@ final class AttemptMonitor {
         stalledMillis = 0;
       } else if (timeoutMillis > 0 && stalledMillis >= timeoutMillis) {
         abortAttempt(attempt, ThreadStacks.describeStall(taskThread, stalledMillis));
-      }
-      if (heap.isExhausted()) {
-        abortAttempt(attempt, limits.describeHeapExhaustion());
       }
       if (tick >= nextCheckTick) {
         nextCheckTick = tick + checkResources(attempt);

@@ -20,7 +20,7 @@ final class ProgramCache {
       }
       program =
           loader.loadProgram(
-              job.settings,
+              job.settings.withMapCount(job.definition.getMapCount()),
               job.definition.getProgram().getParametersMap(),
               job.paths.getArtifactDirectory());
     }

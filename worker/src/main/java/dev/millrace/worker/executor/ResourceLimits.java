@@ -47,14 +47,6 @@ final class ResourceLimits {
                     settings.getScratchLimitBytes()));
   }
 
-  AttemptFailure describeHeapExhaustion() {
-    return TaskMessages.createFailure(
-        FailureCause.MEMORY_LIMIT,
-        "the task exceeded its memory limit of "
-            + ByteSizes.formatBytes(settings.getTaskMemoryBytes())
-            + " (live objects fill the heap); keep less data in memory, or raise --task-memory");
-  }
-
   private static Optional<AttemptFailure> checkLimit(
       FailureCause cause, String resource, long usedBytes, long limitBytes) {
     if (usedBytes <= limitBytes) {

@@ -172,7 +172,8 @@ public final class Attempt {
         isRunning() ? null : endEpochMillis,
         progress == null ? null : progress.getPhase(),
         progress == null ? 0 : progress.getFetchedMapCount(),
-        message, null);
+        message,
+        null);
   }
 
   void start(long nowMillis, boolean sentAhead) {

@@ -79,6 +79,7 @@ public final class Timeline {
         winner.getEndEpochMillis(),
         null,
         0,
-        null, null);
+        null,
+        null);
   }
 }

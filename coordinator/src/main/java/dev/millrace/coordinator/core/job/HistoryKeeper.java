@@ -1,8 +1,5 @@
 package dev.millrace.coordinator.core.job;
 
-import java.util.ArrayList;
-import org.jspecify.annotations.Nullable;
-import dev.millrace.protocol.message.JobKey;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.coordinator.core.event.Command;
@@ -18,11 +15,14 @@ import dev.millrace.protocol.log.JobEvicted;
 import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.log.PartitionSummary;
 import dev.millrace.protocol.log.ReportTrimmed;
+import dev.millrace.protocol.message.JobKey;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps what only this leader knows of ended jobs, and bounds the history. */
 final class HistoryKeeper {
@@ -80,7 +80,8 @@ final class HistoryKeeper {
   List<AttemptView> getTimeline(String jobId) {
     return finalTimelines.getOrDefault(jobId, List.of()).stream()
         .flatMap(
-            stage -> stage.timeline().listAttempts().stream().map(view -> view.withStage(stage.name())))
+            stage ->
+                stage.timeline().listAttempts().stream().map(view -> view.withStage(stage.name())))
         .toList();
   }
 

@@ -1,6 +1,5 @@
 package dev.millrace.coordinator.core.job;
 
-import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.coordinator.core.event.RejectionReason;
 import dev.millrace.coordinator.core.event.RequestRejectedException;
 import dev.millrace.coordinator.core.event.StorageOperation;
@@ -11,6 +10,7 @@ import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.protocol.log.CommitDecided;
+import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.protocol.log.JobTotals;
 import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.log.WinnerChosen;

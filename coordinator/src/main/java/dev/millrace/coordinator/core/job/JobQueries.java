@@ -149,7 +149,8 @@ public final class JobQueries {
                 .setSubmission(driver.ledger.getSubmission())
                 .setTotals(driver.buildTotals())
                 .addAllInputFiles(driver.ledger.getInputFiles())
-                .addAllPartitions(driver.pipeline.addPartitions(JobReports.listPartitions(driver.ledger)))
+                .addAllPartitions(
+                    driver.pipeline.addPartitions(JobReports.listPartitions(driver.ledger)))
                 .build();
     return JobReports.buildReport(getStatus(jobId), files);
   }
@@ -170,7 +171,10 @@ public final class JobQueries {
     JobLedger ledger = driver.ledger;
     JobRequest request = ledger.getRequest();
     PipelineProgress pipeline = driver.pipeline;
-    JobState jobState = activity.attempts().started() == 0 && !pipeline.hasFinishedStages() ? JobState.QUEUED : JobState.RUNNING;
+    JobState jobState =
+        activity.attempts().started() == 0 && !pipeline.hasFinishedStages()
+            ? JobState.QUEUED
+            : JobState.RUNNING;
     long nowMillis = clock.getEpochMillis();
     long submitMillis = ledger.getSubmission().getSubmitEpochMillis();
     boolean isStalled =
@@ -193,7 +197,9 @@ public final class JobQueries {
         null,
         Math.max(0, nowMillis - submitMillis),
         getDeadline(request),
-        remaining != null && remaining.isMeasured() && !isStalled && pipeline.isInLastStage() ? estimatedEndMillis : null,
+        remaining != null && remaining.isMeasured() && !isStalled && pipeline.isInLastStage()
+            ? estimatedEndMillis
+            : null,
         isAfterDeadline(request, isStalled ? Long.MAX_VALUE : estimatedEndMillis),
         explainWait(driver, activity),
         null);
@@ -271,7 +277,7 @@ public final class JobQueries {
         .forEachOrdered(entry -> milestoneMillis.put(entry.getKey(), entry.getValue()));
     PartitionView skewed =
         largest != null
- && !submission.getPlan().hasPipeline()
+                && !submission.getPlan().hasPipeline()
                 && PartitionSkew.isSkewed(
                     largest.getReduce().getConsumed().getByteCount(),
                     totals.getProduced().getByteCount(),
@@ -290,7 +296,8 @@ public final class JobQueries {
         List.copyOf(totals.getWarningsList()),
         activity.recentFailures(),
         request.getRequestId().isEmpty() ? null : request.getRequestId(),
- new PipelineProgress(submission).listStages(summary.state().isTerminal(), summary.elapsedMillis()));
+        new PipelineProgress(submission)
+            .listStages(summary.state().isTerminal(), summary.elapsedMillis()));
   }
 
   private static @Nullable Long getDeadline(JobRequest request) {

@@ -1,25 +1,24 @@
 package dev.millrace.coordinator.core.job;
 
-import dev.millrace.protocol.log.JobPlan;
-import java.util.ArrayList;
-import java.util.random.RandomGenerator;
-import com.google.protobuf.ByteString;
-import dev.millrace.protocol.message.JobRequest;
-import dev.millrace.coordinator.core.state.HeapEstimates;
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import dev.millrace.coordinator.core.scheduler.JobActivity;
 import dev.millrace.coordinator.core.scheduler.Scheduler;
 import dev.millrace.coordinator.core.state.ClusterState;
 import dev.millrace.coordinator.core.state.CoreConfig;
+import dev.millrace.coordinator.core.state.HeapEstimates;
 import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.protocol.log.JobEnded;
+import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.protocol.log.JobSubmitted;
 import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.message.JobKey;
+import dev.millrace.protocol.message.JobRequest;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -27,6 +26,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Starts and ends jobs. */
@@ -145,7 +145,9 @@ public final class JobRegistry implements JobDriver.EndListener {
     List<AttemptView> attempts = new ArrayList<>(history.getTimeline(jobId));
     if (ledger != null) {
       String stageName = new PipelineProgress(ledger.getSubmission()).findStageName();
-      scheduler.buildTimeline(ledger.getKey()).forEach(view -> attempts.add(view.withStage(stageName)));
+      scheduler
+          .buildTimeline(ledger.getKey())
+          .forEach(view -> attempts.add(view.withStage(stageName)));
     }
     return attempts;
   }
@@ -249,9 +251,11 @@ public final class JobRegistry implements JobDriver.EndListener {
                     .setEndEpochMillis(clock.getEpochMillis())
                     .setTotals(driver.buildTotals())
                     .addAllInputFiles(ledger.getInputFiles())
-                    .addAllPartitions(driver.pipeline.addPartitions(JobReports.listPartitions(ledger)))));
+                    .addAllPartitions(
+                        driver.pipeline.addPartitions(JobReports.listPartitions(ledger)))));
     // After the record, which the messages that remove the job from workers must wait for.
-    history.addLedger(ledger.getId(), driver.pipeline.findStageName(), scheduler.removeJob(ledger.getKey()));
+    history.addLedger(
+        ledger.getId(), driver.pipeline.findStageName(), scheduler.removeJob(ledger.getKey()));
     outbox.runWhenDurable(() -> reportEnd(ledger.getId(), failure));
     staging.deleteStaging(submission, driver.storage);
   }

@@ -1,7 +1,7 @@
 package dev.millrace.coordinator.core.job;
 
-import dev.millrace.coordinator.core.view.StageState;
 import dev.millrace.coordinator.core.state.JobLedger;
+import dev.millrace.coordinator.core.view.StageState;
 import dev.millrace.coordinator.core.view.StageView;
 import dev.millrace.coordinator.core.view.TaskCounts;
 import dev.millrace.protocol.log.FinishedStage;
@@ -91,7 +91,8 @@ record PipelineProgress(JobSubmitted submission) {
     for (FinishedStage stage : getPlan().getFinishedStagesList().reversed()) {
       addStage(sum, stage.getTotals());
     }
-    List<String> warnings = sum.getWarningsList().stream().distinct().filter(this::concernsJob).toList();
+    List<String> warnings =
+        sum.getWarningsList().stream().distinct().filter(this::concernsJob).toList();
     return sum.clearWarnings().addAllWarnings(warnings).build();
   }
 
@@ -99,7 +100,8 @@ record PipelineProgress(JobSubmitted submission) {
   private boolean concernsJob(String warning) {
     return !warning.startsWith(JobLedger.UNREAD_PARAMETER_PREFIX)
         || (findStageName() == null
-            && streamStages().allMatch(stage -> stage.getTotals().getWarningsList().contains(warning)));
+            && streamStages()
+                .allMatch(stage -> stage.getTotals().getWarningsList().contains(warning)));
   }
 
   /** Describes a job-wide limit that the stages exceed together, or returns null. */

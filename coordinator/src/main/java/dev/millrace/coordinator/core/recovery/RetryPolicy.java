@@ -29,6 +29,9 @@ public final class RetryPolicy {
   private static final int FREE_WORKER_FAULTS = 50;
   private static final long FREE_WORKER_FAULT_MILLIS = 1_800_000;
 
+  /** Filling a heap takes long, and a task that has done it twice will do it again. */
+  private static final int MAX_MEMORY_FAILURES = 2;
+
   // How long a job waits for a worker that shares its paths, before and after one has run a task.
   private static final long UNSHARED_TIMEOUT_MILLIS = 3_000;
   private static final long UNSHARED_AFTER_PROGRESS_TIMEOUT_MILLIS = 120_000;
@@ -38,6 +41,7 @@ public final class RetryPolicy {
 
   private static final class TaskFailures {
     private int ambiguousCount;
+    private int memoryCount;
     private int workerFaultCount;
     private long firstWorkerFaultMillis;
   }
@@ -79,7 +83,20 @@ public final class RetryPolicy {
       return; // It only verified a winner.
     }
     switch (failure.getCause()) {
-      case USER_CODE, EXECUTOR_EXIT, MEMORY_LIMIT, SCRATCH_LIMIT, NO_PROGRESS, UNRECOGNIZED ->
+      case MEMORY_LIMIT -> {
+        if (++getTaskFailures(attempt).memoryCount < MAX_MEMORY_FAILURES) {
+          spendAttempt(attempt, message);
+        } else {
+          job.getListener()
+              .onFailure(
+                  attempt.getTask()
+                      + " ran out of memory twice, last on worker "
+                      + attempt.getWorker().getId()
+                      + ": "
+                      + message);
+        }
+      }
+      case USER_CODE, EXECUTOR_EXIT, SCRATCH_LIMIT, NO_PROGRESS, UNRECOGNIZED ->
           spendAttempt(attempt, message);
       case EXECUTOR_KILLED, ARTIFACT_MODIFIED -> {
         if (++getTaskFailures(attempt).ambiguousCount > FREE_AMBIGUOUS_FAILURES) {

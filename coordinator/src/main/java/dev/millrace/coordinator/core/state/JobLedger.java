@@ -1,6 +1,5 @@
 package dev.millrace.coordinator.core.state;
 
-import dev.millrace.storage.pipeline.PipelineGraph;
 import dev.millrace.protocol.LogRecords;
 import dev.millrace.protocol.log.AttemptSpent;
 import dev.millrace.protocol.log.CommitDecided;

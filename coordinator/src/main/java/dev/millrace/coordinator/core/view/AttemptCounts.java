@@ -1,7 +1,7 @@
 package dev.millrace.coordinator.core.view;
 
-import java.util.TreeMap;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * The attempts that the current leader knows of: all of its own epoch, and earlier winners.
@@ -30,6 +30,19 @@ public record AttemptCounts(
   public AttemptCounts add(AttemptCounts other) {
     Map<String, Long> bytesByHost = new TreeMap<>(inputBytesByHost);
     other.inputBytesByHost.forEach((host, bytes) -> bytesByHost.merge(host, bytes, Long::sum));
-    return new AttemptCounts(started + other.started, failed + other.failed, lost + other.lost, preempted + other.preempted, backups + other.backups, backupsWon + other.backupsWon, reruns + other.reruns, verifications + other.verifications, slotMillis + other.slotMillis, backupSlotMillis + other.backupSlotMillis, localInputBytes + other.localInputBytes, remoteInputBytes + other.remoteInputBytes, bytesByHost);
+    return new AttemptCounts(
+        started + other.started,
+        failed + other.failed,
+        lost + other.lost,
+        preempted + other.preempted,
+        backups + other.backups,
+        backupsWon + other.backupsWon,
+        reruns + other.reruns,
+        verifications + other.verifications,
+        slotMillis + other.slotMillis,
+        backupSlotMillis + other.backupSlotMillis,
+        localInputBytes + other.localInputBytes,
+        remoteInputBytes + other.remoteInputBytes,
+        bytesByHost);
   }
 }

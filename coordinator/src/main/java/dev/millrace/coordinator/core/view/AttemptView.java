@@ -26,6 +26,19 @@ public record AttemptView(
     @Nullable String message,
     @Nullable String stage) {
   public AttemptView withStage(@Nullable String stageName) {
-    return new AttemptView(kind, taskIndex, epoch, number, workerId, reason, state, startEpochMillis, endEpochMillis, phase, fetchedMapCount, message, stageName);
+    return new AttemptView(
+        kind,
+        taskIndex,
+        epoch,
+        number,
+        workerId,
+        reason,
+        state,
+        startEpochMillis,
+        endEpochMillis,
+        phase,
+        fetchedMapCount,
+        message,
+        stageName);
   }
 }

@@ -1,23 +1,23 @@
 package dev.millrace.engine.format.output;
 
-import dev.millrace.engine.program.StageSettings;
-import dev.millrace.engine.program.ResultSink;
-import dev.millrace.engine.program.TaskFailure;
-import dev.millrace.engine.pipeline.ResultWriter;
-import dev.millrace.engine.output.OutputCompression;
-import dev.millrace.storage.pipeline.StageLayout;
 import dev.millrace.engine.codec.RowWriter;
 import dev.millrace.engine.codec.TableSchema;
 import dev.millrace.engine.codec.TableSink;
 import dev.millrace.engine.input.StorageFailures;
+import dev.millrace.engine.output.OutputCompression;
 import dev.millrace.engine.output.OutputSummary;
 import dev.millrace.engine.output.OutputWriter;
+import dev.millrace.engine.pipeline.ResultWriter;
+import dev.millrace.engine.program.ResultSink;
 import dev.millrace.engine.program.RowSink;
+import dev.millrace.engine.program.StageSettings;
 import dev.millrace.engine.program.TaskContext;
+import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.storage.StagingLayout;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.pipeline.StageLayout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -86,7 +86,9 @@ public final class TaskOutput implements AutoCloseable {
             : null;
     records = recordFile == null ? null : new ResultWriter(recordFile.writer(), stage.keepsKeys());
     try {
-      if (stage.writesRows() && options.partitionColumns().isEmpty() && options.format() != OutputFormat.PARQUET) {
+      if (stage.writesRows()
+          && options.partitionColumns().isEmpty()
+          && options.format() != OutputFormat.PARQUET) {
         openFile("");
       }
     } catch (TaskFailure e) {
@@ -121,7 +123,8 @@ public final class TaskOutput implements AutoCloseable {
 
   @Override
   public void close() {
-    try (store; OutputWriter _ = recordFile == null ? null : recordFile.writer()) {
+    try (store;
+        OutputWriter _ = recordFile == null ? null : recordFile.writer()) {
       if (current != null) {
         current.writer().close();
       }

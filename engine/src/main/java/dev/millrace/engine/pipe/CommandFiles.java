@@ -1,0 +1,99 @@
+package dev.millrace.engine.pipe;
+
+import dev.millrace.engine.program.JobSettings;
+import dev.millrace.engine.program.TaskContext;
+import dev.millrace.engine.program.TaskFailure;
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * The files that a job's commands find in their working directory. An archive is unpacked once for
+ * all tasks that use this object, one at a time.
+ */
+public final class CommandFiles implements AutoCloseable {
+  private static final String ARCHIVES = "command.archives";
+
+  private final Path artifactDirectory;
+  private final List<String> archiveNames;
+  private final Map<String, UnpackedArchive> archivesByName = new HashMap<>();
+
+  public CommandFiles(JobSettings settings, Path artifactDirectory) {
+    this.artifactDirectory = artifactDirectory;
+    archiveNames = settings.getNames(ARCHIVES);
+  }
+
+  /** Returns {@code settings} for a job in which the artifacts {@code names} are archives. */
+  public static JobSettings addArchives(JobSettings settings, List<String> names) {
+    return settings.withNames(ARCHIVES, names);
+  }
+
+  public boolean containsFile(String name) {
+    return Files.exists(artifactDirectory.resolve(name));
+  }
+
+  /** Passes a new runner to {@code body}, and fails if an unpacked file has changed meanwhile. */
+  public void runCommands(TaskContext context, Consumer<CommandRunner> body) {
+    try {
+      body.accept(new CommandRunner(context, this));
+    } catch (TaskFailure e) {
+      checkArchives();
+      throw e;
+    }
+    checkArchives();
+  }
+
+  @Override
+  public void close() {
+    archivesByName.values().forEach(UnpackedArchive::deleteFiles);
+    archivesByName.clear();
+  }
+
+  void linkFiles(Path workingDirectory, TaskContext context) throws IOException {
+    try (DirectoryStream<Path> artifacts = Files.newDirectoryStream(artifactDirectory)) {
+      for (Path artifact : artifacts) {
+        String name = artifact.getFileName().toString();
+        Path target = workingDirectory.resolve(name);
+        if (archiveNames.contains(name)) {
+          Files.createSymbolicLink(target, getArchive(name, context).getDirectory());
+          continue;
+        }
+        Optional<byte[]> script = ScriptText.convertScript(artifact);
+        if (script.isPresent()) {
+          Files.write(target, script.get());
+          Files.setPosixFilePermissions(target, Files.getPosixFilePermissions(artifact));
+        } else {
+          Files.createSymbolicLink(target, artifact.toAbsolutePath());
+        }
+      }
+    }
+  }
+
+  private UnpackedArchive getArchive(String name, TaskContext context) throws IOException {
+    UnpackedArchive archive = archivesByName.get(name);
+    if (archive == null) {
+      archive = UnpackedArchive.unpackFile(artifactDirectory.resolve(name), context);
+      archivesByName.put(name, archive);
+    }
+    return archive;
+  }
+
+  private void checkArchives() {
+    for (Map.Entry<String, UnpackedArchive> entry : archivesByName.entrySet()) {
+      Optional<Path> changedFile = entry.getValue().findChangedFile();
+      if (changedFile.isPresent()) {
+        close();
+        throw new TaskFailure(
+            TaskFailure.Kind.ARTIFACT_MODIFIED,
+            "The file %s/%s, which tasks share, was deleted or modified"
+                .formatted(entry.getKey(), changedFile.get()));
+      }
+    }
+  }
+}

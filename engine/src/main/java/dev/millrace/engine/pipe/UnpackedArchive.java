@@ -1,0 +1,228 @@
+package dev.millrace.engine.pipe;
+
+import dev.millrace.engine.program.TaskContext;
+import dev.millrace.engine.program.TaskFailure;
+import java.io.BufferedInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.apache.commons.compress.archivers.tar.TarArchiveEntry;
+import org.apache.commons.compress.archivers.tar.TarArchiveInputStream;
+import org.apache.commons.compress.archivers.zip.ZipArchiveEntry;
+import org.apache.commons.compress.archivers.zip.ZipFile;
+import org.apache.commons.compress.compressors.CompressorException;
+import org.apache.commons.compress.compressors.CompressorStreamFactory;
+import org.apache.commons.io.FileUtils;
+import org.apache.commons.io.function.Uncheck;
+
+/** The files of a zip or tar archive in a temporary directory, with their modes and links. */
+final class UnpackedArchive {
+  private static final long MAX_TOTAL_BYTES = 16L << 30;
+  private static final int MAX_ENTRY_COUNT = 1_000_000;
+  private static final int OWNER_EXECUTE_BIT = 1 << 6;
+
+  private record FileState(long length, FileTime modificationTime) {}
+
+  private final TaskContext context;
+  private final Path directory;
+  private final Map<Path, FileState> statesByPath = new HashMap<>();
+
+  /** Created last, so that no entry is written through one. */
+  private final Map<Path, Path> linkTargetsByPath = new LinkedHashMap<>();
+
+  private final byte[] buffer = new byte[64 << 10];
+  private long totalBytes;
+  private int entryCount;
+
+  private UnpackedArchive(TaskContext context) throws IOException {
+    this.context = context;
+    directory = Files.createTempDirectory("millrace-archive").toRealPath();
+  }
+
+  /**
+   * Unpacks {@code archive}, whose format is detected from its content.
+   *
+   * @throws IOException only for a failure of the local disk
+   */
+  static UnpackedArchive unpackFile(Path archive, TaskContext context) throws IOException {
+    var result = new UnpackedArchive(context);
+    boolean isComplete = false;
+    try {
+      result.addEntries(archive);
+      isComplete = true;
+      return result;
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    } catch (IOException | IllegalArgumentException e) {
+      // The executor reports a file that differs from the submitted one instead of this failure.
+      throw new TaskFailure(
+          TaskFailure.Kind.INVALID_JOB,
+          "Cannot unpack " + archive.getFileName() + " as a zip or tar archive: " + e.getMessage(),
+          e);
+    } finally {
+      if (!isComplete) {
+        result.deleteFiles();
+      }
+    }
+  }
+
+  Path getDirectory() {
+    return directory;
+  }
+
+  /** Returns the relative path of a file that has been deleted or modified. */
+  Optional<Path> findChangedFile() {
+    return statesByPath.entrySet().stream()
+        .filter(entry -> !findState(entry.getKey()).equals(Optional.of(entry.getValue())))
+        .map(entry -> directory.relativize(entry.getKey()))
+        .findAny();
+  }
+
+  void deleteFiles() {
+    FileUtils.deleteQuietly(directory.toFile());
+  }
+
+  /** Throws an IOException for bad content, and an UncheckedIOException for a failed write. */
+  private void addEntries(Path archive) throws IOException {
+    try (var input = new BufferedInputStream(Files.newInputStream(archive))) {
+      input.mark(2);
+      boolean isZip = input.read() == 'P' && input.read() == 'K';
+      input.reset();
+      if (isZip) {
+        addZipEntries(archive);
+      } else {
+        addTarEntries(input);
+      }
+    }
+    for (Map.Entry<Path, Path> link : linkTargetsByPath.entrySet()) {
+      Path parent = Objects.requireNonNull(link.getKey().getParent());
+      if (!parent.toRealPath().equals(parent)) {
+        throw new IOException("the link " + link.getKey().getFileName() + " is below another link");
+      }
+      recordState(Files.createSymbolicLink(link.getKey(), link.getValue()));
+    }
+    if (entryCount == 0) {
+      throw new IOException("it has no entries");
+    }
+  }
+
+  private void addZipEntries(Path archive) throws IOException {
+    try (ZipFile zip = ZipFile.builder().setPath(archive).get()) {
+      for (ZipArchiveEntry entry : Collections.list(zip.getEntries())) {
+        Path path = createParent(entry.getName(), entry.isDirectory());
+        if (entry.isUnixSymlink()) {
+          linkTargetsByPath.put(path, Path.of(zip.getUnixSymlink(entry)));
+        } else if (!entry.isDirectory()) {
+          try (InputStream content = zip.getInputStream(entry)) {
+            writeFile(path, content, entry.getUnixMode(), entry.getLastModifiedTime());
+          }
+        }
+      }
+    }
+  }
+
+  private void addTarEntries(InputStream input) throws IOException {
+    try (var tar = new TarArchiveInputStream(decompress(input), "UTF-8")) {
+      for (TarArchiveEntry entry; (entry = tar.getNextEntry()) != null; ) {
+        Path path = createParent(entry.getName(), entry.isDirectory());
+        if (entry.isSymbolicLink()) {
+          linkTargetsByPath.put(path, Path.of(entry.getLinkName()));
+        } else if (entry.isLink()) {
+          recordState(Files.createLink(path, resolveEntry(entry.getLinkName())));
+        } else if (!entry.isDirectory()) {
+          writeFile(path, tar, entry.getMode(), entry.getLastModifiedTime());
+        }
+      }
+    }
+  }
+
+  private static InputStream decompress(InputStream input) throws IOException {
+    String format;
+    try {
+      format = CompressorStreamFactory.detect(input);
+    } catch (CompressorException _) {
+      return input;
+    }
+    return new CompressorStreamFactory(true).createCompressorInputStream(format, input);
+  }
+
+  private Path createParent(String entryName, boolean isDirectory) throws IOException {
+    if (++entryCount > MAX_ENTRY_COUNT) {
+      throw new IOException("it has more than " + MAX_ENTRY_COUNT + " entries");
+    }
+    Path path = resolveEntry(entryName);
+    try {
+      Files.createDirectories(isDirectory ? path : Objects.requireNonNull(path.getParent()));
+    } catch (FileAlreadyExistsException _) {
+      throw new IOException("the entry " + entryName + " is below a file");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return path;
+  }
+
+  private Path resolveEntry(String entryName) throws IOException {
+    Path path = directory.resolve(entryName).normalize();
+    if (!path.startsWith(directory)) {
+      throw new IOException("the entry " + entryName + " is outside the archive's directory");
+    }
+    return path;
+  }
+
+  /** Keeps the modification time, by which Python validates its compiled modules. */
+  private void writeFile(Path path, InputStream content, int mode, FileTime modificationTime)
+      throws IOException {
+    if (Files.isDirectory(path)) {
+      throw new IOException(directory.relativize(path) + " is both a file and a directory");
+    }
+    try (OutputStream output = Uncheck.get(() -> Files.newOutputStream(path))) {
+      for (int count; (count = content.read(buffer)) >= 0; ) {
+        totalBytes += count;
+        if (totalBytes > MAX_TOTAL_BYTES) {
+          throw new IOException("its files exceed " + MAX_TOTAL_BYTES + " bytes");
+        }
+        int length = count;
+        Uncheck.run(() -> output.write(buffer, 0, length));
+        context.checkCancelled();
+        context.reportProgress();
+      }
+    }
+    Files.setPosixFilePermissions(
+        path,
+        PosixFilePermissions.fromString(
+            (mode & OWNER_EXECUTE_BIT) == 0 ? "rw-------" : "rwx------"));
+    recordState(Files.setLastModifiedTime(path, modificationTime));
+  }
+
+  private void recordState(Path path) {
+    statesByPath.put(
+        path,
+        findState(path)
+            .orElseThrow(() -> new UncheckedIOException(new NoSuchFileException(path.toString()))));
+  }
+
+  private static Optional<FileState> findState(Path path) {
+    try {
+      BasicFileAttributes attributes =
+          Files.readAttributes(path, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
+      return Optional.of(new FileState(attributes.size(), attributes.lastModifiedTime()));
+    } catch (IOException _) {
+      return Optional.empty();
+    }
+  }
+}
