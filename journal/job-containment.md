@@ -9,7 +9,9 @@
 | An exception in the state machine ended the leadership | Work that belongs to one job is wrapped, and fails that job. An exception after its commit decision, or outside any job, still restarts the leader from the log |
 | Output that does not fit was retried for ever, and starved the log | Below |
 
-The factor of 3 between a record's serialized and parsed size is an estimate, and was not measured for this change.
+The estimates multiply a record's serialized size. With five jobs of 200,000 local files, the live heap grew by 55 MB for each
+active job, whose record has 16.5 MB, and by 30 MB for each ended one, whose record has 12.7 MB: factors of 3.4 and 2.4. The first
+guess for plans, 6, would have admitted only two jobs of a million files to the default heap. The factors are now 4 and 3.
 
 ## Full storage
 
@@ -25,6 +27,8 @@ Jobs should wait while something else has filled storage, and fail if they did i
 The staging directory is normally deleted after the job's end is durable, and a full disk can keep that record from being
 written. The attempts' files are therefore deleted first. That is safe without the log: a successor that resumes the job finds them lost and
 computes them again.
+
+On a 40 MB file system that also held the log, a job with 111 MB of output failed with that cause within 8 s, and left 84 KB in use.
 
 ## Removing a job from workers
 

@@ -18,8 +18,22 @@ public record OutputListing(NavigableMap<String, LocatedStatus> files) {
   /** Ends a cycle of symbolic links. */
   private static final int MAX_DEPTH = 32;
 
+  /** A job writes no more files than this, and a longer listing could exhaust the heap. */
+  private static final int MAX_FILE_COUNT = 1_000_000;
+
+  /** Ends a listing early, by throwing. */
+  @FunctionalInterface
+  interface FileCheck {
+    void checkFile(FileStatus file) throws StorageException;
+  }
+
   /** Lists the tree below {@code directory}, one level at a time. */
   public static OutputListing listOutput(Storage storage, StoragePath directory)
+      throws StorageException {
+    return listOutput(storage, directory, _ -> {});
+  }
+
+  static OutputListing listOutput(Storage storage, StoragePath directory, FileCheck check)
       throws StorageException {
     NavigableMap<String, LocatedStatus> files = new ConcurrentSkipListMap<>();
     List<String> prefixes = List.of("");
@@ -36,8 +50,13 @@ public record OutputListing(NavigableMap<String, LocatedStatus> files) {
               if (descend && entry.status().isDirectory() && !isHidden(name)) {
                 nextLevel.add(level.get(index) + name + "/");
               } else {
+                check.checkFile(entry.status());
                 files.put(level.get(index) + name, entry);
               }
+            }
+            if (files.size() > MAX_FILE_COUNT) {
+              throw new StorageException(
+                  "Output " + directory + " has more than " + MAX_FILE_COUNT + " files");
             }
           });
       prefixes = List.copyOf(nextLevel);

@@ -121,16 +121,16 @@ public record OutputReplacement(Storage storage, StoragePath output, StoragePath
         .isDirectory()) {
       throw new StorageException("Cannot overwrite " + output + ", which is not a directory");
     }
-    OutputListing listing = OutputListing.listOutput(storage, output);
-    for (LocatedStatus entry : listing.files().values()) {
-      FileStatus file = entry.status();
-      if (!OutputListing.isPart(file)
-          && (file.isDirectory() || !MARKER_NAME.matcher(file.path().getName()).matches())) {
-        throw new StorageException(
-            "Cannot overwrite " + output + ", because " + file.path() + " is not a part file");
-      }
-    }
-    return listing;
+    return OutputListing.listOutput(
+        storage,
+        output,
+        file -> {
+          if (!OutputListing.isPart(file)
+              && (file.isDirectory() || !MARKER_NAME.matcher(file.path().getName()).matches())) {
+            throw new StorageException(
+                "Cannot overwrite " + output + ", because " + file.path() + " is not a part file");
+          }
+        });
   }
 
   private StoragePath getSwapDirectory() {

@@ -127,7 +127,8 @@ public record PipelineGraph(List<Stage> stages) {
   }
 
   /** Records which of the job's input URIs form the input {@code name}. */
-  public static void bindInput(Map<String, String> settings, String name, List<Integer> uriIndexes) {
+  public static void bindInput(
+      Map<String, String> settings, String name, List<Integer> uriIndexes) {
     settings.put(INPUT_PREFIX + name, joinList(uriIndexes));
   }
 

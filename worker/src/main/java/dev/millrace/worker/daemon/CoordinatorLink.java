@@ -39,7 +39,11 @@ final class CoordinatorLink {
 
   /** Called under the lock, except {@link #joinCluster}. */
   interface Handler {
+    /** Returns the registration without its finished attempts. */
     Register createRegistration();
+
+    /** Returns the serialized {@code AttemptEnded} of each finished attempt. */
+    List<ByteString> listFinishedAttempts();
 
     /** Returns false if the worker must not serve that cluster. */
     boolean joinCluster(String clusterId);
@@ -158,7 +162,7 @@ final class CoordinatorLink {
       if (closed) {
         throw new IOException("the worker is stopping");
       }
-      sendRegistration(connection, handler.createRegistration());
+      sendRegistration(connection);
       connections.add(connection);
     }
     CoordinatorMessage reply = receiveMessage(connection);
@@ -194,30 +198,24 @@ final class CoordinatorLink {
   }
 
   /** Sends an inventory that is too large for one frame in parts, ahead of the registration. */
-  private static void sendRegistration(
-      MessageConnection<CoordinatorMessage, WorkerMessage> connection, Register registration) {
-    int firstUnsentIndex = 0;
-    long unsentBytes = 0;
-    List<AttemptEnded> finished = registration.getFinishedList();
-    for (int index = 0; index < finished.size(); index++) {
-      unsentBytes += finished.get(index).getSerializedSize();
-      if (unsentBytes >= INVENTORY_PART_BYTES) {
-        InventoryPart.Builder part = InventoryPart.newBuilder();
-        finished
-            .subList(firstUnsentIndex, index + 1)
-            .forEach(ended -> part.addFinished(ended.toByteString()));
+  private void sendRegistration(MessageConnection<CoordinatorMessage, WorkerMessage> connection)
+      throws IOException {
+    InventoryPart.Builder part = InventoryPart.newBuilder();
+    long partBytes = 0;
+    for (ByteString ended : handler.listFinishedAttempts()) {
+      part.addFinished(ended);
+      partBytes += ended.size();
+      if (partBytes >= INVENTORY_PART_BYTES) {
         connection.sendBulk(WorkerMessage.newBuilder().setInventoryPart(part).build());
-        firstUnsentIndex = index + 1;
-        unsentBytes = 0;
+        part.clear();
+        partBytes = 0;
       }
     }
-    connection.send(
-        WorkerMessage.newBuilder()
-            .setRegister(
-                registration.toBuilder()
-                    .clearFinished()
-                    .addAllFinished(finished.subList(firstUnsentIndex, finished.size())))
-            .build());
+    Register.Builder registration = handler.createRegistration().toBuilder();
+    for (ByteString ended : part.getFinishedList()) {
+      registration.addFinished(AttemptEnded.parseFrom(ended));
+    }
+    connection.send(WorkerMessage.newBuilder().setRegister(registration).build());
   }
 
   private void receiveMessages(MessageConnection<CoordinatorMessage, WorkerMessage> connection)

@@ -1,7 +1,6 @@
 package dev.millrace.worker.daemon;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.InvalidProtocolBufferException;
 import dev.millrace.protocol.AttemptNames;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptId;
@@ -9,7 +8,6 @@ import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.OutputLost;
-import dev.millrace.protocol.message.Register;
 import dev.millrace.protocol.message.WorkerMessage;
 import dev.millrace.worker.disk.DataDirectory;
 import dev.millrace.worker.disk.InventoryFile;
@@ -24,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -102,17 +101,12 @@ final class JobTable {
     recovered.mapAttempts().forEach(ended -> addFinishedAttempt(job, ended));
   }
 
-  void addInventory(Register.Builder registration) {
-    for (LocalJob job : jobs.values()) {
-      registration.addJobs(job.getKey());
-      for (ByteString ended : job.finishedAttempts.values()) {
-        try {
-          registration.addFinished(AttemptEnded.parseFrom(ended));
-        } catch (InvalidProtocolBufferException e) {
-          throw new IllegalStateException(e);
-        }
-      }
-    }
+  Set<JobKey> listJobKeys() {
+    return Set.copyOf(jobs.keySet());
+  }
+
+  List<ByteString> listFinishedAttempts() {
+    return jobs.values().stream().flatMap(job -> job.finishedAttempts.values().stream()).toList();
   }
 
   void resetLocations(int epoch) {

@@ -1,5 +1,6 @@
 package dev.millrace.worker.daemon;
 
+import com.google.protobuf.ByteString;
 import dev.millrace.protocol.config.HostPort;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptFailure;
@@ -217,8 +218,12 @@ public final class WorkerDaemon implements AutoCloseable {
               .setClusterId(disk.getClusterId())
               .setStartedAttemptCount(startedAttemptCount);
       attempts.listAttempts().forEach(attempt -> registration.addRunning(attempt.getId()));
-      jobs.addInventory(registration);
-      return registration.build();
+      return registration.addAllJobs(jobs.listJobKeys()).build();
+    }
+
+    @Override
+    public List<ByteString> listFinishedAttempts() {
+      return jobs.listFinishedAttempts();
     }
 
     @Override

@@ -56,7 +56,12 @@ final class ResubmissionPolicy {
         && earlier.getOutputUri().equals(request.getOutputUri())) {
       return Action.RUN_AGAIN;
     }
-    throw createRejection("is already used by a different job");
+    throw createRejection(
+        "is already used by a different job"
+            + (state == EarlierState.COMMITTED
+                    && earlier.getOutputUri().equals(request.getOutputUri())
+                ? "; pass --overwrite to replace its output"
+                : ""));
   }
 
   /** Returns the action that follows the comparison with storage, or throws the rejection. */

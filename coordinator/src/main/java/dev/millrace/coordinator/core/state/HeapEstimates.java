@@ -12,12 +12,15 @@ public final class HeapEstimates {
   /** Parsed messages of short strings, relative to their serialized length. */
   private static final long PARSED_SIZE_FACTOR = 3;
 
+  /** Includes the report's list of input files. Measured in journal/job-containment.md. */
+  private static final long PLAN_SIZE_FACTOR = 4;
+
   private HeapEstimates() {}
 
   /** Leaves out the state of the tasks, whose number has a limit of its own. */
   public static long estimateActiveJobBytes(JobRequest request, JobPlan plan) {
-    // The report's list of input files repeats the plan's.
-    return PARSED_SIZE_FACTOR * (request.getSerializedSize() + 2L * plan.getSerializedSize());
+    return PARSED_SIZE_FACTOR * request.getSerializedSize()
+        + PLAN_SIZE_FACTOR * plan.getSerializedSize();
   }
 
   static long estimateEndedJobBytes(JobEnded job) {
