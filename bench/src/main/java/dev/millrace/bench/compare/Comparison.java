@@ -38,7 +38,8 @@ final class Comparison {
   @Option(
       names = "--period",
       description =
-          "Seconds between the starts of jobs, to align them with faults and 'bench/node evict'.")
+          "Start jobs only at multiples of this many seconds after --start-at, to align them with"
+              + " faults and 'bench/node evict'.")
   int periodSeconds;
 
   private record Run(double seconds, ResourceMeter.Usage usage) {}
@@ -58,8 +59,9 @@ final class Comparison {
     Instant nextStartTime = startTime;
     for (int round = 0; round < warmupCount + runCount; round++) {
       for (Engine engine : engines) {
-        if (periodSeconds > 0 && Instant.now().isAfter(nextStartTime)) {
-          throw new IllegalStateException("the job due at " + nextStartTime + " would start late");
+        while (periodSeconds > 0 && Instant.now().isAfter(nextStartTime)) {
+          System.err.println("No job could start at " + nextStartTime);
+          nextStartTime = nextStartTime.plusSeconds(periodSeconds);
         }
         Thread.sleep(Duration.between(Instant.now(), nextStartTime));
         nextStartTime = nextStartTime.plusSeconds(periodSeconds);
