@@ -192,7 +192,7 @@ class ScenarioIT extends OwnClusterTestBase {
         workload
             .getTaskGates()
             .holdAll(task -> task.isAt(Point.REDUCE_START) && task.taskIndex() >= 3);
-    JobRun run = startJob(JobKind.LIST_VALUES, 20, 6, "--backups", "off");
+    JobRun run = startJob(JobKind.LIST_VALUES, 20, 6, "--backups", "off", "--verify", "off");
     waitUntilJob(run, "three reduces are committed", job -> job.reduces().finished() == 3);
     laterPartitions.awaitArrivals(3);
     run.recordStatus();

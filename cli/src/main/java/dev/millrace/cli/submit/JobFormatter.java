@@ -18,6 +18,7 @@ import dev.millrace.coordinator.core.view.StageView;
 import dev.millrace.coordinator.core.view.TaskCounts;
 import dev.millrace.protocol.AttemptNames;
 import java.util.Comparator;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
@@ -66,6 +67,8 @@ public final class JobFormatter {
             .addRow("Elapsed", formatDuration(job.elapsedMillis()));
     if (job.estimatedEndEpochMillis() != null) {
       table.addRow("Estimated end", formatTime(job.estimatedEndEpochMillis()));
+    } else if (job.deadlineEpochMillis() != null && !job.state().isTerminal()) {
+      table.addRow("Estimated end", "unknown");
     }
     if (job.deadlineEpochMillis() != null) {
       String flag = job.state().isTerminal() ? " MISSED" : " AT RISK";
@@ -120,6 +123,9 @@ public final class JobFormatter {
       table.addRow("Skipped", formatCount(totals.badRecords(), "bad record") + location);
     }
     table.addRow("Tasks", formatAttempts(status.summary(), status.attempts()));
+    if (!status.attempts().inputBytesByHost().isEmpty()) {
+      table.addRow("Block reads", formatReads(status.attempts()));
+    }
     status.stages().forEach(stage -> table.addRow("Stage " + stage.name(), formatStage(stage)));
     if (!status.phaseMillis().isEmpty()) {
       table.addRow(
@@ -142,6 +148,20 @@ public final class JobFormatter {
     return formatCount(recordCount, "record") + ", " + formatBytes(byteCount);
   }
 
+  private static String formatReads(AttemptCounts attempts) {
+    LongSummaryStatistics hosts =
+        attempts.inputBytesByHost().values().stream()
+            .mapToLong(Long::longValue)
+            .summaryStatistics();
+    return 100 * attempts.localInputBytes() / Math.max(1, hosts.getSum())
+        + "% local; "
+        + formatBytes(hosts.getMin())
+        + " to "
+        + formatBytes(hosts.getMax())
+        + " from each of "
+        + formatCount(hosts.getCount(), "host");
+  }
+
   private static String formatAttempts(JobSummary job, AttemptCounts attempts) {
     var details = new StringJoiner(", ", " (", ")").setEmptyValue("");
     addIfPositive(details, attempts.failed(), "failed");
@@ -149,6 +169,7 @@ public final class JobFormatter {
     addIfPositive(details, attempts.preempted(), "preempted");
     addIfPositive(details, attempts.reruns(), "rerun");
     addIfPositive(details, attempts.backups(), "as backups");
+    addIfPositive(details, attempts.verifications(), "for verification");
     return formatCount(job.maps().total(), "map")
         + ", "
         + formatCount(job.reduces().total(), "reduce")

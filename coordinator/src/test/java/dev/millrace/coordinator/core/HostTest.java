@@ -17,6 +17,7 @@ import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.StartAttempt;
 import dev.millrace.protocol.message.TaskKind;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -125,11 +126,16 @@ class HostTest {
   }
 
   @Test
-  void outputReplicasAvoidASilentHostAndAreOtherwiseLeftToStorage() {
+  void outputReplicasAreSpreadEvenlyAndAvoidASilentHost() {
     cluster.addWorkers(20, 1);
     job.blockHosts = index -> List.of("host-" + index % 20, "host-" + (index + 1) % 20);
     cluster.runJob(job);
-    assertThat(listReduceStarts()).hasSize(20).allMatch(start -> start.getReplicaHostsCount() == 0);
+    assertThat(
+            listReduceStarts().stream()
+                .flatMap(start -> start.getReplicaHostsList().stream())
+                .collect(Collectors.groupingBy(host -> host, Collectors.counting())))
+        .hasSize(20)
+        .allSatisfy((_, count) -> assertThat(count).isEqualTo(3));
 
     cluster.workers.forEach(worker -> worker.receivedStarts.clear());
     cluster.workers.getFirst().paused = true;
@@ -144,6 +150,28 @@ class HostTest {
                     .hasSize(3)
                     .doesNotHaveDuplicates()
                     .doesNotContain("host-0"));
+  }
+
+  @Test
+  void aBackupWritesToOtherHostsInTwoRacks() {
+    cluster.addWorkers(20, 1);
+    ModelJob single = new ModelJob("single", 20, 1);
+    single.blockHosts = index -> List.of("host-" + index);
+    single.hostRacks = host -> host.endsWith("7") ? "small" : "large";
+    single.reduceCpuMillis = 5_000;
+    cluster.submitJob(single);
+    cluster.runFor(2_500);
+    cluster.getWorker(cluster.getTimeline(single).getLast().workerId()).freezeExecutor();
+    cluster.awaitCommit(single);
+
+    assertThat(listReduceStarts())
+        .hasSize(2)
+        .allMatch(
+            start ->
+                start.getReplicaHostsList().stream().map(single.hostRacks).distinct().count() == 2);
+    assertThat(listReduceStarts().stream().flatMap(start -> start.getReplicaHostsList().stream()))
+        .hasSize(6)
+        .doesNotHaveDuplicates();
   }
 
   @Test

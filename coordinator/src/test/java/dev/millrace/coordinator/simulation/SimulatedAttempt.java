@@ -9,7 +9,6 @@ import dev.millrace.protocol.message.AttemptResult;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.FetchFailed;
 import dev.millrace.protocol.message.MapResult;
-import dev.millrace.protocol.message.SourceWait;
 import dev.millrace.protocol.message.StagedFile;
 import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.protocol.message.WorkerMessage;
@@ -75,14 +74,6 @@ final class SimulatedAttempt {
             .setFetchedMapCount(fetchedMaps.cardinality());
     if (phase == AttemptPhase.FETCHING) {
       progress.setProcessedBytes(SEGMENT_BYTES * fetchedMaps.cardinality());
-      waitStartMillisBySource.entrySet().stream()
-          .limit(4)
-          .forEach(
-              wait ->
-                  progress.addSourceWaits(
-                      SourceWait.newBuilder()
-                          .setWorkerId(wait.getKey())
-                          .setElapsedMillis((int) (loop.getMillis() - wait.getValue()))));
     } else if (phase != AttemptPhase.STARTING) {
       long totalBytes = SEGMENT_BYTES * (phase == AttemptPhase.MAPPING ? 1 : job.mapCount);
       progress

@@ -13,6 +13,8 @@ import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.MapResult;
 import dev.millrace.protocol.message.OutputLost;
 import dev.millrace.protocol.message.Register;
+import dev.millrace.protocol.message.TransferKind;
+import dev.millrace.protocol.message.TransferTotal;
 import dev.millrace.protocol.message.WorkerMessage;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -22,6 +24,7 @@ import java.util.Set;
 
 /** A worker that follows the control protocol, with a disk that outlives its process. */
 final class SimulatedWorker {
+  private static final int MAX_REPORTED_PEERS = 8;
   private static final long LEADER_TIMEOUT_MILLIS = 2_500;
 
   /** What a restarted worker finds. */
@@ -242,8 +245,24 @@ final class SimulatedWorker {
     } else {
       Heartbeat.Builder heartbeat = Heartbeat.newBuilder().setFreeDiskBytes(1L << 40);
       attempts.values().forEach(attempt -> heartbeat.addAttempts(attempt.reportProgress()));
+      if (!attempts.isEmpty()) {
+        simulation.workers.stream()
+            .limit(MAX_REPORTED_PEERS)
+            .forEach(peer -> heartbeat.addTransfers(describeTransfer(peer)));
+      }
       sendMessage(WorkerMessage.newBuilder().setHeartbeat(heartbeat));
     }
+  }
+
+  /** Makes the links of a slow worker look slow, so that its outputs are replaced. */
+  private TransferTotal describeTransfer(SimulatedWorker peer) {
+    return TransferTotal.newBuilder()
+        .setKind(TransferKind.SHUFFLE_FETCH)
+        .setPeerHost(peer.host)
+        .setPeerWorkerId(peer.id)
+        .setByteCount((1 << 20) / Math.max(slowdown, peer.slowdown))
+        .setWaitNanos(heartbeatIntervalMillis * 1_000_000L)
+        .build();
   }
 
   private void connect() {

@@ -19,7 +19,6 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The connected workers and their hosts, indexed by health and free slots. */
@@ -47,7 +46,7 @@ public final class Cluster {
   private final SequencedSet<Host> healthyHosts = new LinkedHashSet<>();
   private final SequencedSet<Host> newlyUnhealthyHosts = new LinkedHashSet<>();
 
-  /** The hosts that are, or since the last listing have been, unfit for writes. */
+  /** The hosts that are, or since the last check have been, unfit for writes. */
   private final Set<Host> possiblyUnfitHosts = new LinkedHashSet<>();
 
   private final Set<Worker> healthyWorkers = new HashSet<>();
@@ -109,8 +108,11 @@ public final class Cluster {
     return Collections.unmodifiableSet(healthyHosts);
   }
 
-  public <R> @Nullable R scanHealthyHosts(Function<Host, @Nullable R> probe) {
-    return BoundedScan.findRotating(healthyHosts, probe);
+  /** Returns some healthy hosts, and all of them over repeated calls. */
+  public List<Host> sampleHealthyHosts() {
+    List<Host> hosts = healthyHosts.stream().limit(BoundedScan.LIMIT).toList();
+    hosts.forEach(healthyHosts::addLast);
+    return hosts;
   }
 
   public int getWorkerCount() {
@@ -148,10 +150,10 @@ public final class Cluster {
         + " in all of its slots";
   }
 
-  /** Lists the hosts that are down, are starting, or have a slow disk or link. */
-  public List<Host> listHostsUnfitForWrites() {
+  /** Returns whether one of several hosts is down, is starting, or has a slow disk or link. */
+  public boolean hasHostUnfitForWrites() {
     possiblyUnfitHosts.removeIf(host -> host.isFitForWrites(clock.getActiveMillis()));
-    return hasComparableHosts() ? List.copyOf(possiblyUnfitHosts) : List.of();
+    return hasComparableHosts() && !possiblyUnfitHosts.isEmpty();
   }
 
   /** Returns the hosts that have lost their last healthy worker since the previous call. */

@@ -41,6 +41,11 @@ public final class InputLayout {
     return plan.getStorageHosts(block.getHostIndexes(replicaIndex)).getName();
   }
 
+  /** Returns whether most of the hosts that store the input have a worker. */
+  public boolean isBesideWorkers() {
+    return 2 * hosts.stream().filter(host -> !host.getWorkers().isEmpty()).count() > hosts.size();
+  }
+
   public boolean hasSeveralRacks() {
     return hasSeveralRacks;
   }

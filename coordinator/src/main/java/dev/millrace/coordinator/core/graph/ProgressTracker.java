@@ -64,7 +64,8 @@ public final class ProgressTracker {
           .getStepDurations()
           .addProjection(meter.projectStepMillis(nowMillis), attempt.getSizeBytes());
     }
-    if (!attempt.isFetching() && !attempt.isAdopted() && meter.getFraction() > 0) {
+    // A reducer also waits for the disks that store its output, which its reports do not show.
+    if (attempt.getStage().isMap() && !attempt.isAdopted() && meter.getFraction() > 0) {
       double computeMillis = (double) (meter.getStepMillis(nowMillis) - meter.getBlockedMillis());
       measureWorker(
           attempt, attempt.getSizeBytes(), meter.getFraction(), computeMillis - REPORT_LAG_MILLIS);
@@ -103,7 +104,9 @@ public final class ProgressTracker {
       }
     }
     long computeMillis = durationMillis - TimeUnit.NANOSECONDS.toMillis(ended.getBlockedNanos());
-    measureWorker(attempt, sizeBytes, 1, (double) computeMillis);
+    if (stage.isMap()) {
+      measureWorker(attempt, sizeBytes, 1, (double) computeMillis);
+    }
     if (!attempt.getWorker().isSuspect() || stage.getDurations().getTypicalMillis() == 0) {
       stage.getDurations().addFinishedStep(durationMillis, sizeBytes, attempt.isCold());
       stage.getComputeDurations().addFinishedStep(computeMillis, sizeBytes, attempt.isCold());

@@ -241,9 +241,9 @@ public final class Scheduler {
     return cluster.findMemoryRefusal(job);
   }
 
-  /** Returns healthy hosts for the replicas of a new file, or none if every host is healthy. */
+  /** Returns healthy hosts for the replicas of the log, or none if every host is healthy. */
   public List<String> chooseReplicaHosts() {
-    return ReplicaAdvisor.chooseReplicaHosts(null, cluster, clock.getActiveMillis());
+    return ReplicaAdvisor.chooseLogHosts(cluster, clock.getActiveMillis());
   }
 
   public ClusterActivity describeCluster() {

@@ -12,6 +12,7 @@ final class QueuedJob {
 
   private final VerificationSample sample = new VerificationSample();
   private final WaveBalancer waves = new WaveBalancer();
+  private final ReplicaAdvisor replicas = new ReplicaAdvisor();
 
   /** Since when the job has had a task to start and has started none. */
   private long blockedSinceMillis;
@@ -27,6 +28,10 @@ final class QueuedJob {
 
   /** When its first attempt started, or -1. */
   private long firstStartMillis = -1;
+
+  ReplicaAdvisor getReplicas() {
+    return replicas;
+  }
 
   WaveBalancer getWaves() {
     return waves;

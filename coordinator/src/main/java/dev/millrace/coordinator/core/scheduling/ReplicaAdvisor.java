@@ -4,20 +4,23 @@ import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.Host;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.InputLayout;
-import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.protocol.log.PlannedBlock;
 import dev.millrace.protocol.message.StartAttempt;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Steers an attempt's reads and writes around unhealthy machines. Storage notices a dead one much
- * later than the scheduler does, and a slow one never.
+ * Steers one job's reads and writes around unhealthy machines, and spreads its output evenly. HDFS
+ * notices a dead DataNode much later than the scheduler does, and a slow one never. It also places
+ * replicas at random, so the fullest disk would get a third more than the mean.
  */
 public final class ReplicaAdvisor {
   private static final int REPLICA_COUNT = 3;
@@ -25,66 +28,85 @@ public final class ReplicaAdvisor {
   /** With this many waves of maps queued, a read from a slow local disk delays nothing. */
   private static final int PROBE_BACKLOG_WAVES = 2;
 
-  private ReplicaAdvisor() {}
+  /** The replicas of other hosts' files that each host has been given. */
+  private final Map<Host, Integer> replicaCounts = new HashMap<>();
 
-  static StartAttempt.Builder buildHints(
-      Task task, Worker worker, Cluster cluster, long nowMillis) {
-    StartAttempt.Builder start = StartAttempt.newBuilder();
-    Stage stage = task.getStage();
-    InputLayout input = task.getJob().getInput();
-    Host ownHost = worker.getHost();
-    // Such a read is what shows that the disk has recovered.
-    boolean probesOwnDisk =
-        stage.getPending().size() > PROBE_BACKLOG_WAVES * cluster.getSlotCount();
-    Set<String> avoidedHosts = new LinkedHashSet<>();
-    for (PlannedBlock block : input.getBlocks(task)) {
-      for (int index = 0; index < block.getHostIndexesCount(); index++) {
-        Host host = input.getReplicaHost(block, index);
-        if (host.equals(ownHost)
-            ? host.hasSlowDisk() && !probesOwnDisk
-            : host.getRemoteReadSpeed() < 1) {
-          avoidedHosts.add(input.getReplicaName(block, index));
-        }
-      }
-    }
-    start.addAllAvoidedHosts(avoidedHosts);
-    if (!stage.feedsReducers()) {
-      start.addAllReplicaHosts(chooseReplicaHosts(ownHost, cluster, nowMillis));
+  /** Where each task's latest attempt writes. The next one must not wait for the same disks. */
+  private final Map<Task, List<Host>> pipelines = new HashMap<>();
+
+  ReplicaAdvisor() {}
+
+  /** Returns healthy hosts for a file of the coordinator, or none while all hosts are healthy. */
+  public static List<String> chooseLogHosts(Cluster cluster, long nowMillis) {
+    return cluster.hasHostUnfitForWrites()
+        ? listNames(new ReplicaAdvisor().choosePipeline(null, List.of(), cluster, nowMillis))
+        : List.of();
+  }
+
+  StartAttempt.Builder buildHints(Task task, Worker worker, Cluster cluster, long nowMillis) {
+    StartAttempt.Builder start =
+        StartAttempt.newBuilder()
+            .addAllAvoidedHosts(listAvoidedHosts(task, worker.getHost(), cluster));
+    if (!task.getStage().feedsReducers()
+        && cluster.hasComparableHosts()
+        && task.getJob().getInput().isBesideWorkers()) {
+      List<Host> pipeline =
+          choosePipeline(
+              worker.getHost(), pipelines.getOrDefault(task, List.of()), cluster, nowMillis);
+      pipelines.put(task, pipeline);
+      start.addAllReplicaHosts(listNames(pipeline));
     }
     return start;
   }
 
-  /**
-   * Returns no hosts while all are healthy. Otherwise it keeps the usual policy of HDFS: one
-   * replica on the writer's host, and two racks.
-   */
-  public static List<String> chooseReplicaHosts(
-      @Nullable Host writer, Cluster cluster, long nowMillis) {
-    if (cluster.listHostsUnfitForWrites().isEmpty()) {
-      return List.of();
-    }
-    List<Host> hosts = new ArrayList<>();
-    if (writer != null && writer.isStorage() && !writer.hasSlowDisk()) {
-      hosts.add(writer);
-    }
-    Function<Host, @Nullable Host> probe =
-        host ->
-            host.isStorage() && host.isFitForWrites(nowMillis) && !hosts.contains(host)
-                ? host
-                : null;
-    while (hosts.size() < REPLICA_COUNT) {
-      Host next =
-          hosts.size() == 1
-              ? cluster.scanHealthyHosts(
-                  host ->
-                      host.getRack().equals(hosts.getFirst().getRack()) ? null : probe.apply(host))
-              : null;
-      next = next != null ? next : cluster.scanHealthyHosts(probe);
-      if (next == null) {
-        break;
+  private static Set<String> listAvoidedHosts(Task task, Host reader, Cluster cluster) {
+    InputLayout input = task.getJob().getInput();
+    // Such a read is what shows that the disk has recovered.
+    boolean probesOwnDisk =
+        task.getStage().getPending().size() > PROBE_BACKLOG_WAVES * cluster.getSlotCount();
+    Set<String> names = new LinkedHashSet<>();
+    for (PlannedBlock block : input.getBlocks(task)) {
+      for (int index = 0; index < block.getHostIndexesCount(); index++) {
+        Host host = input.getReplicaHost(block, index);
+        if (host.equals(reader)
+            ? host.hasSlowDisk() && !probesOwnDisk
+            : host.getRemoteReadSpeed() < 1) {
+          names.add(input.getReplicaName(block, index));
+        }
       }
-      hosts.add(next);
     }
+    return names;
+  }
+
+  /** Keeps the usual policy of HDFS: one replica on the writer's host, and at least two racks. */
+  private List<Host> choosePipeline(
+      @Nullable Host writer, List<Host> previous, Cluster cluster, long nowMillis) {
+    List<Host> pipeline = new ArrayList<>();
+    if (writer != null
+        && writer.isStorage()
+        && !writer.hasSlowDisk()
+        && !previous.contains(writer)) {
+      pipeline.add(writer);
+    }
+    List<Host> candidates = new ArrayList<>(cluster.sampleHealthyHosts());
+    candidates.removeIf(
+        host -> !host.isStorage() || !host.isFitForWrites(nowMillis) || pipeline.contains(host));
+    Comparator<Host> preference =
+        Comparator.<Host, Boolean>comparing(
+                host ->
+                    pipeline.size() == 1 && host.getRack().equals(pipeline.getFirst().getRack()))
+            .thenComparing(previous::contains)
+            .thenComparingInt(host -> replicaCounts.getOrDefault(host, 0));
+    while (pipeline.size() < REPLICA_COUNT && !candidates.isEmpty()) {
+      Host next = Collections.min(candidates, preference);
+      candidates.remove(next);
+      replicaCounts.merge(next, 1, Integer::sum);
+      pipeline.add(next);
+    }
+    return pipeline;
+  }
+
+  private static List<String> listNames(List<Host> hosts) {
     return hosts.stream().map(Host::getName).toList();
   }
 }

@@ -14,6 +14,7 @@ import dev.millrace.coordinator.core.shuffle.OutputCatalog;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.coordinator.core.view.AttemptState;
+import dev.millrace.protocol.message.StartAttempt;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -273,13 +274,12 @@ public final class TaskAssigner {
   }
 
   private void startAttempt(Task task, Worker worker, AttemptReason reason, boolean isSentAhead) {
-    scans.onAttemptStarted(
-        graph.startAttempt(
-            task,
-            worker,
-            reason,
-            ReplicaAdvisor.buildHints(task, worker, cluster, clock.getActiveMillis()),
-            isSentAhead));
+    StartAttempt.Builder hints =
+        queue
+            .getState(task.getJob())
+            .getReplicas()
+            .buildHints(task, worker, cluster, clock.getActiveMillis());
+    scans.onAttemptStarted(graph.startAttempt(task, worker, reason, hints, isSentAhead));
   }
 
   private void startSampleIfIdle(Stage stage) {
