@@ -142,6 +142,14 @@ class AnalystJobsIT {
   }
 
   @Test
+  void tabInAScalarKeyFailsTheJobEvenIfEachTaskHasOneKey() throws IOException {
+    Path job = Files.writeString(directory.resolve("job.py"), "def map(line):\n  yield line, 1\n");
+    Path input = Files.writeString(directory.resolve("keys"), "a\tb\ncde\n");
+    assertThat(captureFailure(List.of(job, "--input", input, "--split-size=4", "--reducers=0")))
+        .contains("different number of tabs");
+  }
+
+  @Test
   void innerLineOfACsvRecordIsNoRecordInAnySplit() throws IOException {
     Path job =
         Files.writeString(

@@ -25,12 +25,15 @@ public final class ColumnFormatter {
   private final List<EncodedColumn> encodedColumns;
   private final Encoding encoding;
   private final boolean allowsTabs;
+  private final boolean isScalarTextKey;
   private final Decoder decoder = new Decoder();
 
   public ColumnFormatter(DataType type, Encoding encoding) {
     this.columns = type.getColumns().toArray(new DataType[0]);
     this.encoding = encoding;
     this.allowsTabs = type.kind() != Kind.RECORD;
+    Kind kind = (type.kind() == Kind.OPTIONAL ? type.getElementType() : type).kind();
+    this.isScalarTextKey = encoding == Encoding.KEY && (kind == Kind.TEXT || kind == Kind.STRING);
     this.encodedColumns =
         IntStream.range(0, columns.length)
             .mapToObj(index -> new EncodedColumn(columns[index], encoding, isLast(index)))
@@ -65,6 +68,9 @@ public final class ColumnFormatter {
     decoder.reset(bytes, offset, length);
     for (int index = 0; index < columnCount; index++) {
       appendColumn(columns[index], encoding, isLast(index), allowsTabs, decoder, row);
+    }
+    if (isScalarTextKey) {
+      row.markScalarKey();
     }
   }
 

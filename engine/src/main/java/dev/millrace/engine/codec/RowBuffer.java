@@ -3,6 +3,7 @@ package dev.millrace.engine.codec;
 import dev.millrace.api.internal.Bytes;
 import dev.millrace.api.internal.Utf8;
 import dev.millrace.engine.program.RowSink;
+import dev.millrace.engine.program.TaskContext;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.LocalDateTime;
@@ -31,6 +32,20 @@ public final class RowBuffer {
 
   private int uncheckedOffsetCount;
 
+  private final RowCheck check;
+
+  /** The length of the unfinished row's first column, if that is a scalar text key; else -1. */
+  private int scalarKeyLength = -1;
+
+  public RowBuffer() {
+    check = new RowCheck(null);
+  }
+
+  /** Creates a buffer that reports the shapes of its scalar keys to {@code context}. */
+  public RowBuffer(TaskContext context) {
+    check = new RowCheck(context);
+  }
+
   /** Text that would break the structure of a row. */
   public static final class BrokenRowException extends IllegalArgumentException {
     private static final long serialVersionUID = 1;
@@ -56,6 +71,11 @@ public final class RowBuffer {
     }
     appendBytes(source, start, end - start);
     bytes[position++] = '\t';
+  }
+
+  /** Declares that the unfinished row's only column is a scalar text key. */
+  void markScalarKey() {
+    scalarKeyLength = position - 1 - rowStart;
   }
 
   /**
@@ -192,6 +212,7 @@ public final class RowBuffer {
   /** Appends the columns of the unfinished row of {@code source}. */
   public void appendColumns(RowBuffer source) {
     appendBytes(source.bytes, source.rowStart, source.position - source.rowStart);
+    scalarKeyLength = source.scalarKeyLength;
   }
 
   public void endRow() {
@@ -199,6 +220,11 @@ public final class RowBuffer {
       appendToken("");
     }
     bytes[position - 1] = '\n';
+    check.checkRow(bytes, rowStart, position - 1);
+    if (scalarKeyLength >= 0 && rowStart + scalarKeyLength < position - 1) {
+      check.checkKey(bytes, rowStart, rowStart + scalarKeyLength);
+    }
+    scalarKeyLength = -1;
     rowStart = position;
     rowCount++;
   }
@@ -206,6 +232,7 @@ public final class RowBuffer {
   /** Removes the columns of the unfinished row. */
   public void discardRow() {
     position = rowStart;
+    scalarKeyLength = -1;
   }
 
   /** Returns the columns of the unfinished row. */
@@ -226,6 +253,7 @@ public final class RowBuffer {
     if (uncheckedOffsetCount > 0) {
       throw new IllegalStateException("the buffer has text that findBrokenRow has not accepted");
     }
+    check.throwIfFailed();
     if (rowCount > 0) {
       sink.writeRows(bytes, 0, rowStart, rowCount);
     }

@@ -19,13 +19,14 @@ final class AggregateLoop implements Runnable {
   private final GroupCursor cursor;
   private final @Nullable KeyPartitioner partitioner;
   private final ColumnFormatter valueFormatter;
-  private final RowBuffer rows = new RowBuffer();
+  private final RowBuffer rows;
   private final EncodedRow tableRow = new EncodedRow();
 
   AggregateLoop(JobInstance instance, SortedRecords input, RowSink output) {
     JobCode code = instance.code;
     this.instance = instance;
     this.sink = ResultSink.findRowSink(output);
+    this.rows = new RowBuffer(instance.context);
     this.cursor = new GroupCursor(instance.guard, input, code, code.jobClass.hasSecondarySort());
     this.partitioner = KeyPartitioner.createIfNeeded(instance);
     this.valueFormatter = new ColumnFormatter(code.jobClass.valueType(), Encoding.VALUE);

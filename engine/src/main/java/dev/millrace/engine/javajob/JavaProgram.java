@@ -39,7 +39,7 @@ final class JavaProgram implements JobProgram {
   @Override
   public void mapToRows(TaskContext context, InputSource input, RowSink output) {
     RowSink rowSink = ResultSink.findRowSink(output);
-    RowFormattingSink rows = rowSink == null ? null : new RowFormattingSink(code, rowSink);
+    RowFormattingSink rows = rowSink == null ? null : new RowFormattingSink(code, context, rowSink);
     map(
         context,
         input,

@@ -32,7 +32,7 @@ final class ReduceLoop implements Runnable, Output {
   private final ObjectFormatter formatter;
   private final @Nullable ResultOutput results;
   private final Output userOutput;
-  private final RowBuffer rows = new RowBuffer();
+  private final RowBuffer rows;
 
   /** Formatted at the group's first row: a key without rows need not be writable. */
   private final RowBuffer keyColumns = new RowBuffer();
@@ -48,6 +48,7 @@ final class ReduceLoop implements Runnable, Output {
     this.keyCodec = code.keyCodec;
     this.partitioner = KeyPartitioner.createIfNeeded(instance);
     this.sink = Objects.requireNonNullElse(ResultSink.findRowSink(output), output);
+    this.rows = new RowBuffer(instance.context);
     this.cursor = new GroupCursor(guard, input, code, code.jobClass.hasSecondarySort());
     this.valuesFactory = code.groupValues.createInstance(cursor, code.valueCodec);
     this.formatter = new ObjectFormatter(code.outputCodecs);

@@ -8,17 +8,19 @@ import dev.millrace.engine.codec.TableSink;
 import dev.millrace.engine.program.RecordBatch;
 import dev.millrace.engine.program.RecordSink;
 import dev.millrace.engine.program.RowSink;
+import dev.millrace.engine.program.TaskContext;
 
 /** Writes the records of a map-only job as rows. */
 final class RowFormattingSink implements RecordSink {
   private final RowSink sink;
   private final ColumnFormatter keyFormatter;
   private final ColumnFormatter valueFormatter;
-  private final RowBuffer rows = new RowBuffer();
+  private final RowBuffer rows;
   private final EncodedRow tableRow = new EncodedRow();
 
-  RowFormattingSink(JobCode code, RowSink sink) {
+  RowFormattingSink(JobCode code, TaskContext context, RowSink sink) {
     this.sink = sink;
+    this.rows = new RowBuffer(context);
     this.keyFormatter = code.createKeyFormatter();
     this.valueFormatter = new ColumnFormatter(code.jobClass.valueType(), Encoding.VALUE);
     if (sink instanceof TableSink table) {

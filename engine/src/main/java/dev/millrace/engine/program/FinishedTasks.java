@@ -3,16 +3,26 @@ package dev.millrace.engine.program;
 import java.math.BigInteger;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Combines the tasks of a job that runs in one process, as the coordinator does on a cluster. */
 public final class FinishedTasks {
   private final Map<String, BigInteger> counters = new TreeMap<>();
+  private @Nullable KeyShape keyShape;
 
-  /** Adds a successful task. */
+  /**
+   * Adds a successful task.
+   *
+   * @throws TaskFailure if its keys have another shape than those of earlier tasks
+   */
   public void addTask(TaskContext context) {
     context
         .getCounters()
         .forEach((name, value) -> counters.merge(name, BigInteger.valueOf(value), BigInteger::add));
+    KeyShape shape = context.getKeyShape();
+    if (shape != null) {
+      keyShape = KeyShape.merge(keyShape, shape);
+    }
   }
 
   /**

@@ -2,7 +2,6 @@ package dev.millrace.engine.program;
 
 import dev.millrace.storage.Storage;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -23,11 +22,11 @@ public final class TaskContext {
   private final long maxBadRecords;
   private final BadRecordSink badRecords;
   private final SortedMap<String, Long> counters = new TreeMap<>();
-  private final Map<String, CsvEvidence> csvEvidenceByUri = new LinkedHashMap<>();
   private final AtomicLong inputRecordCount = new AtomicLong();
   private final AtomicLong progressCount = new AtomicLong();
   private volatile StageSettings stage = new StageSettings(new JobSettings(Map.of()));
   private volatile @Nullable Storage storage;
+  private @Nullable KeyShape keyShape;
   private long badRecordCount;
   private volatile boolean cancelled;
   private volatile Supplier<Optional<String>> keyDescriber = Optional::empty;
@@ -140,15 +139,14 @@ public final class TaskContext {
     return new TreeMap<>(counters);
   }
 
-  public synchronized void addCsvEvidence(String uri, CsvEvidence evidence) {
-    if (evidence.isCsv() || evidence.fragmentOffset() != null) {
-      csvEvidenceByUri.merge(uri, evidence, CsvEvidence::mergeWith);
-    }
+  /** Fails the task if it has written a key of another shape. */
+  public synchronized void addKeyShape(KeyShape shape) {
+    keyShape = KeyShape.merge(keyShape, shape);
   }
 
-  /** Returns a snapshot by URI, without the files that have no evidence. */
-  public synchronized Map<String, CsvEvidence> getCsvEvidence() {
-    return new LinkedHashMap<>(csvEvidenceByUri);
+  /** Returns null unless the task has written a scalar text key before a value. */
+  public synchronized @Nullable KeyShape getKeyShape() {
+    return keyShape;
   }
 
   /**

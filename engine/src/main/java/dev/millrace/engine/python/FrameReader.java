@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.millrace.engine.pipe.ByteBlock;
 import dev.millrace.engine.pipe.PipeProtocol;
 import dev.millrace.engine.program.JobParameters;
+import dev.millrace.engine.program.KeyShape;
 import dev.millrace.engine.program.RecordBatch;
 import dev.millrace.engine.program.RecordSink;
 import dev.millrace.engine.program.RowSink;
@@ -119,6 +120,10 @@ final class FrameReader implements PipeProtocol.Consumer {
       }
       case FrameType.READ_PARAMETERS ->
           IntStream.range(0, partCount).forEach(index -> parameters.readValue(getText(index)));
+      case FrameType.KEY_SHAPE -> {
+        checkFrame(partCount == 2);
+        context.addKeyShape(new KeyShape(Math.toIntExact(getLong(0)), getText(1)));
+      }
       case FrameType.ERROR -> {
         checkFrame(partCount == 1);
         throw createFailure(getText(0));

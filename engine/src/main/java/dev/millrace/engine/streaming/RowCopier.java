@@ -2,6 +2,7 @@ package dev.millrace.engine.streaming;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.millrace.engine.codec.RowCheck;
 import dev.millrace.engine.pipe.ByteBlock;
 import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.program.TaskFailure;
@@ -18,6 +19,7 @@ final class RowCopier extends LineConsumer {
   private final ByteBlock sortKey = new ByteBlock();
   private final ByteBlock previousSortKey = new ByteBlock();
   private final ByteBlock rows = new ByteBlock();
+  private final RowCheck check = new RowCheck(null);
   private int rowCount;
 
   RowCopier(StreamingSettings settings, boolean sorted, RowSink sink) {
@@ -35,6 +37,7 @@ final class RowCopier extends LineConsumer {
     if (sorted) {
       checkOrder(bytes, start, keyEnd);
     }
+    int rowStart = rows.getLength();
     if (separator == null) {
       rows.appendBytes(bytes, start, end);
     } else {
@@ -43,6 +46,9 @@ final class RowCopier extends LineConsumer {
       rows.appendBytes(bytes, Math.min(keyEnd + 1, end), end);
     }
     rows.appendByte('\n');
+    if (rows.getLength() > rowStart + 1) { // A streaming job reads empty lines back.
+      check.checkRow(rows.getBytes(), rowStart, rows.getLength() - 1);
+    }
     rowCount++;
     if (rows.isFull()) {
       flushLines();
@@ -51,6 +57,7 @@ final class RowCopier extends LineConsumer {
 
   @Override
   void flushLines() {
+    check.throwIfFailed();
     sink.writeRows(rows.getBytes(), 0, rows.getLength(), rowCount);
     rows.clear();
     rowCount = 0;

@@ -4,7 +4,6 @@ import dev.millrace.engine.format.SplitInput;
 import dev.millrace.engine.format.output.TaskOutput;
 import dev.millrace.engine.merge.SpillSet;
 import dev.millrace.engine.output.BadRecordWriter;
-import dev.millrace.engine.program.CsvEvidence;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.RangePartitioner;
 import dev.millrace.engine.program.SortedRecords;
@@ -21,7 +20,6 @@ import dev.millrace.storage.InputSplit;
 import dev.millrace.storage.StoragePath;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Maps one split into a map output file or, in a map-only job, into a staged file of rows. */
@@ -156,18 +154,8 @@ public final class MapTask implements Task {
             input.getProcessedBytes(),
             context.getInputRecordCount(),
             segments.length(),
-            skipped,
-            listCsvEvidence());
-    return new TaskResult(summary, rows, context.getCounters(), timer.getPhaseNanos());
-  }
-
-  private List<CsvEvidence> listCsvEvidence() {
-    Map<String, CsvEvidence> evidenceByUri = context.getCsvEvidence();
-    if (evidenceByUri.isEmpty()) {
-      return List.of();
-    }
-    return split.ranges().stream()
-        .map(range -> evidenceByUri.getOrDefault(range.file().path().toString(), CsvEvidence.NONE))
-        .toList();
+            skipped);
+    return new TaskResult(
+        summary, rows, context.getKeyShape(), context.getCounters(), timer.getPhaseNanos());
   }
 }

@@ -132,7 +132,8 @@ public final class ReduceTask implements Task, SegmentSink {
       timer.endPhase("reduce");
       List<StagedFile> rows = Attempts.finishOutput(output);
       timer.endPhase("sync");
-      return new TaskResult(summary, rows, context.getCounters(), timer.getPhaseNanos());
+      return new TaskResult(
+          summary, rows, context.getKeyShape(), context.getCounters(), timer.getPhaseNanos());
     }
   }
 

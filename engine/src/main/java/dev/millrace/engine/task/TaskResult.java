@@ -1,6 +1,6 @@
 package dev.millrace.engine.task;
 
-import dev.millrace.engine.program.CsvEvidence;
+import dev.millrace.engine.program.KeyShape;
 import dev.millrace.engine.segment.ShuffleTotals;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 public record TaskResult(
     Summary summary,
     List<StagedFile> outputs,
+    @Nullable KeyShape keyShape,
     Map<String, Long> counters,
     Map<String, Long> phaseNanos) {
   /** The part of a result that depends on the kind of task. */
@@ -25,7 +26,6 @@ public record TaskResult(
    * @param digest of the logical output, including the order of each key's values
    * @param storedBytes the length of the map output file; 0 in a map-only job
    * @param badRecords present if records were skipped
-   * @param csvEvidence for each range of the split, or empty if none has any
    */
   public record MapSummary(
       long digest,
@@ -33,8 +33,7 @@ public record TaskResult(
       long inputBytes,
       long inputRecords,
       long storedBytes,
-      @Nullable StagedFile badRecords,
-      List<CsvEvidence> csvEvidence)
+      @Nullable StagedFile badRecords)
       implements Summary {}
 
   /**

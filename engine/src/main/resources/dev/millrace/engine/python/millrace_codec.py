@@ -113,6 +113,11 @@ def format_row(key, value):
         row = f"{_format_columns(key)}\t{_format_columns(value)}"
     if "\n" in row:
         raise ValueError(f"the row {row[:200]!r} contains a line feed")
+    if row[:1] in "\0\x1a\ufeff" or row[-1] == "\r":
+        raise ValueError(
+            f"the row {row[:200]!r} would not be read back: it is empty, ends with a CR, "
+            "or starts with a byte order mark, NUL or Control-Z"
+        )
     return f"{row}\n".encode("utf-8", "surrogateescape")
 
 

@@ -46,6 +46,7 @@ class Task:
         self.remaining_bad_records = 0
         self.failure_details = ""
         self.uri = b""
+        self.key_tab_count = None
 
     def read_frames(self):
         read = self.source.read
@@ -61,6 +62,16 @@ class Task:
     def flush_output(self):
         self.write_frame(self.output_type, self.output)
         self.output.clear()
+
+    def format_row(self, key, value):
+        """Also reports the tabs of a scalar key, which must be the same in all rows of the job."""
+        row = format_row(key, value)
+        if value is not None and isinstance(key, (str, bytes)):
+            tab_count = key.count("\t" if isinstance(key, str) else b"\t")
+            if tab_count != self.key_tab_count:
+                self.key_tab_count = tab_count
+                self.write_frame(b"K", [struct.pack("<q", tab_count), repr(key[:200]).encode()])
+        return row
 
     def run_phase(self, job_file, phase):
         function_name = "map" if phase == "map-only" else phase
@@ -162,7 +173,7 @@ class Task:
                     if not isinstance(pair, tuple) or len(pair) != 2:
                         raise TypeError(f"map must yield (key, value) tuples, not {pair!r:.200}")
                     if writes_rows:
-                        append(format_row(*pair))
+                        append(self.format_row(*pair))
                     else:
                         append(encode_key(pair[0]))
                         append(dumps(pair[1], PICKLE_PROTOCOL))
@@ -195,7 +206,7 @@ class Task:
                     if phase == "combine":
                         self.output += encoded_key, pickle.dumps(result, PICKLE_PROTOCOL)
                     else:
-                        self.output.append(format_row(key, result))
+                        self.output.append(self.format_row(key, result))
                     if len(self.output) >= PARTS_PER_FRAME:
                         self.flush_output()
             except Exception as error:

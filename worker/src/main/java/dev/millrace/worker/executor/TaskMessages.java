@@ -1,6 +1,6 @@
 package dev.millrace.worker.executor;
 
-import dev.millrace.engine.program.CsvEvidence;
+import dev.millrace.engine.program.KeyShape;
 import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.task.TaskResult;
 import dev.millrace.protocol.message.AttemptFailure;
@@ -96,6 +96,10 @@ final class TaskMessages {
             .putAllCounters(result.counters())
             .putAllPhaseNanos(result.phaseNanos());
     result.outputs().forEach(file -> message.addOutputs(toStagedFile(file)));
+    KeyShape shape = result.keyShape();
+    if (shape != null) {
+      message.getKeyShapeBuilder().setTabCount(shape.tabCount()).setQuotedKey(shape.quotedKey());
+    }
     return switch (result.summary()) {
       case TaskResult.MapSummary map -> message.setMap(toMapResult(map));
       case TaskResult.ReduceSummary reduce ->
@@ -119,12 +123,6 @@ final class TaskMessages {
             .setStoredBytes(map.storedBytes());
     if (map.badRecords() != null) {
       message.setBadRecords(toStagedFile(map.badRecords()));
-    }
-    for (CsvEvidence evidence : map.csvEvidence()) {
-      var builder = message.addCsvEvidenceBuilder().setIsCsv(evidence.isCsv());
-      if (evidence.fragmentOffset() != null) {
-        builder.setFragmentOffset(evidence.fragmentOffset());
-      }
     }
     return message.build();
   }

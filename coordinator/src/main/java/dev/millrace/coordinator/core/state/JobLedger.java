@@ -44,7 +44,7 @@ public final class JobLedger {
   private final WinnerTable reduces;
   private final @Nullable Part[] parts;
   private final WinnerTotals totals = new WinnerTotals();
-  private final CsvFileCheck csvCheck = new CsvFileCheck();
+  private final KeyShapeCheck keyShapeCheck = new KeyShapeCheck();
   private final NavigableSet<Integer> nondeterministicMaps = new TreeSet<>();
   private final long plannedInputBytes;
   private final List<InputFileSummary> inputFiles;
@@ -143,8 +143,8 @@ public final class JobLedger {
           + MAX_OUTPUT_FILES
           + " files; use fewer reducers, or partition by columns with fewer values";
     }
-    if (csvCheck.getFailure() != null) {
-      return csvCheck.getFailure();
+    if (keyShapeCheck.getFailure() != null) {
+      return keyShapeCheck.getFailure();
     }
     if (!isComplete()) {
       return null; // Whether a partial sum overflows depends on the order in which tasks finish.
@@ -260,10 +260,7 @@ public final class JobLedger {
     }
     table.addWinner(winner);
     totals.addWinner(winner);
-    if (winner.getAttempt().getKind() == TaskKind.MAP) {
-      csvCheck.addResult(
-          getPlan().getSplits(winner.getAttempt().getTaskIndex()), winner.getResult().getMap());
-    }
+    keyShapeCheck.addResult(winner.getResult());
     long consumedBytes = winner.getResult().getReduce().getConsumed().getByteCount();
     if (consumedBytes > largestReduceBytes) {
       largestReduceBytes = consumedBytes;
