@@ -16,9 +16,13 @@ public class BillingRollupTyped
 
   @Override
   public void map(Event event, Emitter<Key, Totals> output) {
-    var key = new Key(event.campaignId(), event.timestamp().truncatedTo(ChronoUnit.HOURS));
-    long impressions = event.eventType().contentEquals("impression") ? 1 : 0;
-    long clicks = event.eventType().contentEquals("click") ? 1 : 0;
+    var key = new Key(event.campaignId().trim(), event.timestamp().truncatedTo(ChronoUnit.HOURS));
+    Text eventType = event.eventType().trim();
+    long impressions = eventType.contentEquals("impression") ? 1 : 0;
+    long clicks = eventType.contentEquals("click") ? 1 : 0;
+    if (impressions + clicks == 0) {
+      throw new IllegalArgumentException("event type is neither impression nor click");
+    }
     output.emit(key, new Totals(impressions, clicks, event.costMicros()));
   }
 }

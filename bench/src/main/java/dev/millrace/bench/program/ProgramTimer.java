@@ -1,7 +1,7 @@
 package dev.millrace.bench.program;
 
 import com.sun.management.ThreadMXBean;
-import dev.millrace.engine.input.SplitReader;
+import dev.millrace.engine.format.SplitInput;
 import dev.millrace.engine.loader.ProgramLoader;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.JobSettings;
@@ -54,7 +54,8 @@ public final class ProgramTimer {
           loaders.getLast().loadProgram(JobSettings.forJavaJob(className), Map.of(), directory)) {
         Consumer<RecordSink> mapper =
             sink -> {
-              try (var reader = new SplitReader(storage, split, hasHeader)) {
+              try (var reader =
+                  new SplitInput(storage, split, new JobSettings(Map.of()).withHeader(hasHeader))) {
                 program.map(context, reader, sink);
               }
             };

@@ -29,10 +29,26 @@ public abstract class RecordFactory {
   public static Object findConstant(Column column, int row, Map<Text, Object> constantsByName) {
     Text name = column.getText(row);
     Object constant = constantsByName.get(name);
-    if (constant == null) {
+    return constant != null
+        ? constant
+        : matchConstant(column, name.trim().toString(), constantsByName);
+  }
+
+  /** Returns the only constant that matches {@code name} regardless of case. */
+  private static Object matchConstant(
+      Column column, String name, Map<Text, Object> constantsByName) {
+    Object match = null;
+    int matchCount = 0;
+    for (Object constant : constantsByName.values()) {
+      if (((Enum<?>) constant).name().equalsIgnoreCase(name)) {
+        match = constant;
+        matchCount++;
+      }
+    }
+    if (match == null || matchCount > 1) {
       throw column.createValueError(
           "\"" + name + "\" is none of the constants " + constantsByName.values());
     }
-    return constant;
+    return match;
   }
 }

@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 public final class MapTask implements Task {
   private final TaskDefinition definition;
   private final TaskResources resources;
-  private final InputSplit split;
   private final long splitBytes;
   private final Path outputFile;
   private final StoragePath badRecordFile;
@@ -44,7 +43,6 @@ public final class MapTask implements Task {
       Path outputFile) {
     this.definition = definition;
     this.resources = resources;
-    this.split = split;
     this.splitBytes = split.getLength();
     this.outputFile = outputFile;
     badRecordFile = Attempts.appendSuffix(definition.stagedFile(), ".bad");

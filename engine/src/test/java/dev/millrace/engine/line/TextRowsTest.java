@@ -117,6 +117,29 @@ class TextRowsTest {
     assertThatThrownBy(tester.setMaxBadRecords(9)::runJob).hasMessageContainingAll("a.csv", cause);
   }
 
+  enum Kind {
+    CLICK,
+    VIEW
+  }
+
+  record Typed(Kind kind, boolean billed) {}
+
+  static class PrintKinds implements Mapper<Typed, Typed, Void> {
+    @Override
+    public void map(Typed row, Emitter<Typed, Void> output) {
+      output.emit(row, null);
+    }
+  }
+
+  @Test
+  void enumsAndBooleansMatchRegardlessOfCase() {
+    JobTester tester =
+        new JobTester(PrintKinds.class)
+            .addInputFile("a.csv", "kind,billed\nclick,TRUE\n View ,0\nclick.,true\nCLICK,2");
+    assertThat(tester.setMaxBadRecords(2).runJob().getRows())
+        .containsExactly("CLICK\ttrue", "VIEW\tfalse");
+  }
+
   @Test
   void directorySuppliesAColumnThatTheFileLacks() {
     JobTester tester =
