@@ -2,8 +2,10 @@ package dev.millrace.cli.admin;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.millrace.cli.client.ApiClient;
 import dev.millrace.cli.cluster.ConnectionOptions;
 import dev.millrace.cli.support.ExitCode;
+import dev.millrace.cli.support.Formats;
 import dev.millrace.cli.support.JsonOption;
 import dev.millrace.cli.support.Table;
 import dev.millrace.coordinator.core.view.WorkerView;
@@ -23,8 +25,20 @@ public final class WorkersCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    json.printResult(connection.createClient().listWorkers(), WorkersCommand::formatWorkers);
+    ApiClient client = connection.createClient();
+    json.printResult(
+        client.listWorkers(), workers -> formatWorkers(workers) + formatTakeover(client));
     return ExitCode.SUCCESS.getValue();
+  }
+
+  private static String formatTakeover(ApiClient client) {
+    return client
+        .findTakeoverTime()
+        .map(Formats::formatTime)
+        .map(
+            time ->
+                "New leader since " + time + ": workers down since before then are not listed.\n")
+        .orElse("");
   }
 
   private static String formatWorkers(List<WorkerView> workers) {

@@ -21,6 +21,7 @@ import dev.millrace.coordinator.http.api.Json;
 import dev.millrace.coordinator.http.api.PriorityChange;
 import dev.millrace.coordinator.http.api.TokenRequest;
 import dev.millrace.coordinator.server.AttemptLog;
+import dev.millrace.coordinator.server.Leadership;
 import dev.millrace.protocol.config.ByteSizes;
 import java.io.IOException;
 import java.io.InputStream;
@@ -125,6 +126,14 @@ public final class ApiClient {
   public JobStatus setPriority(String jobId, int priority) {
     return sendRequest(
         "PUT", formatJobPath(jobId) + "/priority", new PriorityChange(priority), JobStatus.class);
+  }
+
+  /**
+   * Returns when the leader succeeded another, whose attempts and lost workers it does not know.
+   */
+  public Optional<Long> findTakeoverTime() {
+    return Optional.ofNullable(
+        sendRequest("GET", "/leadership", null, Leadership.class).takeoverEpochMillis());
   }
 
   public List<WorkerView> listWorkers() {

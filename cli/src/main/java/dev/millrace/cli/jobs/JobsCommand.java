@@ -50,17 +50,19 @@ public final class JobsCommand implements Callable<Integer> {
                 "PRIORITY",
                 "SUBMITTED",
                 "ELAPSED",
+                "DEADLINE",
                 "NAME");
     for (JobSummary job : jobs) {
       table.addRow(
           job.id(),
-          job.state() + (job.atRisk() && !job.state().isTerminal() ? " (at risk)" : ""),
+          JobFormatter.formatState(job),
           JobFormatter.formatTasks(job.maps()),
           JobFormatter.formatTasks(job.reduces()),
           job.user(),
           job.priority(),
           Formats.formatTime(job.submitEpochMillis()),
           Formats.formatDuration(job.elapsedMillis()),
+          JobFormatter.formatDeadline(job),
           job.name());
     }
     return table.toString();

@@ -11,11 +11,13 @@ import dev.millrace.cli.support.Table;
 import dev.millrace.coordinator.core.view.AttemptCounts;
 import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.coordinator.core.view.DataTotals;
+import dev.millrace.coordinator.core.view.JobState;
 import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.coordinator.core.view.JobSummary;
 import dev.millrace.coordinator.core.view.PartitionView;
 import dev.millrace.coordinator.core.view.StageView;
 import dev.millrace.coordinator.core.view.TaskCounts;
+import dev.millrace.coordinator.core.view.UnfinishedPartition;
 import dev.millrace.protocol.AttemptNames;
 import java.util.Comparator;
 import java.util.LongSummaryStatistics;
@@ -47,7 +49,7 @@ public final class JobFormatter {
     return formatWarnings(status)
         + "Job "
         + status.summary().id()
-        + " failed: "
+        + (status.summary().cancelled() ? " left no output: " : " failed: ")
         + status.summary().failure();
   }
 
@@ -58,7 +60,7 @@ public final class JobFormatter {
             .addRow("Job", job.id() + " (" + job.name() + ")")
             .addRow(
                 "State",
-                job.state()
+                formatState(job)
                     + (job.state().isTerminal()
                         ? ""
                         : ", " + Formats.formatPercent(job.progress())))
@@ -67,12 +69,11 @@ public final class JobFormatter {
             .addRow("Elapsed", formatDuration(job.elapsedMillis()));
     if (job.estimatedEndEpochMillis() != null) {
       table.addRow("Estimated end", formatTime(job.estimatedEndEpochMillis()));
-    } else if (job.deadlineEpochMillis() != null && !job.state().isTerminal()) {
+    } else if (!job.state().isTerminal()) {
       table.addRow("Estimated end", "unknown");
     }
     if (job.deadlineEpochMillis() != null) {
-      String flag = job.state().isTerminal() ? " MISSED" : " AT RISK";
-      table.addRow("Deadline", formatTime(job.deadlineEpochMillis()) + (job.atRisk() ? flag : ""));
+      table.addRow("Deadline", formatDeadline(job));
     }
     if (job.waitingFor() != null) {
       table.addRow("Waiting for", job.waitingFor());
@@ -84,6 +85,25 @@ public final class JobFormatter {
         + formatCounters(status)
         + formatWarnings(status)
         + formatErrors(status);
+  }
+
+  public static String formatState(JobSummary job) {
+    return job.cancelled() ? "CANCELLED" : job.state().name();
+  }
+
+  /** Returns "" for a job without a deadline. An unknown end must not look like being on time. */
+  public static String formatDeadline(JobSummary job) {
+    if (job.deadlineEpochMillis() == null) {
+      return "";
+    }
+    String time = formatTime(job.deadlineEpochMillis());
+    if (job.state().isTerminal()) {
+      return job.atRisk() && !job.cancelled() ? time + " MISSED" : time;
+    }
+    if (job.atRisk()) {
+      return time + " AT RISK";
+    }
+    return job.estimatedEndEpochMillis() == null ? time + " (end unknown)" : time;
   }
 
   public static String formatTasks(TaskCounts tasks) {
@@ -116,7 +136,11 @@ public final class JobFormatter {
     if (status.summary().reduces().total() > 0) {
       table.addRow("Shuffle", formatVolume(totals.shuffleRecords(), totals.shuffleBytes()));
     }
-    table.addRow("Output", formatVolume(totals.outputRecords(), totals.outputBytes()));
+    table.addRow(
+        "Output",
+        status.summary().state() == JobState.FAILED
+            ? "nothing was published"
+            : formatVolume(totals.outputRecords(), totals.outputBytes()));
     if (totals.badRecords() > 0) {
       String location =
           status.badRecordsUri() == null ? "" : ", saved in " + status.badRecordsUri();
@@ -140,6 +164,8 @@ public final class JobFormatter {
     }
     if (status.skewedPartition() != null) {
       table.addRow("Skew", formatSkew(status.skewedPartition()));
+    } else if (status.summary().state() != JobState.COMMITTED) {
+      addFailedSkew(table, status);
     }
     return table;
   }
@@ -201,6 +227,22 @@ public final class JobFormatter {
         + formatCount(partition.heaviestKeyRecords(), "record");
   }
 
+  private static void addFailedSkew(Table table, JobStatus status) {
+    for (AttemptView attempt : status.recentFailures()) {
+      UnfinishedPartition partition = attempt.partition();
+      if (partition != null && partition.skewed()) {
+        table.addRow(
+            "Skew",
+            "partition %d has %s of %s"
+                .formatted(
+                    attempt.taskIndex(),
+                    formatBytes(partition.storedBytes()),
+                    formatBytes(status.totals().storedShuffleBytes())));
+        return;
+      }
+    }
+  }
+
   private static String formatCounters(JobStatus status) {
     Table table = new Table();
     status.counters().forEach((name, value) -> table.addRow(name, formatCount(value)));
@@ -215,7 +257,8 @@ public final class JobFormatter {
 
   private static String formatErrors(JobStatus status) {
     if (status.summary().failure() != null) {
-      return "Failure\n" + status.summary().failure().indent(2);
+      return (status.summary().cancelled() ? "Cancellation\n" : "Failure\n")
+          + status.summary().failure().indent(2);
     }
     Table table = new Table();
     for (AttemptView attempt : status.recentFailures()) {

@@ -33,6 +33,7 @@ final class AdministrationRoutes {
   List<Route> listRoutes() {
     return List.of(
         Route.ofApi("GET", "/cluster", _ -> Reply.ofJson(service.call(new Request.GetMetrics()))),
+        Route.ofApi("GET", "/leadership", _ -> Reply.ofJson(service.getLeadership())),
         Route.ofApi("GET", "/workers", _ -> Reply.ofJson(service.call(new Request.ListWorkers()))),
         Route.ofApi("PUT", "/workers/{id}/drain", this::drainWorker),
         Route.ofApi("GET", "/caller", request -> Reply.ofJson(request.caller())),

@@ -6,6 +6,7 @@ import dev.millrace.coordinator.core.view.JobReport;
 import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.coordinator.core.view.JobSummary;
 import dev.millrace.coordinator.core.view.PartitionView;
+import dev.millrace.coordinator.core.view.UnfinishedPartition;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +39,8 @@ record JobRedactor(Caller caller) {
         job.estimatedEndEpochMillis(),
         job.atRisk(),
         hideText(job.waitingFor()),
-        hideText(job.failure()));
+        hideText(job.failure()),
+        job.cancelled());
   }
 
   JobStatus redactStatus(JobStatus job) {
@@ -85,9 +87,7 @@ record JobRedactor(Caller caller) {
   }
 
   private static AttemptView hideMessage(AttemptView attempt) {
-    if (attempt.message() == null) {
-      return attempt;
-    }
+    UnfinishedPartition partition = attempt.partition();
     return new AttemptView(
         attempt.kind(),
         attempt.taskIndex(),
@@ -100,7 +100,10 @@ record JobRedactor(Caller caller) {
         attempt.endEpochMillis(),
         attempt.phase(),
         attempt.fetchedMapCount(),
-        HIDDEN_TEXT,
+        partition == null
+            ? null
+            : new UnfinishedPartition(partition.storedBytes(), partition.skewed(), ""),
+        hideText(attempt.message()),
         attempt.stage());
   }
 

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Health checks and Prometheus metrics, which standbys serve too. */
 final class MonitoringRoutes {
+  static final String LEADER_PATH = "/health/leader";
+
   private final CoordinatorService service;
   private @Nullable PrometheusMetrics metrics;
 
@@ -20,7 +22,7 @@ final class MonitoringRoutes {
   List<Route> listRoutes() {
     return List.of(
         Route.ofPublic("/health/live", _ -> createHealthyReply()),
-        Route.ofPublic("/health/leader", _ -> checkLeadership()),
+        Route.ofPublic(LEADER_PATH, _ -> checkLeadership()),
         new Route("GET", "/metrics", true, _ -> scrapeMetrics()));
   }
 

@@ -31,7 +31,7 @@ final class Router implements HttpHandler {
   private static final String BEARER_PREFIX = "Bearer ";
   private static final String CONTENT_SECURITY_POLICY =
       "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none';"
-          + " require-trusted-types-for 'script'";
+          + " require-trusted-types-for 'script'; connect-src 'self' ";
 
   private final List<Route> routes;
   private final CoordinatorService service;
@@ -125,12 +125,19 @@ final class Router implements HttpHandler {
     return Reply.ofError(new ApiError(code, String.valueOf(cause.getMessage()), null));
   }
 
-  private static void writeReply(HttpExchange exchange, Reply reply) throws IOException {
+  private void writeReply(HttpExchange exchange, Reply reply) throws IOException {
     Headers headers = exchange.getResponseHeaders();
     headers.set("Content-Type", reply.contentType());
     headers.set("Cache-Control", "no-store");
     headers.set("X-Content-Type-Options", "nosniff");
-    headers.set("Content-Security-Policy", CONTENT_SECURITY_POLICY);
+    // The web UI asks the other coordinators which of them leads.
+    String path = exchange.getRequestURI().getRawPath();
+    String origins =
+        "/".equals(path) ? String.join(" ", service.getLeadership().coordinatorUrls()) : "";
+    headers.set("Content-Security-Policy", CONTENT_SECURITY_POLICY + origins);
+    if (MonitoringRoutes.LEADER_PATH.equals(path)) {
+      headers.set("Access-Control-Allow-Origin", "*");
+    }
     if (reply.status() == ErrorCode.UNAUTHENTICATED.getHttpStatus()) {
       headers.set("WWW-Authenticate", "Bearer realm=\"Millrace\"");
     }

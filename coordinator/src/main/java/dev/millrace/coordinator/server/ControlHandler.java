@@ -38,6 +38,9 @@ final class ControlHandler implements MessageServer.Handler<WorkerMessage, Coord
     connection.setReceiveTimeout(RECEIVE_TIMEOUT);
     WorkerMessage first = connection.receive();
     CoordinatorMessage.Builder reply = CoordinatorMessage.newBuilder();
+    if (!first.getHeartbeat().getStandbyUrl().isEmpty()) {
+      role.addCoordinator(first.getHeartbeat().getStandbyUrl());
+    }
     try {
       if (!first.hasHeartbeat()) {
         role.recordWorkerContact();

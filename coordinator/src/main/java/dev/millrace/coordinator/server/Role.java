@@ -1,5 +1,8 @@
 package dev.millrace.coordinator.server;
 
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The process's current role, which the coordinator thread sets and any thread reads. */
@@ -10,6 +13,8 @@ final class Role {
   private volatile @Nullable Leader leader;
   private volatile @Nullable String leaderUrl;
   private volatile long lastWorkerContactMillis;
+  private final Set<String> coordinatorUrls = new TreeSet<>();
+  private @Nullable Long takeoverEpochMillis;
 
   Role(ServerConfig config) {
     this.config = config;
@@ -27,13 +32,24 @@ final class Role {
 
   synchronized void becomeLeader(Leader elected, String ownUrl) {
     recordWorkerContact(); // Workers get one timeout to find the new leader.
+    takeoverEpochMillis = coordinatorUrls.isEmpty() ? null : System.currentTimeMillis();
     leader = elected;
     leaderUrl = ownUrl;
     notifyAll();
   }
 
   synchronized Leadership getLeadership(String coordinatorId) {
-    return new Leadership(coordinatorId, leader != null, leaderUrl);
+    return new Leadership(
+        coordinatorId,
+        leader != null,
+        leaderUrl,
+        List.copyOf(coordinatorUrls),
+        takeoverEpochMillis);
+  }
+
+  /** Called for each leader in the log, and for each standby of this process. */
+  synchronized void addCoordinator(String url) {
+    coordinatorUrls.add(url);
   }
 
   /**

@@ -43,6 +43,7 @@ final class Standby {
   private final LogDirectory directory;
   private final Role role;
   private final SecureRandom random = new SecureRandom();
+  private long informedLeaderNonce;
 
   Standby(ServerConfig config, ClusterKeys keys, LogDirectory directory, Role role) {
     this.config = config;
@@ -100,6 +101,9 @@ final class Standby {
         }
         long nowMillis = MonotonicClock.getMillis();
         LeaderInfo leader = reader.getLeader().orElse(null);
+        if (leader != null) {
+          role.addCoordinator(leader.getHttpUrl());
+        }
         if (leader == null || !leader.getIsolated() || role.isIsolated()) {
           isolatedSinceMillis = nowMillis;
         }
@@ -109,7 +113,7 @@ final class Standby {
           // A leader at this process's own address was an earlier run of it.
           takeOver |=
               leader.getControlAddress().equals(identity.getControlAddress())
-                  || !probeLeader(leader);
+                  || !probeLeader(leader, identity);
           lastActivityMillis = MonotonicClock.getMillis();
         }
         if (takeOver) {
@@ -121,6 +125,7 @@ final class Standby {
           }
         } else if (leader != null && !leader.getHttpUrl().equals(identity.getHttpUrl())) {
           role.becomeStandby(leader.getHttpUrl());
+          announceStandby(leader, identity);
         }
         backoff.sleepUnlessCancelled(POLL_INTERVAL_MILLIS);
       } catch (StorageUnavailableException e) {
@@ -130,8 +135,16 @@ final class Standby {
     }
   }
 
+  /** Tells each new leader, in the background, where its web UI can find this coordinator. */
+  private void announceStandby(LeaderInfo leader, LeaderInfo identity) {
+    if (informedLeaderNonce != leader.getNonce()) {
+      informedLeaderNonce = leader.getNonce();
+      Thread.ofVirtual().start(() -> probeLeader(leader, identity));
+    }
+  }
+
   /** Returns whether {@code leader} answers that it leads; see {@link ControlHandler}. */
-  private boolean probeLeader(LeaderInfo leader) {
+  private boolean probeLeader(LeaderInfo leader, LeaderInfo identity) {
     Duration timeout = Duration.ofMillis(config.getSuspicionMillis());
     try (MessageConnection<CoordinatorMessage, WorkerMessage> connection =
         MessageConnection.connect(
@@ -141,7 +154,9 @@ final class Standby {
             timeout)) {
       connection.setReceiveTimeout(timeout);
       connection.send(
-          WorkerMessage.newBuilder().setHeartbeat(Heartbeat.getDefaultInstance()).build());
+          WorkerMessage.newBuilder()
+              .setHeartbeat(Heartbeat.newBuilder().setStandbyUrl(identity.getHttpUrl()))
+              .build());
       return connection.receive().hasPing();
     } catch (IOException e) {
       LOG.info(

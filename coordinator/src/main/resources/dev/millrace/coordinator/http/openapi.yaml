@@ -121,6 +121,15 @@ paths:
           description: Success
           content: {application/json: {schema: {$ref: "#/components/schemas/ClusterMetrics"}}}
         default: {$ref: "#/components/responses/Error"}
+  /api/v1/leadership:
+    get:
+      operationId: getLeadership
+      summary: Get this coordinator's role, the coordinators that it knows and the time of its takeover
+      responses:
+        "200":
+          description: Success
+          content: {application/json: {schema: {$ref: "#/components/schemas/Leadership"}}}
+        default: {$ref: "#/components/responses/Error"}
   /api/v1/workers:
     get:
       operationId: listWorkers
@@ -299,6 +308,7 @@ components:
         endEpochMillis: {type: [integer, "null"], format: int64}
         phase: {oneOf: [{$ref: "#/components/schemas/AttemptPhase"}, {type: "null"}]}
         fetchedMapCount: {type: integer}
+        partition: {oneOf: [{$ref: "#/components/schemas/UnfinishedPartition"}, {type: "null"}]}
         message: {type: [string, "null"]}
         stage: {type: [string, "null"]}
     Caller:
@@ -444,6 +454,15 @@ components:
         atRisk: {type: boolean}
         waitingFor: {type: [string, "null"]}
         failure: {type: [string, "null"]}
+        cancelled: {type: boolean}
+    Leadership:
+      type: object
+      properties:
+        coordinatorId: {type: string}
+        leading: {type: boolean}
+        leaderUrl: {type: [string, "null"]}
+        coordinatorUrls: {type: array, items: {type: string}}
+        takeoverEpochMillis: {type: [integer, "null"], format: int64}
     OutputFileView:
       type: object
       properties:
@@ -525,6 +544,12 @@ components:
         monitoring: {type: boolean}
         maxPriority: {type: integer}
         issueEpochMillis: {type: integer, format: int64}
+    UnfinishedPartition:
+      type: object
+      properties:
+        storedBytes: {type: integer, format: int64}
+        skewed: {type: boolean}
+        description: {type: string}
     WorkerView:
       type: object
       properties:

@@ -16,6 +16,7 @@ import dev.millrace.coordinator.http.api.JobSubmission;
 import dev.millrace.coordinator.http.api.PriorityChange;
 import dev.millrace.coordinator.http.api.TokenRequest;
 import dev.millrace.coordinator.server.AttemptLog;
+import dev.millrace.coordinator.server.Leadership;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.reflect.ParameterizedType;
@@ -41,6 +42,7 @@ class OpenApiTest {
           IssuedToken.class,
           JobReport.class,
           JobSubmission.class,
+          Leadership.class,
           PriorityChange.class,
           TokenRequest.class,
           TokenView.class,

@@ -97,7 +97,7 @@ class RequestFuzzTest {
 
     @Override
     public Leadership getLeadership() {
-      return new Leadership("fake", true, null);
+      return new Leadership("fake", true, null, List.of(), null);
     }
   }
 

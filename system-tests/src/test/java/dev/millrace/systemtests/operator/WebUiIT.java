@@ -1,69 +1,52 @@
 package dev.millrace.systemtests.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.millrace.systemtests.support.Polling;
-import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
-import java.util.Optional;
+import java.util.List;
 import java.util.Random;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.openqa.selenium.By;
 import org.openqa.selenium.Keys;
 import org.openqa.selenium.WebElement;
-import org.openqa.selenium.chrome.ChromeDriver;
-import org.openqa.selenium.chrome.ChromeDriverService;
-import org.openqa.selenium.chrome.ChromeOptions;
 import org.openqa.selenium.interactions.Actions;
 import org.openqa.selenium.logging.LogType;
 
-/** Drives the web UI in headless Chromium. It is skipped without chromium and chromedriver. */
-class WebUiIT {
+@Execution(ExecutionMode.CONCURRENT)
+class WebUiIT extends WebUiTestBase {
   private static final String MARKUP_NAME = "<script>alert(1)</script><b>bold</b>";
 
-  @TempDir private Path directory;
-  private ChromeDriver browser;
+  /** The pause lets a progress report leave the executor before its heap is full. */
+  private static final String HOT_KEY_JOB =
+      """
+      import dev.millrace.api.*;
+      import java.util.*;
 
-  @BeforeEach
-  void startBrowser() {
-    Optional<File> binary = findProgram("chromium");
-    Optional<File> driver = findProgram("chromedriver");
-    assumeTrue(
-        binary.isPresent() && driver.isPresent(), "chromium and chromedriver are not on PATH");
-    var options = new ChromeOptions().setBinary(binary.get());
-    options.addArguments(
-        "--headless",
-        "--disable-gpu",
-        "--disable-quic",
-        "--disable-background-networking",
-        "--disable-component-update",
-        "--disable-sync",
-        "--no-first-run",
-        "--window-size=1400,1200",
-        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
-    if (System.getProperty("user.name").equals("root")) {
-      options.addArguments("--no-sandbox"); // Chromium does not start as root otherwise.
-    }
-    browser =
-        new ChromeDriver(
-            new ChromeDriverService.Builder().usingDriverExecutable(driver.get()).build(), options);
-  }
+      public class Hot implements Job<String, Long> {
+        public void map(Line line, Emitter<String, Long> output) {
+          output.emit(line.toString(), 1L);
+          for (long value = 0; value < 5_000; value++) output.emit("hot-key", value);
+        }
 
-  @AfterEach
-  void stopBrowser() {
-    if (browser != null) {
-      browser.quit();
-    }
-  }
+        public void reduce(String key, Iterable<Long> values, Output output) throws Exception {
+          Thread.sleep(key.equals("hot-key") ? 3_000 : 0);
+          List<byte[]> retained = new ArrayList<>();
+          for (long value : values) retained.add(new byte[10_000]);
+          output.write(retained.size());
+        }
+      }
+      """;
 
   @Test
   void showsLiveJobsOnlyAfterSignIn() throws Exception {
+    startBrowser();
     try (var cluster = new StartedCluster(directory.resolve("cluster"))) {
       String url = cluster.startNodes("--workers", 1).at("/coordinators/0/url").asText();
       var job = new GatedJob(directory, "shown");
@@ -80,6 +63,8 @@ class WebUiIT {
       checkJobActions();
       assertThat(cluster.runCommand("wait", "stopped").exitCode()).isEqualTo(1);
 
+      assertThat(cluster.runCommand("status", "stopped").stdout()).contains("CANCELLED");
+      checkFilterSurvivesBack();
       browser.findElement(By.linkText("Workers")).click();
       waitForText("worker-0\n127.0.0.1:");
       assertThat(browser.manage().logs().get(LogType.BROWSER))
@@ -129,23 +114,122 @@ class WebUiIT {
 
   private void checkJobActions() {
     waitForText("Cancel job");
-    browser.findElement(By.cssSelector("option[value='7']")).click();
-    waitForText("priority 7");
-    browser.findElement(By.cssSelector("button.danger")).click();
+    WebElement select = browser.findElement(By.tagName("select"));
+    select.sendKeys(Keys.HOME, Keys.ARROW_DOWN);
+    String elapsed = readText(".statistics");
+    Polling.waitUntil("the page has refreshed", () -> !readText(".statistics").equals(elapsed));
+    new Actions(browser).sendKeys(Keys.ARROW_DOWN, Keys.TAB, Keys.ENTER).perform();
+    waitForText("priority 2");
+
+    clickButton("Cancel job");
     browser.switchTo().alert().accept();
-    waitForText("Failed");
+    waitForText("Cancelled");
+    assertThat(readText("main")).contains("Nothing was published").doesNotContain("Failed");
   }
 
-  private void waitForText(String text) {
-    Polling.waitUntil(
-        "the page shows " + text,
-        () -> browser.findElement(By.tagName("body")).getText().contains(text));
+  private void checkFilterSurvivesBack() {
+    browser.findElement(By.linkText("Jobs")).click();
+    waitForText("1 cancelled");
+    browser.findElement(By.cssSelector("input[type=search]")).sendKeys("shown");
+    browser.findElement(By.linkText(MARKUP_NAME)).click();
+    waitForText("Reconciliation");
+    browser.navigate().back();
+    waitForText("1 cancelled");
+
+    assertThat(readText("tbody")).contains("shown").doesNotContain("stopped");
   }
 
-  private static Optional<File> findProgram(String name) {
-    return Arrays.stream(System.getenv("PATH").split(":"))
-        .map(parent -> new File(parent, name))
-        .filter(File::canExecute)
-        .findFirst();
+  @Test
+  void namesBlockerOfDeadlineAndResetsRefusedPriority() throws Exception {
+    startBrowser();
+    try (var cluster = new StartedCluster(directory.resolve("cluster"))) {
+      cluster.startNodes("--workers", 1, "--set", "security.shared-identity=true");
+      var blocker = new GatedJob(directory, "blocker");
+      cluster.runCommand(blocker.createArguments(), "--priority", 5, "--detach").requireSuccess();
+      blocker.waitUntilStarted();
+      String token =
+          cluster.queryJson("token", "issue", "ana", "--max-priority", 4).get("token").asText();
+      List<Object> user =
+          List.of("--token-file", Files.writeString(directory.resolve("token"), token));
+      cluster
+          .runCommand(
+              new GatedJob(directory, "due").createArguments(),
+              user,
+              "--deadline",
+              "1h",
+              "--detach")
+          .requireSuccess();
+
+      browser.get(cluster.queryJson("ui", user).get("url").asText());
+      waitForText("Deadlines at risk\n1");
+      assertThat(readText("table")).contains("Deadline", "At risk", "unknown");
+      browser.get(browser.getCurrentUrl() + "jobs/due");
+      waitForText("Deadline at risk");
+      waitForText("blocker");
+      assertThat(cluster.runCommand("status", "due").stdout()).contains("AT RISK", "blocker");
+
+      // The job's own priority is now above what its owner may set.
+      cluster.runCommand("priority", "due", 5).requireSuccess();
+      waitForText("ana · priority 5");
+      WebElement select = browser.findElement(By.tagName("select"));
+      clickButton("Set priority");
+      waitForText("may use priorities up to 4");
+      assertThat(select.getDomProperty("value")).isEqualTo("5");
+      assertThat(select.findElement(By.cssSelector("[value='6']")).isEnabled()).isFalse();
+    }
+  }
+
+  @Test
+  void showsAllFilesFailingLogAndHotKey() throws Exception {
+    startBrowser();
+    try (var cluster = new StartedCluster(directory.resolve("cluster"))) {
+      String url = cluster.startNodes("--workers", 1).at("/coordinators/0/url").asText();
+      browser.get(cluster.queryJson("ui").get("url").asText());
+      Path input = Files.createDirectory(directory.resolve("input"));
+      for (int index = 10; index < 70; index++) {
+        Files.writeString(input.resolve("file-" + index), "key-" + index + "\n");
+      }
+
+      runJob(cluster, "files", "--mapper", "cat", "--reducer", "cat", "--reducers", 16);
+      browser.get(url + "/#/jobs/files");
+      checkFiles(cluster.queryJson("report", "files"));
+
+      String mapper = "read key; echo saw $key >&2; [ $key != key-69 ]";
+      runJob(cluster, "logs", "--mapper", mapper, "--split-size", 7, "--reducers", 0);
+      browser.get(url + "/#/jobs/logs");
+      waitForText("Nothing was published");
+      assertThat(readText(".logs tbody tr")).contains("Failed", "saw key-69");
+
+      runJob(
+          cluster,
+          "hot",
+          Files.writeString(directory.resolve("Hot.java"), HOT_KEY_JOB),
+          "--reducers",
+          4);
+      browser.get(url + "/#/jobs/hot");
+      waitForText("memory limit");
+      assertThat(readText(".notice.warning")).contains("Skew", "hot-key");
+      assertThat(cluster.runCommand("status", "hot").stdout()).contains("Skew", "hot-key");
+    }
+  }
+
+  private void runJob(StartedCluster cluster, String id, Object... program) {
+    cluster.runCommand(
+        List.of("run", "--job-id", id, "--max-attempts", 1, List.of(program)),
+        List.of("--input", directory.resolve("input"), "--output", directory.resolve(id)));
+  }
+
+  private void checkFiles(JsonNode report) throws IOException {
+    waitForText("part-00000");
+    assertThat(browser.findElements(By.cssSelector(".inputs tbody tr"))).hasSize(60);
+    assertThat(browser.findElements(By.cssSelector(".outputs tbody tr"))).hasSize(16);
+    assertThat(browser.findElement(By.cssSelector(".outputs")).getDomProperty("textContent"))
+        .contains(report.get("outputFiles").findValuesAsText("crc32c"));
+
+    clickButton("Download report");
+    Path file = directory.resolve("files-report.json");
+    Polling.waitUntil("the report is saved", () -> file.toFile().length() > 0);
+    assertThat(new ObjectMapper().readTree(file.toFile()).get("outputFiles"))
+        .isEqualTo(report.get("outputFiles"));
   }
 }

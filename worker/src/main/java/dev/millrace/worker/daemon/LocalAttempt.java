@@ -32,8 +32,6 @@ final class LocalAttempt {
   /** Whether it is being run a second time, because other jobs may have exhausted the heap. */
   boolean isRepeated;
 
-  String dataDescription = "";
-
   /** The outcome to report once its executor, which is being killed, has exited. */
   @Nullable AttemptFailure pendingFailure;
 

@@ -385,10 +385,8 @@ final class Slot {
     }
     switch (report.getBodyCase()) {
       // User code can write reports too, and must not speak for another job's attempt.
-      case PROGRESS -> {
-        current.progress = report.getProgress().toBuilder().setAttempt(current.getId()).build();
-        current.dataDescription = report.getDataDescription();
-      }
+      case PROGRESS ->
+          current.progress = report.getProgress().toBuilder().setAttempt(current.getId()).build();
       case FETCH_FAILED -> {
         if (!current.isCancelled) {
           link.send(
@@ -450,7 +448,7 @@ final class Slot {
         current.isRepeated = true;
         current.pendingFailure = null;
       } else {
-        failAttempt(Failures.addDataDescription(failure, current.dataDescription));
+        failAttempt(Failures.addDataDescription(failure, current.progress.getDataDescription()));
       }
     }
   }

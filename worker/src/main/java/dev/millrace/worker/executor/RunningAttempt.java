@@ -141,11 +141,11 @@ final class RunningAttempt implements PartitionFetcher.Listener {
           .setTotalBytes(progress.inputBytes());
     }
     Task current = task;
-    String data = current == null ? "" : current.describeData();
+    message.setDataDescription(current == null ? "" : current.describeData());
     synchronized (this) {
       if (!ended) {
         reportOutput(taskOutput.takeHead());
-        sendReport(ExecutorReport.newBuilder().setProgress(message).setDataDescription(data));
+        sendReport(ExecutorReport.newBuilder().setProgress(message));
       }
     }
   }

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.state.LogicalClock;
+import dev.millrace.coordinator.core.state.PartitionSkew;
 import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.coordinator.core.view.AttemptState;
 import dev.millrace.coordinator.core.view.AttemptView;
+import dev.millrace.coordinator.core.view.UnfinishedPartition;
 import dev.millrace.protocol.message.AttemptId;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,8 @@ public final class Attempt {
 
   /** Exists only while it runs. */
   private @Nullable ProgressMeter progress;
+
+  private @Nullable UnfinishedPartition failedPartition;
 
   Attempt(AttemptId id, Task task, JobWorker jobWorker, AttemptReason reason, long epochMillis) {
     this.id = id;
@@ -159,6 +163,21 @@ public final class Attempt {
     }
   }
 
+  /** Returns null unless this is a running reduce attempt that has reported a size. */
+  public @Nullable UnfinishedPartition describePartition() {
+    if (progress == null || getStage().isMap() || progress.getSizeBytes() == 0) {
+      return null;
+    }
+    return new UnfinishedPartition(
+        progress.getSizeBytes(),
+        getJob().getMaps().getWinners().isComplete()
+            && PartitionSkew.isSkewed(
+                progress.getSizeBytes(),
+                getJob().getLedger().getStoredShuffleBytes(),
+                getStage().getTaskCount()),
+        progress.getDataDescription());
+  }
+
   public AttemptView toView() {
     return new AttemptView(
         id.getKind(),
@@ -172,6 +191,7 @@ public final class Attempt {
         isRunning() ? null : endEpochMillis,
         progress == null ? null : progress.getPhase(),
         progress == null ? 0 : progress.getFetchedMapCount(),
+        progress == null ? failedPartition : describePartition(),
         message,
         null);
   }
@@ -204,6 +224,7 @@ public final class Attempt {
     state = endState;
     message = text == null ? null : text.substring(0, Math.min(text.length(), MAX_MESSAGE_LENGTH));
     endEpochMillis = epochMillis;
+    failedPartition = state == AttemptState.FAILED ? describePartition() : null;
     progress = null;
   }
 }

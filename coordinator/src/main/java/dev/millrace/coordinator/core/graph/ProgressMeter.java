@@ -10,6 +10,7 @@ public final class ProgressMeter {
 
   private AttemptPhase phase = AttemptPhase.STARTING;
   private int fetchedMapCount;
+  private String dataDescription = "";
 
   /** The length of the attempt's input, extrapolated while it is being fetched. */
   private long sizeBytes;
@@ -50,6 +51,10 @@ public final class ProgressMeter {
 
   public int getFetchedMapCount() {
     return fetchedMapCount;
+  }
+
+  String getDataDescription() {
+    return dataDescription;
   }
 
   public long getSizeBytes() {
@@ -121,6 +126,7 @@ public final class ProgressMeter {
     }
     processedBytes = Math.max(processedBytes, report.getProcessedBytes());
     fetchedMapCount = report.getFetchedMapCount();
+    dataDescription = report.getDataDescription();
     boolean isFetching = report.getPhase() == AttemptPhase.FETCHING;
     if (isFetching && fetchedMapCount > 0) {
       sizeBytes = (long) ((double) report.getProcessedBytes() / divide(fetchedMapCount, mapCount));

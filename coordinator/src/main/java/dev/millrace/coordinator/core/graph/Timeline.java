@@ -80,6 +80,7 @@ public final class Timeline {
         null,
         0,
         null,
+        null,
         null);
   }
 }

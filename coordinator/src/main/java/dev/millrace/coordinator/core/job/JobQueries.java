@@ -202,7 +202,8 @@ public final class JobQueries {
             : null,
         isAfterDeadline(request, isStalled ? Long.MAX_VALUE : estimatedEndMillis),
         explainWait(driver, activity),
-        null);
+        null,
+        false);
   }
 
   private @Nullable String explainWait(JobDriver driver, JobActivity activity) {
@@ -245,7 +246,8 @@ public final class JobQueries {
         null,
         isAfterDeadline(request, job.getEndEpochMillis()),
         null,
-        job.getCommitted() ? null : job.getFailure());
+        job.getCommitted() ? null : job.getFailure(),
+        !job.getCommitted() && job.getFailure().startsWith(JobSummary.CANCELLATION_PREFIX));
   }
 
   private static JobStatus buildStatus(
@@ -256,6 +258,7 @@ public final class JobQueries {
       @Nullable String badRecordsUri,
       JobSubmitted submission) {
     JobRequest request = submission.getRequest();
+    boolean hasFailed = summary.state() == JobState.FAILED; // Its output was never published.
     DataTotals data =
         new DataTotals(
             totals.getPlannedInputBytes(),
@@ -264,8 +267,8 @@ public final class JobQueries {
             totals.getProduced().getRecordCount(),
             totals.getProduced().getByteCount(),
             totals.getStoredShuffleBytes(),
-            totals.getOutputRecords(),
-            totals.getOutputBytes(),
+            hasFailed ? 0 : totals.getOutputRecords(),
+            hasFailed ? 0 : totals.getOutputBytes(),
             totals.getBadRecords());
     Map<String, Long> phaseMillis = new TreeMap<>();
     totals

@@ -143,7 +143,7 @@ public final class RequestHandler {
           RejectionReason.CONFLICT,
           "Job " + jobId + " is publishing its output and can no longer be cancelled");
     }
-    driver.cancelJob("The job was cancelled by " + caller.user());
+    driver.cancelJob(JobSummary.CANCELLATION_PREFIX + caller.user());
   }
 
   private void setPriority(Caller caller, String jobId, int priority) {

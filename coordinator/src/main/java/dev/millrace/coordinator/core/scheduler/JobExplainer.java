@@ -8,9 +8,9 @@ import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.recovery.FetchFailurePolicy;
 import dev.millrace.coordinator.core.state.LogicalClock;
-import dev.millrace.coordinator.core.state.PartitionSkew;
 import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.coordinator.core.view.TaskCounts;
+import dev.millrace.coordinator.core.view.UnfinishedPartition;
 import dev.millrace.protocol.message.FailureCause;
 import java.util.Collections;
 import java.util.Comparator;
@@ -197,19 +197,17 @@ final class JobExplainer {
     if (attempt.isStraggling()) {
       return description + ", which is slower than its peers";
     }
-    Job job = attempt.getJob();
-    if (!attempt.getStage().isMap()
-        && PartitionSkew.isSkewed(
-            attempt.getProgress().getSizeBytes(),
-            job.getLedger().getStoredShuffleBytes(),
-            job.getReduces().getTaskCount())) {
-      return description
-          + ", whose partition is skewed: it has "
-          + attempt.getProgress().getSizeBytes()
-          + " of the job's "
-          + job.getLedger().getStoredShuffleBytes()
-          + " shuffled bytes";
+    UnfinishedPartition partition = attempt.describePartition();
+    if (partition != null && partition.skewed()) {
+      description +=
+          ", whose partition is skewed: it has "
+              + partition.storedBytes()
+              + " of the job's "
+              + attempt.getJob().getLedger().getStoredShuffleBytes()
+              + " shuffled bytes";
     }
-    return description;
+    return partition == null || partition.description().isEmpty()
+        ? description
+        : description + ". " + partition.description();
   }
 }

@@ -23,6 +23,7 @@ public record AttemptView(
     @Nullable Long endEpochMillis,
     @Nullable AttemptPhase phase,
     int fetchedMapCount,
+    @Nullable UnfinishedPartition partition,
     @Nullable String message,
     @Nullable String stage) {
   public AttemptView withStage(@Nullable String stageName) {
@@ -38,6 +39,7 @@ public record AttemptView(
         endEpochMillis,
         phase,
         fetchedMapCount,
+        partition,
         message,
         stageName);
   }

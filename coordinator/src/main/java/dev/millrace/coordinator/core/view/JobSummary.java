@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *     making no progress
  * @param waitingFor what an active job is waiting for
  * @param failure why the job failed
+ * @param cancelled whether it failed because a user cancelled it
  */
 public record JobSummary(
     String id,
@@ -28,4 +29,8 @@ public record JobSummary(
     @Nullable Long estimatedEndEpochMillis,
     boolean atRisk,
     @Nullable String waitingFor,
-    @Nullable String failure) {}
+    @Nullable String failure,
+    boolean cancelled) {
+  /** Starts the logged failure of a cancelled job, in every version of the log. */
+  public static final String CANCELLATION_PREFIX = "The job was cancelled by ";
+}

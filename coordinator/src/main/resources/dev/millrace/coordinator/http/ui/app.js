@@ -1,7 +1,14 @@
-// Sign-in, routing and polling. A page is {title, elements, refreshData}; refreshData resolves to
-// false once the page can no longer change.
+// Sign-in, routing and polling. A page is {title, elements, refreshData}; refreshData takes
+// the time at which the leader took over, and resolves to false once the page can no longer change.
 import { callApi, clearToken, getToken, setToken } from "./api.js";
-import { createElement, createLink, createNotice, updateChildren } from "./components.js";
+import { createButton, createElement, createNotice, updateChildren } from "./components.js";
+import {
+  findLeader,
+  listOtherCoordinators,
+  moveToCoordinator,
+  refreshLeadership,
+} from "./failover.js";
+import { formatTime } from "./format.js";
 import { createJobPage } from "./job-page.js";
 import { createJobsPage } from "./jobs-page.js";
 import { createWorkersPage } from "./workers-page.js";
@@ -15,6 +22,7 @@ const main = document.querySelector("main");
 const errorBanner = document.querySelector("#connection-error");
 const signOutButton = document.querySelector("#sign-out");
 let navigationCount = 0;
+let lastRefreshMillis = null;
 
 function createPage(caller) {
   const [, section, id] = location.hash.split("/");
@@ -34,7 +42,7 @@ function showCaller(caller) {
 function showSignIn(message) {
   clearToken();
   showCaller(null);
-  errorBanner.hidden = true;
+  hideConnectionError();
   const input = Object.assign(createElement("input"), {
     type: "password",
     placeholder: "Token",
@@ -64,30 +72,42 @@ function showSignIn(message) {
   input.focus();
 }
 
-function showConnectionError(error) {
+function showError(...content) {
   errorBanner.hidden = false;
-  updateChildren(
-    errorBanner,
-    /^https?:/.test(error.leaderUrl)
-      ? [
-          "This coordinator is a standby. The leader is ",
-          createLink(`${error.leaderUrl}/${location.hash}`, error.leaderUrl),
-        ]
-      : [error.code ? "" : "Cannot reach the coordinator; retrying. ", error.message],
+  main.classList.add("stale");
+  updateChildren(errorBanner, content);
+}
+
+function hideConnectionError() {
+  errorBanner.hidden = true;
+  main.classList.remove("stale");
+}
+
+/** The buttons serve a browser that does not yet trust the other coordinators' certificate. */
+async function followLeader(error) {
+  const urls = listOtherCoordinators(error.leaderUrl);
+  showError(
+    error.code ? "This coordinator does not lead. " : "This coordinator does not answer. ",
+    lastRefreshMillis && `The figures below are from ${formatTime(lastRefreshMillis)}. `,
+    "Looking for the leader. ",
+    urls.map((url) => createButton(`Open ${url}`, () => moveToCoordinator(url), url)),
   );
+  const leaderUrl = await findLeader(urls);
+  if (leaderUrl) moveToCoordinator(leaderUrl);
 }
 
 async function showCurrentPage() {
   const navigation = ++navigationCount;
   if (location.hash.startsWith("#token=")) {
-    setToken(decodeURIComponent(location.hash.slice("#token=".length)));
-    history.replaceState(null, "", "#/");
+    const fragment = new URLSearchParams(location.hash.slice(1));
+    setToken(fragment.get("token"));
+    history.replaceState(null, "", `#${fragment.get("page") || "/"}`);
   }
   if (!getToken()) return showSignIn();
 
   let page;
   while (navigation === navigationCount) {
-    const startMillis = performance.now();
+    let startMillis = performance.now();
     try {
       if (!page) {
         const caller = await callApi("/caller");
@@ -97,13 +117,20 @@ async function showCurrentPage() {
         document.title = `${page.title} · Millrace`;
         main.replaceChildren(...page.elements);
       }
-      const canChange = document.hidden || (await page.refreshData());
-      errorBanner.hidden = true;
+      const canChange = document.hidden || (await page.refreshData(await refreshLeadership()));
+      lastRefreshMillis = document.hidden ? lastRefreshMillis : Date.now();
+      hideConnectionError();
       if (!canChange) return;
     } catch (error) {
       if (navigation !== navigationCount) return;
       if (error.code === "UNAUTHENTICATED") return showSignIn(error.message);
-      showConnectionError(error);
+      if (error.code && error.code !== "NOT_LEADER") {
+        showError(error.message);
+      } else {
+        await followLeader(error);
+      }
+      // A timeout is no measure of the page's cost.
+      startMillis = performance.now();
     }
     const delayMillis = Math.max(
       MIN_REFRESH_INTERVAL_MILLIS,

@@ -6,6 +6,7 @@ const TONES = {
   COMMITTING: "accent",
   DRAINING: "accent",
   COMMITTED: "success",
+  FINISHED: "success",
   HEALTHY: "success",
   SUSPECT: "warning",
   FAILED: "danger",
@@ -13,6 +14,7 @@ const TONES = {
 };
 
 export const getTone = (state) => TONES[state] ?? "neutral";
+export const getJobState = (job) => (job.cancelled ? "CANCELLED" : job.state);
 export const isActive = (job) => job.state !== "COMMITTED" && job.state !== "FAILED";
 
 /** Creates an element from a selector such as "div.card". Null and false children are skipped. */
@@ -41,6 +43,10 @@ function patchChildren(current, expected) {
 }
 
 export const createLink = (href, text) => Object.assign(createElement("a", text), { href });
+/** `updateChildren` keeps a button's old handler unless its `name` differs. */
+export const createButton = (text, onclick, name = "") =>
+  Object.assign(createElement("button", text), { type: "button", name, onclick });
+
 export const createCard = (title, ...content) =>
   createElement("section.card", createElement("h2", title), content);
 export const createBadge = (state, tone = getTone(state)) =>
@@ -65,12 +71,17 @@ export function createMeter(fraction, tone = "accent") {
   return createElement(`div.meter.${tone}`, bar);
 }
 
-export function createFilter(placeholder, oninput) {
+/** Keeps its text in the history entry, so that Back and a reload restore it. */
+export function createFilter(placeholder, onchange) {
   return Object.assign(createElement("input"), {
     type: "search",
     placeholder,
     ariaLabel: placeholder,
-    oninput,
+    value: history.state?.filter ?? "",
+    oninput: (event) => {
+      history.replaceState({ filter: event.target.value }, "");
+      onchange();
+    },
   });
 }
 
@@ -79,7 +90,7 @@ export function matchesFilter(filter, ...fields) {
 }
 
 /** Each column is [title, row => content] or [title, row => content, "numeric"]. */
-export function createTable(columns, rows, emptyText, maxRowCount = 200) {
+export function createTable(columns, rows, emptyText) {
   if (rows.length === 0) return createElement("div.muted", emptyText);
   const createRow = (tag, getContent) =>
     createElement(
@@ -98,10 +109,41 @@ export function createTable(columns, rows, emptyText, maxRowCount = 200) {
       ),
       createElement(
         "tbody",
-        rows.slice(0, maxRowCount).map((row) => createRow("td", ([, getCell]) => getCell(row))),
+        rows.map((row) => createRow("td", ([, getCell]) => getCell(row))),
       ),
     ),
-    rows.length > maxRowCount &&
-      createElement("div.muted", `and ${formatCount(rows.length - maxRowCount)} more`),
   );
+}
+
+/** A table that shows `pageSize` more rows on request, and keeps them across refreshes. */
+export class PagedTable {
+  #columns;
+  #pageSize;
+  #maxRowCount;
+  #rows = [];
+  #emptyText = "";
+  element = createElement("div");
+
+  constructor(columns, pageSize) {
+    this.#columns = columns;
+    this.#pageSize = pageSize;
+    this.#maxRowCount = pageSize;
+  }
+
+  updateRows(rows, emptyText) {
+    this.#rows = rows;
+    this.#emptyText = emptyText;
+    const hiddenCount = rows.length - this.#maxRowCount;
+    updateChildren(
+      this.element,
+      createTable(this.#columns, rows.slice(0, this.#maxRowCount), emptyText),
+      hiddenCount > 0 &&
+        createButton(`Show more (${formatCount(hiddenCount)} left)`, () => this.#addPage()),
+    );
+  }
+
+  #addPage() {
+    this.#maxRowCount += this.#pageSize;
+    this.updateRows(this.#rows, this.#emptyText);
+  }
 }

@@ -14,8 +14,13 @@ export const formatTasks = (tasks) =>
   `${formatCount(tasks.finished)} / ${formatCount(tasks.total)}`;
 export const formatConstant = (name) => name[0] + name.slice(1).toLowerCase().replaceAll("_", " ");
 
-export function formatAttemptName({ kind, taskIndex, epoch, number }) {
-  return `${kind.toLowerCase()}-${taskIndex}-e${epoch}-a${number}`;
+export function formatAttemptName({ stage, kind, taskIndex, epoch, number }) {
+  return `${stage ? `${stage}/` : ""}${kind.toLowerCase()}-${taskIndex}-e${epoch}-a${number}`;
+}
+
+export function formatEnd({ endEpochMillis, estimatedEndEpochMillis }) {
+  if (endEpochMillis) return formatTime(endEpochMillis);
+  return estimatedEndEpochMillis ? `about ${formatTime(estimatedEndEpochMillis)}` : "unknown";
 }
 
 export function formatBytes(bytes) {

@@ -1,119 +1,147 @@
 import { callApi } from "./api.js";
 import {
+  createBadge,
+  createButton,
   createElement,
   createFilter,
   isActive,
   matchesFilter,
+  PagedTable,
   updateChildren,
 } from "./components.js";
-import { formatAttemptName } from "./format.js";
+import { formatAttemptName, formatBytes, formatCount } from "./format.js";
+import { canActAsOwner, JobActions } from "./job-actions.js";
 import * as sections from "./job-sections.js";
 import { PartitionChart } from "./partition-chart.js";
 import { Timeline } from "./timeline.js";
 
-const canActAsOwner = (caller, job) => caller.administrator || caller.user === job.user;
+const FILE_PAGE_SIZE = 200;
+const LOG_PAGE_SIZE = 50;
 
-function createActions(path, job, caller) {
-  if (!isActive(job) || !canActAsOwner(caller, job)) return [];
-  const sendChange = (...request) => callApi(...request).catch((error) => alert(error.message));
-  const priorities = Array.from(
-    { length: Math.max(caller.maxPriority, job.priority) + 1 },
-    (_, priority) => priority,
+const INPUT_COLUMNS = [
+  ["File", (file) => file.uri],
+  ["Size", (file) => (file.skipped ? "skipped" : formatBytes(file.length)), "numeric"],
+];
+
+const OUTPUT_COLUMNS = [
+  ["File", (file) => file.path],
+  ["Records", (file) => formatCount(file.recordCount), "numeric"],
+  ["Size", (file) => formatBytes(file.length), "numeric"],
+  ["CRC32C", (file) => createElement("code", file.crc32c), "numeric"],
+];
+
+const LOG_COLUMNS = [
+  ["Attempt", (log) => [formatAttemptName(log), " ", log.hasFailed && createBadge("FAILED")]],
+  ["Output", (log) => createElement("pre", log.text)],
+];
+
+/** Puts the logs of failed attempts first, and among them the latest. */
+function orderLogs(logs, attempts) {
+  const failureTimes = new Map(
+    attempts
+      .filter((attempt) => attempt.state === "FAILED")
+      .map((attempt) => [formatAttemptName(attempt), attempt.endEpochMillis]),
   );
-  const prioritySelect = Object.assign(
-    createElement(
-      "select",
-      priorities.map(
-        (priority) =>
-          new Option(
-            `Priority ${priority}`,
-            priority,
-            priority === job.priority,
-            priority === job.priority,
-          ),
-      ),
-    ),
-    {
-      ariaLabel: `Priority ${job.priority}`,
-      onchange: (event) =>
-        sendChange(`${path}/priority`, "PUT", { priority: Number(event.target.value) }),
-    },
-  );
-  const cancelButton = Object.assign(createElement("button.danger", "Cancel job"), {
-    onclick: () =>
-      confirm(`Cancel job ${job.id}? It will leave no output.`) &&
-      sendChange(`${path}/cancel`, "POST"),
-  });
-  return [prioritySelect, cancelButton];
+  const getFailureTime = (log) => failureTimes.get(formatAttemptName(log)) ?? 0;
+  return logs
+    .map((log) => ({ ...log, hasFailed: getFailureTime(log) > 0 }))
+    .sort((first, second) => getFailureTime(second) - getFailureTime(first));
+}
+
+function downloadReport(report) {
+  const text = JSON.stringify(report, null, 2);
+  const href = URL.createObjectURL(new Blob([text], { type: "application/json" }));
+  Object.assign(createElement("a"), { href, download: `${report.status.id}-report.json` }).click();
+  URL.revokeObjectURL(href);
 }
 
 export function createJobPage(jobId, caller) {
   const path = `/jobs/${encodeURIComponent(jobId)}`;
+  const heading = createElement("div.spacer");
+  const actions = new JobActions(path, caller);
   const overview = createElement("div.stack");
   const timeline = new Timeline();
   const partitionChart = new PartitionChart();
   const measurements = createElement("div.contents");
   const details = createElement("div.stack");
+  const inputTable = new PagedTable(INPUT_COLUMNS, FILE_PAGE_SIZE);
+  const outputTable = new PagedTable(OUTPUT_COLUMNS, FILE_PAGE_SIZE);
+  const outputLocation = createElement("code");
+  const logTable = new PagedTable(LOG_COLUMNS, LOG_PAGE_SIZE);
   const logFilter = createFilter("Filter logs", renderLogs);
-  const logList = createElement("div");
+  let report = null;
   let logs = [];
 
   function renderLogs() {
-    if (!logs) {
-      updateChildren(logList, createElement("p.muted", sections.HIDDEN_TEXT));
-      return;
-    }
-    updateChildren(
-      logList,
-      sections.createLogTable(
-        logs.filter((log) => matchesFilter(logFilter, formatAttemptName(log), log.text)),
-      ),
+    logTable.updateRows(
+      (logs ?? []).filter((log) => matchesFilter(logFilter, formatAttemptName(log), log.text)),
+      logs ? "No task output." : sections.HIDDEN_TEXT,
     );
   }
 
-  async function refreshData() {
-    const [report, attempts] = await Promise.all(
+  function renderFiles(isVisible) {
+    const { status: job, inputFiles, skippedInputUris, outputFiles } = report;
+    const skippedFiles = skippedInputUris.map((uri) => ({ uri, skipped: true }));
+    const emptyText = isVisible ? "No files are recorded." : sections.HIDDEN_TEXT;
+    inputTable.updateRows([...inputFiles, ...skippedFiles], emptyText);
+    outputLocation.textContent = isVisible ? job.outputUri : "";
+    if (job.state === "COMMITTED") {
+      outputTable.updateRows(outputFiles, emptyText);
+    } else {
+      outputTable.updateRows([], isActive(job) ? "Not published yet." : "Nothing was published.");
+    }
+  }
+
+  async function refreshData(takeoverEpochMillis) {
+    let attempts;
+    [report, attempts] = await Promise.all(
       ["report", "attempts"].map((name) => callApi(`${path}/${name}`)),
     );
     const job = report.status;
-    logs = canActAsOwner(caller, job) ? await callApi(`${path}/logs`) : null;
+    const isOwner = canActAsOwner(caller, job);
+    logs = isOwner ? orderLogs(await callApi(`${path}/logs`), attempts) : null;
+
+    updateChildren(heading, sections.createHeading(job));
+    actions.updateJob(job);
     updateChildren(
       overview,
-      sections.createHeading(job, createActions(path, job, caller)),
-      sections.createNotices(job),
+      sections.createNotices(job, attempts),
       sections.createStatistics(job),
+      sections.createStages(job),
+      sections.createTimelineNotice(job, attempts, takeoverEpochMillis),
     );
     timeline.updateData(job, attempts);
-    partitionChart.updateData(job, report.partitions);
+    partitionChart.updateData(job, report.partitions, attempts);
     updateChildren(
       measurements,
       sections.createReconciliation(report),
       sections.createPhaseTimes(job),
     );
-    updateChildren(
-      details,
-      sections.createErrors(job),
-      createElement(
-        "div.columns",
-        sections.createCounters(job, canActAsOwner(caller, job)),
-        sections.createFileList(report),
-      ),
-    );
+    updateChildren(details, sections.createErrors(job), sections.createCounters(job, isOwner));
+    renderFiles(isOwner);
     renderLogs();
     return isActive(job) || attempts.some((attempt) => attempt.state === "RUNNING");
   }
 
-  const logCard = createElement(
-    "section.card.logs",
-    createElement("div.row", createElement("h2.spacer", "Task logs"), logFilter),
-    logList,
-  );
+  const createTableCard = (className, title, control, table) =>
+    createElement(
+      `section.card.${className}`,
+      createElement("div.row", createElement("h2.spacer", title), control),
+      table.element,
+    );
+  const downloadButton = createButton("Download report", () => report && downloadReport(report));
   const elements = [
+    createElement("div.row", heading, actions.element, downloadButton),
     overview,
     timeline.element,
     createElement("div.columns", partitionChart.element, measurements),
     details,
-    logCard,
+    createElement(
+      "div.columns.files",
+      createTableCard("inputs", "Input", null, inputTable),
+      createTableCard("outputs", "Output", outputLocation, outputTable),
+    ),
+    createTableCard("logs", "Task logs", logFilter, logTable),
   ];
   return { title: jobId, elements, refreshData };
 }

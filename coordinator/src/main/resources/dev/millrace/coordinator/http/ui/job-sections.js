@@ -7,6 +7,7 @@ import {
   createNotice,
   createStatistic,
   createTable,
+  getJobState,
   getTone,
   isActive,
 } from "./components.js";
@@ -15,13 +16,14 @@ import {
   formatBytes,
   formatCount,
   formatDuration,
+  formatEnd,
   formatTasks,
   formatTime,
 } from "./format.js";
 
 export const HIDDEN_TEXT = "Visible to the job's owner and administrators.";
 
-export function createHeading(job, actions) {
+export function createHeading(job) {
   const facts = [
     job.id,
     job.user,
@@ -30,38 +32,82 @@ export function createHeading(job, actions) {
     job.deadlineEpochMillis && `deadline ${formatTime(job.deadlineEpochMillis)}`,
   ];
   return [
-    createElement(
-      "div",
-      createElement(
-        "div.row",
-        createElement("h1", job.name),
-        createBadge(job.state),
-        createElement("span.spacer"),
-        actions,
-      ),
-      createElement("div.muted", facts.filter(Boolean).join(" · ")),
-    ),
-    isActive(job) && createMeter(job.progress, getTone(job.state)),
+    createElement("div.row", createElement("h1", job.name), createBadge(getJobState(job))),
+    createElement("div.muted", facts.filter(Boolean).join(" · ")),
   ];
 }
 
-export function createNotices(job) {
-  const skew = job.skewedPartition;
+function createDeadlineNotice(job) {
+  if (!job.deadlineEpochMillis || job.cancelled) return null;
+  const deadline = formatTime(job.deadlineEpochMillis);
+  if (job.atRisk) {
+    return createNotice("warning", isActive(job) ? "Deadline at risk" : "Deadline missed", deadline);
+  }
+  return (
+    isActive(job) &&
+    !job.estimatedEndEpochMillis &&
+    createNotice("neutral", "End unknown", `Too little has run to compare it with ${deadline}.`)
+  );
+}
+
+/** A partition that is still running, or has failed, is known only from its attempts. */
+function createSkewNotice(job, attempts) {
+  const attempt = attempts.findLast(
+    ({ partition, state }) => partition?.skewed && (state === "RUNNING" || state === "FAILED"),
+  );
+  const partition = job.skewedPartition;
+  if (attempt && attempt.taskIndex !== partition?.index && job.state !== "COMMITTED") {
+    const share = `${formatBytes(attempt.partition.storedBytes)} of ${formatBytes(job.totals.storedShuffleBytes)}`;
+    const detail = attempt.partition.description;
+    return createNotice("warning", "Skew", `Partition ${attempt.taskIndex} has ${share}. ${detail}`);
+  }
+  return (
+    partition &&
+    createNotice(
+      "warning",
+      "Skew",
+      `Partition ${partition.index} has ${formatBytes(partition.shuffleBytes)}. Its heaviest key, ${partition.heaviestKey}, has ${formatCount(partition.heaviestKeyRecords)} records.`,
+    )
+  );
+}
+
+/** Says what the timeline lacks, because only the leader's memory holds it. */
+export function createTimelineNotice(job, attempts, takeoverEpochMillis) {
+  if (takeoverEpochMillis > job.submitEpochMillis) {
+    const loss =
+      job.endEpochMillis && job.endEpochMillis < takeoverEpochMillis
+        ? "The job had ended by then, and its timeline was not kept."
+        : "Of the attempts that had ended by then, only the successful ones are shown.";
+    return createNotice("neutral", `New leader since ${formatTime(takeoverEpochMillis)}`, loss);
+  }
+  return (
+    attempts.length === 0 &&
+    job.attempts.started > 0 &&
+    createNotice("neutral", "No timeline", "It was dropped to make room for those of later jobs.")
+  );
+}
+
+export function createStages({ stages }) {
+  const columns = [
+    ["Stage", (stage) => stage.name],
+    ["State", (stage) => createBadge(stage.state)],
+    ["Records in", (stage) => formatCount(stage.inputRecords), "numeric"],
+    ["Records out", (stage) => formatCount(stage.resultRecords), "numeric"],
+    ["Elapsed", (stage) => formatDuration(stage.elapsedMillis), "numeric"],
+  ];
+  return stages?.length > 0 && createCard("Stages", createTable(columns, stages));
+}
+
+export function createNotices(job, attempts) {
   return [
-    job.failure && createNotice("danger", "Failed", createElement("pre", job.failure)),
-    job.atRisk &&
-      createNotice(
-        "warning",
-        isActive(job) ? "Deadline at risk" : "Deadline missed",
-        formatTime(job.deadlineEpochMillis),
-      ),
+    isActive(job) && createMeter(job.progress, getTone(job.state)),
+    job.failure &&
+      (job.cancelled
+        ? createNotice("neutral", "Cancelled", job.failure)
+        : createNotice("danger", "Failed", createElement("pre", job.failure))),
+    createDeadlineNotice(job),
     job.waitingFor && createNotice("accent", "Waiting for", job.waitingFor),
-    skew &&
-      createNotice(
-        "warning",
-        "Skew",
-        `Partition ${skew.index} has ${formatBytes(skew.shuffleBytes)}. Its heaviest key, ${skew.heaviestKey}, has ${formatCount(skew.heaviestKeyRecords)} records.`,
-      ),
+    createSkewNotice(job, attempts),
     job.totals.badRecords > 0 &&
       createNotice(
         "warning",
@@ -73,10 +119,8 @@ export function createNotices(job) {
 }
 
 export function createStatistics(job) {
-  const { totals, estimatedEndEpochMillis, endEpochMillis } = job;
-  const finish = endEpochMillis
-    ? `ended ${formatTime(endEpochMillis)}`
-    : estimatedEndEpochMillis && `ends about ${formatTime(estimatedEndEpochMillis)}`;
+  const { totals } = job;
+  const finish = `${job.endEpochMillis ? "ended" : "end:"} ${formatEnd(job)}`;
   const createTasks = (label, tasks) =>
     createStatistic(
       label,
@@ -92,7 +136,13 @@ export function createStatistics(job) {
     createTasks("Reduces", job.reduces),
     createVolume("Input", totals.inputBytes, totals.inputRecords),
     createVolume("Shuffle", totals.shuffleBytes, totals.shuffleRecords),
-    createVolume("Output", totals.outputBytes, totals.outputRecords),
+    job.state === "FAILED"
+      ? createStatistic("Output", "None", "nothing was published")
+      : createVolume(
+          isActive(job) ? "Staged output" : "Output",
+          totals.outputBytes,
+          totals.outputRecords,
+        ),
   );
 }
 
@@ -128,7 +178,7 @@ export function createPhaseTimes(job) {
     ["Share", ([, millis]) => createMeter(millis / totalMillis)],
     ["All tasks", ([, millis]) => formatDuration(millis), "numeric"],
   ];
-  return createCard("Task time", createTable(columns, longestFirst, "No task has finished.", 5));
+  return createCard("Task time", createTable(columns, longestFirst, "No task has finished."));
 }
 
 export function createCounters(job, isVisible) {
@@ -138,19 +188,6 @@ export function createCounters(job, isVisible) {
     ["Value", ([, value]) => formatCount(value), "numeric"],
   ];
   return createCard("Counters", createTable(columns, Object.entries(job.counters), emptyText));
-}
-
-export function createFileList({ status, inputFiles, skippedInputUris }) {
-  const columns = [
-    ["Input file", (file) => file.uri],
-    ["Size", (file) => (file.skipped ? "skipped" : formatBytes(file.length)), "numeric"],
-  ];
-  const rows = [...inputFiles, ...skippedInputUris.map((uri) => ({ uri, skipped: true }))];
-  return createCard(
-    "Files",
-    createElement("div", "Output: ", createElement("code", status.outputUri)),
-    createTable(columns, rows, "None.", 8),
-  );
 }
 
 export function createErrors(job) {
@@ -163,12 +200,4 @@ export function createErrors(job) {
     job.recentFailures.length > 0 &&
     createCard("Recent errors", createTable(columns, job.recentFailures))
   );
-}
-
-export function createLogTable(logs) {
-  const columns = [
-    ["Attempt", formatAttemptName],
-    ["Output", (log) => createElement("pre", log.text)],
-  ];
-  return createTable(columns, logs, "No task output.", 50);
 }

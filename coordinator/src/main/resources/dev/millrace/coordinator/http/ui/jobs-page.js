@@ -6,13 +6,14 @@ import {
   createLink,
   createMeter,
   createStatistic,
-  createTable,
+  getJobState,
   getTone,
   isActive,
   matchesFilter,
+  PagedTable,
   updateChildren,
 } from "./components.js";
-import { formatCount, formatDuration, formatTasks, formatTime } from "./format.js";
+import { formatCount, formatDuration, formatEnd, formatTasks, formatTime } from "./format.js";
 
 const COLUMNS = [
   [
@@ -22,38 +23,43 @@ const COLUMNS = [
       createElement("div.muted", job.id),
     ],
   ],
-  [
-    "State",
-    (job) => [
-      createBadge(job.state),
-      " ",
-      job.atRisk && createBadge(isActive(job) ? "AT_RISK" : "LATE", "warning"),
-    ],
-  ],
-  ["Progress", (job) => createMeter(job.progress, getTone(job.state))],
+  ["State", (job) => createBadge(getJobState(job))],
+  ["Progress", (job) => createMeter(job.progress, getTone(getJobState(job)))],
   ["Maps", (job) => formatTasks(job.maps), "numeric"],
   ["Reduces", (job) => formatTasks(job.reduces), "numeric"],
   ["User", (job) => job.user],
   ["Priority", (job) => job.priority, "numeric"],
   ["Submitted", (job) => formatTime(job.submitEpochMillis), "numeric"],
   ["Elapsed", (job) => formatDuration(job.elapsedMillis), "numeric"],
-  ["Finish", formatFinish, "numeric"],
+  ["End", formatEnd, "numeric"],
+  ["Deadline", createDeadlineCell, "numeric"],
 ];
 
-function formatFinish(job) {
-  if (job.endEpochMillis) return formatTime(job.endEpochMillis);
-  return job.estimatedEndEpochMillis ? `about ${formatTime(job.estimatedEndEpochMillis)}` : "";
+const hasUnknownEnd = (job) => isActive(job) && !job.atRisk && !job.estimatedEndEpochMillis;
+
+function createDeadlineCell(job) {
+  if (!job.deadlineEpochMillis) return null;
+  const badge = hasUnknownEnd(job)
+    ? createBadge("UNKNOWN")
+    : job.atRisk && !job.cancelled && createBadge(isActive(job) ? "AT_RISK" : "LATE", "warning");
+  return [badge, " ", formatTime(job.deadlineEpochMillis)];
 }
 
 function createClusterStatistics(cluster, jobs) {
-  const countJobs = (state) => formatCount(jobs.filter((job) => job.state === state).length);
+  const countJobs = (state) =>
+    formatCount(jobs.filter((job) => getJobState(job) === state).length);
+  const unknownCount = jobs.filter((job) => job.deadlineEpochMillis && hasUnknownEnd(job)).length;
   return [
     createStatistic(
       "Running jobs",
       formatCount(cluster.runningJobs),
       `${formatCount(cluster.queuedJobs)} queued`,
     ),
-    createStatistic("Deadlines at risk", formatCount(cluster.atRiskJobs), "among active jobs"),
+    createStatistic(
+      "Deadlines at risk",
+      formatCount(cluster.atRiskJobs),
+      unknownCount > 0 ? `${formatCount(unknownCount)} more with an unknown end` : "among active jobs",
+    ),
     createStatistic(
       "Busy slots",
       `${formatCount(cluster.busySlots)} / ${formatCount(cluster.totalSlots)}`,
@@ -64,24 +70,28 @@ function createClusterStatistics(cluster, jobs) {
       formatCount(cluster.liveWorkers),
       `${formatCount(cluster.suspectWorkers)} suspect`,
     ),
-    createStatistic("Recently committed", countJobs("COMMITTED"), `${countJobs("FAILED")} failed`),
+    createStatistic(
+      "Recently committed",
+      countJobs("COMMITTED"),
+      `${countJobs("FAILED")} failed, ${countJobs("CANCELLED")} cancelled`,
+    ),
   ];
 }
 
 export function createJobsPage() {
   let jobs = [];
   const statistics = createElement("div.statistics");
-  const list = createElement("section.card");
+  const table = new PagedTable(COLUMNS, 500);
   const filter = createFilter("Filter jobs", renderList);
 
   function renderList() {
     const matches = jobs.filter((job) =>
-      matchesFilter(filter, job.id, job.name, job.user, job.state),
+      matchesFilter(filter, job.id, job.name, job.user, getJobState(job)),
     );
     const emptyText = jobs.length
       ? "No job matches the filter."
       : "No jobs yet. Submit one with millrace run.";
-    updateChildren(list, createTable(COLUMNS, matches, emptyText, 500));
+    table.updateRows(matches, emptyText);
   }
 
   async function refreshData() {
@@ -93,5 +103,6 @@ export function createJobsPage() {
   }
 
   const heading = createElement("div.row", createElement("h1.spacer", "Jobs"), filter);
+  const list = createElement("section.card", table.element);
   return { title: "Jobs", elements: [heading, statistics, list], refreshData };
 }

@@ -5,9 +5,27 @@ import { formatBytes, formatCount } from "./format.js";
 const HEIGHT = 190;
 const MIN_COLUMN_WIDTH = 2;
 
-const getSize = (partition) => partition.shuffleBytes || partition.outputBytes;
+/**
+ * Lists the finished partitions, and those whose attempts have shown a size. Attempts know only the
+ * stored bytes, which are scaled by the job's compression ratio.
+ */
+function listPartitions(job, finishedPartitions, attempts) {
+  const compressionRatio = job.totals.shuffleBytes / Math.max(1, job.totals.storedShuffleBytes);
+  const partitions = new Map();
+  for (const attempt of job.state === "COMMITTED" ? [] : attempts) {
+    if (attempt.partition) {
+      const size = Math.round(attempt.partition.storedBytes * compressionRatio);
+      partitions.set(attempt.taskIndex, { index: attempt.taskIndex, size, attempt });
+    }
+  }
+  for (const partition of finishedPartitions) {
+    const size = partition.shuffleBytes || partition.outputBytes;
+    partitions.set(partition.index, { ...partition, size });
+  }
+  return [...partitions.values()].sort((first, second) => first.size - second.size);
+}
 
-/** The size of each finished partition. A column for several partitions shows the largest. */
+/** The size of each partition. A column for several partitions shows the largest. */
 export class PartitionChart {
   #chart = new Chart(
     "Partition sizes",
@@ -21,13 +39,17 @@ export class PartitionChart {
 
   element = createCard("Partition sizes", this.#summary, this.#chart.element);
 
-  updateData(job, partitions) {
-    this.#partitions = partitions.toSorted((first, second) => getSize(first) - getSize(second));
+  updateData(job, finishedPartitions, attempts) {
+    this.#partitions = listPartitions(job, finishedPartitions, attempts);
     this.#partitionCount = job.reduces.total || job.maps.total;
-    const formatSize = (index) => formatBytes(getSize(this.#partitions.at(index)));
-    this.#summary.textContent = partitions.length
-      ? `Smallest ${formatSize(0)}, median ${formatSize(partitions.length >> 1)}, largest ${formatSize(-1)}`
-      : "No partition has finished.";
+    const knownCount = this.#partitions.length;
+    const formatSize = (index) => formatBytes(this.#partitions.at(index).size);
+    const sizes = knownCount
+      ? `Smallest ${formatSize(0)}, median ${formatSize(knownCount >> 1)}, largest ${formatSize(-1)}.`
+      : "";
+    const unknownCount = job.stages?.length ? 0 : this.#partitionCount - knownCount;
+    const caveat = unknownCount > 0 ? ` ${formatCount(unknownCount)} of unknown size.` : "";
+    this.#summary.textContent = sizes + caveat;
     this.#drawChart();
   }
 
@@ -42,12 +64,13 @@ export class PartitionChart {
       this.#columns[Math.floor((partition.index * columnCount) / this.#partitionCount)] = partition;
     }
     const width = this.#chart.width / columnCount;
-    context.fillStyle = getColor("reduce");
     this.#columns.forEach((partition, index) => {
       const height = Math.max(
         1,
-        (HEIGHT * getSize(partition)) / Math.max(1, getSize(this.#partitions.at(-1))),
+        (HEIGHT * partition.size) / Math.max(1, this.#partitions.at(-1).size),
       );
+      context.fillStyle = getColor(partition.attempt?.state === "FAILED" ? "failed" : "reduce");
+      context.globalAlpha = partition.attempt ? 0.6 : 1;
       context.fillRect(index * width, HEIGHT - height, width > 5 ? width - 2 : width, height);
     });
   }
@@ -55,6 +78,10 @@ export class PartitionChart {
   #describePoint(x) {
     const partition = this.#columns[Math.floor((x / this.#chart.width) * this.#columns.length)];
     if (!partition) return null;
+    if (partition.attempt) {
+      const detail = partition.attempt.partition.description;
+      return `Partition ${partition.index}, unfinished: about ${formatBytes(partition.size)}\n${detail}`;
+    }
     const lines = [
       `${partition.fileName}: ${formatCount(partition.outputRecords)} records, ${formatBytes(partition.outputBytes)}, CRC32C ${partition.crc32c}`,
     ];

@@ -6,6 +6,7 @@ export const CATEGORY_LABELS = {
   reduce: "Reduce",
   cancelled: "Cancelled or preempted",
   retry: "Retry or rerun",
+  verification: "Verification",
   backup: "Backup",
   lost: "Lost",
   failed: "Failed",
@@ -14,6 +15,7 @@ export const CATEGORY_LABELS = {
 function categorizeAttempt({ kind, reason, state }) {
   if (state === "FAILED") return "failed";
   if (state === "LOST" || state === "OUTPUT_LOST") return "lost";
+  if (reason === "VERIFICATION") return "verification";
   if (reason === "BACKUP" || reason === "SLOW_SOURCE") return "backup";
   if (state === "CANCELLED" || state === "PREEMPTED") return "cancelled";
   return reason === "FIRST" ? kind.toLowerCase() : "retry";

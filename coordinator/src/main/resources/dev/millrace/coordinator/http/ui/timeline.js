@@ -222,6 +222,7 @@ function describeBar({ attempt, start, end }) {
   return [
     `${formatAttemptName(attempt)}${reason} on ${attempt.workerId}`,
     `${formatConstant(attempt.phase ?? attempt.state)}, ${formatDuration(end - start)}`,
+    attempt.state === "RUNNING" && attempt.partition?.description,
     attempt.message?.slice(0, MAX_MESSAGE_LENGTH),
   ]
     .filter(Boolean)

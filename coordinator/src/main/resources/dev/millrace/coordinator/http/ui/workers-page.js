@@ -4,9 +4,10 @@ import {
   createElement,
   createFilter,
   createMeter,
+  createNotice,
   createStatistic,
-  createTable,
   matchesFilter,
+  PagedTable,
   updateChildren,
 } from "./components.js";
 import { formatBytes, formatConstant, formatCount, formatTime } from "./format.js";
@@ -41,17 +42,18 @@ function compareWorkers(first, second) {
 export function createWorkersPage() {
   let workers = [];
   const statistics = createElement("div.statistics");
-  const list = createElement("section.card");
+  const notices = createElement("div");
+  const table = new PagedTable(COLUMNS, 500);
   const filter = createFilter("Filter workers", renderList);
 
   function renderList() {
     const matches = workers.filter((worker) =>
       matchesFilter(filter, worker.id, worker.host, worker.state),
     );
-    updateChildren(list, createTable(COLUMNS, matches, "No workers.", 500));
+    table.updateRows(matches, "No workers.");
   }
 
-  async function refreshData() {
+  async function refreshData(takeoverEpochMillis) {
     workers = (await callApi("/workers")).sort(compareWorkers);
     const countWorkers = (state) =>
       formatCount(workers.filter((worker) => worker.state === state).length);
@@ -61,10 +63,20 @@ export function createWorkersPage() {
         createStatistic(formatConstant(state), countWorkers(state)),
       ),
     );
+    updateChildren(
+      notices,
+      takeoverEpochMillis &&
+        createNotice(
+          "neutral",
+          `New leader since ${formatTime(takeoverEpochMillis)}`,
+          "Workers that have been down since before then are not listed, and the counts start there.",
+        ),
+    );
     renderList();
     return true;
   }
 
   const heading = createElement("div.row", createElement("h1.spacer", "Workers"), filter);
-  return { title: "Workers", elements: [heading, statistics, list], refreshData };
+  const list = createElement("section.card", table.element);
+  return { title: "Workers", elements: [heading, notices, statistics, list], refreshData };
 }
