@@ -45,6 +45,9 @@ class RepeatedJobIdIT {
     addInput("later");
     runJob("cat", "--overwrite").requireSuccess();
     assertThat(SharedCluster.readRows(getOutput())).containsExactly("early", "late", "later");
+    FileTrees.deleteContents(directory.resolve("input"));
+    runJob("cat", "--overwrite", "--allow-empty-input").requireSuccess();
+    assertThat(SharedCluster.listNames(getOutput())).isEmpty();
     assertThat(SharedCluster.listNames(directory)).containsExactly("input", "output");
   }
 

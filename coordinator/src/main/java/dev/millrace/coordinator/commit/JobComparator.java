@@ -63,9 +63,10 @@ record JobComparator(Storage storage, JobEnded job) {
         return Difference.OUTPUT_CHANGED;
       }
     }
-    return isSameInput(pinInputs(storage, job.getSubmission().getRequest()))
-        ? Difference.NONE
-        : Difference.INPUT_CHANGED;
+    // An input that has become empty has changed. Whether it may be empty is for the new request.
+    JobRequest request =
+        job.getSubmission().getRequest().toBuilder().setAllowEmptyInput(true).build();
+    return isSameInput(pinInputs(storage, request)) ? Difference.NONE : Difference.INPUT_CHANGED;
   }
 
   private boolean hasAllParts(StoragePath output) throws StorageException {
