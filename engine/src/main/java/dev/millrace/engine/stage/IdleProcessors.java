@@ -10,12 +10,12 @@ public final class IdleProcessors {
 
   private IdleProcessors() {}
 
-  /** Returns whether at most half as many threads are runnable as this process has processors. */
+  /** Returns whether the other runnable threads leave at least half of this process's processors. */
   public static boolean areAvailable() {
     try {
       // The fourth field is RUNNABLE/TOTAL, at this instant.
       int runnableCount = Integer.parseInt(Files.readString(LOAD_FILE).split("[ /]", -1)[3]);
-      return 2 * runnableCount <= Runtime.getRuntime().availableProcessors();
+      return 2 * (runnableCount - 1) <= Runtime.getRuntime().availableProcessors();
     } catch (IOException | NumberFormatException | IndexOutOfBoundsException _) {
       return false;
     }

@@ -2,10 +2,8 @@ package dev.millrace.worker.shuffle.catalog;
 
 /**
  * When merging a job's outputs saves more than it costs ({@code journal/merged-map-outputs.md}).
- *
- * @param canFold whether the job declares aggregates, so that merged outputs may shrink again
  */
-public record MergePolicy(int mapCount, int partitionCount, boolean canFold) {
+public record MergePolicy(int mapCount, int partitionCount) {
   /** A reducer merges the segments of fewer maps in one pass that stays in the processor cache. */
   private static final int MIN_MAP_COUNT = 256;
 
@@ -19,11 +17,13 @@ public record MergePolicy(int mapCount, int partitionCount, boolean canFold) {
   private static final int TINY_SEGMENT_BYTES = 1 << 10;
 
   private static final int MIN_DEMANDED_SEGMENT_COUNT = 4096;
-  private static final int MIN_INPUT_COUNT = 4;
+  private static final long MAX_REMERGED_BYTES = 64 << 20;
+ private static final int MIN_INPUT_COUNT = 4;
   private static final int MAX_INPUT_COUNT = 256;
   private static final long MIN_GROUP_BYTES = 8 << 20;
   private static final long TARGET_SEGMENT_BYTES = 32 << 10;
-  private static final double MAX_FOLDED_FRACTION = 0.8;
+  private static final long MIN_IDLE_GROUP_BYTES = 1 << 20;
+  private static final long IDLE_TARGET_SEGMENT_BYTES = 16 << 10;
 
   /** Returns whether a map's output is merged before any reducer requests it. */
   public boolean isMergedInBackground(long inputBytes, long outputBytes) {
@@ -41,15 +41,19 @@ public record MergePolicy(int mapCount, int partitionCount, boolean canFold) {
     return outputCount > 1 && (long) outputCount * partitionCount >= MIN_DEMANDED_SEGMENT_COUNT;
   }
 
-  boolean isGroupComplete(int level, int inputCount, long inputBytes) {
+  /** Small groups leave fewer outputs unmerged at the end, but need more levels of merges. */
+  boolean isGroupComplete(int inputCount, long inputBytes, boolean hasIdleProcessors) {
     long targetBytes =
-        level > 0 ? 0 : Math.max(MIN_GROUP_BYTES, partitionCount * TARGET_SEGMENT_BYTES);
+        hasIdleProcessors
+            ? Math.max(MIN_IDLE_GROUP_BYTES, partitionCount * IDLE_TARGET_SEGMENT_BYTES)
+            : Math.max(MIN_GROUP_BYTES, partitionCount * TARGET_SEGMENT_BYTES);
     return inputCount >= MAX_INPUT_COUNT
         || (inputCount >= MIN_INPUT_COUNT && inputBytes >= targetBytes);
   }
 
-  boolean isMergedAgain(long inputBytes, long mergedBytes) {
-    return canFold && mergedBytes <= MAX_FOLDED_FRACTION * inputBytes;
+  /** A longer output may already be on the disk, or push its successor there. */
+  boolean isMergedAgain(long mergedBytes) {
+    return mergedBytes <= MAX_REMERGED_BYTES;
   }
 
   /** Returns whether most reducers already have an output, so that its merge would be unused. */

@@ -29,7 +29,7 @@ public final class MergedOutput extends StoredOutput {
   boolean isFullyRequested;
 
   MergedOutput(Path file, List<StoredOutput> inputs) {
-    super(file, inputs.stream().mapToLong(input -> input.lengthBytes).sum());
+    super(file, 0);
     this.inputs = List.copyOf(inputs);
     members = inputs.stream().flatMap(input -> input.getMembers().stream()).toList();
     mapIndexes = members.stream().mapToInt(member -> member.getKey().mapIndex()).toArray();

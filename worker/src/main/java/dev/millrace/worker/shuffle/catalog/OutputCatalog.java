@@ -40,10 +40,16 @@ public final class OutputCatalog {
   private int runningMergeCount;
   private long requestNumber;
   private long version;
+ private boolean hasIdleProcessors;
 
   public OutputCatalog(MergePolicy policy, Actions actions) {
     this.policy = policy;
     this.actions = actions;
+  }
+
+  /** Records whether optional merges would take processor time from tasks. */
+  public void setHasIdleProcessors(boolean hasIdleProcessors) {
+    this.hasIdleProcessors = hasIdleProcessors;
   }
 
   /** Adds a map attempt's file, unless the catalog has it. */
@@ -92,7 +98,7 @@ public final class OutputCatalog {
           actions.deleteFile(superseded.getFile());
         }
       }
-      if (policy.isMergedAgain(merge.lengthBytes, lengthBytes)) {
+      if (policy.isMergedAgain(lengthBytes)) {
         getCandidates(merge.getLevel()).add(merge);
       }
       merge.lengthBytes = lengthBytes;
@@ -219,12 +225,12 @@ public final class OutputCatalog {
     }
   }
 
-  /** Merged outputs are merged again only while nothing else is being merged. */
+  /** Merged outputs are merged again one at a time, and only by an idle processor. */
   private void startBackgroundMerges() {
     for (int level = 0; level < candidatesByLevel.size(); level++) {
       Set<StoredOutput> candidates = getCandidates(level);
       candidates.removeIf(candidate -> !isMergeable(candidate));
-      while ((level == 0 || runningMergeCount == 0) && tryStartMerge(candidates, level, false)) {}
+      while ((level == 0 || (hasIdleProcessors && runningMergeCount == 0)) && tryStartMerge(candidates, level, false)) {}
     }
   }
 
@@ -239,7 +245,7 @@ public final class OutputCatalog {
       if (!isComplete && tryAddMaps(candidate, mapIndexes)) {
         group.add(candidate);
         groupBytes += candidate.lengthBytes;
-        isComplete = policy.isGroupComplete(level, group.size(), groupBytes);
+        isComplete = policy.isGroupComplete(group.size(), groupBytes, hasIdleProcessors && !acceptsPartialGroup);
       }
     }
     if (!isComplete && !(acceptsPartialGroup && group.size() > 1)) {

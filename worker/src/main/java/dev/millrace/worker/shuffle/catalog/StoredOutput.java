@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 public abstract sealed class StoredOutput permits SingleOutput, MergedOutput {
   private final Path file;
 
-  /** The length of the file; for an unfinished merge, that of its inputs. */
+  /** The length of the file; 0 for an unfinished merge. */
   long lengthBytes;
 
   /** The unfinished merge that reads this output, or the finished one that contains it. */

@@ -1,5 +1,6 @@
 package dev.millrace.worker.shuffle.server;
 
+import dev.millrace.engine.stage.IdleProcessors;
 import com.google.protobuf.ByteString;
 import dev.millrace.engine.merge.OutputMerger;
 import dev.millrace.engine.program.Aggregates;
@@ -33,13 +34,17 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The map outputs of one job on this worker: its {@link OutputCatalog}, and the merges that the
- * catalog starts. Thread-safe; its monitor is never held during I/O.
+ * catalog starts. Thread-safe; its monitor is never held during disk or network I/O.
  */
 public final class JobOutputs {
   private static final Logger LOG = LoggerFactory.getLogger(JobOutputs.class);
 
   /** Shorter than the silence after which a reducer reports its source. */
   private static final Duration MAX_MERGE_WAIT = Duration.ofSeconds(1);
+
+  private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(50);
+  private static final double SAMPLE_WEIGHT = 0.25;
+  private static final double MIN_IDLE_FRACTION = 0.4;
 
   /** The requested attempts, and the parts that cover them. */
   record ResponsePlan(List<OutputKey> keys, List<ResponsePart> parts) {}
@@ -61,7 +66,9 @@ public final class JobOutputs {
   private CachedPlan latestPlan =
       new CachedPlan(ByteString.empty(), -1, new ResponsePlan(List.of(), List.of()));
 
-  private int writingMergeCount;
+  private long nextSampleNanos = System.nanoTime();
+ private double idleFraction;
+ private int writingMergeCount;
   private boolean closed;
 
   JobOutputs(
@@ -80,21 +87,22 @@ public final class JobOutputs {
             parseAggregates(definition));
     policy =
         new MergePolicy(
-            definition.getMapCount(), definition.getReducerCount(), !merger.aggregates().isEmpty());
+            definition.getMapCount(), definition.getReducerCount());
     catalog = new OutputCatalog(policy, new CatalogActions());
   }
 
-  /** Starts serving {@code file}, the output of a finished map or a copy of one. Does no I/O. */
+  /** Starts serving {@code file}, the output of a finished map or a copy of one. Does not block. */
   public synchronized void addOutput(AttemptEnded ended, Path file) {
     OutputKey key = OutputKey.of(ended.getAttempt());
     MapResult result = ended.getResult().getMap();
+    // Reducers seldom request a copy.
+    boolean mergesInBackground =
+        !ended.getIsCopy() && policy.isMergedInBackground(result.getInputBytes(), result.getStoredBytes());
+    if (mergesInBackground) {
+      sampleProcessors();
+    }
     removedOutputs.remove(key);
-    catalog.addOutput(
-        key,
-        file,
-        result.getStoredBytes(),
-        !ended.getIsCopy() // Reducers seldom request a copy.
-            && policy.isMergedInBackground(result.getInputBytes(), result.getStoredBytes()));
+    catalog.addOutput(key, file, result.getStoredBytes(), mergesInBackground);
   }
 
   /** Stops serving the output of {@code attempt}, and returns false if that was done before. */
@@ -164,6 +172,15 @@ public final class JobOutputs {
     }
   }
 
+  /** Reads only the kernel's memory. One sample would mislead, because tasks run in bursts. */
+  private void sampleProcessors() {
+    if (System.nanoTime() - nextSampleNanos >= 0) {
+      nextSampleNanos = System.nanoTime() + SAMPLE_INTERVAL.toNanos();
+      idleFraction += SAMPLE_WEIGHT * ((IdleProcessors.areAvailable() ? 1 : 0) - idleFraction);
+      catalog.setHasIdleProcessors(idleFraction >= MIN_IDLE_FRACTION);
+    }
+  }
+
   private void waitForMerges(List<OutputKey> keys) throws InterruptedIOException {
     long deadlineNanos = System.nanoTime() + MAX_MERGE_WAIT.toNanos();
     try {
@@ -181,7 +198,8 @@ public final class JobOutputs {
     synchronized (this) {
       writingMergeCount--;
       if (lengthBytes > 0) {
-        catalog.finishMerge(merge, lengthBytes);
+        sampleProcessors();
+ catalog.finishMerge(merge, lengthBytes);
         statistics.recordMerge(lengthBytes, System.nanoTime() - startNanos);
       } else {
         catalog.failMerge(merge);

@@ -57,7 +57,7 @@ final class ShuffleSimulationTest {
     Simulation(Random random, Set<Situation> situations) {
       this.random = random;
       this.situations = situations;
-      policy = new MergePolicy(random.nextInt(2, 80), PARTITION_COUNT, random.nextBoolean());
+      policy = new MergePolicy(random.nextInt(2, 80), PARTITION_COUNT);
       maxOutputBytes = pickElement(List.of(100L << 10, 1L << 20, 20L << 20));
       for (int count = random.nextInt(1, 4); count > 0; count--) {
         startSource();
@@ -101,7 +101,9 @@ final class ShuffleSimulationTest {
         publishLocation(runMap(mapIndex));
       }
       if (random.nextInt(4) == 0) {
-        pickElement(liveSources).endMerge(mayFail);
+        SimulatedSource source = pickElement(liveSources);
+ source.catalog.setHasIdleProcessors(random.nextBoolean());
+ source.endMerge(mayFail);
       }
     }
 
