@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The settings of one worker; {@link ConfigKeys} describes each.
@@ -17,7 +18,7 @@ public record WorkerOptions(
     String workerId,
     List<HostPort> coordinators,
     Path keyDirectory,
-    Path dataDirectory,
+    List<Path> dataDirectories,
     int slotCount,
     long taskMemoryBytes,
     Optional<Long> scratchLimitBytes,
@@ -39,7 +40,12 @@ public record WorkerOptions(
                 () -> host + "-" + HexFormat.of().toHexDigits(dataDirectory.toString().hashCode())),
         config.get(ConfigKeys.COORDINATORS),
         config.get(ConfigKeys.KEY_DIRECTORY),
-        dataDirectory,
+        Stream.concat(
+                Stream.of(dataDirectory),
+                config.find(ConfigKeys.WORKER_EXTRA_DATA_DIRECTORIES).orElse(List.of()).stream())
+            .map(path -> path.toAbsolutePath().normalize())
+            .distinct()
+            .toList(),
         config
             .find(ConfigKeys.WORKER_SLOTS)
             .orElseGet(() -> NodeConfig.computeDefaultSlotCount(taskMemoryBytes)),

@@ -7,6 +7,7 @@ import dev.millrace.protocol.message.ExecutorSettings;
 import dev.millrace.protocol.message.Register;
 import dev.millrace.protocol.security.ClusterKeys;
 import dev.millrace.worker.daemon.WorkerDaemon;
+import dev.millrace.worker.disk.DataDirectories;
 import dev.millrace.worker.disk.DataDirectory;
 import dev.millrace.worker.disk.UserDirectories;
 import dev.millrace.worker.process.ExecutorLauncher;
@@ -18,17 +19,17 @@ import java.security.SecureRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One worker: a data directory, a shuffle server, executors and a link to the coordinators. */
+/** One worker: data directories, a shuffle server, executors and a link to the coordinators. */
 public final class WorkerServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerServer.class);
   private static final int SLOTS_PER_MERGE_THREAD = 2;
 
-  private final DataDirectory disk;
+  private final DataDirectories disks;
   private final ShuffleServer shuffleServer;
   private final WorkerDaemon daemon;
 
-  private WorkerServer(DataDirectory disk, ShuffleServer shuffleServer, WorkerDaemon daemon) {
-    this.disk = disk;
+  private WorkerServer(DataDirectories disks, ShuffleServer shuffleServer, WorkerDaemon daemon) {
+    this.disks = disks;
     this.shuffleServer = shuffleServer;
     this.daemon = daemon;
   }
@@ -36,30 +37,33 @@ public final class WorkerServer implements AutoCloseable {
   /** Recovers the data directory, starts the executors, and starts looking for the leader. */
   public static WorkerServer start(WorkerOptions options, ClusterKeys keys) throws IOException {
     boolean isOffLoopback = isOffLoopback(options);
-    DataDirectory disk = DataDirectory.open(options.dataDirectory());
+    DataDirectories disks = DataDirectories.open(options.dataDirectories());
     ShuffleServer shuffleServer;
     UserDirectories userDirectories = null;
     try {
       if (options.isolatesUsers()) {
         userDirectories =
             UserDirectories.open(
-                options.dataDirectory(), options.minUserId(), ExecutorLauncher.listProgramPaths());
+                disks.listAll().stream().map(DataDirectory::getRoot).toList(),
+                options.minUserId(),
+                ExecutorLauncher.listProgramPaths());
       }
       shuffleServer =
           ShuffleServer.bind(
               options.bindAddress(),
               options.workerId(),
-              Math.ceilDiv(options.slotCount(), SLOTS_PER_MERGE_THREAD));
+              Math.ceilDiv(options.slotCount(), SLOTS_PER_MERGE_THREAD),
+              disks::isOnFailedDisk);
     } catch (IOException | ConfigException e) {
-      disk.close();
+      disks.close();
       throw e;
     }
     ExecutorSettings settings =
         ExecutorSettings.newBuilder()
-            .setDataDirectory(options.dataDirectory().toString())
+            .setDataDirectory(disks.getHome().getRoot().toString())
             .setTaskMemoryBytes(options.taskMemoryBytes())
             .setScratchLimitBytes(
-                options.scratchLimitBytes().orElseGet(disk::computeDefaultScratchLimit))
+                options.scratchLimitBytes().orElseGet(disks.getHome()::computeDefaultScratchLimit))
             .setOffLoopback(isOffLoopback)
             .setIsolatesUsers(options.isolatesUsers())
             .setSlotCount(options.slotCount())
@@ -78,11 +82,10 @@ public final class WorkerServer implements AutoCloseable {
     WorkerDaemon daemon =
         new WorkerDaemon(
             identity,
-            disk,
+            disks,
             userDirectories,
             shuffleServer,
-            new ExecutorLauncher(
-                settings, disk.getTemporaryDirectory(), options.executorOptions()));
+            new ExecutorLauncher(settings, options.executorOptions()));
     daemon.start(options.coordinators(), keys);
     LOG.info(
         "Worker {} listens on {} with {} slots of {}",
@@ -90,7 +93,7 @@ public final class WorkerServer implements AutoCloseable {
         new HostPort(options.bindAddress().host(), shuffleServer.getPort()),
         options.slotCount(),
         ByteSizes.formatBytes(options.taskMemoryBytes()));
-    return new WorkerServer(disk, shuffleServer, daemon);
+    return new WorkerServer(disks, shuffleServer, daemon);
   }
 
   /**
@@ -107,7 +110,7 @@ public final class WorkerServer implements AutoCloseable {
   public void close() {
     daemon.close();
     shuffleServer.close();
-    disk.close();
+    disks.close();
   }
 
   private static boolean isOffLoopback(WorkerOptions options) {

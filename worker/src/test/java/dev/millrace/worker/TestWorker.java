@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
+import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 
 /** A one-slot worker with a real executor, and the fake coordinator that drives it. */
@@ -125,11 +126,13 @@ final class TestWorker implements AutoCloseable {
   final FakeCoordinator coordinator;
   final FakeCoordinator standby;
   final Path directory;
+  private final List<String> extraArguments;
   private WorkerServer server;
   private CompletableFuture<IOException> exitFailure;
   private Register registration;
 
-  TestWorker(Path directory) throws Exception {
+  TestWorker(Path directory, String... extraArguments) throws Exception {
+    this.extraArguments = List.of(extraArguments);
     this.directory = directory;
     ClusterKeys.generateSecretIfAbsent(directory.resolve("keys"));
     ClusterKeys keys = ClusterKeys.load(directory.resolve("keys"));
@@ -209,7 +212,10 @@ final class TestWorker implements AutoCloseable {
   }
 
   AttemptId startReduce(DefineJob job) {
-    AttemptId attempt = Fixtures.createAttempt(job, TaskKind.REDUCE, 0, 0);
+    return startAttempt(Fixtures.createAttempt(job, TaskKind.REDUCE, 0, 0));
+  }
+
+  AttemptId startAttempt(AttemptId attempt) {
     coordinator.send(
         CoordinatorMessage.newBuilder()
             .setStartAttempt(StartAttempt.newBuilder().setAttempt(attempt)));
@@ -260,7 +266,8 @@ final class TestWorker implements AutoCloseable {
             "--slots=1",
             "--task-memory=64m",
             "--scratch-limit=4m");
-    WorkerServer started = WorkerMain.startServer(arguments);
+    WorkerServer started =
+        WorkerMain.startServer(Stream.concat(arguments.stream(), extraArguments.stream()).toList());
     server = started;
     exitFailure =
         CompletableFuture.supplyAsync(

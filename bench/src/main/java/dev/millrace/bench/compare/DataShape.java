@@ -13,6 +13,8 @@ enum DataShape {
   LARGE_VALUES(256 << 10),
   /** One campaign hour, and one user, with half of the events. */
   HOT_KEY(0),
+  /** One campaign hour, and one user, with 60% of the events. */
+  DOMINANT_KEY(0),
   /** One campaign hour, and one user, with all events. */
   ONE_KEY(0),
   /** A campaign and a user for each event. */
@@ -51,8 +53,8 @@ enum DataShape {
         random.nextBytes(payload);
         fields[fields.length - 1] += HexFormat.of().formatHex(payload);
       }
-      case HOT_KEY, ONE_KEY -> {
-        if (this == ONE_KEY || random.nextBoolean()) {
+      case HOT_KEY, DOMINANT_KEY, ONE_KEY -> {
+        if (this == ONE_KEY || (this == HOT_KEY ? random.nextBoolean() : random.nextInt(5) < 3)) {
           fields[TIMESTAMP_FIELD] = "2027-01-07T12:00:00.000Z";
           fields[CAMPAIGN_FIELD] = "c5000000";
           fields[USER_FIELD] = "8000000000000000";

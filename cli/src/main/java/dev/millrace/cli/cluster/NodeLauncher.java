@@ -29,6 +29,7 @@ final class NodeLauncher {
           ConfigKeys.CONTROL_PORT,
           ConfigKeys.WORKER_ID,
           ConfigKeys.WORKER_DATA_DIRECTORY,
+          ConfigKeys.WORKER_EXTRA_DATA_DIRECTORIES,
           ConfigKeys.COORDINATORS,
           ConfigKeys.KEY_DIRECTORY);
 

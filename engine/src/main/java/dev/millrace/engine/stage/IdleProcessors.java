@@ -10,7 +10,9 @@ public final class IdleProcessors {
 
   private IdleProcessors() {}
 
-  /** Returns whether the other runnable threads leave at least half of this process's processors. */
+  /**
+   * Returns whether the other runnable threads leave at least half of this process's processors.
+   */
   public static boolean areAvailable() {
     try {
       // The fourth field is RUNNABLE/TOTAL, at this instant.

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Every key of the configuration file. */
 public final class ConfigKeys {
@@ -77,6 +78,19 @@ public final class ConfigKeys {
 
   public static final ConfigKey<Path> WORKER_DATA_DIRECTORY =
       registerKey(ofPath("worker.data-directory"));
+
+  /** More data directories, comma-separated, each on a disk of its own. */
+  public static final ConfigKey<List<Path>> WORKER_EXTRA_DATA_DIRECTORIES =
+      registerKey(
+          new ConfigKey<>(
+              "worker.extra-data-directories",
+              null,
+              text ->
+                  Stream.of(text.split(",", -1))
+                      .map(String::strip)
+                      .filter(path -> !path.isEmpty())
+                      .map(UserPaths::parsePath)
+                      .toList()));
 
   /** Concurrent tasks. If absent, as many as both the processors and the memory allow. */
   public static final ConfigKey<Integer> WORKER_SLOTS =

@@ -62,7 +62,7 @@ final class ArtifactRelay {
         && System.nanoTime() - deadlineNanos < 0) {
       ByteString data =
           ArtifactCache.readAvailableBytes(
-              artifact.get(), job.paths, request.getOffset(), CHUNK_BYTES);
+              artifact.get(), job.disks.getHomePaths(), request.getOffset(), CHUNK_BYTES);
       if (!data.isEmpty()) {
         return Optional.of(ArtifactChunk.newBuilder().setData(data).build());
       }

@@ -69,6 +69,17 @@ final class AttemptQueue {
     listAttempts().forEach(this::measureTransfers);
   }
 
+  /**
+   * Replaces all executors and installs the jobs again, because their files are on a failed disk.
+   */
+  void restartOnNewDisk() {
+    jobs.invalidateInstallations();
+    slots.forEach(slot -> slot.abandonExecutor(Failures.DISK_FAILED));
+    listAttempts().stream()
+        .filter(attempt -> !attempt.job.isRemoved)
+        .forEach(attempt -> prepareJob(attempt.job));
+  }
+
   void cancelAttempt(AttemptId id) {
     LocalAttempt attempt = findAttempt(id);
     if (attempt == null) {

@@ -9,6 +9,7 @@ import dev.millrace.protocol.message.CopyOutput;
 import dev.millrace.protocol.message.TransferKind;
 import dev.millrace.protocol.message.TransferTotal;
 import dev.millrace.protocol.message.WorkerMessage;
+import dev.millrace.worker.disk.JobPaths;
 import dev.millrace.worker.disk.LocalFiles;
 import dev.millrace.worker.shuffle.client.OutputDownload;
 import java.io.IOException;
@@ -62,7 +63,8 @@ final class CopyDownloader {
       return;
     }
     OutputDownload download = new OutputDownload();
-    Path file = job.paths.getPartialCopyFile(downloadCount++);
+    JobPaths paths = job.disks.selectPaths();
+    Path file = paths.getPartialCopyFile(downloadCount++);
     job.downloads.put(attempt, download);
     job.downloadThreadCount++;
     measurements.put(
@@ -75,7 +77,7 @@ final class CopyDownloader {
     Thread.startVirtualThread(
         () -> {
           boolean isComplete = tryDownload(job, command, download, file);
-          diskThread.execute(() -> finishDownload(job, command, download, file, isComplete));
+          diskThread.execute(() -> finishDownload(job, command, download, paths, file, isComplete));
         });
   }
 
@@ -118,16 +120,21 @@ final class CopyDownloader {
   }
 
   private void finishDownload(
-      LocalJob job, CopyOutput command, OutputDownload download, Path file, boolean isComplete) {
+      LocalJob job,
+      CopyOutput command,
+      OutputDownload download,
+      JobPaths paths,
+      Path file,
+      boolean isComplete) {
     AttemptId attempt = command.getInventoryEntry().getAttempt();
-    Path outputFile = job.paths.getMapOutputFile(attempt);
+    Path outputFile = paths.getMapOutputFile(attempt);
     boolean isMoved = isComplete && isCurrent(job, attempt, download) && tryMove(file, outputFile);
     boolean isInstalled = false;
     synchronized (lock) {
       measureDownload(download, requireNonNull(measurements.remove(download)));
       if (job.downloads.remove(attempt, download)) {
         if (isMoved) {
-          jobs.addCopy(job, command.getInventoryEntry());
+          jobs.addCopy(job, command.getInventoryEntry(), paths);
           isInstalled = true;
         }
         reportEnd(attempt, isInstalled);

@@ -9,6 +9,8 @@ import java.util.regex.Pattern;
 
 /** Describes the failures that the daemon observes itself. */
 final class Failures {
+  static final AttemptFailure DISK_FAILED =
+      create(FailureCause.WORKER_FAULT, "the disk with the job's files has failed");
   static final AttemptFailure CANCELLED =
       create(FailureCause.CANCELLED, "the attempt was cancelled");
 

@@ -8,32 +8,41 @@ import dev.millrace.protocol.security.PrivateFiles;
 import dev.millrace.storage.IoErrors;
 import dev.millrace.storage.identity.OsAccount;
 import dev.millrace.worker.disk.ArtifactCache;
+import dev.millrace.worker.disk.DataDirectories;
+import dev.millrace.worker.disk.DataDirectory;
 import dev.millrace.worker.disk.InventoryFile;
+import dev.millrace.worker.disk.JobPaths;
 import dev.millrace.worker.disk.UserDirectories;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Installs a job's directory and artifacts, on one thread for each job. */
 final class JobInstaller {
+  private static final Logger LOG = LoggerFactory.getLogger(JobInstaller.class);
+
   private final Object lock;
   private final JobTable jobs;
-  private final ArtifactCache artifactCache;
+  private final DataDirectories disks;
   private final ArtifactDownloader downloader;
   private final @Nullable UserDirectories userDirectories;
 
   JobInstaller(
       Object lock,
       JobTable jobs,
-      ArtifactCache artifactCache,
+      DataDirectories disks,
       ArtifactDownloader downloader,
       @Nullable UserDirectories userDirectories) {
     this.lock = lock;
     this.jobs = jobs;
-    this.artifactCache = artifactCache;
+    this.disks = disks;
     this.downloader = downloader;
     this.userDirectories = userDirectories;
   }
@@ -56,8 +65,12 @@ final class JobInstaller {
                 output);
     Runnable preparation =
         () -> {
-          Optional<AttemptFailure> failure = installFiles(job, source);
+          DataDirectory home = disks.getHome();
+          Optional<AttemptFailure> failure = installFiles(job, home, source);
           synchronized (lock) {
+            if (!home.equals(disks.getHome())) {
+              failure = Optional.of(Failures.DISK_FAILED);
+            }
             job.preparation = null;
             job.isPrepared = failure.isEmpty();
             jobs.deleteIfUnused(job);
@@ -67,21 +80,22 @@ final class JobInstaller {
     job.preparation = Thread.ofPlatform().daemon().name("job-preparation").start(preparation);
   }
 
-  private Optional<AttemptFailure> installFiles(LocalJob job, ArtifactCache.Source artifactSource) {
+  private Optional<AttemptFailure> installFiles(
+      LocalJob job, DataDirectory home, ArtifactCache.Source artifactSource) {
     try {
       requireJar(job);
-      InventoryFile.createIfAbsent(job.paths, job.definition);
-      Files.createDirectories(job.paths.getArtifactDirectory());
-      PrivateFiles.createDirectories(job.paths.getTaskDirectory());
+      JobPaths paths = home.getJobPaths(job.getKey());
+      createDirectories(job, paths);
       for (Artifact artifact : job.definition.getProgram().getArtifactsList()) {
-        artifactCache.installArtifact(artifact, job.paths, artifactSource);
+        home.getArtifactCache().installArtifact(artifact, paths, artifactSource);
       }
       if (userDirectories != null) {
-        OsAccount account = userDirectories.shareJob(job.paths, job.definition.getUser());
+        OsAccount account = userDirectories.shareJob(paths, job.definition.getUser());
         synchronized (lock) {
           job.account = account;
         }
       }
+      installOnOtherDisks(job, home);
       return Optional.empty();
     } catch (OsAccount.RefusedException e) {
       // Other workers may have the account.
@@ -95,6 +109,31 @@ final class JobInstaller {
     } catch (IllegalArgumentException e) {
       return Optional.of(Failures.create(FailureCause.INVALID_JOB, String.valueOf(e.getMessage())));
     }
+  }
+
+  private static void createDirectories(LocalJob job, JobPaths paths) throws IOException {
+    InventoryFile.createIfAbsent(paths, job.definition);
+    Files.createDirectories(paths.getArtifactDirectory());
+    PrivateFiles.createDirectories(paths.getTaskDirectory());
+  }
+
+  private void installOnOtherDisks(LocalJob job, DataDirectory home) {
+    List<JobPaths> installedPaths = new ArrayList<>();
+    for (DataDirectory disk : disks.listHealthy()) {
+      JobPaths paths = disk.getJobPaths(job.getKey());
+      try {
+        if (!disk.equals(home)) {
+          createDirectories(job, paths);
+          if (userDirectories != null) {
+            userDirectories.shareJob(paths, job.definition.getUser());
+          }
+        }
+        installedPaths.add(paths);
+      } catch (IOException e) {
+        LOG.warn("Cannot use {}: {}", paths.directory(), IoErrors.describeFailure(e));
+      }
+    }
+    job.disks.setInstalledPaths(installedPaths);
   }
 
   /** An executor would report the absent file as a worker fault, which is retried without limit. */

@@ -9,8 +9,10 @@ import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.OutputLost;
 import dev.millrace.protocol.message.WorkerMessage;
+import dev.millrace.worker.disk.DataDirectories;
 import dev.millrace.worker.disk.DataDirectory;
 import dev.millrace.worker.disk.InventoryFile;
+import dev.millrace.worker.disk.JobPaths;
 import dev.millrace.worker.disk.LocalFiles;
 import dev.millrace.worker.shuffle.ShuffleKeys;
 import dev.millrace.worker.shuffle.client.OutputDownload;
@@ -36,7 +38,7 @@ final class JobTable {
   private static final long SHORT_ATTEMPT_MILLIS = 20;
 
   private final Object lock;
-  private final DataDirectory disk;
+  private final DataDirectories disks;
   private final ShuffleServer shuffleServer;
   private final CoordinatorLink link;
   private final boolean isOffLoopback;
@@ -55,13 +57,13 @@ final class JobTable {
 
   JobTable(
       Object lock,
-      DataDirectory disk,
+      DataDirectories disks,
       Executor diskThread,
       ShuffleServer shuffleServer,
       CoordinatorLink link,
       boolean isOffLoopback) {
     this.lock = lock;
-    this.disk = disk;
+    this.disks = disks;
     this.diskThread = diskThread;
     this.shuffleServer = shuffleServer;
     this.link = link;
@@ -89,16 +91,25 @@ final class JobTable {
           ShuffleKeys keys = new ShuffleKeys(definition, isOffLoopback);
           return new LocalJob(
               definition,
-              disk.getJobPaths(key),
+              new JobDisks(key, disks),
               keys,
               shuffleServer.addJob(definition, keys, this::reportLostOutput),
               leaderEpoch);
         });
   }
 
-  void restoreJob(InventoryFile.RecoveredJob recovered) {
+  void restoreJob(InventoryFile.RecoveredJob recovered, DataDirectory disk) {
     LocalJob job = addJob(recovered.definition());
-    recovered.mapAttempts().forEach(ended -> addFinishedAttempt(job, ended));
+    for (AttemptEnded ended : recovered.mapAttempts()) {
+      if (!job.finishedAttempts.containsKey(ended.getAttempt())) {
+        addFinishedAttempt(job, ended, disk.getJobPaths(job.getKey()));
+      }
+    }
+  }
+
+  /** Makes each job's next attempt install its files again. */
+  void invalidateInstallations() {
+    jobs.values().forEach(job -> job.isPrepared = false);
   }
 
   Set<JobKey> listJobKeys() {
@@ -119,17 +130,18 @@ final class JobTable {
    */
   void recordEndedAttempt(LocalJob job, AttemptEnded ended) {
     AttemptId attempt = ended.getAttempt();
-    ByteString record = ended.hasResult() ? addFinishedAttempt(job, ended) : null;
+    JobPaths paths = job.disks.releasePaths(attempt);
+    ByteString record = ended.hasResult() ? addFinishedAttempt(job, ended, paths) : null;
     link.send(WorkerMessage.newBuilder().setAttemptEnded(ended));
     deferredDiskWork.add(
         () -> {
           if (record == null) {
-            LocalFiles.deleteRecursively(job.paths.getUnfinishedOutputFile(attempt));
-            LocalFiles.deleteRecursively(job.paths.getMapOutputFile(attempt));
+            LocalFiles.deleteRecursively(paths.getUnfinishedOutputFile(attempt));
+            LocalFiles.deleteRecursively(paths.getMapOutputFile(attempt));
           } else if (job.hasMapOutput(attempt)) {
-            appendToInventory(job, record);
+            appendToInventory(paths, record);
           }
-          Path scratchDirectory = job.paths.getScratchDirectory(attempt);
+          Path scratchDirectory = paths.getScratchDirectory(attempt);
           if (Files.exists(scratchDirectory)) {
             LocalFiles.deleteRecursively(scratchDirectory);
           }
@@ -146,9 +158,9 @@ final class JobTable {
   }
 
   /** Starts serving another worker's output, whose file is in place. */
-  void addCopy(LocalJob job, AttemptEnded inventoryEntry) {
-    ByteString record = addFinishedAttempt(job, inventoryEntry);
-    diskThread.execute(() -> appendToInventory(job, record));
+  void addCopy(LocalJob job, AttemptEnded inventoryEntry, JobPaths paths) {
+    ByteString record = addFinishedAttempt(job, inventoryEntry, paths);
+    diskThread.execute(() -> appendToInventory(paths, record));
   }
 
   void startDeferredDiskWork() {
@@ -162,10 +174,11 @@ final class JobTable {
   void discardFinishedAttempt(AttemptId attempt) {
     LocalJob job = jobs.get(attempt.getJob());
     if (job != null && job.finishedAttempts.remove(attempt) != null && job.hasMapOutput(attempt)) {
+      JobPaths paths = job.disks.releasePaths(attempt);
       diskThread.execute(
           () -> {
             job.outputs.removeOutput(attempt);
-            LocalFiles.deleteRecursively(job.paths.getMapOutputFile(attempt));
+            LocalFiles.deleteRecursively(paths.getMapOutputFile(attempt));
           });
     }
   }
@@ -183,22 +196,23 @@ final class JobTable {
     deleteIfUnused(job);
   }
 
-  private ByteString addFinishedAttempt(LocalJob job, AttemptEnded ended) {
+  private ByteString addFinishedAttempt(LocalJob job, AttemptEnded ended, JobPaths paths) {
     AttemptId attempt = ended.getAttempt();
     ByteString record = ended.toByteString();
     job.finishedAttempts.put(attempt, record);
     if (job.hasMapOutput(attempt)) {
-      job.outputs.addOutput(ended, job.paths.getMapOutputFile(attempt));
+      job.disks.setPaths(attempt, paths);
+      job.outputs.addOutput(ended, paths.getMapOutputFile(attempt));
     }
     return record;
   }
 
-  private static void appendToInventory(LocalJob job, ByteString record) {
+  private static void appendToInventory(JobPaths paths, ByteString record) {
     try {
-      InventoryFile.appendAttempt(job.paths, record);
+      InventoryFile.appendAttempt(paths, record);
     } catch (IOException e) {
       LOG.warn(
-          "A map output in {} will not survive a restart: {}", job.paths.directory(), e.toString());
+          "A map output in {} will not survive a restart: {}", paths.directory(), e.toString());
     }
   }
 
@@ -211,7 +225,9 @@ final class JobTable {
       diskThread.execute(
           () -> {
             shuffleServer.removeJob(job.getKey());
-            LocalFiles.deleteRecursively(job.paths.directory());
+            job.disks
+                .listAllPaths()
+                .forEach(paths -> LocalFiles.deleteRecursively(paths.directory()));
             synchronized (lock) {
               if (Boolean.TRUE.equals(redefinedByRemovedJob.remove(job.getKey()))) {
                 link.reconnect();

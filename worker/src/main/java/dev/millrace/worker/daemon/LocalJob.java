@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** What this worker holds for one job. */
 final class LocalJob {
   final DefineJob definition;
-  final JobPaths paths;
+  final JobDisks disks;
   final JobOutputs outputs;
   final ShuffleKeys keys;
 
@@ -59,11 +59,11 @@ final class LocalJob {
   /** Includes cancelled downloads that may still write to the job's directory. */
   int downloadThreadCount;
 
-  LocalJob(DefineJob definition, JobPaths paths, ShuffleKeys keys, JobOutputs outputs, int epoch) {
+  LocalJob(DefineJob definition, JobDisks disks, ShuffleKeys keys, JobOutputs outputs, int epoch) {
     this.keys = keys;
     locations = new LocationList(definition.getJob(), epoch);
     this.definition = definition;
-    this.paths = paths;
+    this.disks = disks;
     this.outputs = outputs;
   }
 
@@ -75,6 +75,7 @@ final class LocalJob {
    * Moves a finished map's file to where its task can no longer replace it. Does not need the lock.
    */
   void takeMapOutput(AttemptId attempt, @Nullable OsAccount writer) throws IOException {
+    JobPaths paths = disks.assignPaths(attempt);
     Path file = paths.getMapOutputFile(attempt);
     Files.move(paths.getUnfinishedOutputFile(attempt), file, StandardCopyOption.ATOMIC_MOVE);
     if (writer != null && !UserDirectories.isOwnFile(file, writer)) {

@@ -179,6 +179,14 @@ final class Slot {
     }
   }
 
+  /** Kills the executor in any state, and fails the attempt that it runs. */
+  void abandonExecutor(AttemptFailure failure) {
+    if (attempt != null && attempt.isSent && attempt.pendingFailure == null) {
+      attempt.pendingFailure = failure;
+    }
+    killExecutor();
+  }
+
   /** Returns for how long the executor has not reported on its attempt. */
   int getSilentMillis() {
     return attempt != null && attempt.isSent
@@ -233,6 +241,7 @@ final class Slot {
                 RunAttempt.newBuilder()
                     .setStart(current.start)
                     .setRepeated(current.isRepeated)
+                    .setJobDirectory(job.disks.assignPaths(current.getId()).directory().toString())
                     .setStorageTokens(
                         Objects.requireNonNullElse(job.storageTokens, ByteString.empty()))));
   }

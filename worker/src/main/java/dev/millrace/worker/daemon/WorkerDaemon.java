@@ -19,6 +19,7 @@ import dev.millrace.protocol.message.RelayRequest;
 import dev.millrace.protocol.message.StartAttempt;
 import dev.millrace.protocol.message.WorkerMessage;
 import dev.millrace.protocol.security.ClusterKeys;
+import dev.millrace.worker.disk.DataDirectories;
 import dev.millrace.worker.disk.DataDirectory;
 import dev.millrace.worker.disk.UserDirectories;
 import dev.millrace.worker.process.ExecutorLauncher;
@@ -42,7 +43,8 @@ public final class WorkerDaemon implements AutoCloseable {
   private static final long HEAP_SLACK_BYTES = 16L << 20;
 
   private final Register identity;
-  private final DataDirectory disk;
+  private final DataDirectories disks;
+  private final ExecutorLauncher launcher;
   private final ShuffleServer shuffleServer;
   private final CoordinatorLink link = new CoordinatorLink(this, new LinkHandler());
   private final ArtifactDownloader downloader = new ArtifactDownloader(link);
@@ -71,20 +73,21 @@ public final class WorkerDaemon implements AutoCloseable {
   /** Creates a daemon. {@code identity} holds the fields of a registration that never change. */
   public WorkerDaemon(
       Register identity,
-      DataDirectory disk,
+      DataDirectories disks,
       @Nullable UserDirectories userDirectories,
       ShuffleServer shuffleServer,
       ExecutorLauncher launcher) {
     this.identity = identity;
-    this.disk = disk;
+    this.disks = disks;
+    this.launcher = launcher;
     this.shuffleServer = shuffleServer;
     jobs =
         new JobTable(
-            this, disk, diskThread, shuffleServer, link, launcher.getSettings().getOffLoopback());
+            this, disks, diskThread, shuffleServer, link, launcher.getSettings().getOffLoopback());
     attempts =
         new AttemptQueue(
             jobs,
-            new JobInstaller(this, jobs, disk.createArtifactCache(), downloader, userDirectories),
+            new JobInstaller(this, jobs, disks, downloader, userDirectories),
             transfers,
             identity.getSlotCount(),
             identity.getIsolatesUsers(),
@@ -97,8 +100,10 @@ public final class WorkerDaemon implements AutoCloseable {
 
   public synchronized void start(List<HostPort> coordinators, ClusterKeys keys) {
     attempts.getSlots().forEach(slot -> slot.startExecutor(null));
-    disk.recoverJobs().forEach(jobs::restoreJob);
-    freeDiskBytes = disk.getFreeBytes();
+    for (DataDirectory disk : disks.listAll()) {
+      disk.recoverJobs().forEach(job -> jobs.restoreJob(job, disk));
+    }
+    freeDiskBytes = disks.getFreeBytes();
     shuffleServer.startAccepting(this::answerPeer);
     link.start(coordinators, keys);
   }
@@ -119,7 +124,10 @@ public final class WorkerDaemon implements AutoCloseable {
       if (count % HEARTBEATS_PER_MAINTENANCE == 0) {
         diskThread.execute(
             () -> {
-              freeDiskBytes = disk.getFreeBytes();
+              if (disks.probeDisks()) {
+                moveHomeDirectory();
+              }
+              freeDiskBytes = disks.getFreeBytes();
               shuffleServer.closeIdleConnections();
             });
       }
@@ -135,6 +143,11 @@ public final class WorkerDaemon implements AutoCloseable {
       attempts.getSlots().forEach(Slot::close);
     }
     diskThread.close();
+  }
+
+  private synchronized void moveHomeDirectory() {
+    launcher.setHomeDirectory(disks.getHome().getRoot());
+    attempts.restartOnNewDisk();
   }
 
   /** Returns the number of running attempts. */
@@ -215,7 +228,7 @@ public final class WorkerDaemon implements AutoCloseable {
     public Register createRegistration() {
       Register.Builder registration =
           identity.toBuilder()
-              .setClusterId(disk.getClusterId())
+              .setClusterId(disks.getClusterId())
               .setStartedAttemptCount(startedAttemptCount);
       attempts.listAttempts().forEach(attempt -> registration.addRunning(attempt.getId()));
       return registration.addAllJobs(jobs.listJobKeys()).build();
@@ -229,7 +242,7 @@ public final class WorkerDaemon implements AutoCloseable {
     @Override
     public boolean joinCluster(String clusterId) {
       try {
-        disk.joinCluster(clusterId);
+        disks.joinCluster(clusterId);
         return true;
       } catch (IOException e) {
         fatalFailure = e;

@@ -20,7 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A worker's exclusive hold on its data directory.
+ * A worker's exclusive hold on one of its data directories.
  *
  * <pre>
  * millrace-worker.lock   locked while a worker runs; marks the directory as a worker's
@@ -39,11 +39,13 @@ public final class DataDirectory implements AutoCloseable {
 
   private final Path root;
   private final FileChannel lockChannel;
+  private final ArtifactCache artifactCache;
   private volatile String clusterId = "";
 
   private DataDirectory(Path root, FileChannel lockChannel) {
     this.root = root;
     this.lockChannel = lockChannel;
+    artifactCache = new ArtifactCache(getArtifactDirectory(root));
   }
 
   /** Creates {@code root} if necessary, and locks it. */
@@ -106,16 +108,25 @@ public final class DataDirectory implements AutoCloseable {
     return JobPaths.of(root, job);
   }
 
-  public Path getTemporaryDirectory() {
+  private Path getTemporaryDirectory() {
     return getTemporaryDirectory(root);
   }
 
-  static Path getTemporaryDirectory(Path root) {
+  public static Path getTemporaryDirectory(Path root) {
     return root.resolve("executor-tmp");
   }
 
-  public ArtifactCache createArtifactCache() {
-    return new ArtifactCache(getArtifactDirectory(root));
+  public ArtifactCache getArtifactCache() {
+    return artifactCache;
+  }
+
+  public Path getRoot() {
+    return root;
+  }
+
+  /** Fails if the file system is full, read-only, shut down or gone. */
+  void writeProbeFile() throws IOException {
+    Files.delete(Files.write(root.resolve("probe"), new byte[1]));
   }
 
   public long getFreeBytes() {

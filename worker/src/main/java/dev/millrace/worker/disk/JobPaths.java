@@ -21,6 +21,10 @@ public record JobPaths(Path directory) {
     return dataDirectory.resolve("jobs");
   }
 
+  Path getDataDirectory() {
+    return directory.resolve("../..").normalize();
+  }
+
   public Path getArtifactDirectory() {
     return directory.resolve("artifacts");
   }

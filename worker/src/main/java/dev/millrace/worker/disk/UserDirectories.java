@@ -20,39 +20,39 @@ import java.util.List;
  * the entries of its task directory alone, in which the worker never opens a file.
  */
 public final class UserDirectories {
-  private final Path root;
+
   private final int minUserId;
 
-  private UserDirectories(Path root, int minUserId) {
-    this.root = root;
+  private UserDirectories(int minUserId) {
     this.minUserId = minUserId;
   }
 
   /**
-   * Checks that tasks can reach {@code root} and the programs, and that only root can change it.
+   * Checks that tasks can reach {@code roots} and the programs, and that only root can change them.
    */
-  public static UserDirectories open(Path root, int minUserId, List<Path> programPaths)
+  public static UserDirectories open(List<Path> roots, int minUserId, List<Path> programPaths)
       throws IOException {
     String setting = ConfigKeys.ISOLATE_USERS.name() + "=true";
     if (!ProcessPrivileges.isRoot()) {
       throw new ConfigException(setting + " requires a worker that starts as root");
     }
-    if (!Files.getAttribute(root, "unix:uid").equals(0)) {
-      throw new ConfigException(setting + " requires that root owns " + root + "; delete it");
+    for (Path root : roots) {
+      if (!Files.getAttribute(root, "unix:uid").equals(0)) {
+        throw new ConfigException(setting + " requires that root owns " + root + "; delete it");
+      }
+      openSharedDirectories(root);
+      requireSearchable(root);
     }
-    UserDirectories directories = new UserDirectories(root, minUserId);
-    directories.openSharedDirectories();
-    requireSearchable(root);
     for (Path path : programPaths) {
       requireSearchable(path);
     }
-    return directories;
+    return new UserDirectories(minUserId);
   }
 
   /** Opens an installed job's directory to {@code user}, and returns that user's account. */
   public OsAccount shareJob(JobPaths job, String user) throws IOException {
     OsAccount account = OsAccount.lookUp(user, minUserId);
-    openSharedDirectories();
+    openSharedDirectories(job.getDataDirectory());
     setMode(job.getArtifactDirectory(), "rwxr-xr-x");
     for (Path artifact : LocalTrees.listEntries(job.getArtifactDirectory())) {
       setOwner(artifact, account);
@@ -76,7 +76,7 @@ public final class UserDirectories {
   }
 
   /** Lets users pass through the directories above their own, but not list them. */
-  private void openSharedDirectories() throws IOException {
+  private static void openSharedDirectories(Path root) throws IOException {
     for (Path directory :
         List.of(root, JobPaths.getJobsDirectory(root), DataDirectory.getTemporaryDirectory(root))) {
       setMode(Files.createDirectories(directory), "rwx--x--x");

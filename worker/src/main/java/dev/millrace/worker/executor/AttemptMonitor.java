@@ -103,7 +103,7 @@ final class AttemptMonitor {
   private long checkResources(RunningAttempt attempt) {
     long startNanos = System.nanoTime();
     limits
-        .findBreach(attempt.job.paths.getScratchDirectory(attempt.getId()))
+        .findBreach(attempt.paths.getScratchDirectory(attempt.getId()))
         .ifPresent(failure -> abortAttempt(attempt, failure));
     long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
     return Math.clamp(

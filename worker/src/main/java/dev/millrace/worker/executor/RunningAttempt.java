@@ -24,9 +24,11 @@ import dev.millrace.protocol.message.TransferTotal;
 import dev.millrace.storage.InputSplit;
 import dev.millrace.storage.ReadMeter;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.worker.disk.JobPaths;
 import dev.millrace.worker.process.BoundedOutput;
 import dev.millrace.worker.shuffle.client.ConnectionPool;
 import dev.millrace.worker.shuffle.client.PartitionFetcher;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -36,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 final class RunningAttempt implements PartitionFetcher.Listener {
   final ExecutorJob job;
   final RunAttempt command;
+  final JobPaths paths;
   final ReadMeter readMeter = new ReadMeter();
   private final Consumer<ExecutorReport> reports;
   private final BoundedOutput taskOutput;
@@ -52,6 +55,7 @@ final class RunningAttempt implements PartitionFetcher.Listener {
       BoundedOutput taskOutput) {
     this.job = job;
     this.command = command;
+    paths = new JobPaths(Path.of(command.getJobDirectory()));
     this.reports = reports;
     this.taskOutput = taskOutput;
   }
@@ -84,7 +88,7 @@ final class RunningAttempt implements PartitionFetcher.Listener {
               resources,
               split,
               definition.getMaxBadRecords(),
-              job.paths.getUnfinishedOutputFile(getId())));
+              paths.getUnfinishedOutputFile(getId())));
     }
     ReduceTask reduce =
         new ReduceTask(

@@ -187,10 +187,10 @@ final class TaskThread {
 
   private AttemptResult.Builder computeResult(RunningAttempt attempt) {
     long startNanos = System.nanoTime();
-    Path scratchDirectory = attempt.job.paths.getScratchDirectory(attempt.getId());
+    Path scratchDirectory = attempt.paths.getScratchDirectory(attempt.getId());
     if (attempt.command.getRepeated()) {
       LocalFiles.deleteRecursively(scratchDirectory);
-      LocalFiles.deleteRecursively(attempt.job.paths.getUnfinishedOutputFile(attempt.getId()));
+      LocalFiles.deleteRecursively(attempt.paths.getUnfinishedOutputFile(attempt.getId()));
     }
     JobProgram program = programs.getProgram(attempt.job);
     long startupNanos = System.nanoTime() - startNanos;

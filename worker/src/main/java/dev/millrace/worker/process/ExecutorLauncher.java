@@ -2,6 +2,7 @@ package dev.millrace.worker.process;
 
 import dev.millrace.protocol.message.ExecutorSettings;
 import dev.millrace.protocol.security.PrivateFiles;
+import dev.millrace.worker.disk.DataDirectory;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -61,8 +62,7 @@ public final class ExecutorLauncher {
       """
           .formatted(EXECUTOR_ID_VARIABLE, WATCHDOG_PID_VARIABLE);
 
-  private final ExecutorSettings settings;
-  private final Path temporaryRoot;
+  private volatile ExecutorSettings settings;
   private final AtomicLong executorCount = new AtomicLong();
   private final List<String> extraOptions;
 
@@ -70,9 +70,8 @@ public final class ExecutorLauncher {
   private volatile @Nullable Path cacheFile;
 
   /** Creates a launcher. {@code extraOptions} are JVM options that override the defaults. */
-  public ExecutorLauncher(
-      ExecutorSettings settings, Path temporaryRoot, List<String> extraOptions) {
-    this.temporaryRoot = temporaryRoot;
+  public ExecutorLauncher(ExecutorSettings settings, List<String> extraOptions) {
+
     this.settings = settings;
 
     this.extraOptions = extraOptions;
@@ -81,6 +80,11 @@ public final class ExecutorLauncher {
         extraOptions.stream().anyMatch(option -> option.matches("-XX:AOT.*|@.*"));
     cacheFile =
         cacheDirectory == null || hasCacheOption ? null : Path.of(cacheDirectory, "executor.aot");
+  }
+
+  /** Makes later executors use another directory for artifacts and temporary files. */
+  public synchronized void setHomeDirectory(Path root) {
+    settings = settings.toBuilder().setDataDirectory(root.toString()).build();
   }
 
   public ExecutorSettings getSettings() {
@@ -92,7 +96,8 @@ public final class ExecutorLauncher {
    * killed, so {@code File.deleteOnExit} never runs in them.
    */
   Path allocateTemporaryDirectory() {
-    return temporaryRoot.resolve(Long.toString(executorCount.getAndIncrement()));
+    return DataDirectory.getTemporaryDirectory(Path.of(settings.getDataDirectory()))
+        .resolve(Long.toString(executorCount.getAndIncrement()));
   }
 
   Process startProcess(Path socketFile, Path temporaryDirectory, long heapBytes)

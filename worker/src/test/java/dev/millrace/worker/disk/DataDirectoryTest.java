@@ -84,7 +84,7 @@ final class DataDirectoryTest {
     try (DataDirectory disk = DataDirectory.open(root)) {
       JobPaths paths = disk.getJobPaths(job.getJob());
       Files.createDirectories(paths.getArtifactDirectory());
-      ArtifactCache cache = disk.createArtifactCache();
+      ArtifactCache cache = disk.getArtifactCache();
       Artifact artifact = Fixtures.createArtifact("side.tsv", new byte[] {1});
       AtomicInteger downloadCount = new AtomicInteger();
       ArtifactCache.Source source =

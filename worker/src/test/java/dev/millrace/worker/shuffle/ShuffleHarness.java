@@ -100,7 +100,8 @@ final class ShuffleHarness implements AutoCloseable, PartitionFetcher.Listener {
 
   Server startServer(String workerId) throws IOException {
 
-    ShuffleServer server = ShuffleServer.bind(new HostPort("127.0.0.1", 0), workerId, 2);
+    ShuffleServer server =
+        ShuffleServer.bind(new HostPort("127.0.0.1", 0), workerId, 2, _ -> false);
     servers.add(server);
     server.startAccepting((_, _) -> CoordinatorMessage.getDefaultInstance());
     return new Server(

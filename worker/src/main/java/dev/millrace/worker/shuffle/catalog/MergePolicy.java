@@ -18,7 +18,7 @@ public record MergePolicy(int mapCount, int partitionCount) {
 
   private static final int MIN_DEMANDED_SEGMENT_COUNT = 4096;
   private static final long MAX_REMERGED_BYTES = 64 << 20;
- private static final int MIN_INPUT_COUNT = 4;
+  private static final int MIN_INPUT_COUNT = 4;
   private static final int MAX_INPUT_COUNT = 256;
   private static final long MIN_GROUP_BYTES = 8 << 20;
   private static final long TARGET_SEGMENT_BYTES = 32 << 10;

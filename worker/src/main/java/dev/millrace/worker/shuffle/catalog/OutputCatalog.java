@@ -40,7 +40,7 @@ public final class OutputCatalog {
   private int runningMergeCount;
   private long requestNumber;
   private long version;
- private boolean hasIdleProcessors;
+  private boolean hasIdleProcessors;
 
   public OutputCatalog(MergePolicy policy, Actions actions) {
     this.policy = policy;
@@ -230,7 +230,8 @@ public final class OutputCatalog {
     for (int level = 0; level < candidatesByLevel.size(); level++) {
       Set<StoredOutput> candidates = getCandidates(level);
       candidates.removeIf(candidate -> !isMergeable(candidate));
-      while ((level == 0 || (hasIdleProcessors && runningMergeCount == 0)) && tryStartMerge(candidates, level, false)) {}
+      while ((level == 0 || (hasIdleProcessors && runningMergeCount == 0))
+          && tryStartMerge(candidates, level, false)) {}
     }
   }
 
@@ -245,7 +246,9 @@ public final class OutputCatalog {
       if (!isComplete && tryAddMaps(candidate, mapIndexes)) {
         group.add(candidate);
         groupBytes += candidate.lengthBytes;
-        isComplete = policy.isGroupComplete(group.size(), groupBytes, hasIdleProcessors && !acceptsPartialGroup);
+        isComplete =
+            policy.isGroupComplete(
+                group.size(), groupBytes, hasIdleProcessors && !acceptsPartialGroup);
       }
     }
     if (!isComplete && !(acceptsPartialGroup && group.size() > 1)) {

@@ -19,14 +19,19 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Answers one job's requests from its files, with no descriptor between them. Thread-safe. */
 record FetchHandler(
-    DefineJob definition, ShuffleKeys keys, JobOutputs outputs, ChunkLoader chunkLoader) {
+    DefineJob definition,
+    ShuffleKeys keys,
+    JobOutputs outputs,
+    ChunkLoader chunkLoader,
+    Predicate<Path> isOnFailedDisk) {
   private static final Logger LOG = LoggerFactory.getLogger(FetchHandler.class);
 
   private static final int MIN_CHUNK_BYTES = 256 << 10;
@@ -135,15 +140,17 @@ record FetchHandler(
   }
 
   /**
-   * Gives up an output only on evidence that it is damaged. Any other error, such as a lack of
-   * descriptors, fails this request alone, and the coordinator decides if it persists.
+   * Gives up an output only on evidence that it or its disk is damaged. Any other error, such as a
+   * lack of descriptors, fails this request alone, and the coordinator decides if it persists.
    */
   private void handleFailure(
       ResponsePart part, IOException failure, FetchRequest request, ResponseWriter response)
       throws IOException {
+    StoredOutput output = Objects.requireNonNull(part.output());
     boolean isDamaged =
-        failure instanceof NoSuchFileException || failure instanceof CorruptSegmentException;
-    @Nullable StoredOutput output = part.output();
+        failure instanceof NoSuchFileException
+            || failure instanceof CorruptSegmentException
+            || isOnFailedDisk.test(output.getFile());
     if (output instanceof MergedOutput merged) {
       if (isDamaged) {
         outputs.rejectOutput(merged);

@@ -1,11 +1,11 @@
 package dev.millrace.worker.shuffle.server;
 
-import dev.millrace.engine.stage.IdleProcessors;
 import com.google.protobuf.ByteString;
 import dev.millrace.engine.merge.OutputMerger;
 import dev.millrace.engine.program.Aggregates;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.segment.SegmentEncoding;
+import dev.millrace.engine.stage.IdleProcessors;
 import dev.millrace.protocol.MapFingerprint;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptId;
@@ -67,8 +67,8 @@ public final class JobOutputs {
       new CachedPlan(ByteString.empty(), -1, new ResponsePlan(List.of(), List.of()));
 
   private long nextSampleNanos = System.nanoTime();
- private double idleFraction;
- private int writingMergeCount;
+  private double idleFraction;
+  private int writingMergeCount;
   private boolean closed;
 
   JobOutputs(
@@ -85,9 +85,7 @@ public final class JobOutputs {
             encoding,
             MapFingerprint::computeTerm,
             parseAggregates(definition));
-    policy =
-        new MergePolicy(
-            definition.getMapCount(), definition.getReducerCount());
+    policy = new MergePolicy(definition.getMapCount(), definition.getReducerCount());
     catalog = new OutputCatalog(policy, new CatalogActions());
   }
 
@@ -97,7 +95,8 @@ public final class JobOutputs {
     MapResult result = ended.getResult().getMap();
     // Reducers seldom request a copy.
     boolean mergesInBackground =
-        !ended.getIsCopy() && policy.isMergedInBackground(result.getInputBytes(), result.getStoredBytes());
+        !ended.getIsCopy()
+            && policy.isMergedInBackground(result.getInputBytes(), result.getStoredBytes());
     if (mergesInBackground) {
       sampleProcessors();
     }
@@ -199,7 +198,7 @@ public final class JobOutputs {
       writingMergeCount--;
       if (lengthBytes > 0) {
         sampleProcessors();
- catalog.finishMerge(merge, lengthBytes);
+        catalog.finishMerge(merge, lengthBytes);
         statistics.recordMerge(lengthBytes, System.nanoTime() - startNanos);
       } else {
         catalog.failMerge(merge);

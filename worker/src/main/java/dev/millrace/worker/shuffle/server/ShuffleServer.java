@@ -22,6 +22,7 @@ import java.net.StandardSocketOptions;
 import java.nio.channels.Channels;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Map;
@@ -33,6 +34,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import jdk.net.ExtendedSocketOptions;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,13 +67,19 @@ public final class ShuffleServer implements AutoCloseable {
 
   private final ServerSocketChannel serverChannel;
   private final String workerId;
+  private final Predicate<Path> isOnFailedDisk;
   private final Executor mergeThreads;
   private final ChunkLoader chunkLoader = new ChunkLoader();
   private final Map<JobKey, FetchHandler> jobs = new ConcurrentHashMap<>();
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
   private final Queue<byte[]> freeBuffers = new ArrayBlockingQueue<>(32);
 
-  private ShuffleServer(ServerSocketChannel serverChannel, String workerId, int mergeThreadCount) {
+  private ShuffleServer(
+      ServerSocketChannel serverChannel,
+      String workerId,
+      int mergeThreadCount,
+      Predicate<Path> isOnFailedDisk) {
+    this.isOnFailedDisk = isOnFailedDisk;
     this.serverChannel = serverChannel;
     this.workerId = workerId;
     mergeThreads = DaemonThreads.createPool("output-merger-", mergeThreadCount);
@@ -80,7 +88,8 @@ public final class ShuffleServer implements AutoCloseable {
   /**
    * Binds {@code address}. All jobs together run at most {@code mergeThreadCount} merges at once.
    */
-  public static ShuffleServer bind(HostPort address, String workerId, int mergeThreadCount)
+  public static ShuffleServer bind(
+      HostPort address, String workerId, int mergeThreadCount, Predicate<Path> isOnFailedDisk)
       throws IOException {
     ServerSocketChannel channel = ServerSocketChannel.open();
     try {
@@ -94,7 +103,7 @@ public final class ShuffleServer implements AutoCloseable {
       Closeables.closeQuietly(channel);
       throw new IOException("cannot listen on " + address + ": " + e.getMessage(), e);
     }
-    return new ShuffleServer(channel, workerId, mergeThreadCount);
+    return new ShuffleServer(channel, workerId, mergeThreadCount, isOnFailedDisk);
   }
 
   /** Call once recovered outputs have been added: a request for any other reports it as lost. */
@@ -116,7 +125,8 @@ public final class ShuffleServer implements AutoCloseable {
                     definition,
                     keys,
                     new JobOutputs(definition, keys.getEncoding(), mergeThreads, lossListener),
-                    chunkLoader))
+                    chunkLoader,
+                    isOnFailedDisk))
         .outputs();
   }
 

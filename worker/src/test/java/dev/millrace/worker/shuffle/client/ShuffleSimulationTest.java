@@ -102,8 +102,8 @@ final class ShuffleSimulationTest {
       }
       if (random.nextInt(4) == 0) {
         SimulatedSource source = pickElement(liveSources);
- source.catalog.setHasIdleProcessors(random.nextBoolean());
- source.endMerge(mayFail);
+        source.catalog.setHasIdleProcessors(random.nextBoolean());
+        source.endMerge(mayFail);
       }
     }
 

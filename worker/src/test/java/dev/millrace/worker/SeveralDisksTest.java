@@ -1,0 +1,144 @@
+package dev.millrace.worker;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.millrace.protocol.message.AttemptEnded;
+import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.CoordinatorMessage;
+import dev.millrace.protocol.message.DefineJob;
+import dev.millrace.protocol.message.TaskKind;
+import dev.millrace.protocol.message.WorkerMessage;
+import dev.millrace.worker.disk.JobPaths;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(120)
+final class SeveralDisksTest {
+  private static final List<String> INPUTS = List.of("a\nb\n", "b\n");
+
+  @TempDir Path directory;
+  private TestWorker worker;
+  private DefineJob job;
+  private List<AttemptId> maps;
+  private int locationCount;
+
+  @BeforeEach
+  void runMaps() throws Exception {
+    worker =
+        new TestWorker(
+            directory, "--set=worker.extra-data-directories=" + directory.resolve("extra"));
+    job = worker.defineJob(worker.createJavaJob(2));
+    maps =
+        List.of(
+            worker.runMap(job, 0, INPUTS.get(0)).getAttempt(),
+            worker.runMap(job, 1, INPUTS.get(1)).getAttempt());
+  }
+
+  @AfterEach
+  void stopWorker() {
+    worker.close();
+  }
+
+  @Test
+  void usesRecoversAndCleansEachDisk() throws Exception {
+    assertThat(findMapOn("data")).isNotEqualTo(findMapOn("extra"));
+
+    assertThat(worker.restartWorker().getFinishedList())
+        .extracting(AttemptEnded::getAttempt)
+        .containsExactlyInAnyOrderElementsOf(maps);
+    maps.forEach(this::sendLocation);
+    assertRowsAreRight(worker.startReduce(job));
+
+    worker.removeJob(job);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () ->
+                !Files.exists(getPaths("data").directory())
+                    && !Files.exists(getPaths("extra").directory()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"data", "extra"})
+  void losesOnlyTheOutputsOfAFailedDisk(String name) throws Exception {
+    AttemptId lostMap = findMapOn(name);
+    breakDisk(name);
+    maps.forEach(this::sendLocation);
+    AttemptId reduce = worker.startReduce(job);
+
+    // The reducer may fail with the disk before the worker has noticed, so another one asks.
+    WorkerMessage message =
+        worker.coordinator.takeMessage(next -> next.hasOutputLost() || next.hasAttemptEnded());
+    while (!message.hasOutputLost()) {
+      Thread.sleep(200);
+      reduce = reduce.toBuilder().setNumber(reduce.getNumber() + 1).build();
+      worker.startAttempt(reduce);
+      message =
+          worker.coordinator.takeMessage(next -> next.hasOutputLost() || next.hasAttemptEnded());
+    }
+    assertThat(message.getOutputLost().getAttempt()).isEqualTo(lostMap);
+    worker.cancelAttempt(reduce);
+    worker.coordinator.takeEnd(reduce);
+
+    for (int number = 1; number <= 2; number++) { // Without the failure, each disk would get one.
+      AttemptId rerun = Fixtures.createAttempt(job, TaskKind.MAP, lostMap.getTaskIndex(), number);
+      worker.startMap(rerun, INPUTS.get(lostMap.getTaskIndex()));
+      AttemptEnded ended = worker.coordinator.takeEnd(rerun);
+      assertThat(ended.hasResult()).as("%s", ended).isTrue();
+      sendLocation(rerun);
+    }
+    assertRowsAreRight(worker.startAttempt(reduce.toBuilder().setNumber(1000).build()));
+  }
+
+  @Test
+  void startsWithoutAFailedDisk() throws Exception {
+    AttemptId survivor = findMapOn("extra");
+    worker.restartWorker(); // Its inventories are now complete.
+    breakDisk("data");
+
+    assertThat(worker.restartWorker().getFinishedList())
+        .extracting(AttemptEnded::getAttempt)
+        .containsExactly(survivor);
+    assertThat(worker.runMap(job, 1 - survivor.getTaskIndex(), "a\n").hasResult()).isTrue();
+  }
+
+  /** Every access then fails with an error other than a missing file. */
+  private void breakDisk(String name) throws IOException {
+    Path root = directory.resolve(name);
+    Files.move(root, directory.resolve("detached"));
+    Files.createSymbolicLink(root, root);
+  }
+
+  private JobPaths getPaths(String name) {
+    return JobPaths.of(directory.resolve(name), job.getJob());
+  }
+
+  private AttemptId findMapOn(String name) {
+    return maps.stream()
+        .filter(map -> Files.exists(getPaths(name).getMapOutputFile(map)))
+        .findAny()
+        .orElseThrow();
+  }
+
+  private void sendLocation(AttemptId map) {
+    worker.coordinator.send(
+        CoordinatorMessage.newBuilder()
+            .setLocationDelta(Fixtures.createDelta(locationCount++, map, worker.getSource())));
+  }
+
+  private void assertRowsAreRight(AttemptId reduce) throws Exception {
+    assertThat(TestWorker.readOutput(job, worker.coordinator.takeEnd(reduce)))
+        .isEqualTo("a\t1\nb\t2\n");
+  }
+}
