@@ -15,8 +15,8 @@ import java.time.temporal.ChronoUnit;
 import java.util.Optional;
 
 /**
- * A night's billing: removes duplicate events, joins clicks to impressions, looks up each campaign's
- * advertiser, totals each advertiser's hours and takes the 100 most expensive.
+ * A night's billing: removes duplicate events, joins clicks to impressions, looks up each
+ * campaign's advertiser, totals each advertiser's hours and takes the 100 most expensive.
  *
  * <pre>
  * millrace run BillingPipeline.java --input impressions --named-input clicks=clicks \
