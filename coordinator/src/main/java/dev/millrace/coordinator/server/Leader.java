@@ -277,7 +277,11 @@ final class Leader implements AutoCloseable {
 
   private StorageResult runOperation(String user, StorageOperation operation) {
     try {
-      return operations.runOperation(operation, jobStorages.getStorage(user));
+      StorageResult result = operations.runOperation(operation, jobStorages.getStorage(user));
+      if (result instanceof StorageResult.Planned planned) {
+        var _ = planned.plan().getSerializedSize(); // Memoized here for the event loop.
+      }
+      return result;
     } catch (RuntimeException | LinkageError e) {
       LOG.error("{} failed unexpectedly", operation.getClass().getSimpleName(), e);
       // Only planning is known to have had no effect.

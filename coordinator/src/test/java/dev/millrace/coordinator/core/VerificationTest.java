@@ -2,6 +2,7 @@ package dev.millrace.coordinator.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.coordinator.core.event.Request;
 import dev.millrace.coordinator.core.event.StorageOperation;
 import dev.millrace.coordinator.core.model.ModelCluster;
 import dev.millrace.coordinator.core.model.ModelJob;
@@ -46,6 +47,8 @@ class VerificationTest {
     assertThat(status.summary().elapsedMillis()).isLessThanOrEqualTo(unverifiedMillis * 102 / 100);
     assertThat(status.attempts().verifications()).isBetween(1L, 2L + mapCount / 100);
     assertThat(status.attempts().backups()).isZero();
+    assertThat(cluster.sendRequest(new Request.GetTimeline("job")))
+        .anyMatch(attempt -> String.valueOf(attempt.message()).startsWith("Verified"));
   }
 
   @ParameterizedTest

@@ -67,7 +67,12 @@ public final class WinnerSelector {
       graph.cancelAttempt(attempt, AttemptState.FAILED, message);
       attempt.getJob().getListener().onFailure(message);
     } else if (!task.needsResult()) {
-      graph.cancelAttempt(attempt, AttemptState.CANCELLED, "Another attempt finished first");
+      graph.cancelAttempt(
+          attempt,
+          AttemptState.CANCELLED,
+          attempt.getJob().getVerifyMode() == VerifyMode.VERIFY_OFF
+              ? "Another attempt finished first"
+              : "Verified: it finished second, with the same digest as the winner");
     } else if (task.hasWinner()) {
       onMapRerun(attempt, result);
     } else if (task.needsConfirmation() && !isConfirmation(attempt)) {

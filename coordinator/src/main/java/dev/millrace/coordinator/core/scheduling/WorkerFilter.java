@@ -106,10 +106,7 @@ final class WorkerFilter {
 
   /** Requires a worker that {@link #allowsWorker} has accepted. */
   boolean allowsTask(Task task, Worker worker) {
-    JobWorker jobWorker = mapsPerSlot < 1 ? job.findJobWorker(worker) : null;
-    if (jobWorker != null
-        && task.getNextReason() == AttemptReason.FIRST
-        && jobWorker.countRunningAttempts(stage) >= mapsPerSlot * worker.getSlotCount()) {
+    if (task.getNextReason() == AttemptReason.FIRST && isWaveFull(worker)) {
       return false;
     }
     boolean isSecondAttempt = task.getNextReason() == AttemptReason.VERIFICATION;
@@ -154,6 +151,16 @@ final class WorkerFilter {
   private boolean isOutOfChoices() {
     return cluster.getHealthyWorkerCount() == 0
         || blockedMillis > Math.max(MIN_HEALTHY_WORKER_WAIT_MILLIS, preferenceMillis);
+  }
+
+  private boolean isWaveFull(Worker worker) {
+    if (mapsPerSlot >= 1) {
+      return false;
+    }
+    JobWorker jobWorker = job.findJobWorker(worker);
+    return stage.getRunningCount() >= mapsPerSlot * cluster.getHealthySlotCount()
+        || (jobWorker != null
+            && jobWorker.countRunningAttempts(stage) >= mapsPerSlot * worker.getSlotCount());
   }
 
   /** An attempt that needs several slots may wait at a worker for other work, but not for peers. */
