@@ -54,3 +54,15 @@ with an order-preserving key encoding and pickled values. CPU time on a loaded m
 | One `split` to decode keys of strings, for each record in reduce | 2,190 and 2,260 before; 2,020 and 1,460 after | Yes |
 
 The rollup's map costs 2,870 ns a record, of which the user's function is 1,250.
+
+## Many tiny files
+
+A streaming job over 10,000 files of 20 lines took 49 s on four slots of a loaded machine, and a Java job 1.2 s. Each file costs a mapper
+process, two shells and a watchdog: about 18 ms. A bare shell loop on the same machine needed 5 ms for `cat`, or 8 ms through `bash -c`.
+
+| Option | Verdict |
+|---|---|
+| One mapper for each split, by default | Wrong totals for `tail -n +2`, `csv.DictReader(sys.stdin)` and scripts that read the file's name, all of which work in Hadoop |
+| The same, unless the script mentions a file variable | Misses the first two |
+| One long-lived shell that forks a mapper for each file, over named pipes | Not built. The loop's figures bound it at 12 to 20 s, and a Python mapper's own start-up is larger than what it saves |
+| Chosen: one process where it is equivalent (`cat`) or requested (`--mapper-per-split`, Hadoop's `CombineTextInputFormat`) | 1.2 s for `cat`. `tac` takes 0.8 s with the option and 40 s without |

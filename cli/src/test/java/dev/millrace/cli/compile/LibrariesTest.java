@@ -7,6 +7,8 @@ import dev.millrace.engine.loader.ProgramLoader;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.JobSettings;
 import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -38,10 +40,10 @@ class LibrariesTest {
     return Files.writeString(directory.resolve(path), content);
   }
 
-  private Path compileLibrary(String source) throws Exception {
+  private Path compileLibrary(String source, Path... classPath) throws Exception {
     var library = new JobSource(directory.resolve("library/Library.java"), source);
     return Files.write(
-        directory.resolve("library.jar"), SourceCompiler.compileToJar(library, List.of()));
+        directory.resolve("library.jar"), SourceCompiler.compileToJar(library, List.of(classPath)));
   }
 
   /** Returns the counter of each of three tasks that share an executor. */
@@ -87,6 +89,38 @@ class LibrariesTest {
         JOB.formatted(
             "static long count; " + jobMembers, "100 * org.other.Library.call(this) + ++count");
     assertThat(runTasks(job, library)).containsExactly(first, second, third);
+  }
+
+  @Test
+  void libraryMayHaveAnOwnClassInASignature() throws Exception {
+    Path stub =
+        Files.move(
+            compileLibrary("package com.acme.jobs; public class Count {}"),
+            directory.resolve("stub.jar"));
+    Path library =
+        compileLibrary(
+            "package org.other; public class Library { public static long call(com.acme.jobs.Count job) { return 1; } }",
+            stub);
+    String job = JOB.formatted("static long count;", "org.other.Library.call(this) + ++count");
+    assertThat(runTasks(job, library)).containsExactly(2L, 2L, 2L);
+  }
+
+  @Test
+  void classOfAMultiReleaseJarHasThatJarAsItsCodeSource() throws Exception {
+    Path library = compileLibrary("package org.other; public class Library {}");
+    try (FileSystem entries = FileSystems.newFileSystem(library)) {
+      Files.writeString(
+          entries.getPath("META-INF/MANIFEST.MF"),
+          "Multi-Release: true\nImplementation-Version: 7\n");
+      Path versioned = Files.createDirectories(entries.getPath("META-INF/versions/17/org/other"));
+      Files.move(entries.getPath("org/other/Library.class"), versioned.resolve("Library.class"));
+    }
+    String job =
+        JOB.formatted(
+            "Class<?> type = org.other.Library.class;",
+            "new java.io.File(type.getProtectionDomain().getCodeSource().getLocation().toURI()).length()"
+                + " * Long.parseLong(type.getPackage().getImplementationVersion())");
+    assertThat(runTasks(job, library)).containsOnly(7 * Files.size(library));
   }
 
   @Test

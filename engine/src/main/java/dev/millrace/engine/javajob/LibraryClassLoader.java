@@ -1,5 +1,7 @@
 package dev.millrace.engine.javajob;
 
+import java.lang.classfile.ClassFile;
+
 /** Defines a job's libraries, which its tasks in one process share. */
 final class LibraryClassLoader extends ClassPathLoader {
   static {
@@ -7,7 +9,7 @@ final class LibraryClassLoader extends ClassPathLoader {
   }
 
   private volatile TaskClassLoader taskLoader;
-  private volatile boolean hasResolvedOwnClass;
+  private volatile boolean isBoundToOwnClass;
 
   LibraryClassLoader(JobClassPath classPath) {
     super(classPath);
@@ -19,11 +21,11 @@ final class LibraryClassLoader extends ClassPathLoader {
   }
 
   /**
-   * Discards the job's own classes, unless a library has resolved one by name: the JVM would then
-   * keep giving this loader the discarded class.
+   * Discards the job's own classes, unless a library has resolved one by name or has one in a
+   * member's type: the JVM would keep this loader bound to the discarded class.
    */
   boolean tryReplaceTaskLoader() {
-    if (hasResolvedOwnClass) {
+    if (isBoundToOwnClass) {
       return false;
     }
     taskLoader.close();
@@ -34,10 +36,15 @@ final class LibraryClassLoader extends ClassPathLoader {
   @Override
   Class<?> findJobClass(String name) throws ClassNotFoundException {
     if (!classPath.isReloaded(name)) {
-      return defineJobClass(name, classPath.readDefinition(name));
+      JobClassPath.Definition definition = classPath.readDefinition(name);
+      Class<?> type = defineJobClass(name, definition);
+      if (classPath.ownClasses.occursInMembers(ClassFile.of().parse(definition.classFile()))) {
+        isBoundToOwnClass = true;
+      }
+      return type;
     }
     Class<?> ownClass = taskLoader.loadClass(name);
-    hasResolvedOwnClass = true;
+    isBoundToOwnClass = true;
     return ownClass;
   }
 

@@ -41,17 +41,27 @@ final class ShareableClasses {
           UUID.class,
           VarHandle.class);
 
-  /** A logger belongs to its library, which would return the same object to a reloaded class. */
-  private static final Set<String> LOGGER_INTERFACES =
+  /**
+   * Types of libraries that fill caches, which no result reveals: a logger, which its library would
+   * return to a reloaded class too, and the immutable descriptors of generated protobuf classes.
+   */
+  private static final Set<String> SHAREABLE_LIBRARY_TYPES =
       Set.of(
-          "org.apache.commons.logging.Log", "org.apache.logging.log4j.Logger", "org.slf4j.Logger");
+          "com.google.protobuf.Descriptors$GenericDescriptor",
+          "com.google.protobuf.GeneratedMessage$FieldAccessorTable",
+          "com.google.protobuf.GeneratedMessageV3$FieldAccessorTable",
+          "org.apache.commons.logging.Log",
+          "org.apache.logging.log4j.Logger",
+          "org.slf4j.Logger");
 
   private static final ClassValue<Boolean> HAS_NO_TASK_STATE =
       new ClassValue<>() {
         @Override
         protected Boolean computeValue(Class<?> type) {
           return type == Text.class
-              || (type.getModule().isNamed() ? isShareableJdkClass(type) : isLibraryLogger(type));
+              || (type.getModule().isNamed()
+                  ? isShareableJdkClass(type)
+                  : isShareableLibraryClass(type));
         }
       };
 
@@ -68,11 +78,12 @@ final class ShareableClasses {
         || SHAREABLE_TYPES.stream().anyMatch(shareable -> shareable.isAssignableFrom(type));
   }
 
-  private static boolean isLibraryLogger(@Nullable Class<?> type) {
+  private static boolean isShareableLibraryClass(@Nullable Class<?> type) {
     return type != null
         && type.getClassLoader() instanceof LibraryClassLoader
-        && (LOGGER_INTERFACES.contains(type.getName())
-            || isLibraryLogger(type.getSuperclass())
-            || Arrays.stream(type.getInterfaces()).anyMatch(ShareableClasses::isLibraryLogger));
+        && (SHAREABLE_LIBRARY_TYPES.contains(type.getName())
+            || isShareableLibraryClass(type.getSuperclass())
+            || Arrays.stream(type.getInterfaces())
+                .anyMatch(ShareableClasses::isShareableLibraryClass));
   }
 }

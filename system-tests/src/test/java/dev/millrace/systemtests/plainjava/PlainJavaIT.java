@@ -47,8 +47,7 @@ class PlainJavaIT {
     "org.eclipse.jdt.internal.compiler.batch.Main, -21"
   })
   void jdkCollectionsStaticsAndServices(String compiler, String option) throws Exception {
-    Path services = Files.createDirectories(directory.resolve("classes/META-INF/services"));
-    Files.writeString(services.resolve("java.util.function.Supplier"), "com.acme.JdkJob$Label");
+    addService("java.util.function.Supplier", "com.acme.JdkJob$Label");
     compileAndCompare("JdkJob.java", List.of(compiler, option, "-proc:none"), List.of());
   }
 
@@ -62,6 +61,7 @@ class PlainJavaIT {
 
   @Test
   void jdbcDriver() throws Exception {
+    addService("java.sql.Driver", "com.acme.JdbcJob$OwnDriver");
     compileJavaAndCompare("JdbcJob.java", findJars("h2"));
   }
 
@@ -86,6 +86,11 @@ class PlainJavaIT {
   @Test
   void scala() throws Exception {
     compileAndCompare("ScalaJob.scala", List.of("scala.tools.nsc.Main"), findJars("scala-library"));
+  }
+
+  private void addService(String interfaceName, String providerName) throws IOException {
+    Path services = Files.createDirectories(directory.resolve("classes/META-INF/services"));
+    Files.writeString(services.resolve(interfaceName), providerName);
   }
 
   private void compileJavaAndCompare(String sourceName, List<Path> libraries) throws IOException {
