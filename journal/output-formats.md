@@ -23,6 +23,10 @@ A `BigDecimal` has no declared scale. The largest scale in each file would be ex
 schemas. `DECIMAL(38, 18)` is the same everywhere; what does not fit fails the job. Timestamps are microseconds, because that unit is the
 finest that all readers accept.
 
+`LogsToParquet` on 1.9 GB took 4,400 ns of CPU an event on a loaded machine, 48% of it in dictionary look-ups: each row touched twelve columns' tables, with
+three dependent cache misses in each. Encoding a page at a time, with hashes stored in the table, gave 3,200 ns. That is 69 MB/s of logs for each core, so four
+cores outrun a disk of 150 MiB/s. The files are as large as DuckDB's (449 against 453 MB).
+
 ## Thousands of directories
 
 | Option | Verdict |

@@ -35,7 +35,7 @@ final class ChunkWriter {
   private int[] repetitionLevels = new int[16];
   private int[] definitionLevels = new int[16];
 
-  /** For each value: its index in the dictionary, or for a boolean its bit. */
+  /** For each value: its end in plainValues and later its dictionary index, or a boolean's bit. */
   private int[] indexes = new int[16];
 
   private int entryCount;
@@ -85,18 +85,16 @@ final class ChunkWriter {
     }
     minInteger = Math.min(minInteger, value);
     maxInteger = Math.max(maxInteger, value);
-    int start = plainValues.length;
     plainValues.writeInteger(value, getNumberBytes());
-    endValue(start);
+    indexes[valueCount++] = plainValues.length;
   }
 
   void addBinary(byte[] bytes, int start, int end) {
-    int plainStart = plainValues.length;
     if (type == Type.BYTE_ARRAY) {
       plainValues.writeInteger(end - start, Integer.BYTES);
     }
     plainValues.writeBytes(bytes, start, end - start);
-    endValue(plainStart);
+    indexes[valueCount++] = plainValues.length;
   }
 
   /** Returns the approximate memory that the chunk holds. */
@@ -107,7 +105,8 @@ final class ChunkWriter {
     return storedBytes
         + plainValues.length
         + dictionary.entries.length
-        + 3L * Integer.BYTES * (entryCount + dictionary.getEntryCount());
+        + 3L * Integer.BYTES * entryCount
+ + 3L * Long.BYTES * dictionary.getEntryCount();
   }
 
   /** Writes the chunk at {@code fileOffset}, and starts the next one. */
@@ -151,13 +150,6 @@ final class ChunkWriter {
     maxInteger = Long.MIN_VALUE;
   }
 
-  private void endValue(int plainStart) {
-    if (usesDictionary) {
-      indexes[valueCount] = dictionary.findOrAdd(plainValues.bytes, plainStart, plainValues.length);
-    }
-    valueCount++;
-  }
-
   private void finishPage() {
     if (entryCount == 0) {
       return;
@@ -183,6 +175,9 @@ final class ChunkWriter {
   }
 
   private Encoding writeValues(PageBuffer content) {
+    if (usesDictionary) {
+      dictionary.encodeValues(plainValues.bytes, indexes, valueCount);
+    }
     int bitWidth = Math.max(1, getBitWidth(dictionary.getEntryCount()));
     long encodedBytes = dictionary.entries.length + (long) valueCount * bitWidth / Byte.SIZE;
     if (usesDictionary && !hasDictionaryPages && encodedBytes >= plainValues.length) {

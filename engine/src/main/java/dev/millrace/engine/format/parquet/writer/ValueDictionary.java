@@ -16,41 +16,56 @@ final class ValueDictionary {
   /** Entry {@code i} is {@code entries.bytes[offsets[i], offsets[i + 1])}. */
   private int[] offsets = new int[9];
 
-  /** An open-addressing table, at most half full, of entry indexes plus 1. */
-  private int[] slots = new int[16];
+  /** An open-addressing table, at most half full: a hash, above an entry's index plus 1. */
+  private long[] slots = new long[16];
 
   int getEntryCount() {
     return entryCount;
   }
 
-  /** Returns the index of a value in the PLAIN encoding, which it adds if it is new. */
-  int findOrAdd(byte[] bytes, int start, int end) {
-    int slot = findSlot(bytes, start, end);
-    if (slots[slot] != 0) {
-      return slots[slot] - 1;
+  /**
+   * Replaces the end offset of each value in a PLAIN page by the value's index, adding new values.
+   * Unlike a look-up for each row, this keeps one column's dictionary in the cache.
+   */
+  void encodeValues(byte[] page, int[] ends, int count) {
+    for (int index = 0, start = 0; index < count; index++) {
+      int end = ends[index];
+      ends[index] = findOrAdd(page, start, end);
+      start = end;
     }
-    entries.writeBytes(bytes, start, end - start);
-    slots[slot] = ++entryCount;
-    offsets[entryCount] = entries.length;
-    if (2 * entryCount == slots.length) {
-      offsets = Arrays.copyOf(offsets, slots.length + 1);
-      slots = new int[2 * slots.length];
-      for (int index = 0; index < entryCount; index++) {
-        slots[findSlot(entries.bytes, offsets[index], offsets[index + 1])] = index + 1;
+  }
+
+  private int findOrAdd(byte[] page, int start, int end) {
+    int hash = (int) HASHER.hashBytesToLong(page, start, end - start);
+    int slot = hash & (slots.length - 1);
+    for (; slots[slot] != 0; slot = (slot + 1) & (slots.length - 1)) {
+      int entry = (int) slots[slot] - 1;
+      if (slots[slot] >> Integer.SIZE == hash
+          && Arrays.equals(entries.bytes, offsets[entry], offsets[entry + 1], page, start, end)) {
+        return entry;
       }
+    }
+    entries.writeBytes(page, start, end - start);
+    offsets[++entryCount] = entries.length;
+    slots[slot] = (long) hash << Integer.SIZE | entryCount;
+    if (2 * entryCount == slots.length) {
+      growTable();
     }
     return entryCount - 1;
   }
 
-  private int findSlot(byte[] bytes, int start, int end) {
-    int mask = slots.length - 1;
-    int slot = (int) HASHER.hashBytesToLong(bytes, start, end - start) & mask;
-    for (; slots[slot] != 0; slot = (slot + 1) & mask) {
-      int entryEnd = offsets[slots[slot]];
-      if (Arrays.equals(entries.bytes, offsets[slots[slot] - 1], entryEnd, bytes, start, end)) {
-        break;
+  private void growTable() {
+    offsets = Arrays.copyOf(offsets, slots.length + 1);
+    var grown = new long[2 * slots.length];
+    for (long content : slots) {
+      int slot = (int) (content >> Integer.SIZE) & (grown.length - 1);
+      if (content != 0) {
+        while (grown[slot] != 0) {
+          slot = (slot + 1) & (grown.length - 1);
+        }
+        grown[slot] = content;
       }
     }
-    return slot;
+    slots = grown;
   }
 }
