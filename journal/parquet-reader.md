@@ -39,3 +39,26 @@ Either library would spend 70% of the budget before `map` runs. So the page deco
 
 The fixtures come from pyarrow, DuckDB and Spark, and the tests compute the expected rows from their indexes. One changed byte in five of them,
 2,000 times, gives either rows or an error that names the file.
+
+## Following the bottleneck
+
+`BillingRollupTyped` on 9.1 million events that DuckDB wrote, with splits of 32 MiB. The first profile of the executors had no single
+bottleneck: reading and decoding 14% (half of it Zstandard), building records, `map` and encoding 24%, the hash table 17%, sorting and
+writing map output 16%, reducing 18%.
+
+**Paired** figures are the median ratio of one map task's CPU time, with the variants taking turns in one JVM; two JVMs agreed within 3%.
+
+| Change | Gain | Decision |
+|---|---|---|
+| The inlining directive for `map` matched only a `Line` parameter, so each input record and its views were allocated | Together with the next: 340 to about 300 ns an event in whole jobs, not paired | Kept |
+| The key encoder tests 16 bytes for zeros. In Parquet the next value's length follows a string, so each key took the escaping path | That path had 12% of the profile, partly cache misses that remain | Kept |
+| `Instant.truncatedTo` of a constant unit is rewritten to a division by a constant | 16 to 18%, paired, for the same arithmetic written by hand; the rewritten job equals that within 1% | Kept. It also serves typed jobs on text |
+| Loading a batch's dictionary strings ahead, with independent loads | 0 to 2%, paired | Dropped |
+| Bounding the nanoseconds so that the JIT removes `Instant.ofEpochSecond`'s divisions | None, paired | Dropped |
+| Comparing only the length of `eventType`, as a bound on any faster `contentEquals` | 0.5%, paired | Not built |
+
+The profile had put `truncatedTo` at 4% of the job, and a rewrite looked hardly worth it. The paired run showed three times that.
+
+A map task now takes 110 ns an event at best, against 155 for `BillingRollup` on text. Over half of that, and the whole reduce, is the shuffle
+of 10 million partial totals, which the input format does not change ([data-path-roofline.md](data-path-roofline.md)). Twice DuckDB's speed would need about 150 ns
+for everything on 16 busy cores, and is not in reach by decoding faster.

@@ -4,6 +4,7 @@ import dev.millrace.engine.bytecode.JarClasses;
 import dev.millrace.engine.bytecode.SplitRewriter;
 import dev.millrace.engine.bytecode.StateAnalysis;
 import dev.millrace.engine.bytecode.TextCheckRewriter;
+import dev.millrace.engine.bytecode.TruncationRewriter;
 import dev.millrace.engine.collection.OrderRewriter;
 import dev.millrace.engine.program.JobParameters;
 import dev.millrace.engine.program.JobProgram;
@@ -40,13 +41,14 @@ public final class JavaProgramLoader {
   private final SequencedMap<Map.Entry<String, ByteBuffer>, JobCode> cachedCode =
       new LinkedHashMap<>();
 
-  private final boolean rewritesSplit;
+  private final boolean optimizesCalls;
 
   /**
-   * Creates a loader that applies {@link SplitRewriter} to cached jars if {@code rewritesSplit}.
+   * Creates a loader that applies {@link SplitRewriter} and {@link TruncationRewriter} to cached
+   * jars if {@code optimizesCalls}.
    */
-  public JavaProgramLoader(boolean rewritesSplit) {
-    this.rewritesSplit = rewritesSplit;
+  public JavaProgramLoader(boolean optimizesCalls) {
+    this.optimizesCalls = optimizesCalls;
   }
 
   public synchronized JobProgram loadProgram(
@@ -129,7 +131,7 @@ public final class JavaProgramLoader {
       }
       JobClassLoader loader =
           classes.getClasses().stream().anyMatch(this::needsRewriting)
-              ? new RewritingClassLoader(jar, classes, rewritesSplit)
+              ? new RewritingClassLoader(jar, classes, optimizesCalls)
               : new JobClassLoader(List.of(jar));
       // The jar is deleted with its job, so the cached loader must never need it again.
       try (loader) {
@@ -149,7 +151,9 @@ public final class JavaProgramLoader {
   private boolean needsRewriting(ClassModel model) {
     return OrderRewriter.needsRewriting(model)
         || TextCheckRewriter.needsRewriting(model)
-        || (rewritesSplit && SplitRewriter.hasRewritableCall(model));
+        || (optimizesCalls
+            && (SplitRewriter.hasRewritableCall(model)
+                || TruncationRewriter.hasRewritableCall(model)));
   }
 
   /** Loads a job's class, and runs its static initializer if {@code initializes}. */

@@ -4,6 +4,7 @@ import dev.millrace.api.Job;
 import dev.millrace.engine.bytecode.JarClasses;
 import dev.millrace.engine.bytecode.SplitRewriter;
 import dev.millrace.engine.bytecode.TextCheckRewriter;
+import dev.millrace.engine.bytecode.TruncationRewriter;
 import dev.millrace.engine.collection.OrderRewriter;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.ClassHierarchyResolver;
@@ -15,20 +16,20 @@ import java.util.List;
 
 /**
  * Defines a job's classes as {@link OrderRewriter}, {@link TextCheckRewriter} and, optionally,
- * {@link SplitRewriter} rewrite them.
+ * {@link SplitRewriter} and {@link TruncationRewriter} rewrite them.
  */
 final class RewritingClassLoader extends JobClassLoader {
   private final JarClasses classes;
-  private final boolean rewritesSplit;
+  private final boolean optimizesCalls;
   private final ClassHierarchyResolver hierarchy =
       ClassHierarchyResolver.ofResourceParsing(this)
           .orElse(ClassHierarchyResolver.ofResourceParsing(Job.class.getClassLoader()));
 
-  RewritingClassLoader(Path jar, JarClasses classes, boolean rewritesSplit)
+  RewritingClassLoader(Path jar, JarClasses classes, boolean optimizesCalls)
       throws MalformedURLException {
     super(List.of(jar));
     this.classes = classes;
-    this.rewritesSplit = rewritesSplit;
+    this.optimizesCalls = optimizesCalls;
   }
 
   @Override
@@ -40,8 +41,9 @@ final class RewritingClassLoader extends JobClassLoader {
     try {
       byte[] classFile =
           OrderRewriter.rewriteClass(
-              rewritesSplit
-                  ? SplitRewriter.rewriteClass(model, hierarchy)
+              optimizesCalls
+                  ? TruncationRewriter.rewriteClass(
+                      SplitRewriter.rewriteClass(model, hierarchy), hierarchy)
                   : ClassFile.of().transformClass(model, ClassTransform.ACCEPT_ALL));
       classFile = TextCheckRewriter.rewriteClass(classFile, true);
       return defineClass(name, classFile, 0, classFile.length);

@@ -17,7 +17,6 @@ final class TemporalColumn extends ValueColumn {
     INT96
   }
 
-  private static final int NANOS_PER_SECOND = 1_000_000_000;
   private static final long SECONDS_PER_DAY = 86_400;
   private static final long JULIAN_EPOCH_DAY = 2_440_588;
 
@@ -40,26 +39,21 @@ final class TemporalColumn extends ValueColumn {
     long nanos;
     // Constant divisors compile to multiplications, and the JIT can remove a single allocation.
     if (unit == Unit.MICROS) {
-      seconds = Math.floorDiv(value, 1_000_000);
-      nanos = (value - seconds * 1_000_000) * 1_000;
+      seconds = value / 1_000_000;
+      nanos = value % 1_000_000 * 1_000;
     } else if (unit == Unit.MILLIS) {
-      seconds = Math.floorDiv(value, 1_000);
-      nanos = (value - seconds * 1_000) * 1_000_000;
-    } else if (unit == Unit.DAYS) {
-      seconds = value * SECONDS_PER_DAY;
-      nanos = 0;
+      seconds = value / 1_000;
+      nanos = value % 1_000 * 1_000_000;
+    } else if (unit == Unit.INT96) {
+      int start = ByteRange.getStart(value);
+      int julianDay = (int) Bytes.readPaddedWord(reader.bytes, start + Long.BYTES);
+      seconds = (julianDay - JULIAN_EPOCH_DAY) * SECONDS_PER_DAY;
+      nanos = Bytes.readWord(reader.bytes, start);
     } else {
-      long epochDay = 0;
-      if (unit == Unit.INT96) {
-        int start = ByteRange.getStart(value);
-        epochDay = (int) Bytes.readPaddedWord(reader.bytes, start + Long.BYTES) - JULIAN_EPOCH_DAY;
-        value = Bytes.readWord(reader.bytes, start);
-      }
-      seconds = epochDay * SECONDS_PER_DAY + Math.floorDiv(value, NANOS_PER_SECOND);
-      nanos = Math.floorMod(value, NANOS_PER_SECOND);
+      seconds = unit == Unit.DAYS ? value * SECONDS_PER_DAY : 0;
+      nanos = unit == Unit.DAYS ? 0 : value;
     }
-    // The bounds change no value. They let the JIT remove the factory's own divisions.
-    return Instant.ofEpochSecond(seconds, Math.min(Math.max((int) nanos, 0), NANOS_PER_SECOND - 1));
+    return Instant.ofEpochSecond(seconds, nanos);
   }
 
   @Override

@@ -106,7 +106,7 @@ final class ChunkWriter {
         + plainValues.length
         + dictionary.entries.length
         + 3L * Integer.BYTES * entryCount
- + 3L * Long.BYTES * dictionary.getEntryCount();
+        + 3L * Long.BYTES * dictionary.getEntryCount();
   }
 
   /** Writes the chunk at {@code fileOffset}, and starts the next one. */
