@@ -13,6 +13,7 @@ import dev.millrace.coordinator.core.view.AttemptState;
 import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.coordinator.core.view.WorkerView;
 import dev.millrace.protocol.message.TaskKind;
+import dev.millrace.protocol.message.VerifyMode;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -31,12 +32,14 @@ class DiskBoundTest {
   void aHealthyRollupStaysNearTheDiskLimitAndRepeatsNothing(
       int blocksPerSplit, double limitFactor) {
     ModelJob job = model.createRollup("job", blocksPerSplit);
+    job.request.setVerify(VerifyMode.VERIFY_SAMPLE);
 
     JobStatus status = cluster.runJob(job);
 
     assertThat((double) status.summary().elapsedMillis())
         .isLessThan(limitFactor * DiskBoundCluster.computeDiskLimitMillis(job));
-    assertThat(status.attempts().started()).isEqualTo(job.mapCount + job.reducerCount);
+    assertThat(status.attempts().started() - status.attempts().verifications())
+        .isEqualTo(job.mapCount + job.reducerCount);
     assertThat(cluster.getTimeline(job))
         .noneMatch(attempt -> attempt.state() == AttemptState.OUTPUT_LOST);
     assertThat(listProblems()).isEmpty();
@@ -102,6 +105,42 @@ class DiskBoundTest {
 
     assertThat(cluster.runJob(model.createFullShuffle("job", 20)).summary().elapsedMillis())
         .isLessThan(healthyMillis * 5 / 4);
+  }
+
+  @Test
+  void aDiskThatTurnsSlowInTheLastWaveIsRacedFromAnotherReplica() {
+    ModelJob job = model.createRollup("job", 1);
+    job.readerLeavesSlowReplicas = false;
+    cluster.submitJob(job);
+    cluster.runUntil(() -> cluster.startedAttempts.size() >= job.mapCount);
+    long slowdownMillis = cluster.getNowMillis();
+    ModelWorker victim =
+        cluster.getWorker(cluster.getTimeline(job).get(job.mapCount - 20).workerId());
+    victim.diskSlowdown = 20;
+
+    assertThat(cluster.awaitCommit(job).summary().endEpochMillis() - slowdownMillis)
+        .isLessThan(3_300);
+    assertThat(cluster.workers.stream().flatMap(worker -> worker.receivedStarts.stream()))
+        .filteredOn(
+            start ->
+                start.getAttempt().getKind() == TaskKind.MAP && start.getAttempt().getNumber() > 0)
+        .anyMatch(start -> start.getAvoidedHostsList().contains(victim.host));
+  }
+
+  @Test
+  void lowerPriorityMapsWaitUntilAJobHasEnded() {
+    ModelJob low = model.createRollup("low", 1);
+    low.request.setPriority(1);
+    ModelJob high = model.createRollup("high", 1);
+    cluster.submitJob(high);
+    cluster.submitJob(low);
+
+    long endMillis = cluster.awaitCommit(high).summary().endEpochMillis();
+    cluster.runFor(100);
+
+    assertThat(cluster.getTimeline(low))
+        .hasSize(80)
+        .allMatch(attempt -> attempt.startEpochMillis() >= endMillis);
   }
 
   @Test

@@ -73,11 +73,14 @@ public final class Host {
         : Math.min(getGauge(Resource.DISK).getSpeed(), getGauge(Resource.OUTBOUND_LINK).getSpeed());
   }
 
+  /** Returns the relative speed at which it stores blocks. */
+  public double getWriteSpeed() {
+    return Math.min(getGauge(Resource.DISK).getSpeed(), getGauge(Resource.INBOUND_LINK).getSpeed());
+  }
+
   /** Returns whether a DataNode here is expected to store a new block at full speed. */
   public boolean isFitForWrites(long nowMillis) {
-    return getRemoteReadSpeed() == 1
-        && !getGauge(Resource.INBOUND_LINK).isSlow()
-        && nowMillis >= startUpEndMillis;
+    return getRemoteReadSpeed() == 1 && getWriteSpeed() == 1 && nowMillis >= startUpEndMillis;
   }
 
   Gauge getGauge(Resource resource) {

@@ -2,6 +2,7 @@ package dev.millrace.coordinator.core.graph;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.millrace.coordinator.core.cluster.Host;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.PartitionSkew;
@@ -10,6 +11,7 @@ import dev.millrace.coordinator.core.view.AttemptState;
 import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.coordinator.core.view.UnfinishedPartition;
 import dev.millrace.protocol.message.AttemptId;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of a task on a worker. */
@@ -37,6 +39,9 @@ public final class Attempt {
 
   /** A new attempt is expected to finish sooner. */
   private boolean isStraggling;
+
+  /** The hosts that it was told to write its output file to. */
+  private List<Host> outputHosts = List.of();
 
   /** Exists only while it runs. */
   private @Nullable ProgressMeter progress;
@@ -97,6 +102,10 @@ public final class Attempt {
 
   public boolean isStraggling() {
     return isStraggling;
+  }
+
+  public List<Host> getOutputHosts() {
+    return outputHosts;
   }
 
   public Job getJob() {
@@ -201,6 +210,10 @@ public final class Attempt {
     progress = new ProgressMeter(nowMillis);
     isSentAhead = sentAhead;
     isCold = isAdopted || jobWorker.countFinishedAttempts(getStage()) < getWorker().getSlotCount();
+  }
+
+  void setOutputHosts(List<Host> hosts) {
+    outputHosts = hosts;
   }
 
   /** Binds it to the registration that lists it. */

@@ -7,6 +7,7 @@ import java.util.concurrent.TimeUnit;
 /** Measures a running attempt: the time of its current step, and its speed in its current phase. */
 public final class ProgressMeter {
   private static final long MIN_WINDOW_MILLIS = 500;
+  private static final double MAX_COMPUTING_BLOCKED_FRACTION = 0.2;
 
   private AttemptPhase phase = AttemptPhase.STARTING;
   private int fetchedMapCount;
@@ -96,6 +97,10 @@ public final class ProgressMeter {
    */
   public double getBlockedFraction() {
     return (double) blockedMillis / (double) Math.max(1, lastReportMillis - stepStartMillis);
+  }
+
+  public boolean isWaitingForInput() {
+    return getBlockedFraction() > MAX_COMPUTING_BLOCKED_FRACTION;
   }
 
   /** Returns the time left in the phase. A stalled attempt is expected to stall as long again. */

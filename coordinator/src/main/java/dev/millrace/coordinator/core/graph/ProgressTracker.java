@@ -57,8 +57,12 @@ public final class ProgressTracker {
     if (attempt.isFetching() && hasFetched) {
       finishFetchStep(attempt, meter.getSizeBytes(), nowMillis);
     }
+    Stage stage = attempt.getStage();
+    // The last few attempts of a stage are its slowest, and must not become their own standard.
+    boolean isAmongLast =
+        stage.getWinners().getWinnerCount() > 0 && stage.isInTail(cluster.getSlotCount());
     boolean isRepresentative =
-        isMeasured && !attempt.getWorker().isSuspect() && !attempt.isStraggling();
+        isMeasured && !isAmongLast && !attempt.getWorker().isSuspect() && !attempt.isStraggling();
     if (isRepresentative) {
       attempt
           .getStepDurations()

@@ -12,6 +12,8 @@ import java.util.stream.IntStream;
 
 /** A job's maps, or its reduces. */
 public final class Stage {
+  private static final double TAIL_FRACTION = 0.15;
+
   private final Job job;
   private final TaskKind kind;
   private final WinnerTable winners;
@@ -69,7 +71,7 @@ public final class Stage {
     return durations;
   }
 
-  DurationModel getComputeDurations() {
+  public DurationModel getComputeDurations() {
     return computeDurations;
   }
 
@@ -97,6 +99,12 @@ public final class Stage {
 
   public int getRunningCount() {
     return running.size();
+  }
+
+  /** Returns whether only a small part of its last wave is unfinished. */
+  public boolean isInTail(int slotCount) {
+    return tasks.size() - winners.getWinnerCount()
+        <= Math.max(1, TAIL_FRACTION * Math.min(tasks.size(), slotCount));
   }
 
   /** Makes the status show the current winners once they are durable. */

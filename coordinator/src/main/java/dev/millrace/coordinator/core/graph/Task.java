@@ -137,6 +137,10 @@ public final class Task {
     return attempts.stream().filter(attempt -> attempt.getId().equals(id)).findAny().orElse(null);
   }
 
+  public @Nullable Attempt findLatestAttempt() {
+    return attempts.isEmpty() ? null : attempts.getLast();
+  }
+
   /** Returns the number of attempts that this leader has started. */
   public int getStartedCount() {
     return nextAttemptNumber;

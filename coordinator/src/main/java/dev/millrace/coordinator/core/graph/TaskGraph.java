@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -209,6 +210,13 @@ public final class TaskGraph {
       start.addAllSplit(ledger.getPlan().getSplits(task.getIndex()).getRangesList());
     }
     start.setAttempt(id).setNeedsOtherExecutor(task.needsConfirmation());
+    if (start.getReplicaHostsCount() > 0) {
+      attempt.setOutputHosts(
+          start.getReplicaHostsList().stream()
+              .map(cluster::findHost)
+              .filter(Objects::nonNull)
+              .toList());
+    }
     addRunningAttempt(attempt, isSentAhead);
     outbox.sendMessage(
         worker.getConnectionId(), CoordinatorMessage.newBuilder().setStartAttempt(start));

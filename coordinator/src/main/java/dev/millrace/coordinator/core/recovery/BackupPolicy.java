@@ -1,11 +1,14 @@
 package dev.millrace.coordinator.core.recovery;
 
 import dev.millrace.coordinator.core.cluster.Cluster;
+import dev.millrace.coordinator.core.cluster.Host;
+import dev.millrace.coordinator.core.cluster.HostEstimator;
 import dev.millrace.coordinator.core.cluster.Resource;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.graph.InputLayout;
 import dev.millrace.coordinator.core.graph.ProgressMeter;
+import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.state.LogicalClock;
@@ -21,21 +24,32 @@ public final class BackupPolicy {
   private static final double SLOW_FACTOR = 2;
   private static final long MIN_DELAY_MILLIS = 750;
 
-  // Queues at healthy disks spread the durations of maps that wait for input, and their
-  // backups would take disk time from the others. Such a map must be overdue, and this much slower.
-  private static final double MAX_COMPUTING_BLOCKED_FRACTION = 0.2;
+  /**
+   * Queues at healthy disks spread the durations of maps that wait for input, and their backups
+   * would take disk time from the others. Such a map must be overdue, and this much slower.
+   */
   private static final double DISK_QUEUE_FACTOR = 3;
+
+  /** In the tail of a stage, a backup competes with few attempts. */
+  private static final long MIN_TAIL_DELAY_MILLIS = 300;
 
   private static final int MAX_CONCURRENT_ATTEMPTS = 3;
 
   private final LogicalClock clock;
   private final Cluster cluster;
+  private final HostEstimator estimator;
   private final TaskGraph graph;
   private final CostRule costs;
 
-  public BackupPolicy(LogicalClock clock, Cluster cluster, TaskGraph graph, CostRule costs) {
+  public BackupPolicy(
+      LogicalClock clock,
+      Cluster cluster,
+      HostEstimator estimator,
+      TaskGraph graph,
+      CostRule costs) {
     this.clock = clock;
     this.cluster = cluster;
+    this.estimator = estimator;
     this.graph = graph;
     this.costs = costs;
   }
@@ -50,14 +64,9 @@ public final class BackupPolicy {
         || costs.canPostpone(task.getStage())) {
       return;
     }
-    boolean isFrozen =
-        isWorkerDead || attempt.getProgress().getSilentMillis() >= FROZEN_EXECUTOR_MILLIS;
-    double backupMillis = estimateStepMillis(attempt, false);
-    if (!attempt.getStage().isMap() && !attempt.isFetching()) {
-      backupMillis +=
-          attempt.getJob().getFetchDurations().estimateMillis(attempt.getSizeBytes(), false);
-    }
-    if (!isFrozen
+    double backupMillis = estimateBackupMillis(attempt);
+    if (!isWorkerDead
+        && !isFrozen(attempt)
         && (cluster.getWorkerCount() == 1
             || !CostRule.isFaster(backupMillis, estimateRemainingMillis(attempt)))) {
       return;
@@ -70,44 +79,91 @@ public final class BackupPolicy {
     }
   }
 
+  /** HDFS repairs a pipeline through a dead host only after a timeout, if the task outlasts it. */
+  private boolean isFrozen(Attempt attempt) {
+    ProgressMeter meter = attempt.getProgress();
+    return meter.getSilentMillis() >= FROZEN_EXECUTOR_MILLIS
+        || (isInTail(attempt.getStage())
+            && !attempt.isFetching()
+            && attempt.getOutputHosts().stream().anyMatch(Host::isDown));
+  }
+
+  /** A backup repeats the steps up to the attempt's; the later ones cost both the same. */
+  private double estimateBackupMillis(Attempt attempt) {
+    Stage stage = attempt.getStage();
+    long sizeBytes = attempt.getSizeBytes();
+    double stepMillis = estimateStepMillis(attempt, false);
+    if (stage.isMap()) {
+      // Idle disks serve it faster than they served its peers.
+      return isInTail(stage) && attempt.getProgress().isWaitingForInput()
+          ? Math.min(
+              stepMillis,
+              Math.max(
+                  stage.getComputeDurations().estimateMillis(sizeBytes, false),
+                  estimateTransferMillis(Resource.DISK, sizeBytes)))
+          : stepMillis;
+    }
+    if (attempt.isFetching()) {
+      return stepMillis;
+    }
+    double fetchMillis = attempt.getJob().getFetchDurations().estimateMillis(sizeBytes, false);
+    return stepMillis
+        + (isInTail(stage)
+            ? Math.min(fetchMillis, estimateTransferMillis(Resource.INBOUND_LINK, sizeBytes))
+            : fetchMillis);
+  }
+
+  private double estimateTransferMillis(Resource resource, long byteCount) {
+    double rate = estimator.getTypicalRate(resource);
+    return rate > 0 ? (double) byteCount / rate : Double.POSITIVE_INFINITY;
+  }
+
   /**
    * Returns the rest of a slow attempt's step, plus what its worker will add to a later step. It is
-   * 0 if nothing shows that the attempt is slow, or if a backup would wait for the same disks.
+   * 0 if nothing shows that the attempt is slow.
    */
   private double estimateRemainingMillis(Attempt attempt) {
-    long nowMillis = clock.getActiveMillis();
     ProgressMeter meter = attempt.getProgress();
-    Worker worker = attempt.getWorker();
     double speed = getSpeed(attempt);
     double expectedMillis = estimateStepMillis(attempt, attempt.isCold());
     double remainingMillis =
-        meter.estimateRemainingMillis(nowMillis)
+        meter.estimateRemainingMillis(clock.getActiveMillis())
             + (meter.getPhase() == AttemptPhase.STARTING ? expectedMillis : 0);
     double laterDelayMillis =
         attempt.isFetching()
             ? attempt.getStage().getDurations().estimateMillis(attempt.getSizeBytes(), false)
-                * (1 / worker.getSpeed(Resource.CPU) - 1)
+                * (1 / attempt.getWorker().getSpeed(Resource.CPU) - 1)
             : 0;
-    if (speed < 1) {
-      return laterDelayMillis
-          + Math.max(
-              remainingMillis,
-              meter.getPhaseMillis() > 0 ? 0 : (1 - meter.getFraction()) * expectedMillis / speed);
+    if (speed < 1 && meter.getPhaseMillis() == 0) {
+      remainingMillis =
+          Math.max(remainingMillis, (1 - meter.getFraction()) * expectedMillis / speed);
     }
-    double stepMillis = (double) meter.getStepMillis(nowMillis);
-    if (meter.getBlockedFraction() > MAX_COMPUTING_BLOCKED_FRACTION
+    return speed < 1
+            || laterDelayMillis > 0
+            || isBehindPeers(attempt, expectedMillis, remainingMillis)
+        ? remainingMillis + laterDelayMillis
+        : 0;
+  }
+
+  /** Returns false if a backup would wait for the same disks. */
+  private boolean isBehindPeers(Attempt attempt, double expectedMillis, double remainingMillis) {
+    ProgressMeter meter = attempt.getProgress();
+    double stepMillis = (double) meter.getStepMillis(clock.getActiveMillis());
+    boolean isInTail = isInTail(attempt.getStage());
+    double dueFraction =
+        meter.isWaitingForInput()
+            ? Math.max(1, isInTail ? 1 : DISK_QUEUE_FACTOR * meter.getFraction())
+            : meter.getFraction();
+    return expectedMillis > 0
+        && Math.max(meter.getPhaseMillis(), stepMillis + remainingMillis)
+            >= SLOW_FACTOR * expectedMillis
         && stepMillis
-            < Math.max(1, DISK_QUEUE_FACTOR * meter.getFraction()) * expectedMillis
-                + MIN_DELAY_MILLIS) {
-      return 0;
-    }
-    boolean isSlow =
-        expectedMillis > 0
-            && Math.max(meter.getPhaseMillis(), stepMillis + remainingMillis)
-                >= SLOW_FACTOR * expectedMillis
-            && stepMillis >= meter.getFraction() * expectedMillis + MIN_DELAY_MILLIS
-            && !attempt.getJob().getInput().hasOnlySlowReplicas(attempt.getTask());
-    return laterDelayMillis + (isSlow || laterDelayMillis > 0 ? remainingMillis : 0);
+            >= dueFraction * expectedMillis + (isInTail ? MIN_TAIL_DELAY_MILLIS : MIN_DELAY_MILLIS)
+        && !attempt.getJob().getInput().hasOnlySlowReplicas(attempt.getTask());
+  }
+
+  private boolean isInTail(Stage stage) {
+    return stage.isInTail(cluster.getSlotCount());
   }
 
   /** Returns how long the attempt's current step takes on a healthy worker, or 0. */
@@ -119,7 +175,7 @@ public final class BackupPolicy {
         : attempt.getProgress().getPhaseMillis() * speed;
   }
 
-  /** Returns the lowest speed of its worker's resources that the attempt's current step uses. */
+  /** Returns the lowest speed of the resources that the attempt's current step uses. */
   private static double getSpeed(Attempt attempt) {
     Worker worker = attempt.getWorker();
     if (attempt.isFetching()) {
@@ -131,7 +187,12 @@ public final class BackupPolicy {
         worker.isSlow(Resource.INBOUND_LINK)
             && !input.getBlocks(task).isEmpty()
             && input.computeStoredFraction(task, worker.getHost()::equals) < 1;
-    return Math.min(
-        worker.getSpeed(Resource.CPU), waitsForLink ? worker.getSpeed(Resource.INBOUND_LINK) : 1);
+    double speed =
+        Math.min(
+            worker.getSpeed(Resource.CPU),
+            waitsForLink ? worker.getSpeed(Resource.INBOUND_LINK) : 1);
+    return attempt.getOutputHosts().stream()
+        .mapToDouble(Host::getWriteSpeed)
+        .reduce(speed, Math::min);
   }
 }

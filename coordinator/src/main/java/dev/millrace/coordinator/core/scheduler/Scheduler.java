@@ -96,7 +96,7 @@ public final class Scheduler {
     inventories = new InventoryAdopter(outbox, graph, catalog, winners);
     fetchFailures = new FetchFailurePolicy(clock, cluster, graph, catalog);
     costs = new CostRule(cluster);
-    backups = new BackupPolicy(clock, cluster, graph, costs);
+    backups = new BackupPolicy(clock, cluster, estimator, graph, costs);
     slowSources = new SlowSourcePolicy(cluster, liveness, graph, catalog, costs);
     grace = new FailoverGrace(config, clock, graph);
     queue = new JobQueue(clock, cluster);

@@ -106,22 +106,11 @@ final class Placement {
     }
     ToDoubleFunction<Task> remoteScorer =
         task -> filter.allowsTask(task, worker) ? scoreRemoteTask(task, worker.getHost()) : -1;
-    // The few maps that can only be read from slow hosts take longest, so they go first.
-    Task task = pending.getWithoutLocalWorker().findFirst();
-    task =
-        task != null
-                && job.getInput().hasOnlySlowReplicas(task)
-                && isReadable(task)
-                && filter.allowsTask(task, worker)
-            ? task
-            : null;
-    if (task == null) {
-      task =
-          pending.findBestLocalTask(
-              worker.getHost(),
-              local ->
-                  filter.allowsTask(local, worker) ? scoreLocalTask(local, worker.getHost()) : -1);
-    }
+    Task task =
+        pending.findBestLocalTask(
+            worker.getHost(),
+            local ->
+                filter.allowsTask(local, worker) ? scoreLocalTask(local, worker.getHost()) : -1);
     if (task == null) {
       task = pending.getWithoutLocalWorker().findBest(remoteScorer);
     }
@@ -129,10 +118,6 @@ final class Placement {
       task = pending.getAll().findBest(remoteScorer);
     }
     return task == null ? null : new Match(task, worker);
-  }
-
-  private boolean isReadable(Task map) {
-    return job.getInput().computeStoredFraction(map, host -> !host.isDown()) == 1;
   }
 
   /** Compares what a remote read adds to a map with the past and expected wait for a local slot. */

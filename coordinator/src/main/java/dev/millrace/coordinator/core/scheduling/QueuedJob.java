@@ -88,6 +88,10 @@ final class QueuedJob {
     if (isRunning && firstStartMillis < 0) {
       firstStartMillis = nowMillis;
     }
+    return getAgeMillis(nowMillis);
+  }
+
+  long getAgeMillis(long nowMillis) {
     return firstStartMillis < 0 ? 0 : nowMillis - firstStartMillis;
   }
 

@@ -3,6 +3,7 @@ package dev.millrace.coordinator.core.scheduling;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.Host;
 import dev.millrace.coordinator.core.cluster.Worker;
+import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.graph.InputLayout;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.protocol.log.PlannedBlock;
@@ -31,9 +32,6 @@ public final class ReplicaAdvisor {
   /** The replicas of other hosts' files that each host has been given. */
   private final Map<Host, Integer> replicaCounts = new HashMap<>();
 
-  /** Where each task's latest attempt writes. The next one must not wait for the same disks. */
-  private final Map<Task, List<Host>> pipelines = new HashMap<>();
-
   ReplicaAdvisor() {}
 
   /** Returns healthy hosts for a file of the coordinator, or none while all hosts are healthy. */
@@ -50,11 +48,15 @@ public final class ReplicaAdvisor {
     if (!task.getStage().feedsReducers()
         && cluster.hasComparableHosts()
         && task.getJob().getInput().isBesideWorkers()) {
-      List<Host> pipeline =
-          choosePipeline(
-              worker.getHost(), pipelines.getOrDefault(task, List.of()), cluster, nowMillis);
-      pipelines.put(task, pipeline);
-      start.addAllReplicaHosts(listNames(pipeline));
+      // A repeated attempt must not wait for the same disks.
+      Attempt previous = task.findLatestAttempt();
+      start.addAllReplicaHosts(
+          listNames(
+              choosePipeline(
+                  worker.getHost(),
+                  previous == null ? List.of() : previous.getOutputHosts(),
+                  cluster,
+                  nowMillis)));
     }
     return start;
   }
@@ -64,13 +66,19 @@ public final class ReplicaAdvisor {
     // Such a read is what shows that the disk has recovered.
     boolean probesOwnDisk =
         task.getStage().getPending().size() > PROBE_BACKLOG_WAVES * cluster.getSlotCount();
+    // The disk that a slow attempt waits for need not have been found slow yet.
+    List<Host> racedHosts =
+        task.getRunning().stream()
+            .filter(attempt -> attempt.isStraggling() && attempt.getProgress().isWaitingForInput())
+            .map(attempt -> attempt.getWorker().getHost())
+            .toList();
     Set<String> names = new LinkedHashSet<>();
     for (PlannedBlock block : input.getBlocks(task)) {
       for (int index = 0; index < block.getHostIndexesCount(); index++) {
         Host host = input.getReplicaHost(block, index);
         if (host.equals(reader)
             ? host.hasSlowDisk() && !probesOwnDisk
-            : host.getRemoteReadSpeed() < 1) {
+            : host.getRemoteReadSpeed() < 1 || racedHosts.contains(host)) {
           names.add(input.getReplicaName(block, index));
         }
       }

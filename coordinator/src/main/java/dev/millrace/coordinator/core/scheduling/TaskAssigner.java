@@ -40,6 +40,7 @@ public final class TaskAssigner {
   private final JobQueue queue;
   private final SharedScans scans;
   private final Preemptor preemptor;
+  private final TailGuard tailGuard = new TailGuard();
 
   /** Workers that have reported on a map since the previous pass. */
   private final SequencedSet<Worker> sendAheadCandidates = new LinkedHashSet<>();
@@ -138,6 +139,10 @@ public final class TaskAssigner {
         && job.isOutputMissing()
         && queue.countWaitingReducers() + 1
             > MAX_WAITING_REDUCER_SLOT_FRACTION * cluster.getSlotCount()) {
+      entry.state().restartBlockedTimer(clock.getActiveMillis());
+      return false;
+    }
+    if (tailGuard.blocksStage(requireNonNull(job.findRunnableStage()), clock.getActiveMillis())) {
       entry.state().restartBlockedTimer(clock.getActiveMillis());
       return false;
     }
@@ -264,6 +269,12 @@ public final class TaskAssigner {
     Task task = match.task();
     startAttempt(task, worker, task.getNextReason(), isSentAhead);
     sampleCandidates.add(entry.job());
+    if (cluster.hasComparableHosts()) {
+      tailGuard.onAttemptStarted(
+          entry.job(),
+          entry.state().getAgeMillis(clock.getActiveMillis()),
+          clock.getActiveMillis());
+    }
     if (entry.job().getColocation().appliesTo(task, clock.getActiveMillis())) {
       entry.job().getColocation().setWorker(worker);
     }

@@ -57,7 +57,8 @@ final class VerificationSample {
 
   /**
    * Chooses a running task, preferably one whose input {@code worker} has just read, and otherwise
-   * a finished map. A task whose output file has won never runs again.
+   * a finished map. A task whose output file has won never runs again, and a late reducer would not
+   * end in time.
    */
   static @Nullable Task chooseTask(Stage stage, List<Attempt> workerAttempts) {
     Function<Attempt, @Nullable Task> probe =
@@ -66,6 +67,8 @@ final class VerificationSample {
                     && attempt.getStage().equals(stage)
                     && attempt.getTask().getStartedCount() == 1
                     && !attempt.getTask().hasWinner()
+                    && !attempt.isStraggling()
+                    && (stage.isMap() || stage.getWinners().getWinnerCount() == 0)
                 ? attempt.getTask()
                 : null;
     Task task = BoundedScan.findFirst(workerAttempts.reversed(), probe);

@@ -158,7 +158,8 @@ final class WorkerFilter {
       return false;
     }
     JobWorker jobWorker = job.findJobWorker(worker);
-    return stage.getRunningCount() >= mapsPerSlot * cluster.getHealthySlotCount()
+    return (stage.getWinners().getWinnerCount() == 0
+            && stage.getRunningCount() >= mapsPerSlot * cluster.getHealthySlotCount())
         || (jobWorker != null
             && jobWorker.countRunningAttempts(stage) >= mapsPerSlot * worker.getSlotCount());
   }

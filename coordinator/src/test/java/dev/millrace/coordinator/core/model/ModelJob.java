@@ -38,6 +38,7 @@ public final class ModelJob {
   /** Unless this is set, every copy of a map output fails, so that recovery has to rerun maps. */
   public boolean copiesSucceed;
 
+  public boolean readerLeavesSlowReplicas = true;
   public boolean deterministic = true;
   public boolean deterministicOutput = true;
 

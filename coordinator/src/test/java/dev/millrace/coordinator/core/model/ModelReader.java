@@ -53,6 +53,7 @@ final class ModelReader {
         < READ_AHEAD_BYTES) {
       String blockId = job.inputName + "/" + block;
       if (source != null
+          && job.readerLeavesSlowReplicas
           && sourceMillis > OVERDUE_MILLIS
           && isSlow(source)
           && abandonedSources.add(source)) {
