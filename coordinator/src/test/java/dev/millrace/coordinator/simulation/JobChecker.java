@@ -69,7 +69,7 @@ final class JobChecker {
   }
 
   void onAttemptStarted(AttemptId attempt) {
-    int index = attempt.getTaskIndex();
+    int index = job.getOutputTaskNumber(attempt);
     Invariant.P4_COMMITTED_TASKS_ARE_NOT_RERUN.check(
         !job.writesOutput(attempt)
             || mayRerun(index)
@@ -85,10 +85,22 @@ final class JobChecker {
         !published && outcome == null,
         () -> job.id + " was published twice, or after it was reported " + outcome);
     Invariant.P2_OUTPUT_IS_ALL_OR_NOTHING.check(
-        filesByPath.size() == job.getPartCount() * job.outputPrefixes.size(),
+        filesByPath.size() == job.getOutputFileCount(),
         () -> job.id + " has the files " + filesByPath.keySet());
     published = true;
     stampSum = 0;
+    for (int stageIndex = 0; stageIndex < job.stagePrefixes.size(); stageIndex++) {
+      checkStageFiles(stageIndex, filesByPath);
+    }
+    return () -> {
+      published = false;
+      Invariant.P3_REPORTS_ARE_FINAL.check(
+          outcome == null, () -> "power loss removed the committed output of " + job.id);
+    };
+  }
+
+  private void checkStageFiles(int stageIndex, Map<String, Node> filesByPath) {
+    String stage = job.stagePrefixes.get(stageIndex);
     long expectedFingerprint =
         IntStream.range(0, job.mapCount)
             .mapToLong(index -> MapFingerprint.computeTerm(index, job.computeExpectedDigest(index)))
@@ -96,9 +108,9 @@ final class JobChecker {
     Set<Long> fingerprints = new HashSet<>();
     for (int index = 0; index < job.getPartCount(); index++) {
       String name = StagingLayout.formatPartName(index);
-      Node file = filesByPath.get(job.outputPrefixes.getFirst() + name);
+      Node file = filesByPath.get(stage + job.outputPrefixes.getFirst() + name);
       for (String prefix : job.outputPrefixes) {
-        Node sibling = filesByPath.get(prefix + name);
+        Node sibling = filesByPath.get(stage + prefix + name);
         Invariant.P2_OUTPUT_IS_ALL_OR_NOTHING.check(
             file != null && sibling != null && Arrays.equals(file.content, sibling.content),
             () -> job.id + "/" + prefix + name + " is missing or of another attempt");
@@ -109,7 +121,7 @@ final class JobChecker {
       long expectedData =
           job.reducerCount == 0 ? job.computeExpectedDigest(index) : expectedFingerprint;
       Invariant.P1_OUTPUT_EQUALS_SEQUENTIAL_RUN.check(
-          part.taskIndex() == index && (job.nondeterministic || part.data() == expectedData),
+          part.taskIndex() == (long) stageIndex * job.getPartCount() + index && (job.nondeterministic || part.data() == expectedData),
           () -> job.id + "/" + name + " holds " + part);
       fingerprints.add(part.data());
       stampSum += part.stamp();
@@ -117,11 +129,6 @@ final class JobChecker {
     Invariant.S1_MAP_VERSIONS_ARE_NOT_MIXED.check(
         job.reducerCount == 0 || fingerprints.size() == 1,
         () -> job.id + " mixes " + fingerprints.size() + " sets of map versions");
-    return () -> {
-      published = false;
-      Invariant.P3_REPORTS_ARE_FINAL.check(
-          outcome == null, () -> "power loss removed the committed output of " + job.id);
-    };
   }
 
   void onUserRemoved(Node node) {
@@ -143,7 +150,7 @@ final class JobChecker {
                     entry ->
                         entry.getKey().startsWith("_replaced-")
                             && entry.getValue().equals(expected));
-    int fileCount = committed ? job.getPartCount() * job.outputPrefixes.size() : 1;
+    int fileCount = committed ? job.getOutputFileCount() : 1;
     Invariant.OUTPUT_IS_OLD_OR_NEW.check(
         (isDisplaced || expected.equals(files.findNode(job.getOutput())))
             && listFiles(expected).size() == fileCount,
@@ -215,14 +222,14 @@ final class JobChecker {
       return;
     }
     Map<String, Long> expected =
-        Map.of("tasks", (long) job.mapCount + job.reducerCount, "stamps", stampSum);
+        Map.of("tasks", (long) (job.mapCount + job.reducerCount) * job.stagePrefixes.size(), "stamps", stampSum);
     Invariant.S3_ONE_ATTEMPT_COUNTS.check(
         status.counters().equals(expected),
         () -> job.id + " has the counters " + status.counters() + " instead of " + expected);
     if (job.skipsRecords) {
       Node saved = files.findNode(StoragePath.parse(status.badRecordsUri()));
       Invariant.P2_OUTPUT_IS_ALL_OR_NOTHING.check(
-          saved != null && saved.children.size() == job.mapCount,
+          saved != null && listFiles(saved).size() == job.mapCount * job.stagePrefixes.size(),
           () -> job.id + " did not save all skipped records");
     }
   }

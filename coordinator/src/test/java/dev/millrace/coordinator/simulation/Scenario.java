@@ -6,6 +6,7 @@ package dev.millrace.coordinator.simulation;
  * @param randomFaults whether faults are drawn from the seed
  * @param stepFault strikes the coordinator that performs storage step number {@code stepIndex}
  * @param largeJobs whether jobs have many waves of long maps with large outputs
+ * @param pipelines whether each job is a pipeline of two published stages
  */
 record Scenario(
     long seed,
@@ -14,12 +15,21 @@ record Scenario(
     boolean randomFaults,
     StepFault stepFault,
     int stepIndex,
-    boolean largeJobs) {
+    boolean largeJobs,
+    boolean pipelines) {
+  Scenario(long seed, int workerCount, int hostCount, boolean randomFaults, StepFault stepFault, int stepIndex, boolean largeJobs) {
+    this(seed, workerCount, hostCount, randomFaults, stepFault, stepIndex, largeJobs, false);
+  }
+
   enum StepFault {
     NONE,
     CRASH,
     PAUSE,
     POWER_LOSS
+  }
+
+  Scenario withPipelines() {
+    return new Scenario(seed, workerCount, hostCount, randomFaults, stepFault, stepIndex, largeJobs, true);
   }
 
   /** Multiplies the number of maps, and so the time that one slow worker needs for them. */

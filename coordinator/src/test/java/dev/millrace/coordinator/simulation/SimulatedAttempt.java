@@ -185,15 +185,20 @@ final class SimulatedAttempt {
     if (job.writesOutput(id)) {
       long stamp = loop.random.nextInt();
       result.putCounters("stamps", stamp);
-      byte[] content = new JobChecker.Part(id.getTaskIndex(), data, stamp).encode();
+      byte[] content = new JobChecker.Part(job.getOutputTaskNumber(id), data, stamp).encode();
+      if (!job.isInLastStage(id) && id.getTaskIndex() == 0) {
+        result.addOutputs(
+            stageFile("records", new byte[job.mapCount]).toBuilder().setPath("records/part-00000"));
+      }
+      String rowDirectory = job.isPipeline() ? "rows/" : "";
       for (String prefix : job.outputPrefixes) {
         result.addOutputs(
             stageFile("part" + result.getOutputsCount(), content).toBuilder()
-                .setPath(prefix + StagingLayout.formatPartName(id.getTaskIndex())));
+                .setPath(rowDirectory + prefix + StagingLayout.formatPartName(id.getTaskIndex())));
       }
       simulation.faults.onOutputStaged(
           job,
-          id.getTaskIndex(),
+          job.getOutputTaskNumber(id),
           simulation
               .getAttemptDirectory(id.getJob())
               .resolve(result.getOutputsList().getLast().getName()));

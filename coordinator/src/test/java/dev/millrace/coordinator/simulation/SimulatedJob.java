@@ -1,5 +1,10 @@
 package dev.millrace.coordinator.simulation;
 
+import java.util.Map;
+import dev.millrace.protocol.message.Program;
+import dev.millrace.storage.pipeline.PipelineGraph;
+import dev.millrace.storage.pipeline.PipelineGraph.Source;
+import dev.millrace.storage.pipeline.PipelineGraph.Stage;
 import dev.millrace.protocol.MapFingerprint;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.JobRequest;
@@ -22,6 +27,9 @@ final class SimulatedJob {
   final boolean alwaysFailing;
   final boolean skipsRecords;
 
+  /** The directory of each stage's files in the output; one empty prefix for a single job. */
+  final List<String> stagePrefixes;
+
   /** The directories that each output task writes a file into. */
   final List<String> outputPrefixes;
 
@@ -34,6 +42,7 @@ final class SimulatedJob {
   final JobRequest request;
   final long extraOutputBytes;
   final JobChecker checker = new JobChecker(this);
+  private final Simulation simulation;
   private final EventLoop loop;
   private final double failureRate;
   private final int[] failureCounts;
@@ -41,6 +50,8 @@ final class SimulatedJob {
   SimulatedJob(Simulation simulation, String id, Scenario scenario) {
     int workerCount = scenario.workerCount();
     this.id = id;
+    this.simulation = simulation;
+    stagePrefixes = scenario.pipelines() ? List.of("first/", "second/") : List.of("");
     loop = simulation.loop;
     mapCount = 1 + loop.random.nextInt(4 + 2 * scenario.getMapFactor() * workerCount);
     reducerCount = loop.random.nextInt(5 + workerCount / 10);
@@ -59,7 +70,7 @@ final class SimulatedJob {
     occupiesVacatedPath = variant % 9 == 5;
     if (variant % 3 == 2) {
       simulation.files.createUserFile(
-          getOutput().resolve(outputPrefixes.getFirst() + "part-00000"), new byte[1]);
+          getOutput().resolve(stagePrefixes.getFirst() + outputPrefixes.getFirst() + "part-00000"), new byte[1]);
     }
     oldOutput = simulation.files.findNode(getOutput());
     request =
@@ -84,8 +95,39 @@ final class SimulatedJob {
                         VerifyMode.VERIFY_SAMPLE,
                         VerifyMode.VERIFY_ALL)))
             .setBackupsEnabled(loop.drawBoolean(0.8))
-            .setMaxBadRecords(skipsRecords ? mapCount : 0)
+            .setMaxBadRecords(skipsRecords ? (long) mapCount * stagePrefixes.size() : 0)
+.setProgram(Program.newBuilder().putAllSettings(isPipeline() ? definePipeline() : Map.of()))
             .build();
+  }
+
+  /** The second stage maps the result of the first, which has as many bytes as the input. */
+  private static Map<String, String> definePipeline() {
+    var input = new Source(false, PipelineGraph.DEFAULT_INPUT);
+    Map<String, String> settings =
+        new PipelineGraph(
+                List.of(
+                    new Stage("first", List.of(input), List.of(), null, true, Map.of()),
+                    new Stage("second", List.of(Source.forStage("first")), List.of(), null, true, Map.of())))
+            .toSettings();
+    PipelineGraph.bindInput(settings, input.name(), List.of(0));
+    return settings;
+  }
+
+  boolean isPipeline() {
+    return stagePrefixes.size() > 1;
+  }
+
+  boolean isInLastStage(AttemptId attempt) {
+    return simulation.getStageIndex(attempt.getJob()) == stagePrefixes.size() - 1;
+  }
+
+  /** Numbers the output tasks of all stages consecutively. */
+  int getOutputTaskNumber(AttemptId attempt) {
+    return simulation.getStageIndex(attempt.getJob()) * getPartCount() + attempt.getTaskIndex();
+  }
+
+  int getOutputFileCount() {
+    return stagePrefixes.size() * outputPrefixes.size() * getPartCount();
   }
 
   StoragePath getOutput() {
@@ -112,7 +154,7 @@ final class SimulatedJob {
   /** Unless the job always fails, no task fails as often as the retry limit. */
   boolean drawUserFailure(AttemptId attempt) {
     int index = attempt.getTaskIndex() + (attempt.getKind() == TaskKind.MAP ? 0 : mapCount);
-    if (alwaysFailing && index == failureCounts.length - 1) {
+    if (alwaysFailing && isInLastStage(attempt) && index == failureCounts.length - 1) {
       return true;
     }
     return loop.drawBoolean(failureRate) && ++failureCounts[index] < MAX_ATTEMPTS;

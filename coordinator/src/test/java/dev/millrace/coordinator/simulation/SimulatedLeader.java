@@ -150,11 +150,8 @@ final class SimulatedLeader {
                 simulation.files.findNode(StoragePath.parse(job.getPlan().getStagingUri())));
       } else if (record.getWinnerChosen().getResult().getOutputsCount() > 0) {
         AttemptId attempt = record.getWinnerChosen().getAttempt();
-        simulation
-            .getJob(attempt.getJob())
-            .checker
-            .onWinnerDurable(
-                attempt.getTaskIndex(), records.getFirst().getLeaderElected().getEpoch());
+        SimulatedJob job = simulation.getJob(attempt.getJob());
+        job.checker.onWinnerDurable(job.getOutputTaskNumber(attempt), records.getFirst().getLeaderElected().getEpoch());
       }
     }
     process.scheduleAction(0, () -> applyEvent(new Event.LogDurable(recordCount)));

@@ -82,6 +82,10 @@ final class Simulation {
     return jobsById.get(submissions.get(key).getRequest().getJobId());
   }
 
+  int getStageIndex(JobKey key) {
+    return submissions.get(key).getPlan().getPipeline().getFinishedStagesCount();
+  }
+
   StoragePath getAttemptDirectory(JobKey key) {
     return StoragePath.parse(submissions.get(key).getPlan().getAttemptDirectoryUri());
   }
@@ -115,6 +119,9 @@ final class Simulation {
   void onRecordEmitted(LogRecord record) {
     if (record.hasJobSubmitted()) {
       submissions.put(record.getJobSubmitted().getJob(), record.getJobSubmitted());
+    } else if (record.hasStageStarted()) {
+      submissions.put(record.getStageStarted().getJob(), record.getStageStarted());
+      countEvent("started stages");
     } else if (record.hasWinnersRevoked()) {
       countEvent("revocations");
     }

@@ -47,14 +47,15 @@ class SimulationTest {
   /** The seeds give a plain commit, a partitioned overwrite, and overwrites that fail midway. */
   @ParameterizedTest
   @CsvSource({
-    "1, jobs COMMITTED;compactions",
-    "2, jobs COMMITTED;replaced outputs",
-    "14, restored outputs",
-    "5, displaced outputs"
+    "1, false, jobs COMMITTED;compactions",
+    "2, false, jobs COMMITTED;replaced outputs",
+    "14, false, restored outputs",
+    "5, false, displaced outputs",
+    "2, true, jobs COMMITTED;replaced outputs;started stages"
   })
-  void invariantsHoldWithAFaultAtEveryStorageStep(long seed, String expectedEvents) {
+  void invariantsHoldWithAFaultAtEveryStorageStep(long seed, boolean isPipeline, String expectedEvents) {
     Simulation faultFree =
-        new Simulation(new Scenario(seed, 2, 2, false, Scenario.StepFault.NONE, -1, false), null);
+        new Simulation(new Scenario(seed, 2, 2, false, Scenario.StepFault.NONE, -1, false, isPipeline), null);
     faultFree.run();
     assertThat(faultFree.eventCounts).containsKeys(expectedEvents.split(";", -1));
     for (Scenario.StepFault fault :
@@ -63,7 +64,7 @@ class SimulationTest {
       IntStream.range(0, faultFree.faults.getStorageStepCount())
           .parallel()
           .forEach(
-              stepIndex -> runScenario(new Scenario(seed, 2, 2, false, fault, stepIndex, false)));
+              stepIndex -> runScenario(new Scenario(seed, 2, 2, false, fault, stepIndex, false, isPipeline)));
     }
   }
 
@@ -72,6 +73,13 @@ class SimulationTest {
     LongStream.range(0, Long.getLong("simulation.seedCount", 300))
         .parallel()
         .forEach(seed -> runScenario(Scenario.withSharedHosts(seed)));
+  }
+
+  @Test
+  void invariantsHoldForPipelines() {
+    LongStream.rangeClosed(1, Long.getLong("simulation.seedCount", 500))
+        .parallel()
+        .forEach(seed -> runScenario(Scenario.fromSeed(seed).withPipelines()));
   }
 
   @Test
