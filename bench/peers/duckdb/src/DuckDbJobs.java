@@ -13,8 +13,7 @@ import org.duckdb.DuckDBConnection;
 
 /** Runs one job in an in-memory DuckDB database. */
 public final class DuckDbJobs {
-  private static final String CSV_OPTIONS =
-      "FORMAT csv, DELIMITER '\t', HEADER false, QUOTE '', ESCAPE ''";
+  static final String CSV_OPTIONS = "FORMAT csv, DELIMITER '\t', HEADER false, QUOTE '', ESCAPE ''";
   private static final String READ_TSV =
       """
       read_csv(%s, delim = '\t', header = false, quote = '', escape = '', auto_detect = false,
@@ -46,7 +45,7 @@ public final class DuckDbJobs {
                        count(*) FILTER (eventType = 'click') AS clicks, sum(costMicros)::BIGINT AS cost_micros
                 FROM read_parquet(%s) GROUP BY 1, 2)"""
                   .formatted(inputGlob);
-          case "to-parquet" -> "";
+          case "to-parquet", "generate-billing", "pipeline" -> "";
           // The delimiter chr(1) does not occur in the input, so each line is one column.
           case "regroup" ->
               """
@@ -90,6 +89,16 @@ public final class DuckDbJobs {
                   + ", PARTITION_BY (partition_index), ORDER_BY ("
                   + keyColumns
                   + "))");
+        } else if (args[0].equals("generate-billing")) {
+          String[] countAndSeed = args[1].split(",");
+          DuckDbBilling.generateInput(
+              statement,
+              Long.parseLong(countAndSeed[0]),
+              Long.parseLong(countAndSeed[1]),
+              partitionCount,
+              Path.of(outputDirectory));
+        } else if (args[0].equals("pipeline")) {
+          DuckDbBilling.runPipeline(statement, args[1], Path.of(outputDirectory));
         } else if (args[0].equals("to-parquet")) {
           convertEachFile(connection, Path.of(args[1]), Path.of(outputDirectory));
         } else {
@@ -160,7 +169,7 @@ public final class DuckDbJobs {
     }
   }
 
-  private static String quoteLiteral(String value) {
+  static String quoteLiteral(String value) {
     return "'" + value.replace("'", "''") + "'";
   }
 }

@@ -56,6 +56,7 @@ public final class SparkJobs {
                 output);
         case "json-rollup" -> runSqlRollup(spark.read().schema(SCHEMA).json(input), output);
         case "parquet-rollup" -> runParquetRollup(spark.read().parquet(input), output);
+        case "pipeline" -> runPipeline(spark, input, output);
         case "sql-regroup" -> runSqlRegroup(spark.read().text(input), output, partitionCount);
         case "rdd-regroup" -> runRddRegroup(readLines(spark, input), output, partitionCount);
         default -> throw new IllegalArgumentException("unknown job: " + jobName);
@@ -108,6 +109,52 @@ public final class SparkJobs {
                 + " \"yyyy-MM-dd'T'HH:mm:ss'Z'\"), impressions, clicks, costMicros)")
         .write()
         .text(outputDirectory);
+  }
+
+  /**
+   * The join reuses the partitioning that removed the duplicates, so impressions are shuffled once,
+   * as in examples/BillingPipeline.java.
+   */
+  private static void runPipeline(SparkSession spark, String input, String outputDirectory) {
+    spark
+        .read()
+        .parquet(input + "/events")
+        .selectExpr(
+            "event_id", "unix_seconds(timestamp) DIV 3600 AS hour", "campaign_id", "cost_micros")
+        .repartition(col("event_id"))
+        .dropDuplicates("event_id")
+        .createOrReplaceTempView("impressions");
+    spark
+        .read()
+        .parquet(input + "/clicks")
+        .dropDuplicates("event_id")
+        .createOrReplaceTempView("clicks");
+    spark.read().parquet(input + "/campaigns").createOrReplaceTempView("campaigns");
+    Dataset<Row> hourly =
+        spark
+            .sql(
+                """
+        SELECT /*+ BROADCAST(campaigns), SHUFFLE_HASH(totals) */ advertiser, hour, count(*) AS impressions,
+               sum(coalesce(click_count, 0)) AS clicks, sum(cost_micros + coalesce(click_cost, 0)) AS cost
+        FROM impressions
+        LEFT JOIN (SELECT impression_id, count(*) AS click_count, sum(cost_micros) AS click_cost
+                   FROM clicks GROUP BY 1) totals ON event_id = impression_id
+        JOIN campaigns USING (campaign_id) GROUP BY 1, 2""")
+            .cache();
+    String key =
+        "advertiser, date_format(timestamp_seconds(hour * 3600), \"yyyy-MM-dd'T'HH:mm:ss'Z'\")";
+    hourly
+        .sortWithinPartitions("advertiser", "hour")
+        .selectExpr("concat_ws('\\t', " + key + ", impressions, clicks, cost)")
+        .write()
+        .text(outputDirectory + "/hourly");
+    hourly
+        .orderBy(col("cost").desc(), col("advertiser"), col("hour"))
+        .limit(100)
+        .selectExpr("concat_ws('\\t', " + key + ", cost)")
+        .write()
+        .text(outputDirectory + "/top");
+    hourly.unpersist(true);
   }
 
   private static void runSqlRegroup(

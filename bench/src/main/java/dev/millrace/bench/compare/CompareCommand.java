@@ -108,6 +108,12 @@ public final class CompareCommand implements Callable<Integer> {
         InputKind generatedKind = null;
         for (Workload workload : workloads) {
           Dataset dataset = createDataset(workload.inputKind);
+          if (workload == Workload.PIPELINE) {
+            generatedKind = workload.inputKind;
+            RowSummary expected = generateBillingInput(dataset, storage, input, directory);
+            rows.addAll(runWorkload(workload, directory, storage, input, expected));
+            continue;
+          }
           if (workload.inputKind != generatedKind) {
             generatedKind = workload.inputKind;
             storage.deleteRecursively(input);
@@ -145,14 +151,35 @@ public final class CompareCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     StoragePath text = input.getParent().resolve("text");
     storage.publishIfAbsent(input, text);
-    var peer = new Peer("duckdb", "to-parquet");
-    peer.buildJobs();
-    Engine converter = peer.startEngine(getPinningPrefix(), text.path(), 1, directory);
     try {
-      converter.runJob(input);
+      runDuckDb("to-parquet", text.path(), 1, input, directory);
     } finally {
-      converter.stopProcesses();
       storage.deleteRecursively(text);
+    }
+  }
+
+  /** Returns the rows that DuckDB computes from the input that it has generated. */
+  private RowSummary generateBillingInput(
+      Dataset dataset, Storage storage, StoragePath input, Path directory)
+      throws IOException, InterruptedException {
+    storage.deleteRecursively(input);
+    String countAndSeed = dataset.fileCount() * dataset.eventsPerFile() + "," + seed;
+    runDuckDb("generate-billing", countAndSeed, dataset.fileCount(), input, directory);
+    StoragePath expected = input.getParent().resolve("expected");
+    runDuckDb("pipeline", input.path(), 1, expected, directory);
+    return RowSummary.summarizeDirectory(storage, expected, 0);
+  }
+
+  private void runDuckDb(
+      String job, String input, int partitionCount, StoragePath output, Path directory)
+      throws IOException, InterruptedException {
+    var peer = new Peer("duckdb", job);
+    peer.buildJobs();
+    Engine engine = peer.startEngine(getPinningPrefix(), input, partitionCount, directory);
+    try {
+      engine.runJob(output);
+    } finally {
+      engine.stopProcesses();
     }
   }
 

@@ -71,7 +71,7 @@ final class Comparison {
           var run = new Run(engine.runJob(output), meter.stopSampling());
           RowSummary actual =
               RowSummary.summarizeDirectory(storage, output, workload.getKeyFieldCount());
-          if (engine.preservesValueOrder()
+          if ((engine.preservesValueOrder() && workload.getKeyFieldCount() > 0)
               ? !actual.equals(expected)
               : !actual.hasSameRows(expected)) {
             throw new IllegalStateException(

@@ -11,6 +11,8 @@ enum InputKind {
   CSV(EventFormat.CSV),
   /** Converted from TSV by DuckDB, with Zstandard and its other defaults. */
   PARQUET(EventFormat.TSV),
+  /** Impressions, clicks and campaigns, which DuckDB generates as Parquet. */
+  BILLING(EventFormat.TSV),
   JSON(EventFormat.JSON);
 
   final EventFormat format;

@@ -8,10 +8,14 @@ import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.coordinator.http.api.JobSubmission;
 import dev.millrace.coordinator.http.api.JobSubmission.ArtifactReference;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.pipeline.PipelineGraph;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -48,13 +52,15 @@ record MillraceEngine(
               Files.size(file.path()),
               file.executable()));
     }
+    Map<String, String> settings = new TreeMap<>(program.settings());
+    List<String> inputUris = bindInputs(settings);
     JobStatus status =
         client.submitJob(
             new JobSubmission(
                 jobId,
                 program.name(),
-                new JobSubmission.Program(program.settings(), program.parameters(), artifacts),
-                List.of(input.toString()),
+                new JobSubmission.Program(settings, program.parameters(), artifacts),
+                inputUris,
                 output.toString(),
                 reducerCount,
                 splitBytes,
@@ -84,8 +90,24 @@ record MillraceEngine(
             + " "
             + status.milestoneMillis()
             + " "
-            + status.attempts());
+            + status.attempts()
+            + (status.stages().isEmpty() ? "" : " " + status.stages()));
     return seconds;
+  }
+
+  /** Each input of a pipeline is the subdirectory with its name; the default one is "events". */
+  private List<String> bindInputs(Map<String, String> settings) {
+    Optional<PipelineGraph> graph = PipelineGraph.fromSettings(settings);
+    if (graph.isEmpty()) {
+      return List.of(input.toString());
+    }
+    List<String> uris = new ArrayList<>();
+    for (String name : graph.get().listInputNames()) {
+      PipelineGraph.bindInput(settings, name, List.of(uris.size()));
+      uris.add(
+          input.resolve(name.equals(PipelineGraph.DEFAULT_INPUT) ? "events" : name).toString());
+    }
+    return uris;
   }
 
   @Override

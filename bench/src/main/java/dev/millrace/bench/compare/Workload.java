@@ -22,6 +22,7 @@ enum Workload {
   GZIP("BillingRollup.java", InputKind.GZIP),
   CSV("BillingRollupCsv.java", InputKind.CSV),
   PARQUET("BillingRollupTyped.java", InputKind.PARQUET),
+  PIPELINE("BillingPipeline.java", InputKind.BILLING),
   JSON("BillingRollupJson.java", InputKind.JSON);
 
   static final int MANY_TASKS_MAP_COUNT = 10_000;
@@ -39,7 +40,7 @@ enum Workload {
   }
 
   int getKeyFieldCount() {
-    return this == REGROUP ? 1 : 2;
+    return this == PIPELINE ? 0 : this == REGROUP ? 1 : 2;
   }
 
   /** Returns whether a row's hour is a whole timestamp, not the first 13 characters of one. */
@@ -88,6 +89,7 @@ enum Workload {
       }
       case PARQUET ->
           List.of(new Peer("spark", "parquet-rollup"), new Peer("duckdb", "parquet-rollup"));
+      case PIPELINE -> List.of(new Peer("spark", "pipeline"), new Peer("duckdb", "pipeline"));
       case TINY_CLI -> List.of();
       case CSV -> List.of(new Peer("spark", "csv-rollup"));
       case JSON -> List.of(new Peer("spark", "json-rollup"));

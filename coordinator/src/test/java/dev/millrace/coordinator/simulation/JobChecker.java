@@ -121,7 +121,8 @@ final class JobChecker {
       long expectedData =
           job.reducerCount == 0 ? job.computeExpectedDigest(index) : expectedFingerprint;
       Invariant.P1_OUTPUT_EQUALS_SEQUENTIAL_RUN.check(
-          part.taskIndex() == (long) stageIndex * job.getPartCount() + index && (job.nondeterministic || part.data() == expectedData),
+          part.taskIndex() == (long) stageIndex * job.getPartCount() + index
+              && (job.nondeterministic || part.data() == expectedData),
           () -> job.id + "/" + name + " holds " + part);
       fingerprints.add(part.data());
       stampSum += part.stamp();
@@ -222,7 +223,11 @@ final class JobChecker {
       return;
     }
     Map<String, Long> expected =
-        Map.of("tasks", (long) (job.mapCount + job.reducerCount) * job.stagePrefixes.size(), "stamps", stampSum);
+        Map.of(
+            "tasks",
+            (long) (job.mapCount + job.reducerCount) * job.stagePrefixes.size(),
+            "stamps",
+            stampSum);
     Invariant.S3_ONE_ATTEMPT_COUNTS.check(
         status.counters().equals(expected),
         () -> job.id + " has the counters " + status.counters() + " instead of " + expected);

@@ -17,7 +17,14 @@ record Scenario(
     int stepIndex,
     boolean largeJobs,
     boolean pipelines) {
-  Scenario(long seed, int workerCount, int hostCount, boolean randomFaults, StepFault stepFault, int stepIndex, boolean largeJobs) {
+  Scenario(
+      long seed,
+      int workerCount,
+      int hostCount,
+      boolean randomFaults,
+      StepFault stepFault,
+      int stepIndex,
+      boolean largeJobs) {
     this(seed, workerCount, hostCount, randomFaults, stepFault, stepIndex, largeJobs, false);
   }
 
@@ -29,7 +36,8 @@ record Scenario(
   }
 
   Scenario withPipelines() {
-    return new Scenario(seed, workerCount, hostCount, randomFaults, stepFault, stepIndex, largeJobs, true);
+    return new Scenario(
+        seed, workerCount, hostCount, randomFaults, stepFault, stepIndex, largeJobs, true);
   }
 
   /** Multiplies the number of maps, and so the time that one slow worker needs for them. */

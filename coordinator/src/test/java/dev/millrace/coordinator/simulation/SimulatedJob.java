@@ -1,18 +1,18 @@
 package dev.millrace.coordinator.simulation;
 
-import java.util.Map;
-import dev.millrace.protocol.message.Program;
-import dev.millrace.storage.pipeline.PipelineGraph;
-import dev.millrace.storage.pipeline.PipelineGraph.Source;
-import dev.millrace.storage.pipeline.PipelineGraph.Stage;
 import dev.millrace.protocol.MapFingerprint;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.protocol.message.OverwriteMode;
+import dev.millrace.protocol.message.Program;
 import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.protocol.message.VerifyMode;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.pipeline.PipelineGraph;
+import dev.millrace.storage.pipeline.PipelineGraph.Source;
+import dev.millrace.storage.pipeline.PipelineGraph.Stage;
 import java.util.List;
+import java.util.Map;
 
 /** A job's shape and the behavior of its user code. */
 final class SimulatedJob {
@@ -70,7 +70,8 @@ final class SimulatedJob {
     occupiesVacatedPath = variant % 9 == 5;
     if (variant % 3 == 2) {
       simulation.files.createUserFile(
-          getOutput().resolve(stagePrefixes.getFirst() + outputPrefixes.getFirst() + "part-00000"), new byte[1]);
+          getOutput().resolve(stagePrefixes.getFirst() + outputPrefixes.getFirst() + "part-00000"),
+          new byte[1]);
     }
     oldOutput = simulation.files.findNode(getOutput());
     request =
@@ -96,7 +97,8 @@ final class SimulatedJob {
                         VerifyMode.VERIFY_ALL)))
             .setBackupsEnabled(loop.drawBoolean(0.8))
             .setMaxBadRecords(skipsRecords ? (long) mapCount * stagePrefixes.size() : 0)
-.setProgram(Program.newBuilder().putAllSettings(isPipeline() ? definePipeline() : Map.of()))
+            .setProgram(
+                Program.newBuilder().putAllSettings(isPipeline() ? definePipeline() : Map.of()))
             .build();
   }
 
@@ -107,7 +109,13 @@ final class SimulatedJob {
         new PipelineGraph(
                 List.of(
                     new Stage("first", List.of(input), List.of(), null, true, Map.of()),
-                    new Stage("second", List.of(Source.forStage("first")), List.of(), null, true, Map.of())))
+                    new Stage(
+                        "second",
+                        List.of(Source.forStage("first")),
+                        List.of(),
+                        null,
+                        true,
+                        Map.of())))
             .toSettings();
     PipelineGraph.bindInput(settings, input.name(), List.of(0));
     return settings;

@@ -151,7 +151,8 @@ final class SimulatedLeader {
       } else if (record.getWinnerChosen().getResult().getOutputsCount() > 0) {
         AttemptId attempt = record.getWinnerChosen().getAttempt();
         SimulatedJob job = simulation.getJob(attempt.getJob());
-        job.checker.onWinnerDurable(job.getOutputTaskNumber(attempt), records.getFirst().getLeaderElected().getEpoch());
+        job.checker.onWinnerDurable(
+            job.getOutputTaskNumber(attempt), records.getFirst().getLeaderElected().getEpoch());
       }
     }
     process.scheduleAction(0, () -> applyEvent(new Event.LogDurable(recordCount)));

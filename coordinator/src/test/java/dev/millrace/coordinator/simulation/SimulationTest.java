@@ -53,9 +53,11 @@ class SimulationTest {
     "5, false, displaced outputs",
     "2, true, jobs COMMITTED;replaced outputs;started stages"
   })
-  void invariantsHoldWithAFaultAtEveryStorageStep(long seed, boolean isPipeline, String expectedEvents) {
+  void invariantsHoldWithAFaultAtEveryStorageStep(
+      long seed, boolean isPipeline, String expectedEvents) {
     Simulation faultFree =
-        new Simulation(new Scenario(seed, 2, 2, false, Scenario.StepFault.NONE, -1, false, isPipeline), null);
+        new Simulation(
+            new Scenario(seed, 2, 2, false, Scenario.StepFault.NONE, -1, false, isPipeline), null);
     faultFree.run();
     assertThat(faultFree.eventCounts).containsKeys(expectedEvents.split(";", -1));
     for (Scenario.StepFault fault :
@@ -64,7 +66,9 @@ class SimulationTest {
       IntStream.range(0, faultFree.faults.getStorageStepCount())
           .parallel()
           .forEach(
-              stepIndex -> runScenario(new Scenario(seed, 2, 2, false, fault, stepIndex, false, isPipeline)));
+              stepIndex ->
+                  runScenario(
+                      new Scenario(seed, 2, 2, false, fault, stepIndex, false, isPipeline)));
     }
   }
 
