@@ -2,6 +2,7 @@ package dev.millrace.engine.javajob;
 
 import dev.millrace.api.SideFile;
 import dev.millrace.api.Text;
+import dev.millrace.engine.pipeline.ResultTable;
 import dev.millrace.engine.program.JobSettings;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,7 +26,7 @@ final class SideFiles {
   /** Keyed by the file's name and the parser's class. */
   private final Map<Map.Entry<String, Class<?>>, ParsedFile> parsedFiles = new HashMap<>();
 
-  private final Map<String, Map<Text, byte[]>> stageResults = new HashMap<>();
+  private final Map<String, ResultTable> stageResults = new HashMap<>();
 
   /** The files that were read since they were last polled. Loading a job reads its jar. */
   private final Set<String> readNames = new HashSet<>(Set.of(JobSettings.JAR_ARTIFACT_NAME));
@@ -57,8 +58,7 @@ final class SideFiles {
   }
 
   /** Returns the encoded entries of a stage's result, which only the first call reads. */
-  synchronized Map<Text, byte[]> loadStageResult(
-      String stageName, Supplier<Map<Text, byte[]>> reader) {
+  synchronized ResultTable loadStageResult(String stageName, Supplier<ResultTable> reader) {
     return stageResults.computeIfAbsent(stageName, _ -> reader.get());
   }
 
