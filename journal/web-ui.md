@@ -10,7 +10,22 @@
 - The content security policy requires Trusted Types and the page defines no policy, so Chromium refuses any assignment
   to `innerHTML`. Escaping is not left to discipline.
 - The token is sent as a header from local storage. A cookie would need protection against forged requests, and would
-  reach every other port on localhost. The cost is one more sign-in after a failover to another URL.
+  reach every other port on localhost.
+
+## Following a new leader
+
+Each coordinator is an origin of its own, and none knew the others' HTTP addresses: the configuration lists only control ports. A standby now
+announces its URL in one probe to each new leader. When a request fails, the page asks each known coordinator's `/health/leader`, the only route
+that other origins may read, and moves there with the token in the fragment. The content security policy lists just those origins, so a standby
+that first starts after the page was loaded gets a button instead; `connect-src *` would have covered it, and was not worth the loss.
+
+Timelines and lost workers are not logged: 300,000 attempts and every change of 2,000 workers would burden the log for the sake of a display. The
+pages say when the leader took over and what it lacks.
+
+## Unfinished partitions
+
+The chart drew only finished partitions, so when a hot key killed its reducer, the rest looked even. An attempt now keeps the size and key from its last
+heartbeat. A reducer that dies before its first heartbeat still has neither, and the chart then counts its partition as of unknown size.
 
 ## The estimated end
 

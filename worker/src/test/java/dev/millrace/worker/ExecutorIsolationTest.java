@@ -73,6 +73,20 @@ final class ExecutorIsolationTest {
   }
 
   @Test
+  void keepsOneExecutorForEachHeapSizeWhileJobsTakeTurns() throws Exception {
+    DefineJob large = worker.defineJob(worker.createJavaJob(8).setTaskMemoryBytes(256 << 20));
+    String input = "retain\nretain more";
+
+    long smallPid = TestWorker.getExecutorPid(worker.runMap(job, 0, "a"));
+    long largePid = TestWorker.getExecutorPid(worker.runMap(large, 0, "a"));
+
+    assertThat(largePid).isNotEqualTo(smallPid);
+    assertThat(TestWorker.getExecutorPid(worker.runMap(job, 1, "a"))).isEqualTo(smallPid);
+    assertThat(TestWorker.getExecutorPid(worker.runMap(large, 1, input))).isEqualTo(largePid);
+    assertFailure(worker.runMap(job, 2, input), FailureCause.MEMORY_LIMIT, "limit of 64");
+  }
+
+  @Test
   void capturesOutputOfATaskThatRunsWithUtcRootLocaleAndUtf8() throws Exception {
     worker.runMap(job, 0, "print");
     assertThat(

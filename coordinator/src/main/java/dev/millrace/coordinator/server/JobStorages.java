@@ -1,5 +1,12 @@
 package dev.millrace.coordinator.server;
 
+import java.util.stream.Collectors;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.Set;
+import dev.millrace.protocol.message.InputRange;
+import dev.millrace.protocol.message.JobKey;
+import dev.millrace.protocol.log.JobSubmitted;
 import com.google.protobuf.ByteString;
 import dev.millrace.protocol.config.ConfigKeys;
 import dev.millrace.protocol.config.NodeConfig;
@@ -18,6 +25,11 @@ import java.util.stream.Stream;
 
 /** Decides with whose rights a job reaches its input and output. Thread-safe. */
 final class JobStorages implements AutoCloseable {
+  private static final int MAX_CACHED_JOB_COUNT = 4_096;
+
+  /** Every worker asks for a job's tokens, and a plan can have a million ranges. */
+  private final SequencedMap<JobKey, Set<StoragePath>> nameServicesByJob = new LinkedHashMap<>();
+
   private final Storage ownStorage;
   private final boolean isolatesUsers;
   private final UserStorages users;
@@ -39,13 +51,9 @@ final class JobStorages implements AutoCloseable {
     return isolatesUsers && !user.isEmpty() ? users.getStorage(user) : ownStorage;
   }
 
-  JobCredentials.Builder issueCredentials(JobRequest job) {
-    List<StoragePath> paths =
-        Stream.concat(job.getInputUrisList().stream(), Stream.of(job.getOutputUri()))
-            .map(StoragePath::parse)
-            .toList();
+  JobCredentials.Builder issueCredentials(JobSubmitted job) {
     try {
-      TaskCredentials credentials = users.issueCredentials(job.getUser(), paths);
+      TaskCredentials credentials = users.issueCredentials(job.getRequest().getUser(), listNameServices(job));
       return JobCredentials.newBuilder()
           .setStorageTokens(ByteString.copyFrom(credentials.tokens()))
           .setRefreshMillis(credentials.refreshMillis());
@@ -59,6 +67,26 @@ final class JobStorages implements AutoCloseable {
                           : FailureCause.INVALID_JOB)
                   .setMessage("Cannot obtain a delegation token: " + e.getMessage()));
     }
+  }
+
+  /** Uses the pinned paths, because a mount table can lead out of those that the user named. */
+  private synchronized Set<StoragePath> listNameServices(JobSubmitted job) {
+    if (nameServicesByJob.size() > MAX_CACHED_JOB_COUNT) {
+      nameServicesByJob.pollFirstEntry();
+    }
+    return nameServicesByJob.computeIfAbsent(
+        job.getJob(),
+        _ ->
+            Stream.concat(
+                    job.getPlan().getSplitsList().stream()
+                        .flatMap(split -> split.getRangesList().stream())
+                        .map(InputRange::getUri),
+                    Stream.of(job.getPlan().getAttemptDirectoryUri()))
+                .distinct()
+                .map(StoragePath::parse)
+                .filter(path -> !path.isLocal())
+                .map(path -> path.withPath("/"))
+                .collect(Collectors.toSet()));
   }
 
   @Override

@@ -1,5 +1,8 @@
 package dev.millrace.coordinator.server;
 
+import dev.millrace.coordinator.core.view.StageView;
+import dev.millrace.protocol.message.JobKey;
+import java.util.ArrayList;
 import dev.millrace.coordinator.core.event.Caller;
 import dev.millrace.coordinator.core.event.RejectionReason;
 import dev.millrace.coordinator.core.event.Request;
@@ -44,9 +47,14 @@ final class LocalCoordinatorService implements CoordinatorService {
   @Override
   public List<AttemptLog> readLogs(Caller caller, String jobId) {
     Leader leader = role.awaitLeader();
-    return leader.call(new Request.ListJobKeys(caller, jobId)).stream()
-        .flatMap(key -> leader.readTaskLogs(key).stream())
-        .toList();
+    List<JobKey> keys = leader.call(new Request.ListJobKeys(caller, jobId));
+    List<StageView> stages = leader.call(new Request.GetJob(jobId)).stages();
+    List<AttemptLog> logs = new ArrayList<>();
+    for (int index = 0; index < keys.size(); index++) {
+      String stage = index < stages.size() ? stages.get(index).name() : null;
+      leader.readTaskLogs(keys.get(index)).forEach(log -> logs.add(log.withStage(stage)));
+    }
+    return logs;
   }
 
   @Override

@@ -104,7 +104,7 @@ final class TaskLogStore {
                     id.getTaskIndex(),
                     id.getEpoch(),
                     id.getNumber(),
-                    ByteString.copyFrom(fragments.values()).toStringUtf8())));
+                    ByteString.copyFrom(fragments.values()).toStringUtf8(), null)));
     return logs;
   }
 

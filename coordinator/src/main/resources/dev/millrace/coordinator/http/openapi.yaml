@@ -285,6 +285,7 @@ components:
         epoch: {type: integer}
         number: {type: integer}
         text: {type: string}
+        stage: {type: [string, "null"]}
     AttemptPhase:
       type: string
       enum: [STARTING, MAPPING, FETCHING, REDUCING, FINISHING]

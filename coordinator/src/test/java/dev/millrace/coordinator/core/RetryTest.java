@@ -102,7 +102,7 @@ class RetryTest {
   void failsIfNoWorkerSharesThePaths() {
     failAttempts(FailureCause.PATH_NOT_SHARED, (_, _) -> true);
 
-    assertThat(cluster.awaitEnd(job).summary().failure()).startsWith("No worker shares");
+    assertThat(cluster.awaitEnd(job).summary().failure()).startsWith("No worker can run");
     assertThat(cluster.startedAttempts).hasSize(4);
   }
 

@@ -74,7 +74,7 @@ final class Attempts {
       if (!StagingLayout.isShared(storage, attemptDirectory)) {
         throw new TaskFailure(
             TaskFailure.Kind.PATH_NOT_SHARED,
-            "The worker does not see the job's staging directory " + attemptDirectory);
+            "The worker does not see the job's staging directory " + attemptDirectory + "; use a shared mount or HDFS");
       }
     } catch (StorageException e) {
       throw StorageFailures.toTaskFailure(e);

@@ -29,16 +29,10 @@ public final class UserStorages implements AutoCloseable {
     return getUser(user).storage();
   }
 
-  /** Returns what the tasks of {@code user} need to reach the storage systems of {@code paths}. */
+  /** Returns what the tasks of {@code user} need to reach the HDFS name services of {@code paths}. */
   public TaskCredentials issueCredentials(String user, Collection<StoragePath> paths)
       throws StorageException {
-    Map<String, StoragePath> pathsByAuthority = new TreeMap<>();
-    for (StoragePath path : paths) {
-      if (!path.isLocal()) {
-        pathsByAuthority.put(path.authority(), path);
-      }
-    }
-    return getUser(user).hdfs().issueCredentials(pathsByAuthority.values());
+    return getUser(user).hdfs().issueCredentials(paths);
   }
 
   @Override

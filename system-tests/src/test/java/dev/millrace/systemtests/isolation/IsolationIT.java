@@ -37,6 +37,27 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 @EnabledOnOs(OS.LINUX)
 @Execution(ExecutionMode.SAME_THREAD)
 class IsolationIT {
+  /** Pairs each line with the task's user and its heap limit in MiB. */
+  private static final String PIPELINE_SOURCE =
+      """
+      import dev.millrace.api.*;
+      import java.lang.management.ManagementFactory;
+
+      public class Names implements Pipeline {
+        public void define(Graph graph) {
+          graph.addStage("local", Describe.class, graph.getInput()).publish();
+          graph.addStage("remote", Describe.class, graph.getInput("remote")).publish();
+        }
+
+        public static class Describe implements Mapper<Line, String, String> {
+          public void map(Line line, Emitter<String, String> output) {
+            String heap = ManagementFactory.getRuntimeMXBean().getInputArguments().getFirst();
+            output.emit(line.toString(), System.getProperty("user.name") + " " + heap.replaceAll("[^0-9]", ""));
+          }
+        }
+      }
+      """;
+
   private static final Deque<AutoCloseable> RESOURCES = new ArrayDeque<>();
 
   @TempDir private static Path directory;
@@ -131,6 +152,32 @@ class IsolationIT {
   }
 
   @Test
+  void replacesOutputOfPipelineThatReadsBothKindsOfStorage() throws IOException {
+    Path source = Files.writeString(directory.resolve("Names.java"), PIPELINE_SOURCE);
+    Path output = directory.resolve(ana).resolve("names");
+    for (int round = 0; round < 2; round++) {
+      runAs(
+              ana,
+              List.of("run", source, "--input", getInput(ana), "--output", output, "--overwrite"),
+              List.of("--named-input", "remote=hdfs:///user/" + ana + "/input"),
+              List.of("--task-memory", "200m"))
+          .requireSuccess();
+    }
+
+    Path file = output.resolve("remote/part-00000");
+    assertThat(file).hasContent(ana + "\t" + ana + " 200");
+    assertThat(Files.getOwner(file).getName()).isEqualTo(ana);
+  }
+
+  @Test
+  void failsJobWhoseUserHasNoAccountOnAnyWorker() {
+    hdfs.createHomeDirectories("admin");
+
+    assertThat(runJob("admin", "cat", "hdfs:///user/admin/input", "hdfs:///user/admin/out").stderr())
+        .contains("No worker can run the job", "User admin has no OS account");
+  }
+
+  @Test
   void reachesSharedMountWithSubmittersRights() throws IOException {
     Path output = directory.resolve(ana).resolve("output");
     runJob(ana, "cat", getInput(ana), output).requireSuccess();
@@ -205,13 +252,11 @@ class IsolationIT {
   }
 
   @Test
-  void refusesUsersWithoutOrdinaryAccount() throws IOException {
+  void refusesSystemAccount() throws IOException {
     issueToken("root");
 
     assertThat(runJob("root", "cat", getInput(ana), directory.resolve("refused")).stderr())
         .contains("security.min-user-id");
-    assertThat(runJob("admin", "cat", getInput(ana), directory.resolve("refused")).stderr())
-        .containsAnyOf("has no OS account", "Permission denied");
   }
 
   @Test

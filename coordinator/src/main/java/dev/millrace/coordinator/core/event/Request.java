@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core.event;
 
+import dev.millrace.protocol.log.JobSubmitted;
 import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.coordinator.core.view.ClusterMetrics;
 import dev.millrace.coordinator.core.view.JobReport;
@@ -47,7 +48,7 @@ public sealed interface Request<T> {
   record ListJobKeys(Caller caller, String jobId) implements Request<List<JobKey>> {}
 
   /** Finds the submission of a queued or running job, for a worker that needs its credentials. */
-  record FindActiveJob(String jobId, JobKey key) implements Request<Optional<JobRequest>> {}
+  record FindActiveJob(String jobId, JobKey key) implements Request<Optional<JobSubmitted>> {}
 
   /** Lists the SHA-256 of every artifact that an active job needs. */
   record ListLiveArtifacts() implements Request<Set<String>> {}

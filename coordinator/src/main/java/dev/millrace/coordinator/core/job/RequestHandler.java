@@ -107,7 +107,7 @@ public final class RequestHandler {
               id,
               Optional.ofNullable(state.findActiveJob(jobId))
                   .filter(job -> job.getKey().equals(key))
-                  .map(JobLedger::getRequest));
+                  .map(JobLedger::getSubmission));
       case Request.ListLiveArtifacts() -> sendReplyWhenDurable(id, admission.listLiveArtifacts());
       case Request.ListWorkers() -> outbox.sendReply(id, scheduler.listWorkers());
       case Request.DrainWorker drain -> sendReplyWhenDurable(id, drainWorker(drain));

@@ -148,7 +148,7 @@ public final class RetryPolicy {
     } else if (clock.getActiveMillis() - failures.unsharedSinceMillis > timeoutMillis) {
       job.getListener()
           .onFailure(
-              "No worker shares the job's file: paths with the coordinator; use a shared mount or HDFS. "
+              "No worker can run the job. "
                   + failures.unsharedMessage);
     }
   }

@@ -110,7 +110,7 @@ final class JobExplainer {
           + job.getInfrastructureFailure().getMessage().lines().findFirst().orElse("");
     }
     if (job.getExcludedWorkerCount() == cluster.getWorkerCount()) {
-      return "a worker that shares the job's file: paths";
+      return "a worker that has the job's file: paths and its user's account";
     }
     Stage runnable = job.findRunnableStage();
     if (runnable != null && job.countRunningAttempts() == 0) {
