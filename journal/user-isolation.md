@@ -25,6 +25,9 @@ Replacing an executor whenever its slot changes user would cost a JVM start and 
 fairly. `SlotPool` instead lets a worker have up to twice as many executors as slots, of which only as many as slots are busy, and keeps two
 unassigned. An idle executor is told to release its buffers when a job that it cannot run gets a slot. A job's own heap size uses the same mechanism.
 
+At first a full pool restored its spares by replacing the least recently used executor. Once tasks were verified by a second executor, a small job
+needed three, and on a worker of two slots two users' jobs then replaced two executors each, every time. Only an executor that has been idle for a minute now yields to a spare.
+
 ## Delegation tokens
 
 | Option | Result |

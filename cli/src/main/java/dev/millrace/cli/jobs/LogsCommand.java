@@ -38,7 +38,8 @@ public final class LogsCommand extends JobCommand {
   private static String formatLogs(List<AttemptLog> logs) {
     var text = new StringJoiner("\n").setEmptyValue("No task output is retained.");
     for (AttemptLog log : logs) {
-      text.add("==> " + (log.stage() == null ? "" : log.stage() + "/") + formatName(log) + " <==").add(log.text().stripTrailing());
+      text.add("==> " + (log.stage() == null ? "" : log.stage() + "/") + formatName(log) + " <==")
+          .add(log.text().stripTrailing());
     }
     return text.toString();
   }

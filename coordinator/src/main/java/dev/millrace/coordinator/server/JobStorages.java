@@ -1,26 +1,24 @@
 package dev.millrace.coordinator.server;
 
-import java.util.stream.Collectors;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
-import java.util.Set;
-import dev.millrace.protocol.message.InputRange;
-import dev.millrace.protocol.message.JobKey;
-import dev.millrace.protocol.log.JobSubmitted;
 import com.google.protobuf.ByteString;
 import dev.millrace.protocol.config.ConfigKeys;
 import dev.millrace.protocol.config.NodeConfig;
+import dev.millrace.protocol.log.JobSubmitted;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.FailureCause;
+import dev.millrace.protocol.message.InputRange;
 import dev.millrace.protocol.message.JobCredentials;
-import dev.millrace.protocol.message.JobRequest;
+import dev.millrace.protocol.message.JobKey;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.StorageUnavailableException;
 import dev.millrace.storage.hdfs.TaskCredentials;
 import dev.millrace.storage.routing.UserStorages;
-import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Decides with whose rights a job reaches its input and output. Thread-safe. */
@@ -53,7 +51,8 @@ final class JobStorages implements AutoCloseable {
 
   JobCredentials.Builder issueCredentials(JobSubmitted job) {
     try {
-      TaskCredentials credentials = users.issueCredentials(job.getRequest().getUser(), listNameServices(job));
+      TaskCredentials credentials =
+          users.issueCredentials(job.getRequest().getUser(), listNameServices(job));
       return JobCredentials.newBuilder()
           .setStorageTokens(ByteString.copyFrom(credentials.tokens()))
           .setRefreshMillis(credentials.refreshMillis());

@@ -1,14 +1,14 @@
 package dev.millrace.coordinator.server;
 
-import dev.millrace.coordinator.core.view.StageView;
-import dev.millrace.protocol.message.JobKey;
-import java.util.ArrayList;
 import dev.millrace.coordinator.core.event.Caller;
 import dev.millrace.coordinator.core.event.RejectionReason;
 import dev.millrace.coordinator.core.event.Request;
 import dev.millrace.coordinator.core.event.RequestRejectedException;
+import dev.millrace.coordinator.core.view.StageView;
+import dev.millrace.protocol.message.JobKey;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Passes clients' calls to this process's current leader. */

@@ -104,7 +104,8 @@ final class TaskLogStore {
                     id.getTaskIndex(),
                     id.getEpoch(),
                     id.getNumber(),
-                    ByteString.copyFrom(fragments.values()).toStringUtf8(), null)));
+                    ByteString.copyFrom(fragments.values()).toStringUtf8(),
+                    null)));
     return logs;
   }
 

@@ -74,7 +74,9 @@ final class Attempts {
       if (!StagingLayout.isShared(storage, attemptDirectory)) {
         throw new TaskFailure(
             TaskFailure.Kind.PATH_NOT_SHARED,
-            "The worker does not see the job's staging directory " + attemptDirectory + "; use a shared mount or HDFS");
+            "The worker does not see the job's staging directory "
+                + attemptDirectory
+                + "; use a shared mount or HDFS");
       }
     } catch (StorageException e) {
       throw StorageFailures.toTaskFailure(e);

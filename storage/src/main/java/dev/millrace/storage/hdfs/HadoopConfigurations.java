@@ -77,7 +77,8 @@ final class HadoopConfigurations {
 
   /** For a job's submitter, who must not be able to open the DataNode's block files. */
   static Configuration createUserConfiguration(Configuration site) {
-    return createConfiguration(site, Map.of());
+    // Clients of one context share its choice of block reader.
+    return createConfiguration(site, Map.of("dfs.client.context", "submitter"));
   }
 
   private static Configuration createConfiguration(

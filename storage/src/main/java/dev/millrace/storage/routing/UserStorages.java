@@ -9,7 +9,6 @@ import dev.millrace.storage.hdfs.TaskCredentials;
 import dev.millrace.storage.identity.FileImpersonation;
 import java.util.Collection;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Lets a privileged process reach storage with each user's rights. Thread-safe. */
@@ -29,7 +28,9 @@ public final class UserStorages implements AutoCloseable {
     return getUser(user).storage();
   }
 
-  /** Returns what the tasks of {@code user} need to reach the HDFS name services of {@code paths}. */
+  /**
+   * Returns what the tasks of {@code user} need to reach the HDFS name services of {@code paths}.
+   */
   public TaskCredentials issueCredentials(String user, Collection<StoragePath> paths)
       throws StorageException {
     return getUser(user).hdfs().issueCredentials(paths);

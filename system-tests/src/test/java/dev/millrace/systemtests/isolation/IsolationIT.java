@@ -173,7 +173,8 @@ class IsolationIT {
   void failsJobWhoseUserHasNoAccountOnAnyWorker() {
     hdfs.createHomeDirectories("admin");
 
-    assertThat(runJob("admin", "cat", "hdfs:///user/admin/input", "hdfs:///user/admin/out").stderr())
+    assertThat(
+            runJob("admin", "cat", "hdfs:///user/admin/input", "hdfs:///user/admin/out").stderr())
         .contains("No worker can run the job", "User admin has no OS account");
   }
 
@@ -243,12 +244,13 @@ class IsolationIT {
   void reusesExecutorsOnlyForTheirOwnUser() throws IOException {
     Set<String> anaExecutors = new HashSet<>();
     Set<String> bobExecutors = new HashSet<>();
-    for (int round = 0; round < 3; round++) {
+    for (int round = 0; round < 4; round++) {
       anaExecutors.addAll(runScript(ana, "echo $MILLRACE_EXECUTOR_ID"));
       bobExecutors.addAll(runScript(bob, "echo $MILLRACE_EXECUTOR_ID"));
     }
 
-    assertThat(anaExecutors).hasSizeBetween(1, 2).doesNotContainAnyElementsOf(bobExecutors);
+    // A job has three executors at most: a map's, a reducer's and one that verifies either.
+    assertThat(anaExecutors).hasSizeBetween(1, 3).doesNotContainAnyElementsOf(bobExecutors);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.millrace.worker.daemon;
 
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class SlotPool {
   /** Started ahead, so that a user's first map and reducer do not wait for a JVM. */
   private static final int ISOLATION_SPARE_COUNT = 2;
+
+  /** An executor that was used this recently is worth more than a spare in its place. */
+  private static final Duration RETENTION_TIME = Duration.ofMinutes(1);
 
   private final int maxBusyCount;
   private final int spareCount;
@@ -43,7 +47,8 @@ final class SlotPool {
     // A task that runs twice is verified best by two executors.
     Comparator<Slot> preference =
         Comparator.<Slot, Boolean>comparing(slot -> !slot.hasRunTask(attempt))
-            .thenComparing(slot -> slot.rateReadiness(job));
+            .thenComparing(slot -> slot.rateReadiness(job))
+            .thenComparingLong(slot -> needsReplacement(slot, job) ? -slot.getLastUseNanos() : 0);
     Slot best = null;
     int busyCount = 0;
     for (Slot slot : slots) {
@@ -77,10 +82,15 @@ final class SlotPool {
     } else {
       slots.stream()
           .filter(slot -> slot.getAttempt() == null)
-          .filter(slot -> slot.rateReadiness(job) == Slot.Readiness.NEEDS_REPLACEMENT)
+          .filter(slot -> needsReplacement(slot, job))
+          .filter(slot -> System.nanoTime() - slot.getLastUseNanos() > RETENTION_TIME.toNanos())
           .min(Comparator.comparingLong(Slot::getLastUseNanos))
           .ifPresent(Slot::replaceExecutor);
     }
+  }
+
+  private static boolean needsReplacement(Slot slot, LocalJob job) {
+    return slot.rateReadiness(job) == Slot.Readiness.NEEDS_REPLACEMENT;
   }
 
   private boolean canGrow() {

@@ -1,6 +1,5 @@
 package dev.millrace.coordinator.core.event;
 
-import dev.millrace.protocol.log.JobSubmitted;
 import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.coordinator.core.view.ClusterMetrics;
 import dev.millrace.coordinator.core.view.JobReport;
@@ -8,6 +7,7 @@ import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.coordinator.core.view.JobSummary;
 import dev.millrace.coordinator.core.view.TokenView;
 import dev.millrace.coordinator.core.view.WorkerView;
+import dev.millrace.protocol.log.JobSubmitted;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.JobRequest;
 import java.util.List;

@@ -146,10 +146,7 @@ public final class RetryPolicy {
     } else if (failures.unsharedSinceMillis < 0) {
       failures.unsharedSinceMillis = clock.getActiveMillis();
     } else if (clock.getActiveMillis() - failures.unsharedSinceMillis > timeoutMillis) {
-      job.getListener()
-          .onFailure(
-              "No worker can run the job. "
-                  + failures.unsharedMessage);
+      job.getListener().onFailure("No worker can run the job. " + failures.unsharedMessage);
     }
   }
 
