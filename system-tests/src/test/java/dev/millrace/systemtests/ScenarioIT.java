@@ -90,6 +90,30 @@ class ScenarioIT extends OwnClusterTestBase {
     assertPromisesHold();
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"LIST_VALUES", "SUM"})
+  void s1WorkerDiesAfterSomeReducersHaveFetchedItsMergedOutputs(JobKind kind) throws IOException {
+    startCluster(ClusterSpec.ofWorkers(2, 2));
+    WorkerNode target = cluster.getWorkers().getFirst();
+    Gate<Execution> laterReducers =
+        workload
+            .getTaskGates()
+            .holdAll(task -> task.isAt(Point.REDUCE_START) && task.taskIndex() >= 20);
+    JobRun run = startJob(kind, 300, 128);
+    laterReducers.awaitArrivals(2);
+    Polling.waitUntil(
+        "the worker has merged outputs",
+        () ->
+            target.listJobFiles().stream()
+                .anyMatch(file -> file.getFileName().toString().startsWith("merged-")));
+
+    target.destroy();
+    laterReducers.open();
+
+    run.awaitEnd().requireSuccess();
+    assertPromisesHold();
+  }
+
   @Test
   void s1FortyMapsBehindABlockedShufflePortAreRerun() throws IOException {
     startCluster(ClusterSpec.ofSlots(List.of(1, 2, 2, 2)));

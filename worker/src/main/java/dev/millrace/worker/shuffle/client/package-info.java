@@ -1,6 +1,6 @@
 /**
  * Fetches one partition's segments for a reducer, inside its executor. Each request runs on a
- * virtual thread; decisions are made under the monitor of the job's {@code LocationTable}.
+ * thread of its own; decisions are made under the monitor of the job's {@code LocationTable}.
  */
 @NullMarked
 package dev.millrace.worker.shuffle.client;

@@ -1,6 +1,6 @@
 /**
  * Serves map output to reducers. A platform thread accepts, and one virtual thread serves each
- * connection.
+ * connection. A pool of platform threads merges outputs.
  */
 @NullMarked
 package dev.millrace.worker.shuffle.server;

@@ -1,0 +1,83 @@
+# Merging map outputs on the worker
+
+**Problem.** With splits of at most 128 MiB, a reducer's reads and merge inputs grow with the input. Three mechanisms hid that in
+three cases (read-ahead windows, transposed files, host gateways; [shuffle-serving.md](shuffle-serving.md)), and none reduced the
+reducer's work, which on a disk-bound cluster all comes after the last map.
+
+Unless stated otherwise, figures are from a shared 32-core machine with a load average of 15 to 120, one series each.
+
+## What is merged
+
+| Option | Verdict |
+|---|---|
+| Merge everything, as Riffle does | A full shuffle is then written twice. Unlinking the originals before writeback does not help once the disk is the bottleneck, because the kernel then writes all dirty files in turn. Rejected by that reasoning, not measured |
+| Hold originals in the daemon's memory until they are merged | Needs gigabytes there, and a restart loses them. Not built |
+| Concatenate segments without decoding | Fewer reads, but the same cursors for the reducer, and no fold. The transposed files did this |
+| **Merge records where outputs are small, and read large ones in chunks** | Chosen; [cold-shuffle.md](cold-shuffle.md) has the second half |
+
+Because the originals stay, a merged output is only a cache. That removed recovery, copies and every coordinator message from the
+design, and any failure of a merge, even a record too large for the daemon, just leaves its inputs to be served singly.
+
+**Proof.** Listing each map's digest in every merged segment would cost 8 bytes for each map and reducer again. The fingerprint is a
+sum, so a merged segment carries the sum of its terms, taken from the segments that were really read. Totals work the same way. The
+reducer's `SumCombiner` had a checksum that was linear in the values and so covered the addition too. Minimum and maximum have no such
+checksum, so that check is gone with the combiner.
+
+## Gains and costs
+
+The `String` rollup, 13 million values, four slots, encrypted and compressed, third job of a cluster. Milliseconds summed over four reducers:
+
+| Inputs of a reducer | Fetch | Opening the merge | Reduce | Last map to last reducer |
+|---|---|---|---|---|
+| 1,640, nothing merged | 957 | 314 | 3,347 | 1,236 |
+| 279, in groups of 6 | 263 | 60 | 2,869 | 978 |
+| 155, in groups of 12; another series | 330 | under 50 | 2,662 | 858 |
+| 20 groups and 100 singles; another series | 281 | under 50 | 2,123 | 703 |
+
+One level costs the daemon 100 ns a record on loopback and 190 ns with compression and encryption, which is more than the reducers
+save. It pays because it is spent earlier. So further levels, and the small groups that leave few outputs unmerged, are used only while
+`/proc/loadavg` shows idle processors. That rule was added after the last row, and its own gain was not measured.
+
+A profile of that reduce, at 160 ns a value: user code and its strings about 45%, cursors and the tree 25%, Zstandard 14%, the
+record hash 8%. A first profile showed 28 ns in `readVarint`; with `-XX:+DebugNonSafepoints` that was 2 ns, and the rest belonged to its neighbors.
+Letting a waiting reducer merge what it already has was rejected untested: the reducer that starts last does not wait, and it ends the job.
+
+3,608 x 1,000 tasks with segments of 80 bytes, before folding was added, beside the release; the last two of four jobs:
+
+| | Job, s | Daemon and executors, CPU s | Last map to last reducer, s |
+|---|---|---|---|
+| Release | 7.9, 8.2 | 5.1 + 20.8, 6.1 + 18.1 | 3.3, 3.8 |
+| Merged | 7.3, 7.5 | 8.0 + 17.0, 8.2 + 15.1 | 2.1, 2.2 |
+
+Half of that merge was allocating and copying a buffer for each segment, so the scanner now reads them in place. The daemon
+needs C2, without which AES-GCM has no intrinsics. Keeping C2 away from protobuf and the JDK changed nothing (25.6 against 26.1 CPU s in a first job).
+
+**On 20 machines** at 28a5276, a worker merged 44 to 52 MB in 1.3 to 2.3 s, but in 26 to 29 s during its first job; that did not
+reproduce on one machine, where a first job takes 4 s. The same runs showed a weakness: moving one map to its copy makes its whole group
+single for the reducers that follow, and copies are not merged. Some workers served none of their merged segments.
+
+## Planted bugs
+
+`ShuffleSimulationTest` passed 200,000 seeds. Each of these changes to the source failed within its 1,000:
+
+| Bug | First seed | Invariant |
+|---|---|---|
+| A merged output is served although a member is not requested | 2 | A position is answered twice |
+| A member is served singly as well | 2 | The same |
+| Members are dropped if their merged output is unusable | 2 | Each requested map is answered |
+| An unfinished merge is served | 2 | A new plan uses only existing files |
+| Attempt numbers are ignored | 1 | No stored output is called missing |
+| Two attempts of one map are merged | 3 | A merge has each map once |
+| Removing an output keeps its merged output | 2 | No file leaks |
+| A cancelled merge becomes ready | 9 | The same |
+| A removed output stays a candidate | 9 | The same |
+| A superseded output is not deleted | 15 | The same |
+| A second-level merge survives the loss of its input | 169 | The same |
+| Members still point to a superseded output | | No seed serves a second-level segment |
+| A fetched map is fetched again after it moves | 0 | A map is consumed twice |
+| A moved map is requested while its old request runs | 1 | The same |
+| An aborted request counts as fetched | 0 | Each reducer ends |
+
+The simulation covers the catalog and the fetch plan. The daemon's slots, jobs and copies still share one lock and are not simulated.
+
+`ContentHash` was not replaced by hash4j: the log holds digests and totals, so a job that resumes after an upgrade needs the same hash.
