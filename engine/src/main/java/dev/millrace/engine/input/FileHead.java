@@ -128,9 +128,13 @@ final class FileHead {
   /** Returns up to {@code length} bytes of the content without consuming them. */
   private byte[] peekBytes(int length) throws IOException {
     byte[] prefix = content.readNBytes(length);
-    var restored = new PushbackInputStream(content, Math.max(1, prefix.length));
-    restored.unread(prefix);
-    content = restored;
+    content = prependBytes(prefix, content);
     return prefix;
+  }
+
+  static InputStream prependBytes(byte[] prefix, InputStream stream) throws IOException {
+    var restored = new PushbackInputStream(stream, Math.max(1, prefix.length));
+    restored.unread(prefix);
+    return restored;
   }
 }

@@ -3,15 +3,14 @@ package dev.millrace.engine.input;
 import dev.millrace.engine.layout.TextLayout;
 import dev.millrace.engine.layout.TextOptions;
 import dev.millrace.engine.program.InputChunk;
-import dev.millrace.storage.Compression;
+import dev.millrace.storage.FileRange;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputSplit;
 import dev.millrace.storage.PinnedFile;
 import dev.millrace.storage.Storage;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
-import java.util.regex.Pattern;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,10 +24,6 @@ public final class RangeReader implements RangeSource<InputChunk> {
   /** A chunk of this size is still in the L2 cache when the program scans it. */
   static final LineChunker.Limits DEFAULT_LIMITS =
       new LineChunker.Limits(128 << 10, MAX_LINE_BYTES);
-
-  /** A later range of a file with such a name trusts it, and saves a read of the first block. */
-  private static final Pattern TEXT_SUFFIX =
-      Pattern.compile("(?i)\\.(tsv|tab|txt|log|json|jsonl|ndjson)$");
 
   private static final int INITIAL_LOOKBEHIND_BYTES = 64 << 10;
 
@@ -100,13 +95,13 @@ public final class RangeReader implements RangeSource<InputChunk> {
 
   private void openContent(TextOptions options) throws IOException {
     InputFile input = range.file();
-    boolean laterRangesReadHead =
-        options.needsFirstLines()
-            || !options.encoding().equals(StandardCharsets.UTF_8)
-            || !TEXT_SUFFIX.matcher(input.path().getName()).find();
-    if (range.offset() > 0 && !laterRangesReadHead) {
-      chunker = createChunker(openStoredBytes(range.offset()), range.offset(), getEndOffset());
-      return;
+    if (range.offset() > 0 && PlainLines.isApplicable(options)) {
+      byte[] sample = openStoredBytes(range.offset()).readNBytes(PlainLines.SAMPLE_BYTES);
+      if (PlainLines.matchesSample(sample, options)) {
+        content = FileHead.prependBytes(sample, content);
+        chunker = createChunker(content, range.offset(), getEndOffset());
+        return;
+      }
     }
     var head = new FileHead(input, openStoredBytes(0), options);
     content = head.getContent();
@@ -117,18 +112,33 @@ public final class RangeReader implements RangeSource<InputChunk> {
       }
       return;
     }
-    if (head.getCompression() != Compression.NONE
-        && range.length() < input.length()
-        && !laterRangesReadHead) {
-      throw new InvalidInputException(
-          input.path().toString(),
-          "it is compressed, but its suffix says that it is text; add the suffix "
-              + head.getCompression().getFileSuffix());
+    if (PlainLines.isApplicable(options) && (head.isReadWhole() || layout.isCsv())) {
+      checkLaterRanges(head, options);
     }
     long startOffset = layout.getDataOffset();
     content.skipNBytes(LineChunker.getStreamOffset(startOffset));
     chunker =
         createChunker(content, startOffset, head.isReadWhole() ? Long.MAX_VALUE : getEndOffset());
+  }
+
+  /** Fails if a later range would take this file for plain lines. All have this one's length. */
+  private void checkLaterRanges(FileHead head, TextOptions options) throws IOException {
+    long fileLength = range.file().length();
+    for (long offset = range.length(); offset < fileLength; offset += range.length()) {
+      long sampleOffset = LineChunker.getStreamOffset(offset);
+      var sampleRange =
+          new FileRange(sampleOffset, Math.min(PlainLines.SAMPLE_BYTES, fileLength - sampleOffset));
+      try (InputStream sample = file.openRanges(List.of(sampleRange))) {
+        if (PlainLines.matchesSample(sample.readAllBytes(), options)) {
+          throw new InvalidInputException(
+              range.file().path().toString(),
+              head.isReadWhole()
+                  ? "it is compressed; add the suffix " + head.getCompression().getFileSuffix()
+                  : "it starts as CSV but has other lines at offset %d; pass --input-format"
+                      .formatted(offset));
+        }
+      }
+    }
   }
 
   /** In CSV, starts ever earlier until the lines before the range prove where its records start. */

@@ -19,7 +19,7 @@ public record TextOptions(
     return new TextOptions(Syntax.LINES, hasHeader, List.of(), StandardCharsets.UTF_8);
   }
 
-  /** Returns whether every split of the file needs its first lines. */
+  /** Returns whether the file's layout depends on its first lines. */
   public boolean needsFirstLines() {
     return hasHeader || syntax == null || syntax == Syntax.CSV;
   }

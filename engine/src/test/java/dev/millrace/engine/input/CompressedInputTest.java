@@ -115,9 +115,7 @@ class CompressedInputTest {
         .extracting(InputFixture.InputRecord::text)
         .isEqualTo(LONG_TEXT.lines().toList());
     InputFile misnamed = InputFixture.writeFile(directory.resolve("input.tsv"), compress("a\n"));
-    assertThat(InputFixture.readLines(misnamed)).containsExactly("a");
-    assertThatThrownBy(() -> InputFixture.readInSplits(misnamed, 5, 9, TextOptions.forLines(false)))
-        .hasMessageContainingAll("input.tsv", compression.getFileSuffix());
+    assertThat(InputFixture.readInSplits(misnamed, 5, 9, TextOptions.forLines(false))).hasSize(1);
   }
 
   @Test

@@ -4,7 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.millrace.engine.layout.TextOptions;
 import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.storage.InputFile;
+import org.apache.commons.compress.compressors.gzip.GzipCompressorOutputStream;
+import org.apache.commons.compress.compressors.gzip.GzipParameters;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -72,6 +76,17 @@ class HadoopCodecsTest {
       content.write(new byte[paddingBytes]);
     }
     assertThat(readLines("a.gz", content.toByteArray())).containsExactly("a", "a");
+  }
+
+  @Test
+  void refusesUnnamedGzipThatALaterSplitWouldTakeForText() throws IOException {
+    var content = new ByteArrayOutputStream();
+    var parameters = new GzipParameters();
+    parameters.setCompressionLevel(0);
+    writeText(new GzipCompressorOutputStream(content, parameters), LONG_TEXT);
+    InputFile file = InputFixture.writeFile(directory.resolve("part-0"), content.toByteArray());
+    assertThatThrownBy(() -> InputFixture.readInSplits(file, 9000, 99, TextOptions.forLines(false)))
+        .hasMessageContaining("add the suffix .gz");
   }
 
   private List<String> readLines(String name, byte[] content) throws IOException {
