@@ -27,6 +27,7 @@ final class FieldCursor {
   private byte[] bytes = {};
   private int[] positions = {};
   private boolean isIndexed;
+  private boolean isIndexedWithoutEscapes;
   private int firstSeparator;
   private int lineEnd;
 
@@ -43,6 +44,7 @@ final class FieldCursor {
     block = next;
     bytes = next.bytes;
     isIndexed = next.dialect == dialect;
+    isIndexedWithoutEscapes = isIndexed && !next.hasEscapedQuotes && !next.isPadded;
     positions = isIndexed ? next.positions : scannedPositions;
   }
 
@@ -61,8 +63,23 @@ final class FieldCursor {
   }
 
   Text getText(int index) {
-    long range = Objects.requireNonNull(block).checkUtf8(getRange(index));
-    return TextAccess.wrapCsvField(bytes, range, isIndexed ? indexedCsv : parser);
+    byte[] source = bytes;
+    int start;
+    int end;
+    if (isIndexedWithoutEscapes) {
+      start = positions[firstSeparator + index] + 1;
+      end = Math.min(lineEnd, positions[firstSeparator + index + 1]);
+      if (isCsv && source[start] == '"') {
+        start++;
+        end--;
+      }
+    } else {
+      Text text = scanText(index);
+      source = TextAccess.getBytes(text);
+      start = TextAccess.getStart(text);
+      end = TextAccess.getEnd(text);
+    }
+    return TextAccess.wrapBytes(source, start, end);
   }
 
   /** Returns whether a field is empty and not in quotes. */
@@ -70,6 +87,11 @@ final class FieldCursor {
     long range = getRange(index);
     int end = ByteRange.getEnd(range);
     return ByteRange.getStart(range) == end && !(isCsv && bytes[end] == '"');
+  }
+
+  private Text scanText(int index) {
+    long range = Objects.requireNonNull(block).checkUtf8(getRange(index));
+    return TextAccess.wrapCsvField(bytes, range, isIndexed ? indexedCsv : parser);
   }
 
   private long getRange(int index) {

@@ -2,6 +2,7 @@ package dev.millrace.engine.line;
 
 import dev.millrace.api.TextAccess;
 import dev.millrace.api.internal.ByteRange;
+import dev.millrace.api.internal.Bytes;
 import dev.millrace.api.internal.JsonObject;
 import dev.millrace.engine.table.ColumnNames;
 import java.nio.charset.StandardCharsets;
@@ -25,10 +26,12 @@ final class JsonMembers {
 
   private final Map<String, Integer> indexesByName = new HashMap<>();
 
-  // The latest name at each member position, and its column's index or -1. Objects of one file
-  // mostly repeat their names in order.
-  private byte[][] cachedNames = {};
-  private int[] cachedIndexes = {};
+  /** The latest name at each member position. Objects of one file mostly repeat their order. */
+  private CachedName[] cachedNames = {};
+
+  /** A name, whose two words identify it if it has at most 16 bytes, and its column or -1. */
+  @SuppressWarnings("ArrayRecordComponent") // Never modified or compared.
+  private record CachedName(byte[] bytes, long firstWord, long lastWord, int columnIndex) {}
 
   JsonMembers(List<JsonColumn> columns) {
     this.columns = columns.toArray(new JsonColumn[0]);
@@ -57,16 +60,16 @@ final class JsonMembers {
   }
 
   private int findColumnIndex(byte[] bytes, long nameRange, int memberIndex) {
+    int start = ByteRange.getStart(nameRange);
+    int length = ByteRange.getEnd(nameRange) - start;
     if (memberIndex < cachedNames.length) {
-      byte[] name = cachedNames[memberIndex];
-      if (Arrays.equals(
-          bytes,
-          ByteRange.getStart(nameRange),
-          ByteRange.getEnd(nameRange),
-          name,
-          0,
-          name.length)) {
-        return cachedIndexes[memberIndex];
+      CachedName name = cachedNames[memberIndex];
+      if (name.bytes.length == length
+          && name.firstWord == readFirstWord(bytes, start, length)
+          && name.lastWord == readLastWord(bytes, start, length)
+          && (length <= 2 * Long.BYTES
+              || Arrays.equals(bytes, start, start + length, name.bytes, 0, length))) {
+        return name.columnIndex;
       }
     }
     return matchName(bytes, nameRange, memberIndex);
@@ -87,12 +90,21 @@ final class JsonMembers {
     }
     if (memberIndex == cachedNames.length && memberIndex < MAX_CACHED_MEMBER_COUNT) {
       cachedNames = Arrays.copyOf(cachedNames, memberIndex + 1);
-      cachedIndexes = Arrays.copyOf(cachedIndexes, memberIndex + 1);
     }
     if (memberIndex < cachedNames.length) {
-      cachedNames[memberIndex] = name;
-      cachedIndexes[memberIndex] = index;
+      cachedNames[memberIndex] =
+          new CachedName(
+              name, readFirstWord(name, 0, name.length), readLastWord(name, 0, name.length), index);
     }
     return index;
+  }
+
+  private static long readFirstWord(byte[] bytes, int start, int length) {
+    long word = Bytes.readPaddedWord(bytes, start);
+    return length >= Long.BYTES ? word : word & ((1L << (Byte.SIZE * length)) - 1);
+  }
+
+  private static long readLastWord(byte[] bytes, int start, int length) {
+    return length > Long.BYTES ? Bytes.readWord(bytes, start + length - Long.BYTES) : 0;
   }
 }

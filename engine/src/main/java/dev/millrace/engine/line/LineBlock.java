@@ -23,8 +23,9 @@ public final class LineBlock {
    */
   final int dialect;
 
-  private final boolean hasEscapedQuotes;
-  private final boolean isPadded;
+  final boolean hasEscapedQuotes;
+  final boolean isPadded;
+
   private final int[] lineBoundaries;
   private final int boundaryShift;
   private final int lineCount;
