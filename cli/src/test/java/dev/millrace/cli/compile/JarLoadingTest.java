@@ -71,7 +71,7 @@ class JarLoadingTest {
             List.of(
                 new InputChunk("a\n".getBytes(UTF_8), 0, 2, "file:/input", 0, TextLayout.LINES)));
     program.map(context, chunks::poll, _ -> {});
-    return context.getCounters();
+    return context.getCounters().getTotals();
   }
 
   /** Returns the value of {@code expression} in each of three tasks that share an executor. */

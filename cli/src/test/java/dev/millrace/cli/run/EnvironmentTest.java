@@ -59,6 +59,7 @@ class EnvironmentTest extends LocalRunFixture {
         "echo text >data.tar | true | Cannot unpack data.tar",
         "seq 99999 >a; tar cz a >whole; head -c 9000 whole >data.tar | true | Cannot unpack data.tar",
         "touch a; mkdir sub; cd sub; tar cPf ../data.tar ../a | true | outside the archive's directory",
+        "touch a; tar cf data.tar a | rm -r $PWD | working directory was deleted",
         "touch a; tar cf data.tar a | rm data.tar/a | data.tar/a, which tasks share, was deleted"
       })
   void badArchiveFailsTheTask(String setUpCommand, String mapper, String expected)

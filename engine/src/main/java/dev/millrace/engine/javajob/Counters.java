@@ -2,6 +2,7 @@ package dev.millrace.engine.javajob;
 
 import dev.millrace.api.Counter;
 import dev.millrace.engine.program.TaskContext;
+import dev.millrace.engine.program.TaskCounters;
 import dev.millrace.engine.program.TaskFailure;
 import java.util.HashMap;
 import java.util.Map;
@@ -52,7 +53,7 @@ final class Counters {
 
   private Counter createCounter(String name) {
     try {
-      TaskContext.checkNewCounter(name, counters.size());
+      TaskCounters.checkNewCounter(name, counters.size());
     } catch (TaskFailure failure) {
       guard.recordFailure(failure);
       throw failure;
@@ -83,7 +84,7 @@ final class Counters {
 
   void addTo(TaskContext context) {
     for (Map.Entry<String, RevertibleCounter> entry : counters.entrySet()) {
-      context.addToCounter(entry.getKey(), entry.getValue().total);
+      context.getCounters().addToCounter(entry.getKey(), entry.getValue().total);
     }
   }
 }

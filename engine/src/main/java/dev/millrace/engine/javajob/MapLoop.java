@@ -65,7 +65,7 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
     this.laneCount = sink.getLaneCount();
     this.partitioner = KeyPartitioner.createIfNeeded(instance);
     this.batch = new RecordBatch(context.getPartitionCount(), laneCount);
-    this.isBatchDiscardable = context.getMaxBadRecords() > 0;
+    this.isBatchDiscardable = context.getBadRecords().getMaxCount() > 0;
   }
 
   @Override
@@ -165,10 +165,11 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
     byte[] record = rows.formatRecord(row);
     long offset = rows.getOffset(row);
     if (!(thrown instanceof Exception)
-        || !context.trySkipRecord(
-            rows.getUri(), offset, record, UserErrors.describeReason(thrown))) {
+        || !context
+            .getBadRecords()
+            .trySkipRecord(rows.getUri(), offset, record, UserErrors.describeReason(thrown))) {
       throw UserErrors.createBadRecordFailure(
-          rows.getUri(), offset, record, thrown, context.getBadRecordCount());
+          rows.getUri(), offset, record, thrown, context.getBadRecords().getCount());
     }
   }
 
@@ -180,18 +181,24 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
         thrown instanceof Exception
             && (block.hasCsvRecords() || !(thrown instanceof UnbalancedQuoteException));
     if (!isSkippable
-        || !context.trySkipRecord(
-            block.getUri(),
-            line.getOffset(),
-            line.toByteArray(),
-            UserErrors.describeReason(thrown))) {
+        || !context
+            .getBadRecords()
+            .trySkipRecord(
+                block.getUri(),
+                line.getOffset(),
+                line.toByteArray(),
+                UserErrors.describeReason(thrown))) {
       throw createFailure(block, line, thrown);
     }
   }
 
   private TaskFailure createFailure(LineBlock block, Line line, Throwable thrown) {
     return UserErrors.createBadRecordFailure(
-        block.getUri(), line.getOffset(), line.toByteArray(), thrown, context.getBadRecordCount());
+        block.getUri(),
+        line.getOffset(),
+        line.toByteArray(),
+        thrown,
+        context.getBadRecords().getCount());
   }
 
   @Override

@@ -38,15 +38,16 @@ public final class CommandFiles implements AutoCloseable {
     return Files.exists(artifactDirectory.resolve(name));
   }
 
-  /** Passes a new runner to {@code body}, and fails if an unpacked file has changed meanwhile. */
+  /** Passes a new runner to {@code body}, and fails if its files have been lost meanwhile. */
   public void runCommands(TaskContext context, Consumer<CommandRunner> body) {
+    var runner = new CommandRunner(context, this);
     try {
-      body.accept(new CommandRunner(context, this));
+      body.accept(runner);
     } catch (TaskFailure e) {
-      checkArchives();
+      checkFiles(runner);
       throw e;
     }
-    checkArchives();
+    checkFiles(runner);
   }
 
   @Override
@@ -84,7 +85,11 @@ public final class CommandFiles implements AutoCloseable {
     return archive;
   }
 
-  private void checkArchives() {
+  private void checkFiles(CommandRunner runner) {
+    if (!Files.isDirectory(runner.getWorkingDirectory())) {
+      throw new TaskFailure(
+          TaskFailure.Kind.ARTIFACT_MODIFIED, "The task's working directory was deleted");
+    }
     for (Map.Entry<String, UnpackedArchive> entry : archivesByName.entrySet()) {
       Optional<Path> changedFile = entry.getValue().findChangedFile();
       if (changedFile.isPresent()) {

@@ -47,6 +47,10 @@ public final class CommandRunner {
     }
   }
 
+  Path getWorkingDirectory() {
+    return workingDirectory;
+  }
+
   /** Returns the text of a script that is packaged beside {@code owner}. */
   public static String readScript(Class<?> owner, String name) {
     try (InputStream script = Objects.requireNonNull(owner.getResourceAsStream(name), name)) {

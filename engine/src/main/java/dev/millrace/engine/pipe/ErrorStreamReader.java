@@ -91,7 +91,7 @@ final class ErrorStreamReader {
     String name = fields[0] + "." + fields[1];
     String amount = fields[2].strip();
     try {
-      context.addToCounter(name, Long.parseLong(amount));
+      context.getCounters().addToCounter(name, Long.parseLong(amount));
     } catch (NumberFormatException _) {
       throw new TaskFailure(
           TaskFailure.Kind.USER_CODE,

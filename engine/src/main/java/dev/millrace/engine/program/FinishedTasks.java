@@ -18,6 +18,7 @@ public final class FinishedTasks {
   public void addTask(TaskContext context) {
     context
         .getCounters()
+        .getTotals()
         .forEach((name, value) -> counters.merge(name, BigInteger.valueOf(value), BigInteger::add));
     KeyShape shape = context.getKeyShape();
     if (shape != null) {

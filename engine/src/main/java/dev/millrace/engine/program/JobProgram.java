@@ -1,6 +1,5 @@
 package dev.millrace.engine.program;
 
-import java.util.List;
 import java.util.Optional;
 import java.util.function.ToIntFunction;
 
@@ -11,7 +10,7 @@ import java.util.function.ToIntFunction;
  * <p>Keys are encoded so that unsigned byte order is key order. Errors are thrown as {@link
  * TaskFailure}; one that a source or sink throws propagates whatever user code catches.
  */
-public interface JobProgram extends AutoCloseable {
+public interface JobProgram extends ProgramUsage, AutoCloseable {
   /** Maps one split. */
   void map(TaskContext context, InputSource input, RecordSink output);
 
@@ -47,24 +46,6 @@ public interface JobProgram extends AutoCloseable {
 
   /** Returns an encoded key as display text. */
   String describeKey(byte[] key);
-
-  /** Returns whether tasks discard their classes, which user code can keep from being unloaded. */
-  default boolean reloadsClasses() {
-    return false;
-  }
-
-  /**
-   * Returns whether the program may have read the artifact {@code name} since the previous call
-   * with that name, so that the caller verifies a large file only when it must.
-   */
-  default boolean pollFileRead(String name) {
-    return true;
-  }
-
-  /** Returns the parameters that no call has read, or none if the program cannot know that. */
-  default List<String> listUnreadParameters() {
-    return List.of();
-  }
 
   @Override
   void close();

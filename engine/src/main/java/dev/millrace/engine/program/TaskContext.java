@@ -5,29 +5,24 @@ import java.nio.file.Path;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One task attempt's identity, counters, progress and cancellation flag. Thread-safe. */
+/**
+ * One task attempt's identity, progress and cancellation flag, and what it reports. Thread-safe.
+ */
 public final class TaskContext {
-  public static final int MAX_COUNTER_COUNT = 1000;
-  public static final int MAX_COUNTER_NAME_LENGTH = 200;
-
   private final int taskIndex;
   private final int partitionCount;
   private final Path scratchDirectory;
-  private final long maxBadRecords;
-  private final BadRecordSink badRecords;
-  private final SortedMap<String, Long> counters = new TreeMap<>();
+  private final BadRecords badRecords;
+  private final TaskCounters counters = new TaskCounters();
   private final AtomicLong inputRecordCount = new AtomicLong();
   private final AtomicLong progressCount = new AtomicLong();
   private volatile StageSettings stage = new StageSettings(new JobSettings(Map.of()));
   private volatile @Nullable Storage storage;
   private @Nullable KeyShape keyShape;
-  private long badRecordCount;
   private volatile boolean cancelled;
   private volatile Supplier<Optional<String>> keyDescriber = Optional::empty;
 
@@ -53,8 +48,7 @@ public final class TaskContext {
     this.taskIndex = taskIndex;
     this.partitionCount = partitionCount;
     this.scratchDirectory = scratchDirectory;
-    this.maxBadRecords = maxBadRecords;
-    this.badRecords = badRecords;
+    this.badRecords = new BadRecords(maxBadRecords, badRecords);
   }
 
   /** Sets the task's role in a pipeline, and the storage that holds the stages' results. */
@@ -84,59 +78,12 @@ public final class TaskContext {
     return scratchDirectory;
   }
 
-  public long getMaxBadRecords() {
-    return maxBadRecords;
+  public BadRecords getBadRecords() {
+    return badRecords;
   }
 
-  /** Counts and saves a bad record, or returns false if the limit has been reached. */
-  public synchronized boolean trySkipRecord(
-      String path, long fileOffset, byte[] line, String reason) {
-    if (badRecordCount >= maxBadRecords) {
-      return false;
-    }
-    badRecords.writeBadRecord(path, fileOffset, line, reason);
-    badRecordCount++;
-    return true;
-  }
-
-  public synchronized long getBadRecordCount() {
-    return badRecordCount;
-  }
-
-  /** Adds to a user counter, or fails the task if it overflows. */
-  public synchronized void addToCounter(String name, long amount) {
-    if (!counters.containsKey(name)) {
-      checkNewCounter(name, counters.size());
-    }
-    try {
-      counters.merge(name, amount, Math::addExact);
-    } catch (ArithmeticException _) {
-      throw TaskFailure.forCounterOverflow(name);
-    }
-  }
-
-  /**
-   * Fails the task if a counter called {@code name} cannot be added to {@code counterCount} others.
-   */
-  public static void checkNewCounter(String name, int counterCount) {
-    if (name.length() > MAX_COUNTER_NAME_LENGTH) {
-      throw new TaskFailure(
-          TaskFailure.Kind.USER_CODE,
-          "a counter name has "
-              + name.length()
-              + " characters; the limit is "
-              + MAX_COUNTER_NAME_LENGTH);
-    }
-    if (counterCount >= MAX_COUNTER_COUNT) {
-      throw new TaskFailure(
-          TaskFailure.Kind.USER_CODE,
-          "counter \"" + name + "\" exceeds the limit of " + MAX_COUNTER_COUNT + " counters");
-    }
-  }
-
-  /** Returns a snapshot of the user counters. */
-  public synchronized SortedMap<String, Long> getCounters() {
-    return new TreeMap<>(counters);
+  public TaskCounters getCounters() {
+    return counters;
   }
 
   /** Fails the task if it has written a key of another shape. */

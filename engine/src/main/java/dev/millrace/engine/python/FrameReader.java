@@ -112,11 +112,11 @@ final class FrameReader implements PipeProtocol.Consumer {
       case FrameType.BAD_RECORD -> {
         checkFrame(partCount == 4);
         byte[] line = Arrays.copyOfRange(bytes, partStarts[2], partStarts[3]);
-        checkFrame(context.trySkipRecord(getText(0), getLong(1), line, getText(3)));
+        checkFrame(context.getBadRecords().trySkipRecord(getText(0), getLong(1), line, getText(3)));
       }
       case FrameType.COUNTER -> {
         checkFrame(partCount == 2);
-        context.addToCounter(getText(0), getLong(1));
+        context.getCounters().addToCounter(getText(0), getLong(1));
       }
       case FrameType.READ_PARAMETERS ->
           IntStream.range(0, partCount).forEach(index -> parameters.readValue(getText(index)));

@@ -49,7 +49,7 @@ final class FrameWriter {
 
   PipeProtocol.Producer produceRows(TaskContext context, InputSource input, List<Field> columns) {
     var projection = new Projection(columns, false);
-    var encoder = new RowEncoder(columns, context.getMaxBadRecords() > 0);
+    var encoder = new RowEncoder(columns, context.getBadRecords().getMaxCount() > 0);
     return block -> {
       writeParametersOnce(block);
       RowBatch batch = input.readBatch(projection);

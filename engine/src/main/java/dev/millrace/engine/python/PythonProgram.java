@@ -196,7 +196,7 @@ public final class PythonProgram implements JobProgram {
         directory.resolve(RUNNER_SCRIPT).toString(),
         getJobFile(),
         phase,
-        Long.toString(context.getMaxBadRecords()));
+        Long.toString(context.getBadRecords().getMaxCount()));
   }
 
   private String getJobFile() {

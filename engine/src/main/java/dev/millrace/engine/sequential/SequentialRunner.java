@@ -129,7 +129,7 @@ public final class SequentialRunner implements Closeable {
   private void finishTask(TaskContext context) throws IOException {
     finishedTasks.addTask(context);
     inputRecordCount += context.getInputRecordCount();
-    badRecordCount += context.getBadRecordCount();
+    badRecordCount += context.getBadRecords().getCount();
     LocalTrees.deleteTree(context.getScratchDirectory());
   }
 

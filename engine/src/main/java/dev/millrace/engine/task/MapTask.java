@@ -154,6 +154,10 @@ public final class MapTask implements Task {
             segments.length(),
             skipped);
     return new TaskResult(
-        summary, rows, context.getKeyShape(), context.getCounters(), timer.getPhaseNanos());
+        summary,
+        rows,
+        context.getKeyShape(),
+        context.getCounters().getTotals(),
+        timer.getPhaseNanos());
   }
 }

@@ -133,7 +133,11 @@ public final class ReduceTask implements Task, SegmentSink {
       List<StagedFile> rows = Attempts.finishOutput(output);
       timer.endPhase("sync");
       return new TaskResult(
-          summary, rows, context.getKeyShape(), context.getCounters(), timer.getPhaseNanos());
+          summary,
+          rows,
+          context.getKeyShape(),
+          context.getCounters().getTotals(),
+          timer.getPhaseNanos());
     }
   }
 

@@ -67,7 +67,7 @@ class CommandRunnerTest {
   void readsCountersAndStatusFromStderr() {
     runCommand(
         "cat; printf 'reporter:counter:g,n,2\\nreporter:status:busy\\nreporter:counter:g,n,3' >&2");
-    assertThat(context.getCounters()).isEqualTo(Map.of("g.n", 5L));
+    assertThat(context.getCounters().getTotals()).isEqualTo(Map.of("g.n", 5L));
     assertThat(log.toString(UTF_8)).contains("busy").doesNotContain("counter");
   }
 

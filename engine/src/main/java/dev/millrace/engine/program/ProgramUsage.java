@@ -1,0 +1,24 @@
+package dev.millrace.engine.program;
+
+import java.util.List;
+
+/** What a program's user code has used in this process, which its host checks between tasks. */
+public interface ProgramUsage {
+  /** Returns whether tasks discard their classes, which user code can keep from being unloaded. */
+  default boolean reloadsClasses() {
+    return false;
+  }
+
+  /**
+   * Returns whether the program may have read the artifact {@code name} since the previous call
+   * with that name, so that the caller verifies a large file only when it must.
+   */
+  default boolean pollFileRead(String name) {
+    return true;
+  }
+
+  /** Returns the parameters that no call has read, or none if the program cannot know that. */
+  default List<String> listUnreadParameters() {
+    return List.of();
+  }
+}
