@@ -109,11 +109,15 @@ public final class CsvParser {
     }
     lineFeed = Bytes.findByte(bytes, lineFeed, limit, (byte) '\n');
     int lineEnd = bytes[lineFeed - 1] == '\r' ? lineFeed - 1 : lineFeed;
-    if (selectResult(bytes, start, lineEnd) == Outcome.COMPLETE
-        && (!result.hasStrayQuote || hasExpectedFieldCount(result))) {
-      return lineFeed;
+    int end = NO_END;
+    if (selectResult(bytes, start, lineEnd) != Outcome.COMPLETE
+        || (result.hasStrayQuote && !hasExpectedFieldCount(result))) {
+      end = findMultilineEnd(bytes, start, limit, isLastLimit, false);
+    } else if (result.usesBackslash) {
+      // The line may also start a record that follows RFC 4180, which takes precedence.
+      end = scanMultiline(doubling, bytes, start, limit, isLastLimit, false);
+      end = (end >= 0 && doubling.hasStrayQuote) ? NO_END : end;
     }
-    int end = findMultilineEnd(bytes, start, limit, isLastLimit, false);
     return end == NO_END ? lineFeed : end;
   }
 
@@ -127,20 +131,30 @@ public final class CsvParser {
 
   private int findMultilineEnd(
       byte[] bytes, int start, int limit, boolean isLastLimit, boolean startsInQuotes) {
+    int end = scanMultiline(doubling, bytes, start, limit, isLastLimit, startsInQuotes);
+    return end == NO_END
+        ? scanMultiline(backslash, bytes, start, limit, isLastLimit, startsInQuotes)
+        : end;
+  }
+
+  private int scanMultiline(
+      CsvScanner scanner,
+      byte[] bytes,
+      int start,
+      int limit,
+      boolean isLastLimit,
+      boolean startsInQuotes) {
     int scanLimit = start + Math.min(limit - start, MAX_MULTILINE_BYTES);
     int maxFieldCount = expectedFieldCount > 0 ? expectedFieldCount : MAX_MULTILINE_FIELD_COUNT;
-    for (CsvScanner scanner : new CsvScanner[] {doubling, backslash}) {
-      Outcome outcome = scanner.scanRecord(bytes, start, scanLimit, startsInQuotes, maxFieldCount);
-      if (outcome == Outcome.OPEN && !isLastLimit && scanLimit - start < MAX_MULTILINE_BYTES) {
-        return NEEDS_MORE_BYTES;
-      }
-      if (outcome == Outcome.COMPLETE
-          && scanner.position < scanLimit
-          && (startsInQuotes || hasExpectedFieldCount(scanner))) {
-        return scanner.position;
-      }
+    Outcome outcome = scanner.scanRecord(bytes, start, scanLimit, startsInQuotes, maxFieldCount);
+    if (outcome == Outcome.OPEN && !isLastLimit && scanLimit - start < MAX_MULTILINE_BYTES) {
+      return NEEDS_MORE_BYTES;
     }
-    return NO_END;
+    boolean isRecord =
+        outcome == Outcome.COMPLETE
+            && scanner.position < scanLimit
+            && (startsInQuotes || hasExpectedFieldCount(scanner));
+    return isRecord ? scanner.position : NO_END;
   }
 
   private Outcome selectResult(byte[] bytes, int start, int end) {

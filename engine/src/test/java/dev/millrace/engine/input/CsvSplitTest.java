@@ -22,7 +22,8 @@ class CsvSplitTest {
   private static final String HEADER = "a,b,c\n";
 
   /** Inner lines made of these look like records, and like the ends of records. */
-  private static final List<String> FRAGMENTS = List.of("x", ",", "\"", "\n", "\r\n", "1,2,3\n");
+  private static final List<String> FRAGMENTS =
+      List.of("x", ",", "\"", "\\", "\\\"", "\n", "\r\n", "1,2,3\n");
 
   private final Random random = new Random(1);
 
@@ -31,7 +32,7 @@ class CsvSplitTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void readsWhatAnRfc4180WriterWrote(boolean hasHeader) throws IOException {
-    for (int trial = 0; trial < 150; trial++) {
+    for (int trial = 0; trial < 400; trial++) {
       List<String> records = new ArrayList<>(List.of("first,2,3"));
       for (int count = random.nextInt(30); count > 0; count--) {
         records.add(generateField() + "," + generateField() + "," + generateField());
@@ -60,6 +61,16 @@ class CsvSplitTest {
     String record = "1,\"" + "4,5,6\n".repeat(50_000) + "\",3";
     InputFile file = writeFile(HEADER + "7,8,9\n".repeat(20_000) + record + "\nlast,2,3");
     assertThat(readRecords(file, 30_000, 5000, true)).hasSize(20_002).endsWith(record, "last,2,3");
+  }
+
+  @Test
+  void rfc4180TakesPrecedenceOverBackslashEscapes() throws IOException {
+    List<String> records =
+        List.of("1,2,\"say \\\"\"\n4,5,inner\"", "1,2,\"27\\\"\"", "1,\"\",3", "1,2,\"29\\\"\"");
+    InputFile file = writeFile(HEADER + String.join("\n", records));
+    for (int splitBytes = 1; splitBytes <= file.length(); splitBytes++) {
+      assertThat(readRecords(file, splitBytes, 3, true)).isEqualTo(records);
+    }
   }
 
   @Test
