@@ -40,7 +40,11 @@ save. It pays because it is spent earlier. So further levels, and the small grou
 
 A profile of that reduce, at 160 ns a value: user code and its strings about 45%, cursors and the tree 25%, Zstandard 14%, the
 record hash 8%. A first profile showed 28 ns in `readVarint`; with `-XX:+DebugNonSafepoints` that was 2 ns, and the rest belonged to its neighbors.
-Letting a waiting reducer merge what it already has was rejected untested: the reducer that starts last does not wait, and it ends the job.
+
+**Work while waiting.** The guess was that the reducer which ends the job starts last and has no time to use. On 20 machines, though, nine
+in ten started 0.5 to 1.2 s before the last map ended, including most of the last to end. Merging what they have would spend 85 ns a value to save about 40, which slow
+machines could not finish in that time, so it was not built. Decompressing saves all that it spends. With every block decompressed
+beforehand, four warm jobs reduced in 2,486, 2,582, 2,555 and 2,063 ms, against 2,839, 2,735, 2,552 and 2,676 beside them. Kept.
 
 3,608 x 1,000 tasks with segments of 80 bytes, before folding was added, beside the release; the last two of four jobs:
 
@@ -52,8 +56,7 @@ Letting a waiting reducer merge what it already has was rejected untested: the r
 Half of that merge was allocating and copying a buffer for each segment, so the scanner now reads them in place. The daemon
 needs C2, without which AES-GCM has no intrinsics. Keeping C2 away from protobuf and the JDK changed nothing (25.6 against 26.1 CPU s in a first job).
 
-**On 20 machines** at 28a5276, a worker merged 44 to 52 MB in 1.3 to 2.3 s, but in 26 to 29 s during its first job; that did not
-reproduce on one machine, where a first job takes 4 s. The same runs showed a weakness: moving one map to its copy makes its whole group
+**On 20 machines** at 28a5276, a worker merged 44 to 52 MB in 1.3 to 2.3 s, but in 26 to 29 s during its first job; the likely cause is that the executors' compilers take all processors then. Pinned to four cores here, a first job's merges took 10 s, with 2.2 s of CPU time. The same runs showed a weakness: moving one map to its copy makes its whole group
 single for the reducers that follow, and copies are not merged. Some workers served none of their merged segments.
 
 ## Planted bugs

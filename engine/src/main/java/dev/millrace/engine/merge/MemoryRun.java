@@ -10,13 +10,26 @@ import java.io.IOException;
 import java.io.SequenceInputStream;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** A segment in padded arrays: pooled pages, and then at most one shorter array of its own. */
+/**
+ * A segment in padded arrays: pooled pages, and then at most one shorter array of its own.
+ *
+ * @param openedReader a reader that has decoded ahead, if any
+ */
 record MemoryRun(
-    SegmentIdentity identity, SegmentSummary summary, List<byte[]> pages, int pooledPageCount)
+    SegmentIdentity identity,
+    SegmentSummary summary,
+    List<byte[]> pages,
+    int pooledPageCount,
+    @Nullable BlockReader openedReader)
     implements SortedRun {
   static MemoryRun ofArray(SegmentIdentity identity, SegmentSummary summary, byte[] padded) {
-    return new MemoryRun(identity, summary, List.of(padded), 0);
+    return new MemoryRun(identity, summary, List.of(padded), 0, null);
+  }
+
+  MemoryRun withReader(BlockReader reader) {
+    return new MemoryRun(identity, summary, pages, pooledPageCount, reader);
   }
 
   /** Returns the memory that the run and its cursor take outside pooled pages. */
@@ -30,6 +43,9 @@ record MemoryRun(
 
   @Override
   public BlockReader openReader(SegmentCodec codec) throws IOException {
+    if (openedReader != null) {
+      return openedReader;
+    }
     if (pages.size() == 1) {
       return new BlockReader(codec, identity, pages.getFirst(), 0, (int) summary.length());
     }

@@ -2,6 +2,7 @@ package dev.millrace.engine.merge;
 
 import dev.millrace.engine.memory.TaskMemory;
 import dev.millrace.engine.scratch.ScratchSpace;
+import dev.millrace.engine.segment.BlockArena;
 import dev.millrace.engine.segment.RecordWriter;
 import dev.millrace.engine.segment.SegmentCodec;
 import dev.millrace.engine.segment.SegmentEncoding;
@@ -26,6 +27,7 @@ final class RunStore implements AutoCloseable {
 
   private final TaskMemory memory;
   private final SpillSet spills;
+  private final BlockArena decodedBlocks;
 
   private final List<MemoryRun> tinyRuns = new ArrayList<>();
   private final List<MemoryRun> memoryRuns = new ArrayList<>();
@@ -37,12 +39,16 @@ final class RunStore implements AutoCloseable {
   /** The heap memory of {@link #memoryRuns} and their cursors, which is reserved. */
   private long heapBytes;
 
+  /** How many of the first {@link #memoryRuns} have been decoded ahead. */
+  private int decodedRunCount;
+
   /** A duplicate segment may arrive during the final merge, and must not spill its runs. */
   private boolean isMerging;
 
   RunStore(TaskMemory memory, ScratchSpace scratch, SegmentEncoding encoding) {
     this.memory = memory;
 
+    decodedBlocks = new BlockArena(memory);
     this.spills = new SpillSet(memory, scratch, encoding);
   }
 
@@ -66,6 +72,17 @@ final class RunStore implements AutoCloseable {
           addTinyRun(tinyRun);
       case MemoryRun memoryRun -> addMemoryRun(memoryRun);
     }
+  }
+
+  /** Decompresses one more run before the merge, and returns false if none is left or fits. */
+  boolean tryDecodeRun() {
+    if (decodedRunCount == memoryRuns.size() || !decodedBlocks.tryReserveBlock()) {
+      return false;
+    }
+    memoryRuns.set(
+        decodedRunCount, spills.decodeAhead(memoryRuns.get(decodedRunCount), decodedBlocks));
+    decodedRunCount++;
+    return true;
   }
 
   MergedRecords mergeAll() {
@@ -127,6 +144,8 @@ final class RunStore implements AutoCloseable {
   private void releaseMemoryRuns() {
     memoryRuns.forEach(run -> run.releasePages(memory));
     memoryRuns.clear();
+    decodedBlocks.clear();
+    decodedRunCount = 0;
     memory.releaseBytes(heapBytes);
     heapBytes = 0;
   }

@@ -1,12 +1,14 @@
 package dev.millrace.engine.merge;
 
 import dev.millrace.engine.memory.TaskMemory;
+import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.scratch.ScratchOutput;
 import dev.millrace.engine.scratch.ScratchSpace;
 import dev.millrace.engine.segment.BlockReader;
 import dev.millrace.engine.segment.CorruptSegmentException;
 import dev.millrace.engine.segment.FingerprintFunction;
 import dev.millrace.engine.segment.SegmentCodec;
+import dev.millrace.engine.segment.SegmentCompression;
 import dev.millrace.engine.segment.SegmentEncoding;
 import dev.millrace.engine.segment.SegmentIdentity;
 import dev.millrace.engine.segment.SegmentSink;
@@ -23,6 +25,9 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.apache.commons.io.IOUtils;
 
 /**
@@ -46,6 +51,8 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
 
   /** A generous estimate of the memory for reading one file. */
   private static final int FILE_CURSOR_BYTES = 80 << 10;
+
+  private static final int DECODE_POLL_MILLIS = 20;
 
   private final TaskMemory memory;
   private final ScratchSpace scratch;
@@ -124,8 +131,16 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
     completion.completeExceptionally(cause);
   }
 
-  /** Waits until every map's segment has been accepted. */
+  /**
+   * Waits until every map's segment has been accepted, and meanwhile decompresses those that have
+   * arrived. That starts with half of the maps, when the memory that the rest need is known.
+   */
   public void awaitSegments() {
+    while (encoding.compression() != SegmentCompression.NONE && !completion.isDone()) {
+      if (totals.mapCount() < mapCount / 2 || !runs.tryDecodeRun()) {
+        waitForCompletion();
+      }
+    }
     try {
       completion.join();
     } catch (CompletionException e) {
@@ -154,6 +169,17 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
       closed = true;
     }
     runs.close();
+  }
+
+  private void waitForCompletion() {
+    try {
+      completion.get(DECODE_POLL_MILLIS, TimeUnit.MILLISECONDS);
+    } catch (TimeoutException | ExecutionException _) {
+      // The caller checks the outcome.
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      abort(new TaskFailure(TaskFailure.Kind.CANCELLED, "The attempt was interrupted"));
+    }
   }
 
   private static SortedRun receiveSmallSegment(
@@ -188,7 +214,7 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
         pooledPages.forEach(memory::releasePage);
       }
     }
-    return new MemoryRun(identity, summary, pages, pooledPages.size());
+    return new MemoryRun(identity, summary, pages, pooledPages.size(), null);
   }
 
   /** A page that holds less would waste memory, which a reducer pays for with a spill. */

@@ -64,6 +64,11 @@ final class SharedRunStore implements AutoCloseable {
     return updateRuns(() -> runs.acquirePages(length, maySpill));
   }
 
+  /** See {@link RunStore#tryDecodeRun}. It yields to transfers that wait for the store. */
+  boolean tryDecodeRun() {
+    return !lock.hasQueuedThreads() && updateRuns(runs::tryDecodeRun);
+  }
+
   MergedRecords mergeAll() {
     return updateRuns(runs::mergeAll);
   }

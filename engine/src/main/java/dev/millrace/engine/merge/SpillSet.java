@@ -5,6 +5,8 @@ import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.scratch.ScratchOutput;
 import dev.millrace.engine.scratch.ScratchSpace;
+import dev.millrace.engine.segment.BlockArena;
+import dev.millrace.engine.segment.BlockReader;
 import dev.millrace.engine.segment.RecordCursor;
 import dev.millrace.engine.segment.RecordWriter;
 import dev.millrace.engine.segment.SegmentCodec;
@@ -103,7 +105,17 @@ public final class SpillSet implements AutoCloseable {
     return new MergedRecords(cursors);
   }
 
-  RecordCursor openCursor(SortedRun run) {
+  MemoryRun decodeAhead(MemoryRun run, BlockArena arena) {
+    try {
+      BlockReader reader = run.openReader(codec);
+      reader.decodeAhead(arena);
+      return run.withReader(reader);
+    } catch (IOException e) {
+      throw TaskFailure.forDiskError(e);
+    }
+  }
+
+  private RecordCursor openCursor(SortedRun run) {
     try {
       return new RecordCursor(run.openReader(codec));
     } catch (IOException e) {

@@ -8,8 +8,10 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the blocks of one segment. No byte of a block is exposed before its tag is verified. */
@@ -37,6 +39,7 @@ public final class BlockReader {
   private byte[] decoded = EMPTY;
   private int maxDecodedLength;
   private @Nullable SegmentSummary summary;
+  private @Nullable Queue<BlockArena.Block> blocksDecodedAhead;
 
   // The latest verified block, in clear text: its header, and then its payload.
   private byte[] storedBytes = EMPTY;
@@ -135,6 +138,26 @@ public final class BlockReader {
 
   /** Advances to the next block that is not empty, or returns false at the end of the segment. */
   boolean nextBlock() throws IOException {
+    BlockArena.Block block = blocksDecodedAhead == null ? null : blocksDecodedAhead.poll();
+    if (block == null) {
+      return decodeNextBlock();
+    }
+    setBlock(block.page(), block.offset(), block.length());
+    return true;
+  }
+
+  /** Decodes as many blocks as {@code arena} takes. Call it once, before any block is read. */
+  public void decodeAhead(BlockArena arena) throws IOException {
+    Queue<BlockArena.Block> blocks = new ArrayDeque<>();
+    while (arena.tryReserveBlock() && decodeNextBlock()) {
+      blocks.add(arena.addBlock(blockBytes, blockStart, blockEnd - blockStart));
+    }
+    blocksDecodedAhead = blocks;
+    decoded = EMPTY;
+    setBlock(EMPTY, 0, 0);
+  }
+
+  private boolean decodeNextBlock() throws IOException {
     while (summary == null) {
       readBlock();
       if (rawLength > 0) {

@@ -3,6 +3,7 @@ package dev.millrace.engine.task;
 import static dev.millrace.engine.task.TaskFixture.deliverSegment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import dev.millrace.engine.merge.OutputMerger;
 import dev.millrace.engine.program.Aggregates;
@@ -15,6 +16,7 @@ import dev.millrace.engine.segment.MapOutputFile;
 import dev.millrace.engine.segment.SegmentCompression;
 import dev.millrace.engine.segment.SegmentEncoding;
 import dev.millrace.engine.segment.SegmentIdentity;
+import dev.millrace.engine.segment.ShuffleTotals;
 import dev.millrace.engine.task.ScriptedProgram.Emitted;
 import dev.millrace.engine.task.TaskFixture.MapOutput;
 import dev.millrace.engine.task.TaskResult.MapSummary;
@@ -27,11 +29,13 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -231,6 +235,35 @@ class SegmentIntegrityTest {
       assertThatThrownBy(task::run).hasFieldOrPropertyWithValue("kind", Kind.WORKER_FAULT);
       assertThat(worker.listScratchFiles()).isEmpty();
     }
+  }
+
+  /** The smaller budget holds only a part of the decompressed blocks. */
+  @ParameterizedTest
+  @ValueSource(ints = {4 << 20, 64 << 20})
+  void waitingReducerDecompressesTheSegmentsThatItHas(int budgetBytes, @TempDir Path directory)
+      throws Exception {
+    var reducer = new TaskFixture(directory, budgetBytes);
+    reducer.encoding = SegmentEncoding.forNetwork(new byte[32]);
+    var program =
+        new ScriptedProgram(
+            Collections.nCopies(3, createProgram(10_000, "v".repeat(100)).splits.getFirst()));
+    List<MapOutput> outputs = reducer.runMaps(program);
+    ReduceTask task = reducer.createReduce(program, 0, 3);
+    deliverSegment(task, 2, outputs.get(2).readSegment(0));
+    deliverSegment(task, 0, outputs.get(0).readSegment(0));
+    assertThat(reducer.memory.getReservedBytes()).isLessThan(1 << 20);
+
+    CompletableFuture<TaskResult> result = CompletableFuture.supplyAsync(task::run);
+    await().atMost(Duration.ofMinutes(1)).until(() -> reducer.memory.getReservedBytes() > 1 << 20);
+    deliverSegment(task, 1, outputs.get(1).readSegment(0));
+
+    assertThat(((ReduceSummary) result.get().summary()).consumed())
+        .isEqualTo(
+            outputs.stream()
+                .map(output -> output.summary().produced())
+                .reduce(ShuffleTotals.ZERO, ShuffleTotals::add));
+    assertThat(program.reducedGroups).hasSize(10_000);
+    assertThat(reducer.memory.getReservedBytes()).isZero();
   }
 
   @Test
