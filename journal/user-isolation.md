@@ -56,4 +56,7 @@ user's IDs was the first plan, and is unsafe: completing a future there can star
 Each job adds an account lookup, an ACL and one round trip for tokens on each worker. The two spare executors of each worker added 0.2 GB to it.
 On HDFS, tasks also lose the legacy short-circuit reader and read local blocks through the DataNode.
 
+The refusal of a log on HDFS without Kerberos was at first a side effect of resolving the state directory as the user, and a later change to that
+check removed it unnoticed. It is now a step of its own, with `UnauthenticatedHdfsIT`.
+
 Not tested: systemd itself (the test applies the units' capabilities with `setpriv`), NFS, HA name services and a KMS with delegation tokens.

@@ -201,7 +201,10 @@ public final class JobFormatter {
         + formatCount(job.reduces().total(), "reduce")
         + ", "
         + formatCount(attempts.started(), "attempt")
-        + details;
+        + details
+        + (attempts.started() < job.maps().finished() + job.reduces().finished()
+            ? "; attempts before a change of leader are not counted"
+            : "");
   }
 
   private static void addIfPositive(StringJoiner details, long count, String label) {

@@ -67,11 +67,15 @@ public final class StorageOperationRunner {
         }
       };
     } catch (StorageException e) {
-      String message = String.valueOf(e.getMessage());
-      return e instanceof StorageUnavailableException
-          ? new StorageResult.Unavailable(message)
-          : new StorageResult.Failed(message);
+      return convertFailure(e);
     }
+  }
+
+  public static StorageResult convertFailure(StorageException e) {
+    String message = String.valueOf(e.getMessage());
+    return e instanceof StorageUnavailableException
+        ? new StorageResult.Unavailable(message)
+        : new StorageResult.Failed(message);
   }
 
   private StorageResult createStaging(Storage storage, JobPlan plan) throws StorageException {

@@ -29,11 +29,13 @@ final class JobStorages implements AutoCloseable {
   private final SequencedMap<JobKey, Set<StoragePath>> nameServicesByJob = new LinkedHashMap<>();
 
   private final Storage ownStorage;
+  private final StoragePath stateDirectory;
   private final boolean isolatesUsers;
   private final UserStorages users;
 
   JobStorages(NodeConfig config, Storage ownStorage) {
     this.ownStorage = ownStorage;
+    stateDirectory = ServerConfig.from(config).stateDirectory();
     isolatesUsers = config.get(ConfigKeys.ISOLATE_USERS);
     users =
         new UserStorages(
@@ -47,6 +49,13 @@ final class JobStorages implements AutoCloseable {
   /** {@code user} is empty only for a staging directory that release 0.1 created. */
   Storage getStorage(String user) {
     return isolatesUsers && !user.isEmpty() ? users.getStorage(user) : ownStorage;
+  }
+
+  /** Refuses a job that could read the log by claiming the coordinator's name on HDFS. */
+  void requirePrivateLog(String user) throws StorageException {
+    if (isolatesUsers && !stateDirectory.isLocal()) {
+      users.requireAuthentication(user, stateDirectory);
+    }
   }
 
   JobCredentials.Builder issueCredentials(JobSubmitted job) {

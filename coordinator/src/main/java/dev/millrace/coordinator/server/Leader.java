@@ -277,11 +277,16 @@ final class Leader implements AutoCloseable {
 
   private StorageResult runOperation(String user, StorageOperation operation) {
     try {
+      if (operation instanceof StorageOperation.PlanJob) {
+        jobStorages.requirePrivateLog(user);
+      }
       StorageResult result = operations.runOperation(operation, jobStorages.getStorage(user));
       if (result instanceof StorageResult.Planned planned) {
         var _ = planned.plan().getSerializedSize(); // Memoized here for the event loop.
       }
       return result;
+    } catch (StorageException e) {
+      return StorageOperationRunner.convertFailure(e);
     } catch (RuntimeException | LinkageError e) {
       LOG.error("{} failed unexpectedly", operation.getClass().getSimpleName(), e);
       // Only planning is known to have had no effect.

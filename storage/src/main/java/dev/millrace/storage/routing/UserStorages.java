@@ -28,6 +28,11 @@ public final class UserStorages implements AutoCloseable {
     return getUser(user).storage();
   }
 
+  /** Fails if Kerberos is required, and the name service of {@code path} does not use it. */
+  public void requireAuthentication(String user, StoragePath path) throws StorageException {
+    getUser(user).hdfs().connect(path);
+  }
+
   /**
    * Returns what the tasks of {@code user} need to reach the HDFS name services of {@code paths}.
    */

@@ -52,6 +52,7 @@ public final class ExecutorLauncher {
       id=$1
       shift
       (
+        cd / # The executor's directory may come to belong to another user.
         read -r line <&3
         kill -s KILL $$
         kill -s KILL -- $(grep -l "^Max file locks *$id " /proc/[0-9]*/limits | cut -d/ -f3) -$$
