@@ -90,3 +90,5 @@ that freed less and less. The serial collector has no overhead limit.
 | The monitor thread reads the collectors' beans once the heap is 98% full, and sends a failure | Never fired (157 s). Between collections it ran for milliseconds, too few to load the management classes |
 | Drop `-XX:+ExitOnOutOfMemoryError` and catch the error in the reduce loop, to name the key | Not built: user code could catch the error and commit a wrong row |
 | Chosen: load the beans at 70%, and halt with the JVM's own message after two futile collections | The worker appends the key and the partition's size from the latest progress report. The second such failure ends the job |
+
+The same job now fails after 25 s, of which its map takes about 8.

@@ -138,3 +138,11 @@ Two loaders differ from plain Java's one in four ways, each of which has a test:
 A profile of the Jackson job put 14% of the tasks' samples in the initial snapshot, mostly in listing fields, 11% in generating codecs and 9% in
 searching bytecode for CSV calls. Field lists and scalar codecs are now cached, loops are copied on first use, and the search is gone.
 A full collection after each reload, which looked for leaked loaders, now runs only when the heap has doubled.
+The snapshot still took 15% afterwards, so a class whose state proved opaque once is no longer inspected.
+
+With those changes, and a load average of 130 on 32 cores, the ratios were 1.8, 1.9, 1.4 and 1.5. They flatter the change: the job without
+a library took 3.4 s there, and no run on an idle machine separates the gains. Without the client's time, and before the last change, the Jackson job took
+2.5 s against 0.65 s. Most of the rest is the introspection of a new `ObjectMapper`, which a fresh static field implies.
+
+Generated protobuf classes are usually in the job's own packages. A job that only parsed them kept its classes (0.8 s), but one that
+printed a message initialized their descriptors and took 14 s. Descriptors are immutable, so they are now exempt like loggers: its tasks' time fell from 53 s to 1.7 s.

@@ -287,7 +287,8 @@ class AnalystJobsIT {
             """);
     Path input = Files.writeString(directory.resolve("input"), "cold\nhot\nhot\n");
     assertThat(captureFailure(job, "--input", input, "--max-attempts=1"))
-        .contains("GC overhead limit exceeded", "key \"hot\" of partition 0, which has 3 records");
+        .contains(
+            "GC overhead limit exceeded", "key \"hot\" of partition 0, which has 3 record(s)");
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.millrace.cli.support.ExitCode;
 import dev.millrace.engine.pipe.CommandFiles;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.protocol.config.UserPaths;
+import dev.millrace.storage.FileStatus;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.routing.RoutingStorage;
 import java.io.IOException;
@@ -42,11 +43,16 @@ public final class ShippedFiles {
     if (source.isLocal()) {
       return Path.of(source.path());
     }
-    try (var storage = new RoutingStorage();
-        InputStream content = storage.openFile(storage.resolveCanonicalPath(source), 0)) {
+    try (var storage = new RoutingStorage()) {
+      StoragePath file = storage.resolveCanonicalPath(source);
+      if (storage.findStatus(file).filter(FileStatus::isDirectory).isPresent()) {
+        throw new IOException("it is a directory");
+      }
       Path copy =
           Files.createTempDirectory(downloadDirectory, "download-").resolve(source.getName());
-      Files.copy(content, copy);
+      try (InputStream content = storage.openFile(file, 0)) {
+        Files.copy(content, copy);
+      }
       return copy;
     } catch (IOException e) {
       throw new CommandException(

@@ -6,7 +6,9 @@ import java.io.InputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param <T> the supertype through which instances are used
  */
 final class ClassCopy<T> {
+  private static final Map<Class<?>, byte[]> TEMPLATE_FILES = new ConcurrentHashMap<>();
+
   private final Class<T> supertype;
   private final Class<? extends T> template;
 
@@ -47,17 +51,25 @@ final class ClassCopy<T> {
 
   private synchronized Constructor<?> getConstructor() {
     if (constructor == null) {
-      try (InputStream input = template.getResourceAsStream(template.getSimpleName() + ".class")) {
-        byte[] classFile = Objects.requireNonNull(input).readAllBytes();
+      try {
+        byte[] classFile = TEMPLATE_FILES.computeIfAbsent(template, ClassCopy::readClassFile);
         constructor =
             MethodHandles.lookup()
                 .defineHiddenClass(classFile, true)
                 .lookupClass()
                 .getDeclaredConstructors()[0];
-      } catch (IOException | IllegalAccessException exception) {
+      } catch (IllegalAccessException exception) {
         throw new LinkageError("cannot copy " + template, exception);
       }
     }
     return constructor;
+  }
+
+  private static byte[] readClassFile(Class<?> template) {
+    try (InputStream input = template.getResourceAsStream(template.getSimpleName() + ".class")) {
+      return Objects.requireNonNull(input).readAllBytes();
+    } catch (IOException exception) {
+      throw new LinkageError("cannot read " + template, exception);
+    }
   }
 }

@@ -56,6 +56,9 @@ final class JobClassPath {
   /** Whether the job's own classes can change system properties. */
   final boolean setsProperties;
 
+  /** Shared by the {@link StaticState} of each loader. */
+  final Set<String> opaqueClassNames = ConcurrentHashMap.newKeySet();
+
   /** The JVM binds native methods only to a library that the same class loader has loaded. */
   private final boolean needsOneLoader;
 

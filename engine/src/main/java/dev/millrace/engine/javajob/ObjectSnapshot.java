@@ -51,6 +51,10 @@ final class ObjectSnapshot {
     hash = new Traversal().hashGraph(root);
   }
 
+  boolean isComplete() {
+    return isComplete;
+  }
+
   /** Returns true only if {@code root} and all that it reaches are as in this snapshot. */
   boolean isUnchanged(@Nullable Object root) {
     return isComplete && new Traversal().hashGraph(root) == hash && isComplete;

@@ -6,6 +6,7 @@ import java.lang.reflect.Modifier;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
@@ -20,10 +21,21 @@ final class StaticState {
   /** Inspected later, because listing fields while a class is being defined loads other classes. */
   private final Queue<Class<?>> classesWithoutInitializer = new ConcurrentLinkedQueue<>();
 
+  /** The classes in which an earlier loader found a field that no snapshot can cover. */
+  private final Set<String> opaqueClassNames;
+
   private volatile @Nullable String untrackedClassName;
 
+  StaticState(Set<String> opaqueClassNames) {
+    this.opaqueClassNames = opaqueClassNames;
+  }
+
   void addInitializedClass(Class<?> type) {
-    addFields(type, true);
+    if (opaqueClassNames.contains(type.getName())) {
+      addUntrackedClass(type.getName());
+    } else {
+      addFields(type, true);
+    }
   }
 
   void addClassWithoutInitializer(Class<?> type) {
@@ -65,7 +77,11 @@ final class StaticState {
         if (Modifier.isStatic(field.getModifiers()) && !isConstant && !isSwitchTable) {
           field.setAccessible(true);
           Object value = hasInitializer ? field.get(null) : getDefaultValue(field.getType());
-          snapshots.put(field, new ObjectSnapshot(value));
+          var snapshot = new ObjectSnapshot(value);
+          snapshots.put(field, snapshot);
+          if (!snapshot.isComplete()) {
+            opaqueClassNames.add(type.getName());
+          }
         }
       }
     } catch (IllegalAccessException | LinkageError _) {

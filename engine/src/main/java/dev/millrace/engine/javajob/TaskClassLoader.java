@@ -8,12 +8,13 @@ final class TaskClassLoader extends ClassPathLoader implements Consumer<Class<?>
     registerAsParallelCapable();
   }
 
-  final StaticState staticState = new StaticState();
+  final StaticState staticState;
   private final LibraryClassLoader libraries;
 
   TaskClassLoader(LibraryClassLoader libraries) {
     super(libraries.classPath);
     this.libraries = libraries;
+    staticState = new StaticState(classPath.opaqueClassNames);
   }
 
   /**

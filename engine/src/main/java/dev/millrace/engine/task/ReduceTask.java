@@ -94,7 +94,7 @@ public final class ReduceTask implements Task, SegmentSink {
     }
     return String.format(
         Locale.ROOT,
-        "It was reducing %spartition %d, which has %,d records in %,d stored bytes.",
+        "It was reducing %spartition %d, which has %,d record(s) in %,d stored bytes.",
         context.describeCurrentKey().map(key -> "key " + key + " of ").orElse(""),
         definition.taskIndex(),
         fetched.recordCount(),
