@@ -62,3 +62,9 @@ The profile had put `truncatedTo` at 4% of the job, and a rewrite looked hardly 
 A map task now takes 110 ns an event at best, against 155 for `BillingRollup` on text. Over half of that, and the whole reduce, is the shuffle
 of 10 million partial totals, which the input format does not change ([data-path-roofline.md](data-path-roofline.md)). Twice DuckDB's speed would need about 150 ns
 for everything on 16 busy cores, and is not in reach by decoding faster.
+
+## Warm-up
+
+A warm cluster has run two jobs, and the JIT still took a quarter of the third. The start-up cache now trains the reader on 240,000 events instead of 90, and the
+Thrift classes and the code that runs once for a page stay in C1. With both changes together, in three alternating series on four slots, JIT time in jobs 3 to 5
+fell from 99, 97 and 80 ns an event to 79, 39 and 43. What is compiled after the first job has no large item left.

@@ -75,12 +75,12 @@ final class TrainingRun {
     for (String name : EXAMPLES) {
       runExample(name, largeInput);
     }
+    runExample("LogsToParquet", largeInput, "--output-format=parquet");
+    runExample("BillingRollupTyped", directory.resolve("LogsToParquet"));
     // A method that is hot in training is compiled early in every executor that calls it at all.
     // For String.split that would take 0.2 s.
     Path smallInput = generateInput(SMALL_FILE_EVENT_COUNT);
     runExample("BillingRollupStrings", smallInput);
-    runExample("LogsToParquet", smallInput, "--output-format=parquet");
-    runExample("BillingRollupTyped", directory.resolve("LogsToParquet"));
     runJob("streaming", smallInput, "--mapper=cat", "--reducer=cat", "--json");
     for (String command : List.of("status", "wait", "logs", "verify")) {
       runCommand(List.of(command, EXAMPLES.getFirst()));
