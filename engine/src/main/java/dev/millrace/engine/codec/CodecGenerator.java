@@ -1,6 +1,5 @@
 package dev.millrace.engine.codec;
 
-import static java.lang.constant.ConstantDescs.BSM_CLASS_DATA_AT;
 import static java.lang.constant.ConstantDescs.DEFAULT_NAME;
 import static java.lang.constant.ConstantDescs.INIT_NAME;
 import static java.lang.constant.ConstantDescs.MTD_void;
@@ -22,8 +21,6 @@ import java.lang.constant.DynamicConstantDesc;
 import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -43,7 +40,7 @@ import java.util.function.Consumer;
  * records and views. The job's classes, which may be private, are reached through constant method
  * handles.
  */
-public final class CodecGenerator {
+public final class CodecGenerator extends ClassGenerator {
   /** Saves generating and compiling them again for a job whose classes are loaded for each task. */
   private static final Map<Map.Entry<DataType, Encoding>, Codec> SCALAR_CODECS =
       new ConcurrentHashMap<>();
@@ -61,7 +58,6 @@ public final class CodecGenerator {
   private final DataType rootType;
   private final List<DataType> columns;
   private final Encoding encoding;
-  private final List<Object> constants = new ArrayList<>();
 
   private CodecGenerator(DataType rootType, Encoding encoding) {
     this.rootType = rootType;
@@ -79,32 +75,11 @@ public final class CodecGenerator {
   }
 
   private static Codec defineCodec(DataType type, Encoding encoding) {
-    var generator = new CodecGenerator(type, encoding);
-    byte[] classFile =
-        ClassFile.of()
-            .build(
-                ClassDesc.of(Codec.class.getPackageName(), "GeneratedCodec"),
-                generator::buildClass);
-    try {
-      return MethodHandles.lookup()
-          .defineHiddenClassWithClassData(classFile, List.copyOf(generator.constants), true)
-          .lookupClass()
-          .asSubclass(Codec.class)
-          .getConstructor()
-          .newInstance();
-    } catch (ReflectiveOperationException exception) {
-      throw new LinkageError("cannot define the codec of " + type.javaClass(), exception);
-    }
+    return new CodecGenerator(type, encoding).createInstance("GeneratedCodec", Codec.class);
   }
 
-  private void buildClass(ClassBuilder builder) {
-    builder.withSuperclass(describeClass(Codec.class)).withFlags(ClassFile.ACC_FINAL);
-    builder.withMethodBody(
-        INIT_NAME,
-        MTD_void,
-        ClassFile.ACC_PUBLIC,
-        code ->
-            code.aload(0).invokespecial(describeClass(Codec.class), INIT_NAME, MTD_void).return_());
+  @Override
+  void addMethods(ClassBuilder builder) {
     builder.withMethodBody(
         "encode",
         describeMethod(int.class, Object.class, RecordBatch.class, int.class),
@@ -326,31 +301,13 @@ public final class CodecGenerator {
             describeClass(Class.class),
             "getEnumConstants",
             describeMethod(Object[].class));
-    var receiver =
-        DynamicConstantDesc.ofNamed(
-            BSM_CLASS_DATA_AT, DEFAULT_NAME, describeClass(Class.class), constants.size());
-    constants.add(enumClass);
     code.ldc(
         DynamicConstantDesc.ofNamed(
             ConstantDescs.BSM_INVOKE,
             DEFAULT_NAME,
             describeClass(Object[].class),
             getter,
-            receiver));
-  }
-
-  private void loadConstant(CodeBuilder code, Object constant, Class<?> constantClass) {
-    code.ldc(
-        DynamicConstantDesc.ofNamed(
-            BSM_CLASS_DATA_AT, DEFAULT_NAME, describeClass(constantClass), constants.size()));
-    constants.add(constant);
-  }
-
-  private static void invokeHandle(CodeBuilder code, MethodHandle handle) {
-    code.invokevirtual(
-        describeClass(MethodHandle.class),
-        "invokeExact",
-        handle.type().describeConstable().orElseThrow());
+            addConstant(enumClass, Class.class)));
   }
 
   private static void invokeEncoder(CodeBuilder code, String name, Class<?>... valueClasses) {
@@ -381,22 +338,5 @@ public final class CodecGenerator {
   private static CodeBuilder invokeDecoder(CodeBuilder code, String name, Class<?> result) {
     return code.aload(DECODER_SLOT)
         .invokevirtual(describeClass(Decoder.class), name, describeMethod(result));
-  }
-
-  private static void invokeStatic(
-      CodeBuilder code, Class<?> owner, String name, Class<?> result, Class<?>... parameters) {
-    code.invokestatic(describeClass(owner), name, describeMethod(result, parameters));
-  }
-
-  private static Class<?> getUnboxedClass(Class<?> javaClass) {
-    return MethodType.methodType(javaClass).unwrap().returnType();
-  }
-
-  private static ClassDesc describeClass(Class<?> javaClass) {
-    return javaClass.describeConstable().orElseThrow();
-  }
-
-  private static MethodTypeDesc describeMethod(Class<?> result, Class<?>... parameters) {
-    return MethodType.methodType(result, parameters).describeConstable().orElseThrow();
   }
 }

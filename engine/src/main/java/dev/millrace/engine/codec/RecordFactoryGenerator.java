@@ -1,9 +1,5 @@
 package dev.millrace.engine.codec;
 
-import static java.lang.constant.ConstantDescs.BSM_CLASS_DATA_AT;
-import static java.lang.constant.ConstantDescs.DEFAULT_NAME;
-import static java.lang.constant.ConstantDescs.INIT_NAME;
-import static java.lang.constant.ConstantDescs.MTD_void;
 
 import dev.millrace.api.Text;
 import dev.millrace.engine.table.Column;
@@ -13,16 +9,10 @@ import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
 import java.lang.classfile.TypeKind;
-import java.lang.constant.ClassDesc;
-import java.lang.constant.DynamicConstantDesc;
-import java.lang.constant.MethodTypeDesc;
 import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,14 +22,16 @@ import java.util.Optional;
  * Generates the {@link RecordFactory} of a job's input record as straight-line bytecode. Each
  * column has its own call site, so the JIT inlines its getter and can remove the record.
  */
-public final class RecordFactoryGenerator {
+public final class RecordFactoryGenerator extends ClassGenerator {
   // The local variable slots of the parameters of createObject.
   private static final int COLUMN_SLOT = 1;
   private static final int ROW_SLOT = 2;
 
-  private final List<Object> constants = new ArrayList<>();
+  private final DataType rootType;
 
-  private RecordFactoryGenerator() {}
+  private RecordFactoryGenerator(DataType rootType) {
+    this.rootType = rootType;
+  }
 
   /**
    * Returns the field that a factory of {@code type} reads.
@@ -77,38 +69,17 @@ public final class RecordFactoryGenerator {
   }
 
   public static RecordFactory generateFactory(DataType type) {
-    var generator = new RecordFactoryGenerator();
-    byte[] classFile =
-        ClassFile.of()
-            .build(
-                ClassDesc.of(Codec.class.getPackageName(), "GeneratedFactory"),
-                builder -> generator.buildClass(builder, type));
-    try {
-      return MethodHandles.lookup()
-          .defineHiddenClassWithClassData(classFile, List.copyOf(generator.constants), true)
-          .lookupClass()
-          .asSubclass(RecordFactory.class)
-          .getConstructor()
-          .newInstance();
-    } catch (ReflectiveOperationException exception) {
-      throw new LinkageError("cannot define the factory of " + type.javaClass(), exception);
-    }
+    return new RecordFactoryGenerator(type).createInstance("GeneratedFactory", RecordFactory.class);
   }
 
-  private void buildClass(ClassBuilder builder, DataType type) {
-    ClassDesc superclass = describeClass(RecordFactory.class);
-    builder.withSuperclass(superclass).withFlags(ClassFile.ACC_FINAL);
-    builder.withMethodBody(
-        INIT_NAME,
-        MTD_void,
-        ClassFile.ACC_PUBLIC,
-        code -> code.aload(0).invokespecial(superclass, INIT_NAME, MTD_void).return_());
+  @Override
+  void addMethods(ClassBuilder builder) {
     builder.withMethodBody(
         "createObject",
         describeMethod(Object.class, Column.class, int.class),
         ClassFile.ACC_PUBLIC,
         code -> {
-          readObject(code, type, COLUMN_SLOT);
+          readObject(code, rootType, COLUMN_SLOT);
           code.areturn();
         });
   }
@@ -135,7 +106,7 @@ public final class RecordFactoryGenerator {
       case RECORD -> readRecord(code, type, slot);
       case VOID -> throw new AssertionError(type);
     }
-    Class<?> unboxed = MethodType.methodType(type.javaClass()).unwrap().returnType();
+    Class<?> unboxed = getUnboxedClass(type.javaClass());
     if (unboxed != type.javaClass()) {
       invokeStatic(code, type.javaClass(), "valueOf", type.javaClass(), unboxed);
     }
@@ -190,10 +161,7 @@ public final class RecordFactoryGenerator {
           .astore(childSlot);
       readObject(code, type.components().get(index), childSlot);
     }
-    code.invokevirtual(
-        describeClass(MethodHandle.class),
-        "invokeExact",
-        constructor.type().describeConstable().orElseThrow());
+    invokeHandle(code, constructor);
   }
 
   private static CodeBuilder invokeGetter(
@@ -201,25 +169,5 @@ public final class RecordFactoryGenerator {
     return code.aload(slot)
         .iload(ROW_SLOT)
         .invokevirtual(describeClass(Column.class), name, describeMethod(result, int.class));
-  }
-
-  private void loadConstant(CodeBuilder code, Object constant, Class<?> constantClass) {
-    code.ldc(
-        DynamicConstantDesc.ofNamed(
-            BSM_CLASS_DATA_AT, DEFAULT_NAME, describeClass(constantClass), constants.size()));
-    constants.add(constant);
-  }
-
-  private static void invokeStatic(
-      CodeBuilder code, Class<?> owner, String name, Class<?> result, Class<?>... parameters) {
-    code.invokestatic(describeClass(owner), name, describeMethod(result, parameters));
-  }
-
-  private static ClassDesc describeClass(Class<?> javaClass) {
-    return javaClass.describeConstable().orElseThrow();
-  }
-
-  private static MethodTypeDesc describeMethod(Class<?> result, Class<?>... parameters) {
-    return MethodType.methodType(result, parameters).describeConstable().orElseThrow();
   }
 }
