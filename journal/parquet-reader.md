@@ -68,3 +68,9 @@ for everything on 16 busy cores, and is not in reach by decoding faster.
 A warm cluster has run two jobs, and the JIT still took a quarter of the third. The start-up cache now trains the reader on 240,000 events instead of 90, and the
 Thrift classes and the code that runs once for a page stay in C1. With both changes together, in three alternating series on four slots, JIT time in jobs 3 to 5
 fell from 99, 97 and 80 ns an event to 79, 39 and 43. What is compiled after the first job has no large item left.
+
+## On cold disks
+
+On the disk-bound cluster the rollup took 4.6 to 4.8 s against Spark SQL's 11.0 to 11.2 s. Tasks requested 1.93 GB and the disks read 8.7 GB: the DataNodes'
+kernels read ahead past each short column chunk. A client cannot turn that off. Reading each chunk backwards in growing pieces would keep the read-ahead inside it,
+at about twenty requests a chunk, and was not tried. The writer's row groups grew from 24 to 64 MiB of memory, which makes chunks longer; that gain was not measured.

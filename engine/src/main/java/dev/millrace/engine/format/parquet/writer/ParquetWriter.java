@@ -23,7 +23,10 @@ import org.apache.parquet.format.Util;
 /** Writes one Parquet file, holding one row group in memory. */
 public final class ParquetWriter implements RowWriter {
   private static final byte[] MAGIC = {'P', 'A', 'R', '1'};
-  private static final int MAX_ROW_GROUP_BYTES = 24 << 20;
+
+  /** Counts dictionaries too. Longer column chunks waste less of a disk's read-ahead. */
+  private static final int MAX_ROW_GROUP_BYTES = 64 << 20;
+
   private static final int MAX_ROW_GROUP_ROW_COUNT = 1 << 20;
 
   /** Names no real version, so that a later release can write the same bytes. */
