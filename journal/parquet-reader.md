@@ -74,3 +74,9 @@ fell from 99, 97 and 80 ns an event to 79, 39 and 43. What is compiled after the
 On the disk-bound cluster the rollup took 4.6 to 4.8 s against Spark SQL's 11.0 to 11.2 s. Tasks requested 1.93 GB and the disks read 8.7 GB: the DataNodes'
 kernels read ahead past each short column chunk. A client cannot turn that off. Reading each chunk backwards in growing pieces would keep the read-ahead inside it,
 at about twenty requests a chunk, and was not tried. The writer's row groups grew from 24 to 64 MiB of memory, which makes chunks longer; that gain was not measured.
+
+## Found by the independent check
+
+- Two concatenated files of equal layout gave one file's rows: the last footer's offsets were valid in the first file. The bytes that a footer does not account for now
+  say where its own file would start, and `PAR1PAR1` there fails the job. Refusing every gap would refuse older writers' files.
+- A Delta Lake directory was read with its removed files, because its log is a hidden name. It is now refused.

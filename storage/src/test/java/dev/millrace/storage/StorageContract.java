@@ -178,6 +178,15 @@ abstract class StorageContract {
   }
 
   @Test
+  void tableWithALogIsRefusedButItsLogCanBeNamed() throws IOException {
+    writeFile("table/part-0.parquet", "");
+    writeFile("table/_delta_log/0.json", "");
+    assertThatThrownBy(() -> pinNames(root)).hasMessageContaining("table is a Delta Lake table");
+    assertThat(pinNames(root.resolve("table/_delta_log")))
+        .containsExactly("table/_delta_log/0.json");
+  }
+
+  @Test
   void hiddenNamesAreSkippedAndReportedUnlessNamed() throws IOException {
     for (String name : List.of("_a", ".b", "_temporary/c", "d")) {
       writeFile(name, "");

@@ -1,5 +1,10 @@
 package dev.millrace.engine.codec;
 
+import static java.lang.constant.ConstantDescs.BSM_CLASS_DATA_AT;
+import static java.lang.constant.ConstantDescs.DEFAULT_NAME;
+import static java.lang.constant.ConstantDescs.INIT_NAME;
+import static java.lang.constant.ConstantDescs.MTD_void;
+
 import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassFile;
 import java.lang.classfile.CodeBuilder;
@@ -11,10 +16,6 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.util.ArrayList;
 import java.util.List;
-import static java.lang.constant.ConstantDescs.BSM_CLASS_DATA_AT;
-import static java.lang.constant.ConstantDescs.DEFAULT_NAME;
-import static java.lang.constant.ConstantDescs.INIT_NAME;
-import static java.lang.constant.ConstantDescs.MTD_void;
 
 /** Generates one hidden class of this package, whose code can load any object as a constant. */
 abstract class ClassGenerator {
@@ -35,7 +36,10 @@ abstract class ClassGenerator {
                       INIT_NAME,
                       MTD_void,
                       ClassFile.ACC_PUBLIC,
-                      code -> code.aload(0).invokespecial(describeClass(superclass), INIT_NAME, MTD_void).return_());
+                      code ->
+                          code.aload(0)
+                              .invokespecial(describeClass(superclass), INIT_NAME, MTD_void)
+                              .return_());
                   addMethods(builder);
                 });
     try {

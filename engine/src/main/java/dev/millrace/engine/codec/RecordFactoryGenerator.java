@@ -1,6 +1,5 @@
 package dev.millrace.engine.codec;
 
-
 import dev.millrace.api.Text;
 import dev.millrace.engine.table.Column;
 import dev.millrace.engine.table.Field;

@@ -1,5 +1,8 @@
 package dev.millrace.engine.format.parquet;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.millrace.api.internal.Bytes;
 import dev.millrace.storage.FileRange;
 import dev.millrace.storage.PinnedFile;
 import java.io.ByteArrayInputStream;
@@ -19,12 +22,16 @@ import org.apache.parquet.format.Util;
 final class Footer {
   private static final byte[] MAGIC = {'P', 'A', 'R', '1'};
   private static final byte[] ENCRYPTED_MAGIC = {'P', 'A', 'R', 'E'};
+  private static final byte[] BOUNDARY = "PAR1PAR1".getBytes(UTF_8);
   private static final int TRAILER_BYTES = Integer.BYTES + MAGIC.length;
 
   /** Most footers are shorter, and so take one request. */
   private static final int TAIL_BYTES = 32 << 10;
 
   private static final int MAX_FOOTER_BYTES = 256 << 20;
+
+  /** Older writers put a copy of a chunk's metadata after it, without listing its length. */
+  private static final int MAX_UNLISTED_BYTES = 64 << 10;
 
   private Footer() {}
 
@@ -47,12 +54,16 @@ final class Footer {
     if (length + TRAILER_BYTES > tail.length) {
       tail = readTail(file, fileLength, length + TRAILER_BYTES);
     }
+    FileMetaData metadata;
     try {
-      return Util.readFileMetaData(
-          new ByteArrayInputStream(tail, tail.length - TRAILER_BYTES - length, length), length);
+      metadata =
+          Util.readFileMetaData(
+              new ByteArrayInputStream(tail, tail.length - TRAILER_BYTES - length, length), length);
     } catch (IOException | RuntimeException e) {
       throw new InvalidParquetException("the footer is corrupt", e);
     }
+    checkNotConcatenated(file, metadata, fileLength - TRAILER_BYTES - length);
+    return metadata;
   }
 
   /** Returns the offset that decides which split owns {@code group}. It is within the file. */
@@ -82,6 +93,39 @@ final class Footer {
         start >= 0 && start < fileLength && length >= 0 && length < fileLength - start,
         "the footer locates a column outside the file");
     return new FileRange(start, length);
+  }
+
+  /**
+   * In concatenated files, the last footer's offsets fall into the first file and may be valid
+   * there. The bytes that the footer does not account for are then as many as precede its own file.
+   */
+  private static void checkNotConcatenated(
+      PinnedFile file, FileMetaData metadata, long footerOffset) throws IOException {
+    long end = MAGIC.length;
+    for (RowGroup group : metadata.getRow_groups()) {
+      for (ColumnChunk chunk : group.getColumns()) {
+        end = Math.max(end, findEnd(chunk, footerOffset + TRAILER_BYTES));
+      }
+    }
+    long gapBytes = footerOffset - end;
+    if (gapBytes > TRAILER_BYTES) {
+      long start = Math.max(0, gapBytes - MAX_UNLISTED_BYTES);
+      byte[] bytes = readRange(file, start, (int) (gapBytes - start) + MAGIC.length);
+      InvalidParquetException.check(
+          !Bytes.contains(bytes, 0, bytes.length, BOUNDARY),
+          "it is a concatenation of Parquet files, which is not valid Parquet; keep them separate");
+    }
+  }
+
+  /** Returns the offset after a chunk, its page indexes and its Bloom filter. */
+  private static long findEnd(ColumnChunk chunk, long fileLength) {
+    long chunkEnd = findRange(chunk, fileLength).getEnd();
+    ColumnMetaData metadata = chunk.getMeta_data();
+    return Math.max(
+        Math.max(chunkEnd, metadata.getBloom_filter_offset() + metadata.getBloom_filter_length()),
+        Math.max(
+            chunk.getColumn_index_offset() + chunk.getColumn_index_length(),
+            chunk.getOffset_index_offset() + chunk.getOffset_index_length()));
   }
 
   private static byte[] readTail(PinnedFile file, long fileLength, int length) throws IOException {

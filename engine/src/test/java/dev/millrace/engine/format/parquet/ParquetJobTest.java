@@ -46,18 +46,17 @@ final class ParquetJobTest {
   record Name(Optional<Text> name) {}
 
   /** Keeps views across batches, pages and row groups. */
-  static final class RetainNames implements Mapper<Name, Text, Void> {
+  static final class RetainNames implements Mapper<Name, Integer, Text> {
     private final List<Text> names = new ArrayList<>();
 
     @Override
-    public void map(Name input, Emitter<Text, Void> output) {
+    public void map(Name input, Emitter<Integer, Text> output) {
       input.name().ifPresent(names::add);
     }
 
     @Override
-    @SuppressWarnings("NullAway")
-    public void finishMap(Emitter<Text, Void> output) {
-      names.forEach(name -> output.emit(name, null));
+    public void finishMap(Emitter<Integer, Text> output) {
+      names.forEach(name -> output.emit(0, name));
     }
   }
 
@@ -71,7 +70,7 @@ final class ParquetJobTest {
         .isEqualTo(
             FixtureRows.createRows().stream()
                 .flatMap(row -> row.name().stream())
-                .map(Text::toString)
+                .map(name -> "0\t" + name)
                 .toList());
   }
 

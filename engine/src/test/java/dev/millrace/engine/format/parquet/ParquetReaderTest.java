@@ -22,6 +22,7 @@ import dev.millrace.storage.PinnedFile;
 import dev.millrace.storage.SplitPlanner;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -224,6 +225,19 @@ final class ParquetReaderTest {
       assertThatThrownBy(() -> readRecords(file, Name.class))
           .isExactlyInstanceOf(StorageException.class)
           .hasMessageContaining("cut.parquet: the Parquet file is truncated");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pyarrow-default", "duckdb-v1", "spark-default"})
+  void concatenatedFilesAreRefused(String name) throws IOException {
+    var content = new ByteArrayOutputStream();
+    content.write(readResource(name));
+    for (int count = 2; count <= 5; count++) {
+      content.write(readResource(name));
+      InputFile file = writeFile(directory.resolve("merged.parquet"), content.toByteArray());
+      assertThatThrownBy(() -> readRecords(file, Name.class))
+          .hasMessageContaining("merged.parquet: it is a concatenation of Parquet files");
     }
   }
 
