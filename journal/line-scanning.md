@@ -89,6 +89,8 @@ and the scan 30 of them:
 
 ## Correctness decisions
 
+The first of these was later replaced: see [csv-records.md](csv-records.md).
+
 - A split cannot know whether it starts inside a quoted CSV field, so line breaks in fields are refused. The first and
   the last line of such a record each have an odd number of quotes. That error can be neither skipped nor caught,
   because the lines between them would pass as records. At first the check began at the job's first `getCsvField` in a

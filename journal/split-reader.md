@@ -35,6 +35,8 @@ and 2 ms on HDFS, where it makes three NameNode calls (check, open, check); that
 
 ## Files that are not lines of text
 
+Magic numbers and line breaks in CSV were added later: see [csv-records.md](csv-records.md).
+
 Only the name selects a decompressor, so splits never depend on content. The first 2 KiB are examined only to refuse.
 Printable magic numbers need binary data after them, because `PAR1` and `ORCL` are plausible first fields. A lone CR is
 data: treating it as a terminator, as Hadoop does, would cut a record at a stray CR in a URL. A file whose only line

@@ -22,7 +22,11 @@ final class InputLister {
 
   /** The suffixes of files that Hadoop, Flume and download tools rename when they are complete. */
   private static final Pattern INCOMPLETE_SUFFIX =
-      Pattern.compile("(?i)\\.(_COPYING_|tmp|inprogress|crdownload|filepart|partial|part)$");
+      Pattern.compile(
+          "(?i)\\.(_COPYING_|te?mp(\\.(gz|zst|bz2|snappy|lz4|deflate))?|inprogress|crdownload|filepart"
+              + "|partial|part)$|\\.inprogress(?=\\.[-0-9a-f]+$)");
+
+  private static final String COPYING_DIRECTORY = "._COPYING_/";
 
   /** The search of a directory, by its canonical path, for the remaining components of a glob. */
   private record Search(StoragePath directory, List<String> patterns) {}
@@ -47,6 +51,9 @@ final class InputLister {
   private final Map<StoragePath, List<LocatedStatus>> prefetchedListings =
       new ConcurrentHashMap<>();
   private final AtomicLong prefetchedEntryCount = new AtomicLong();
+
+  /** Whether the current input spells out the suffix of a directory that is being copied. */
+  private boolean namesCopyingDirectory;
 
   InputLister(Storage storage, boolean allowEmpty) {
     this.allowEmpty = allowEmpty;
@@ -87,6 +94,7 @@ final class InputLister {
 
   private void addInput(StoragePath namedInput) throws StorageException {
     StoragePath input = namedInput.isLocal() ? namedInput : resolveLiteralPrefix(namedInput);
+    namesCopyingDirectory = (input.path() + "/").contains(COPYING_DIRECTORY);
     boolean found = false;
     // An existing path is literal, whatever characters it contains.
     Optional<FileStatus> literal = findLiteral(input);
@@ -279,17 +287,20 @@ final class InputLister {
     return entries;
   }
 
-  private static void checkComplete(LocatedStatus entry, String namePattern)
-      throws StorageException {
+  private void checkComplete(LocatedStatus entry, String namePattern) throws StorageException {
     StoragePath path = entry.status().path();
     if (entry.openForWriting()) {
       throw new StorageException("Input file is still open for writing: " + path);
     }
+    if (path.path().contains(COPYING_DIRECTORY) && !namesCopyingDirectory) {
+      throw new StorageException(
+          "Input file " + path + " is in a directory whose copy is incomplete");
+    }
     Matcher suffix = INCOMPLETE_SUFFIX.matcher(path.getName());
-    if (suffix.find() && !namePattern.endsWith(suffix.group())) {
+    if (suffix.find() && !namePattern.contains(suffix.group())) {
       throw new StorageException(
           ("Input file %s is incomplete, as its suffix %s shows. Wait until it is renamed, delete"
-                  + " it, or select files with a glob. An input that ends with %2$s reads it.")
+                  + " it, or select files with a glob. An input that spells %2$s out reads it.")
               .formatted(path, suffix.group()));
     }
   }

@@ -62,7 +62,7 @@ class FileStorageTest extends StorageContract {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"._COPYING_", ".tmp", ".inprogress"})
+  @ValueSource(strings = {"._COPYING_", ".tmp", ".tmp.gz", ".inprogress", ".inprogress.5f1c"})
   void refusesAnIncompleteFileUnlessItsSuffixIsNamed(String suffix) throws IOException {
     writeFile("a.tsv", "x");
     writeFile("b.tsv" + suffix, "x");
@@ -72,6 +72,13 @@ class FileStorageTest extends StorageContract {
     }
     assertThat(pinNames(root.resolve("*.tsv"))).containsExactly("a.tsv");
     assertThat(pinNames(root.resolve("*" + suffix))).containsExactly("b.tsv" + suffix);
+  }
+
+  @Test
+  void refusesADirectoryThatIsBeingCopiedUnlessItIsNamed() throws IOException {
+    writeFile("dt=1._COPYING_/a", "x");
+    assertThatThrownBy(() -> pinNames(root.resolve("*/a"))).hasMessageContaining("incomplete");
+    assertThat(pinNames(root.resolve("dt=1._COPYING_"))).hasSize(1);
   }
 
   @Test

@@ -30,6 +30,9 @@ final class JsonParser {
   }
 
   JsonObject parseDocument() {
+    if (peekByte() == '[') {
+      throw createError("one object in each line, not an array,");
+    }
     parseObject(0);
     expectEnd();
     return new JsonObject(bytes, ranges, rangeCount);

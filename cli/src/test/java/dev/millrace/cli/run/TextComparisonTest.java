@@ -17,6 +17,12 @@ class TextComparisonTest extends LocalRunFixture {
       strings = {
         "text.equals(\"c1\")",
         "\"c1\".equals(text)",
+        "Set.of(List.of(\"c1\", 1)).contains(List.of(text, 1))",
+        "Set.of(Map.entry(\"c1\", 1)).contains(Map.entry(text, 1))",
+        "Optional.of(text).equals(Optional.of(\"c1\"))",
+        "Collections.disjoint(List.of(text), Set.of(\"c1\"))",
+        "Collections.frequency(List.of(\"c1\"), text) > 0",
+        "java.util.function.Predicate.isEqual(\"c1\").test(text)",
         "Objects.equals(\"c1\", text)",
         "Set.of(\"c1\").contains(text)",
         "List.of(Text.of(\"c1\")).indexOf(text.toString()) >= 0",
@@ -34,7 +40,7 @@ class TextComparisonTest extends LocalRunFixture {
     Path jar = directory.resolve("job.jar");
     Files.write(jar, JobCompiler.compileJob(writeJob(condition), null).jar());
     assertThat(captureError(1, jar, "--file", writeTable(), "--max-bad-records=9"))
-        .contains("a Text never equals a String", "\"c1\"", "Filter.map(Filter.java:");
+        .contains("a Text never equals a String", "c1", "Filter.map(Filter.java:");
   }
 
   @Test

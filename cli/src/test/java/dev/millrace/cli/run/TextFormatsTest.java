@@ -25,6 +25,9 @@ class TextFormatsTest extends LocalRunFixture {
           Map.entry("plain.tsv", "id\tsite_name\tcost\n\"1\té\t3\n2\"\té\t4\n"),
           Map.entry("quoted.tsv", "\"id\"\t\"site_name\"\t\"cost\"\n\"1\"\t\"é\"\t\"7\"\n"),
           Map.entry("hint.csv", "sep=|\n" + CLEAN.replace(',', '|')),
+          Map.entry(
+              "exports.csv",
+              "sep=;\nReport;\nsite_name;cost\né;3\nsep=;\nReport;\nsite_name;cost\né;4"),
           Map.entry("title.csv", "Daily report,,\n,,\n" + CLEAN),
           Map.entry("comments.csv", "# Exported: Jan 7, 2027\n# Source: x\n" + CLEAN),
           Map.entry("padded.csv", "id, site_name, cost\n1, \"é\", 3\n\"a, b\", é , 4\n"),
@@ -83,6 +86,14 @@ class TextFormatsTest extends LocalRunFixture {
       assertThat(computeParts(job, "--header", "--reducers=0", "--input-format=text"))
           .containsExactly("alice,click\t1\nbob,click\t1\n");
     }
+  }
+
+  @Test
+  void headerOfOneColumnIsNoTitle() throws IOException {
+    writeInput("a.txt", "query\nhello, world\nshoes\nred, green\nhats");
+    Path job = writeFile("lines.py", "def map(line):\n    yield line, None\n");
+    assertThat(computeParts(job, "--header", "--reducers=0"))
+        .containsExactly("hello, world\nshoes\nred, green\nhats\n");
   }
 
   @Test

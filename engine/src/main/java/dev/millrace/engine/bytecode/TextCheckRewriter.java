@@ -58,6 +58,12 @@ public final class TextCheckRewriter {
           Map.entry("removeAll(Ljava/util/Collection;)", "checkBulkLookup"),
           Map.entry("retainAll(Ljava/util/Collection;)", "checkBulkLookup"));
 
+  private static final Map<String, String> CHECKS_BY_STATIC_LOOKUP =
+      Map.of(
+          "java/util/Collections.frequency", "checkLookup",
+          "java/util/Collections.disjoint", "checkBulkLookup");
+  private static final String IS_EQUAL = "java/util/function/Predicate.isEqual";
+
   private static final AtomicInteger SITE_COUNTER = new AtomicInteger();
 
   private TextCheckRewriter() {}
@@ -67,6 +73,8 @@ public final class TextCheckRewriter {
         model,
         member ->
             isStaticComparison(member)
+                || getQualifiedName(member).equals(IS_EQUAL)
+                || CHECKS_BY_STATIC_LOOKUP.containsKey(getQualifiedName(member))
                 || getSignature(member).equals(EQUALS)
                 || CHECKS_BY_LOOKUP.containsKey(getSignature(member)));
   }
@@ -91,6 +99,10 @@ public final class TextCheckRewriter {
 
   private static void rewriteInstruction(CodeBuilder code, CodeElement element) {
     if (element instanceof InvokeInstruction call) {
+      if (getQualifiedName(call.method()).equals(IS_EQUAL)) {
+        code.invokestatic(CHECKS, "isEqual", call.typeSymbol());
+        return;
+      }
       insertCheck(code, call);
     }
     DynamicCallSiteDesc reference =
@@ -106,10 +118,13 @@ public final class TextCheckRewriter {
     String signature = getSignature(call.method());
     boolean isVirtual =
         call.opcode() == Opcode.INVOKEVIRTUAL || call.opcode() == Opcode.INVOKEINTERFACE;
-    String lookupCheck = CHECKS_BY_LOOKUP.get(signature);
+    String lookupCheck =
+        isVirtual
+            ? CHECKS_BY_LOOKUP.get(signature)
+            : CHECKS_BY_STATIC_LOOKUP.get(getQualifiedName(call.method()));
     if (isVirtual ? signature.equals(EQUALS) : isStaticComparison(call.method())) {
       code.dup2().invokestatic(CHECKS, "checkComparison", COMPARISON);
-    } else if (isVirtual && lookupCheck != null) {
+    } else if (lookupCheck != null) {
       if (signature.equals(GET_OR_DEFAULT)) {
         code.dup_x2().pop().dup2_x1(); // Copies the map and the key above the default value.
       } else {
@@ -170,8 +185,11 @@ public final class TextCheckRewriter {
 
   private static boolean isStaticComparison(MemberRefEntry method) {
     return method.type().equalsString("(Ljava/lang/Object;Ljava/lang/Object;)Z")
-        && STATIC_COMPARISONS.contains(
-            method.owner().asInternalName() + "." + method.name().stringValue());
+        && STATIC_COMPARISONS.contains(getQualifiedName(method));
+  }
+
+  private static String getQualifiedName(MemberRefEntry member) {
+    return member.owner().asInternalName() + "." + member.name().stringValue();
   }
 
   /** Returns a method's name and parameter descriptors. */

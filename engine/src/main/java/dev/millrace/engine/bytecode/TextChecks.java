@@ -2,10 +2,17 @@ package dev.millrace.engine.bytecode;
 
 import dev.millrace.api.Text;
 import dev.millrace.api.internal.Utf8;
+import java.nio.charset.StandardCharsets;
+import java.util.AbstractMap;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +27,9 @@ public final class TextChecks {
   /** A site is checked at each of this many lookups with the right type, and then at each 256th. */
   private static final int ALWAYS_CHECKED_COUNT = 4096;
 
+  /** A longer list is not taken for a composite key. */
+  private static final int MAX_COMPONENT_COUNT = 16;
+
   /** The site of all method references, which is never sampled. */
   private static final int NO_SITE = -1;
 
@@ -30,7 +40,7 @@ public final class TextChecks {
   private static final class TextComparedWithString extends Error {
     private static final long serialVersionUID = 1;
 
-    TextComparedWithString(Object value) {
+    TextComparedWithString(String value) {
       super(
           "a Text never equals a String, so this comparison or lookup misses "
               + quoteValue(value)
@@ -41,14 +51,19 @@ public final class TextChecks {
   private TextChecks() {}
 
   public static void checkComparison(@Nullable Object first, @Nullable Object second) {
-    if (areOppositeTypes(first, second) && String.valueOf(first).equals(String.valueOf(second))) {
+    Object converted = convertLike(first, second);
+    if (converted != null && converted.equals(second)) {
       throw new TextComparedWithString(String.valueOf(first));
     }
   }
 
   /** Checks a lookup among the elements of a collection or the keys of a map. */
   public static void checkLookup(@Nullable Object container, @Nullable Object key, int site) {
-    if (key instanceof Text || key instanceof String) {
+    if (key instanceof Text
+        || key instanceof String
+        || key instanceof List
+        || key instanceof Map.Entry
+        || key instanceof Optional) {
       int count = ++MATCHED_LOOKUP_COUNTS[site];
       if (count <= ALWAYS_CHECKED_COUNT || (count & 0xff) == 0) {
         inspectLookup(container, key, site);
@@ -62,13 +77,21 @@ public final class TextChecks {
     }
   }
 
-  /** Checks {@code containsAll}, {@code removeAll} and {@code retainAll}. */
+  /** Checks {@code containsAll}, {@code removeAll}, {@code retainAll} and {@code disjoint}. */
   public static void checkBulkLookup(@Nullable Object container, @Nullable Object keys, int site) {
     if (container instanceof Collection<?> elements
         && keys instanceof Collection<?> keyElements
-        && areOppositeTypes(findFirstElement(elements), findFirstElement(keyElements))) {
+        && convertLike(findFirstElement(keyElements), findFirstElement(elements)) != null) {
       keyElements.forEach(key -> inspectLookup(container, key, site));
     }
+  }
+
+  /** Replaces {@link Predicate#isEqual}. */
+  public static Predicate<@Nullable Object> isEqual(@Nullable Object target) {
+    return object -> {
+      checkComparison(target, object);
+      return Objects.equals(target, object);
+    };
   }
 
   // The targets of method references, such as blocklist::contains.
@@ -100,21 +123,63 @@ public final class TextChecks {
           case Map<?, ?> map when isStandard(map) -> map.keySet();
           case null, default -> null;
         };
-    if (elements == null || key == null || !areOppositeTypes(findFirstElement(elements), key)) {
+    Object converted = elements == null ? null : convertLike(key, findFirstElement(elements));
+    if (elements == null || converted == null) {
       return;
     }
     if (site != NO_SITE) {
       MATCHED_LOOKUP_COUNTS[site] = 0;
     }
-    if (containsSafely(elements, key instanceof Text ? key.toString() : toText(key))
-        && !containsSafely(elements, key)) {
-      throw new TextComparedWithString(key);
+    if (containsSafely(elements, converted) && !containsSafely(elements, key)) {
+      throw new TextComparedWithString(String.valueOf(key));
     }
   }
 
-  private static boolean areOppositeTypes(@Nullable Object first, @Nullable Object second) {
-    return (first instanceof Text && second instanceof String)
-        || (first instanceof String && second instanceof Text);
+  /**
+   * Returns {@code value} with a Text wherever {@code model} has one and a String wherever it has
+   * one, or null if it needs no such change.
+   */
+  private static @Nullable Object convertLike(@Nullable Object value, @Nullable Object model) {
+    if (value instanceof Text || value instanceof String) {
+      return convertScalar(value, model);
+    }
+    List<?> components = listComponents(value);
+    List<?> modelComponents = components == null ? null : listComponents(model);
+    if (components == null || modelComponents == null) {
+      return null;
+    }
+    List<@Nullable Object> converted = null;
+    for (int index = 0; index < Math.min(components.size(), modelComponents.size()); index++) {
+      Object component = convertScalar(components.get(index), modelComponents.get(index));
+      if (component != null) {
+        converted = converted == null ? new ArrayList<>(components) : converted;
+        converted.set(index, component);
+      }
+    }
+    if (converted == null || value instanceof List) {
+      return converted;
+    }
+    return value instanceof Optional
+        ? Optional.ofNullable(converted.getFirst())
+        : new AbstractMap.SimpleEntry<>(converted.getFirst(), converted.getLast());
+  }
+
+  private static @Nullable Object convertScalar(@Nullable Object value, @Nullable Object model) {
+    if (value instanceof Text && model instanceof String) {
+      return value.toString();
+    }
+    return (value instanceof String && model instanceof Text) ? toText(value) : null;
+  }
+
+  /** Returns the components of a composite key, or null for another object. */
+  private static @Nullable List<?> listComponents(@Nullable Object value) {
+    if (value instanceof List<?> list) {
+      return (isStandard(list) && list.size() <= MAX_COMPONENT_COUNT) ? list : null;
+    }
+    if (value instanceof Map.Entry<?, ?> entry && isStandard(entry)) {
+      return Arrays.asList(entry.getKey(), entry.getValue());
+    }
+    return value instanceof Optional<?> optional ? optional.stream().toList() : null;
   }
 
   /** Reading the job's own collection classes could have side effects. */
@@ -148,8 +213,8 @@ public final class TextChecks {
     }
   }
 
-  private static String quoteValue(Object value) {
-    byte[] bytes = Objects.requireNonNull(toText(value)).toByteArray();
+  private static String quoteValue(String value) {
+    byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
     return Utf8.quoteExcerpt(bytes, 0, bytes.length);
   }
 }

@@ -8,6 +8,7 @@ import dev.millrace.engine.layout.TextLayout.Header;
 import dev.millrace.engine.layout.TextLayout.HeaderKind;
 import dev.millrace.engine.table.ColumnNames;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -77,7 +78,8 @@ public final class LayoutDetector {
     }
     if (syntax == Syntax.LINES || syntax == Syntax.JSON) {
       SampleRow row = parseRow(0);
-      return new TextLayout(Syntax.LINES, row.delimiter(), false, row.toHeader(HeaderKind.CERTAIN));
+      return new TextLayout(
+          Syntax.LINES, row.delimiter(), false, row.toHeader(HeaderKind.CERTAIN, List.of()));
     }
     Matcher hint = SEPARATOR_HINT.matcher(getLineText(0));
     if (hint.matches()) {
@@ -121,7 +123,10 @@ public final class LayoutDetector {
       if (countRequestedNames(row) > countRequestedNames(header)
           && row.countValues() > maxPreambleWidth) {
         header = row;
-      } else if (requestedNames.isEmpty() && index > 0 && isHeader(row, first, maxPreambleWidth)) {
+      } else if (requestedNames.isEmpty()
+          && index > 0
+          && isHeader(row, first, maxPreambleWidth)
+          && isWidthOfMostLaterRows(row)) {
         return createLayout(row, HeaderKind.AFTER_TITLE);
       }
       if (!isComment(index) || isWidthOfNextRow(index, row)) {
@@ -160,17 +165,27 @@ public final class LayoutDetector {
             String.join(String.valueOf(delimiter), nameList).getBytes(ISO_8859_1),
             nameList.stream().map(name -> new String(name.getBytes(ISO_8859_1), UTF_8)).toList(),
             findLineFeed(lineStarts.get(lineIndex)) + 1,
-            HeaderKind.DIRECTIVE);
+            HeaderKind.DIRECTIVE,
+            List.of());
     return new TextLayout(
         delimiter == ',' ? Syntax.CSV : Syntax.DELIMITED, delimiter, false, header);
   }
 
   private TextLayout createLayout(SampleRow header, HeaderKind kind) {
+    List<byte[]> preamble = new ArrayList<>();
+    if (header.values().size() > 1) {
+      preamble.add(("sep=" + header.delimiter()).getBytes(ISO_8859_1));
+    }
+    for (int start : lineStarts) {
+      if (findLineFeed(start) + header.line().length + 1 < header.nextStart()) {
+        preamble.add(Arrays.copyOfRange(bytes, start, findLineEnd(start)));
+      }
+    }
     return new TextLayout(
         header.isCsv() ? Syntax.CSV : Syntax.DELIMITED,
         header.delimiter(),
         header.isCsv() && header.isPadded(),
-        header.toHeader(kind));
+        header.toHeader(kind, preamble));
   }
 
   /** Prefers a delimiter that yields requested names, then one that the next row agrees with. */
@@ -192,6 +207,17 @@ public final class LayoutDetector {
         && lineIndex + 1 < lineStarts.size()
         && splitRow(lineStarts.get(lineIndex + 1), row.delimiter()).values().size()
             == row.values().size();
+  }
+
+  private boolean isWidthOfMostLaterRows(SampleRow row) {
+    int rowCount = 0;
+    int matchCount = 0;
+    for (SampleRow later = row; later.nextStart() <= lineStarts.getLast(); ) {
+      later = splitRow(later.nextStart(), row.delimiter());
+      rowCount += later.line().length > 0 ? 1 : 0;
+      matchCount += later.values().size() == row.values().size() ? 1 : 0;
+    }
+    return 2 * matchCount > rowCount;
   }
 
   /** Without a declared syntax, tabs and bars imply quoting only if the row starts with a quote. */

@@ -16,7 +16,7 @@ public final class RecordFilter {
   /** What a line is. */
   public enum Verdict {
     RECORD,
-    /** A blank row, a directive or a repetition of the header. */
+    /** A blank row, a directive or a repetition of the header or its title. */
     SKIPPED,
     /** A header whose columns differ from the first one's, by which every split reads the file. */
     DIFFERENT_HEADER,
@@ -40,6 +40,8 @@ public final class RecordFilter {
   private final int quotedHeaderLength;
   private final int headerByteSum;
 
+  private final int maxPreambleLength;
+
   public RecordFilter(TextLayout layout) {
     this.layout = layout;
     header = layout.header();
@@ -52,6 +54,10 @@ public final class RecordFilter {
     unquotedHeaderLength = line.length - Bytes.countByte(line, 0, line.length, (byte) '"');
     quotedHeaderLength = unquotedHeaderLength + 2 * layout.getColumnCount();
     headerByteSum = sumBytes(line, 0, line.length);
+    maxPreambleLength =
+        header == null
+            ? 0
+            : header.preamble().stream().mapToInt(text -> text.length).max().orElse(0);
   }
 
   /**
@@ -101,6 +107,9 @@ public final class RecordFilter {
       return classifyDirective(header, bytes, start, end);
     }
     int length = end - start;
+    if (length <= maxPreambleLength && isPreamble(header, bytes, start, end)) {
+      return Verdict.SKIPPED;
+    }
     return (length == headerLength
                 || length == unquotedHeaderLength
                 || length == quotedHeaderLength)
@@ -120,6 +129,15 @@ public final class RecordFilter {
 
   static List<String> splitDirectiveNames(String names) {
     return List.of(names.split(names.contains("\t") ? "\t" : names.contains(",") ? "," : " +", -1));
+  }
+
+  private static boolean isPreamble(Header header, byte[] bytes, int start, int end) {
+    for (byte[] line : header.preamble()) {
+      if (line.length == end - start && Arrays.equals(bytes, start, end, line, 0, line.length)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static Verdict classifyDirective(Header header, byte[] bytes, int start, int end) {

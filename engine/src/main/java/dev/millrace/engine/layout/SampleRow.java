@@ -52,8 +52,8 @@ record SampleRow(
     return (int) values.stream().filter(value -> !value.isEmpty()).count();
   }
 
-  Header toHeader(HeaderKind kind) {
-    return new Header(line, values, nextStart, kind);
+  Header toHeader(HeaderKind kind, List<byte[]> preamble) {
+    return new Header(line, values, nextStart, kind, preamble);
   }
 
   private static List<String> splitCsv(byte[] line, CsvParser parser) {

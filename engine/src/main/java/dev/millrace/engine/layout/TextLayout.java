@@ -28,9 +28,11 @@ public record TextLayout(Syntax syntax, char delimiter, boolean isPadded, @Nulla
    *
    * @param line the names as the file's delimiter separates them
    * @param endOffset the offset of the next line
+   * @param preamble the lines above it, which concatenation repeats with it
    */
   @SuppressWarnings("ArrayRecordComponent") // Never modified or compared.
-  public record Header(byte[] line, List<String> names, long endOffset, HeaderKind kind) {}
+  public record Header(
+      byte[] line, List<String> names, long endOffset, HeaderKind kind, List<byte[]> preamble) {}
 
   public boolean isCsv() {
     return syntax == Syntax.CSV;

@@ -1,0 +1,36 @@
+# Paths, bytes and rows that were misread silently
+
+Each of these committed a wrong total. The choice was between reading it right and refusing it.
+
+| Fault | Decision | Rejected |
+|---|---|---|
+| `._COPYING_` and `.tmp` files were counted | Refuse, as for a file that HDFS has open | Skipping: an interrupted copy would bill a day without that file, with only a warning |
+| A link's name was replaced by its target's | Keep the name; use the real path only to read a file once | Logging both paths: it would keep a job running when a link is moved, but changes every split's record |
+| ViewFs was ignored | Resolve links when a path is made canonical, and refuse a table that would map the result again | Resolving in the client, which misses HTTP submissions |
+| A repeated header was data | Skip it; fail if its order differs, or if it has one column | Switching to the new order, which later splits cannot know |
+| NULs and byte order marks became part of a key | Drop them before every record | Dropping only runs of NULs: a logger that writes C strings leaves single ones |
+
+## A tab in a scalar key
+
+Refusing every such tab would break released jobs that join two fields into one `String` key, one of the benchmarks among them. Escaping would
+change their bytes. What shifts a column is a key with a different number of tabs than the others, so that is what fails. One task can hold only the odd key, so
+each reports its count and the coordinator compares them. A job whose every key has the same stray tab passes, and reads back consistently.
+
+## Text and String
+
+| Option | Why not |
+|---|---|
+| `Text.equals` accepts a `String`, with `String`'s hash | `"click".equals(text)` and a `Map<Text, V>` still miss, and the order of every hash table changes |
+| Convert the argument at the call | It changes what Java code means |
+| Refuse by static types | A jar has no type arguments |
+| **Check at the call while the job runs** | Chosen |
+
+The check fails only if the lookup missed and the converted key is present, so a collection that mixes both types raises no alarm. It looks at the collection's
+first element, which is slow in a sparse table. A call site is therefore checked 4,096 times and then once in 256, and always once it has seen the other type. A helper that
+is used rightly thousands of times and then wrongly a few times can escape it.
+
+## The examples
+
+They cut the hour from the timestamp's text, which ignores an offset. `parseInstant` alone would have changed their rows, or needed a formatter for each record, so
+`truncateTimestamp` validates the usual form a word at a time and returns a view of it. With it, two `trim` calls and the test of the event type, the rollup's map took
+97 ms for 570,000 events instead of 84 (loaded machine).
