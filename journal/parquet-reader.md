@@ -69,6 +69,18 @@ A warm cluster has run two jobs, and the JIT still took a quarter of the third. 
 Thrift classes and the code that runs once for a page stay in C1. With both changes together, in three alternating series on four slots, JIT time in jobs 3 to 5
 fell from 99, 97 and 80 ns an event to 79, 39 and 43. What is compiled after the first job has no large item left.
 
+## End to end, on a quarter of the data
+
+`bench/run compare parquet --size 2g --files 8 --cores 4 --workers 1 --split-size 32m`, on the loaded machine, every output verified:
+
+| | Runs, s | CPU, s |
+|---|---|---|
+| Millrace | 0.90 1.05 1.11 | 3.7 |
+| DuckDB | 1.02 1.10 1.04 | 4.0 |
+| Spark SQL | 3.65 3.79 3.69 | 12.5 |
+
+That is 3.5x Spark SQL and equal to DuckDB, where the target is 2x. The first version took 1.4 to 1.7 s, but with smaller splits and no start-up cache.
+
 ## On cold disks
 
 On the disk-bound cluster the rollup took 4.6 to 4.8 s against Spark SQL's 11.0 to 11.2 s. Tasks requested 1.93 GB and the disks read 8.7 GB: the DataNodes'
