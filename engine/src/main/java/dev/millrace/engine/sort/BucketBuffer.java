@@ -8,7 +8,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A sample sort for records with long values. Each record is appended to the bucket of its key
+ * A sample sort for records with long values or distinct keys. Each record is appended to the bucket of its key
  * range, so that a bucket can later be loaded sequentially, and sorted and written within the L2
  * cache. A slot has one instance, which keeps its arrays.
  *
@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BucketBuffer implements SortBuffer {
   private static final int MIN_MEAN_VALUE_BYTES = 32;
+  private static final int MIN_DISTINCT_KEY_COUNT = 200;
   private static final int MIN_BUCKET_COUNT = 4;
   private static final int MAX_BUCKET_COUNT = 512;
   private static final int MIN_BUDGET_BYTES_PER_BUCKET = 256 << 10;
@@ -58,16 +59,27 @@ final class BucketBuffer implements SortBuffer {
     remainingBytes = new int[nextAddresses.length];
   }
 
-  /**
-   * Returns whether values dominate {@code batch}, so that grouping equal keys would save little.
-   */
+  /** Returns whether grouping the equal keys of records like those of {@code batch} saves little. */
   static boolean isSuitedTo(RecordBatch batch) {
+    return hasLongValues(batch) || hasDistinctKeys(batch);
+  }
+
+  private static boolean hasLongValues(RecordBatch batch) {
     long valueBytes = 0;
     for (int index = 0; index < batch.getRecordCount(); index++) {
       valueBytes += batch.getValueLength(index);
     }
     return valueBytes >= (long) MIN_MEAN_VALUE_BYTES * batch.getRecordCount()
         && 2 * valueBytes > batch.getByteCount();
+  }
+
+  private static boolean hasDistinctKeys(RecordBatch batch) {
+    int[] hashes = new int[batch.getRecordCount()];
+    Arrays.setAll(
+        hashes,
+        index -> KeyTable.hashKey(batch.getBytes(), batch.getKeyOffset(index), batch.getKeyLength(index)));
+    return hashes.length >= MIN_DISTINCT_KEY_COUNT
+        && Arrays.stream(hashes).distinct().count() == hashes.length;
   }
 
   /** Prepares the empty buffer for a map's records. */

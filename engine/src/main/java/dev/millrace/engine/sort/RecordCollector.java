@@ -84,7 +84,7 @@ public final class RecordCollector implements RecordSink, AutoCloseable {
   }
 
   private void addBatch(RecordBatch batch) {
-    if (!hasRecords && BucketBuffer.isSuitedTo(batch)) {
+    if (!hasRecords && !isFoldingLanes && BucketBuffer.isSuitedTo(batch)) {
       BucketBuffer buckets =
           memory.getWorkspace(BucketBuffer.class, () -> new BucketBuffer(memory));
       buckets.setPartitionCount(context.getPartitionCount());
