@@ -78,7 +78,7 @@ in the hash and the copy. Each record touched six random cache lines in two aren
 
 A job whose first batch has mostly value bytes now uses a sample sort. The first 8,192 records define 512 key ranges,
 later records are appended to their range's chunks, and each bucket is loaded sequentially, sorted and written while it is
-in the L2 cache. A poor sample only makes buckets large, and those are prefetched record by record as before.
+in the L2 cache. So does one whose first batch repeats no key ([pipelines.md](pipelines.md)). A poor sample only makes buckets large, and those are prefetched record by record as before.
 
 Median milliseconds of one whole 125 MB map task. Variants ran side by side on a loaded machine and changed cores every
 50 ms; equal variants differ by up to 4%. Without that rotation they differed by more than the effects.

@@ -8,9 +8,9 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A sample sort for records with long values or distinct keys. Each record is appended to the bucket of its key
- * range, so that a bucket can later be loaded sequentially, and sorted and written within the L2
- * cache. A slot has one instance, which keeps its arrays.
+ * A sample sort for records with long values or distinct keys. Each record is appended to the
+ * bucket of its key range, so that a bucket can later be loaded sequentially, and sorted and
+ * written within the L2 cache. A slot has one instance, which keeps its arrays.
  *
  * <p>A record is a key entry whose payload is the value's length, as an int, and the value.
  */
@@ -59,7 +59,9 @@ final class BucketBuffer implements SortBuffer {
     remainingBytes = new int[nextAddresses.length];
   }
 
-  /** Returns whether grouping the equal keys of records like those of {@code batch} saves little. */
+  /**
+   * Returns whether grouping the equal keys of records like those of {@code batch} saves little.
+   */
   static boolean isSuitedTo(RecordBatch batch) {
     return hasLongValues(batch) || hasDistinctKeys(batch);
   }
@@ -77,7 +79,9 @@ final class BucketBuffer implements SortBuffer {
     int[] hashes = new int[batch.getRecordCount()];
     Arrays.setAll(
         hashes,
-        index -> KeyTable.hashKey(batch.getBytes(), batch.getKeyOffset(index), batch.getKeyLength(index)));
+        index ->
+            KeyTable.hashKey(
+                batch.getBytes(), batch.getKeyOffset(index), batch.getKeyLength(index)));
     return hashes.length >= MIN_DISTINCT_KEY_COUNT
         && Arrays.stream(hashes).distinct().count() == hashes.length;
   }
