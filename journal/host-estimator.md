@@ -1,0 +1,72 @@
+# One estimator and one cost rule
+
+**Problem.** On 20 machines whose input came from disks, one slow disk made the rollup 2.2 times slower, and a healthy run gave up 190 of 580
+map outputs. Five classes judged health by about 35 rules. All of them blamed the worker that waited, and none knew what it waited for.
+
+## Design
+
+Workers report bytes and waiting time for each peer, and how long each map's thread waited for input. The coordinator sums them over windows
+of two heartbeats.
+
+- A rate is `bytes / min(summed wait, window)`. The rate of single requests measures the length of the queue: a healthy disk with 16 readers
+  gives each less than a tenfold slower disk gives one.
+- A transfer crosses a disk and two links. Its wait counts against one of them: a saturated one whose other users wait comparably, else the
+  one whose other transfers are slow too, else the busier, else none.
+- CPU speed is a map's time without its waits, against its peers'.
+
+| Option | Why not |
+|---|---|
+| Plan which replica serves each block | Written, and dropped before it ran: the replicas' race for a block's first bytes finds the shortest queue without the coordinator |
+| Device statistics of the kernel | They miss a throttle outside the machine, a paused DataNode, and every link. Not built |
+| Probe links before the shuffle | It helps the median, but the worst case is a link that fails during the shuffle. Not built |
+| Count writes | A pipeline of three hosts does not show which is slow |
+| More reducers by default | With 20 reducers on 80 slots the model's shuffle takes 13.6 s, and with 80 it takes 9.9 s. But the count may not depend on the cluster, and one that equals the slots turns a lost machine into a second wave (worst 1.36x against 1.23x). Unchanged |
+
+## Wrong guesses
+
+| Guess | What happened | Change |
+|---|---|---|
+| Any long wait may lower the typical rate | In the model, the readers of one slow host lowered the median until that host looked healthy | Only a wait that nothing else explains |
+| A link is at fault if its waits per byte are twice the other end's | Senders with a few transfers to crowded receivers looked slow | A saturated resource explains the wait first |
+| Two windows of 0.4 s are evidence enough | The model had no false verdict. On the real healthy cluster there were 13 to 29 in a job with one-block splits, nearly all about links: throttled disks pause for half a second, and the few remote reads were those that had already waited. The rollup took 21.0 to 24.8 s against the old scheduler's 20.5 | Four or five busy windows below a quarter of the median. The model's disks now pause too |
+| A verdict may last a minute | A host with a "slow" link got no work that could clear it, and idled through later jobs, at 5% each | A link's verdict lasts 5 s and doubles. Its host keeps mapping, because a rerun loses no more than idling does |
+| Running attempts show the current load | At the end of a stage only stragglers run, so they became their own standard: a 0.9 s map ran 4.2 s without a backup while 70 slots idled | No projections in the last 15% of a wave, where a backup is also priced at idle disks |
+| Two equal waves need a cap of half the maps | One verification then formed a third wave (28.0 s against 25.1 in the model) | Two spare attempts, and only the first wave is capped in total |
+
+After the third and fourth change, which were not measured separately, single real runs took 19.2 s (one block, 1.13x the disk limit), 20.4 s (four) and
+23.9 s (sixteen), with no backup and no false verdict.
+
+## What each rule gains in the model
+
+`DiskBoundExperiment`, five seeds, one rule disabled. Each cell has the healthy median, then the mean of the worst seeds of the six kinds of
+fault, in seconds. The disk limit of the rollups is 18.1 s. The column for 16 blocks still has the third wave.
+
+| Disabled | Rollup, 1 block | 4 blocks | 16 blocks | Shuffle, 20 reducers | 80 reducers |
+|---|---|---|---|---|---|
+| Nothing | 19.7, 20.9 | 21.4, 24.2 | 28.0, 30.6 | 13.6, 16.9 | 9.9, 11.4 |
+| Sending the next map ahead | 19.9, 20.9 | 21.4, 23.7 | 28.0, 30.6 | 13.5, 16.2 | 9.5, 12.1 |
+| Preferring hosts with long queues | 19.6, 21.2 | 21.2, 23.7 | 28.0, 30.6 | 13.4, 15.7 | 9.5, 12.0 |
+| Splits with only slow replicas first | 19.7, 20.9 | 21.4, 24.2 | 28.0, 30.6 | 13.6, 16.9 | 9.9, 11.4 |
+| Spreading reducers | 19.7, 21.0 | 21.7, 23.8 | 27.8, 30.5 | 18.4, 18.9 | 9.9, 11.4 |
+| First-wave tasks for slow workers | 19.7, 20.9 | 21.4, 24.2 | 28.0, 30.6 | 13.6, 16.9 | 9.9, 11.4 |
+| Avoiding new workers | 19.7, 20.9 | 21.4, 24.2 | 28.0, 30.5 | 13.6, 16.9 | 9.9, 11.4 |
+| Copies | 19.6, 21.6 | 21.4, 24.5 | 27.6, 31.6 | 13.6, 16.9 | 9.9, 11.4 |
+| Replacing slow sources | 19.7, 20.9 | 21.4, 24.4 | 28.0, 30.6 | 13.6, 26.8 | 9.9, 20.8 |
+| Backups | 19.7, 22.8 | 21.4, 37.4 | 28.0, 63.0 | 13.6, 38.8 | 9.9, 24.5 |
+| The estimator | 19.7, 21.7 | 21.4, 28.3 | 28.0, 49.6 | 13.6, 29.7 | 9.9, 24.6 |
+| A lost host's splits first | 19.7, 20.9 | 21.4, 24.0 | 28.0, 30.6 | 13.6, 16.9 | 9.9, 11.4 |
+
+Equal waves gain 0.7 s at 16 blocks (25.1 against 25.8), which still misses 1.25x: the second wave cannot end sooner than one map takes.
+"Splits with only slow replicas first" was deleted. Three rules that gain nothing here were kept for cases that these seeds lack: a slow worker that has
+recovered (a second wave for every short job), the JIT compilation of a restarted worker, which this model omits, and the loss of a split's last replica.
+Spare workers, the slot limit, the start-up reservation of restarted hosts, timed copies, and the 1.8x, 6x, 50x and last-reducer rules were deleted unmeasured on real machines;
+the release's own model had shown at most 0.7 s for each of the last four, and 2.6 s for timed copies, which now feed the estimator.
+
+In `FaultExperiment` with slow workers, the medians relative to the healthy run went from 1.04x, 1.19x and 1.10x (rollup, full shuffle, regroup) to
+1.08x, 1.18x and 1.13x. The slower verdicts cost that. The model's links also changed, so the comparison is rough.
+
+## Cost at scale
+
+On a loaded machine, `bench/run scheduler --workers 2000 --jobs 1 --maps 300000 --reducers 2000 --rates 20000` assigned 19,000 tasks a second at a peak
+RSS of 1.4 GB. With three replicas for each split, such a job retains 195 MB at its start and its plan has 14 MB, because blocks name hosts by index and pending tasks are
+one reference in each queue. Admitting it still occupies the event loop twice, for about 0.2 s each.
