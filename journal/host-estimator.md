@@ -19,7 +19,6 @@ of two heartbeats.
 | Plan which replica serves each block | Written, and dropped before it ran: the replicas' race for a block's first bytes finds the shortest queue without the coordinator |
 | Device statistics of the kernel | They miss a throttle outside the machine, a paused DataNode, and every link. Not built |
 | Probe links before the shuffle | It helps the median, but the worst case is a link that fails during the shuffle. Not built |
-| Count writes | A pipeline of three hosts does not show which is slow |
 | More reducers by default | With 20 reducers on 80 slots the model's shuffle takes 13.6 s, and with 80 it takes 9.9 s. But the count may not depend on the cluster, and one that equals the slots turns a lost machine into a second wave (worst 1.36x against 1.23x). Unchanged |
 
 ## Wrong guesses
@@ -31,6 +30,7 @@ of two heartbeats.
 | Two windows of 0.4 s are evidence enough | The model had no false verdict. On the real healthy cluster there were 13 to 29 in a job with one-block splits, nearly all about links: throttled disks pause for half a second, and the few remote reads were those that had already waited. The rollup took 21.0 to 24.8 s against the old scheduler's 20.5 | Four or five busy windows below a quarter of the median. The model's disks now pause too |
 | A verdict may last a minute | A host with a "slow" link got no work that could clear it, and idled through later jobs, at 5% each | A link's verdict lasts 5 s and doubles. Its host keeps mapping, because a rerun loses no more than idling does |
 | Running attempts show the current load | At the end of a stage only stragglers run, so they became their own standard: a 0.9 s map ran 4.2 s without a backup while 70 slots idled | No projections in the last 15% of a wave, where a backup is also priced at idle disks |
+| Writes cannot be attributed, because a pipeline has three hosts | A disk that turned slow while a full shuffle wrote its output went unnoticed: 59 s against 27 on real machines | Writes count for all three hosts over windows of 3.2 s, and only the hosts with the most waiting writers can be slow |
 | Two equal waves need a cap of half the maps | One verification then formed a third wave (28.0 s against 25.1 in the model) | Two spare attempts, and only the first wave is capped in total |
 
 After the third and fourth change, which were not measured separately, single real runs took 19.2 s (one block, 1.13x the disk limit), 20.4 s (four) and

@@ -12,4 +12,4 @@ a stage under 100 tasks is sampled only in a slot that would idle. A stage that 
 large partition among fewer than 100: its copy would halve one host's link. Sampling finds a function that is nondeterministic in general, and only `all` finds one odd split.
 
 **Wrong guesses.** A late sample of a reducer chose a straggler, which is what still runs then, and stood in for its backup; reducers are now sampled only before the first
-has finished. The slower attempt of a pair was shown as "Another attempt finished first", which looked as if nothing had been compared.
+has finished. Replacing an executor that had run the first attempt under `all` seemed rare, but took 40 JVM starts for 284 maps; the worker now adds one executor instead. The slower attempt of a pair was shown as "Another attempt finished first", which looked as if nothing had been compared.

@@ -9,6 +9,7 @@ import dev.millrace.coordinator.core.model.ModelCluster;
 import dev.millrace.coordinator.core.model.ModelJob;
 import dev.millrace.coordinator.core.model.ModelWorker;
 import dev.millrace.coordinator.core.view.AttemptCounts;
+import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.coordinator.core.view.AttemptState;
 import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.coordinator.core.view.WorkerView;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Jobs whose input comes from disks, on the model of the disk-bound benchmark. */
 class DiskBoundTest {
@@ -141,6 +143,28 @@ class DiskBoundTest {
     assertThat(cluster.getTimeline(low))
         .hasSize(80)
         .allMatch(attempt -> attempt.startEpochMillis() >= endMillis);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aDiskThatTurnsSlowWhileReducersWriteIsLeft(int seed) {
+    DiskBoundCluster seeded = new DiskBoundCluster(seed);
+    ModelJob healthy = seeded.createFullShuffle("healthy", 80);
+    ModelJob job = seeded.createFullShuffle("job", 80);
+    healthy.outputBytes = 160 << 20;
+    job.outputBytes = healthy.outputBytes;
+    JobStatus status = seeded.cluster.runJob(healthy);
+    seeded.scheduleSlowness(DiskBoundCluster.Slowness.DISK, 8_000 + 1_000 * seed);
+
+    long elapsedMillis = seeded.cluster.runJob(job).summary().elapsedMillis();
+
+    assertThat(seeded.cluster.getTimeline(healthy))
+        .filteredOn(
+            attempt ->
+                attempt.kind() == TaskKind.REDUCE && attempt.reason() == AttemptReason.BACKUP)
+        .isEmpty();
+    assertThat(elapsedMillis).isLessThan(status.summary().elapsedMillis() * 5 / 4);
+    assertThat(seeded.cluster.sendRequest(new Request.GetMetrics()).suspectWorkers()).isOne();
   }
 
   @Test

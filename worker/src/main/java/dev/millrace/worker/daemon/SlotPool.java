@@ -46,7 +46,11 @@ final class SlotPool {
     LocalJob job = attempt.job;
     // A task that runs twice is verified best by two executors.
     Comparator<Slot> preference =
-        Comparator.<Slot, Boolean>comparing(slot -> !slot.hasRunTask(attempt))
+        Comparator.<Slot, Boolean>comparing(slot -> !isExcluded(slot, attempt))
+            .thenComparing(
+                slot ->
+                    slot.rateReadiness(job).compareTo(Slot.Readiness.UNUSED) >= 0
+                        && !slot.hasRunTask(attempt))
             .thenComparing(slot -> slot.rateReadiness(job))
             .thenComparingLong(slot -> needsReplacement(slot, job) ? -slot.getLastUseNanos() : 0);
     Slot best = null;
@@ -62,7 +66,14 @@ final class SlotPool {
     if (best == null || (busyCount > 0 && busyCount + best.countSlots(job) > maxBusyCount)) {
       return null;
     }
-    return best.rateReadiness(job) == Slot.Readiness.OTHER_JOB && canGrow() ? addSlot(job) : best;
+    boolean needsNewSlot =
+        best.rateReadiness(job) == Slot.Readiness.OTHER_JOB || isExcluded(best, attempt);
+    return needsNewSlot && canGrow() ? addSlot(job) : best;
+  }
+
+  /** With one executor more than may be busy, a task always finds one that has not run it. */
+  private static boolean isExcluded(Slot slot, LocalAttempt attempt) {
+    return attempt.start.getNeedsOtherExecutor() && slot.hasRunTask(attempt);
   }
 
   /** Called after each assignment. Frees memory for {@code job}, and restores the spares. */

@@ -1,17 +1,20 @@
 package dev.millrace.worker.daemon;
 
-import java.util.stream.IntStream;
-import java.util.List;
-import org.junit.jupiter.api.Test;
-import dev.millrace.protocol.message.TransferTotal;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.protocol.message.TransferTotal;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class TransferMeterTest {
   private final TransferMeter meter = new TransferMeter();
 
   @Test
   void sumsTheGrowthOfSeveralAttemptsAndOmitsIdlePeers() {
-    meter.addGrowth(List.of(createTotal("a", 10, 1), createTotal("b", 5, 5)), List.of(createTotal("a", 30, 4), createTotal("b", 5, 5)));
+    meter.addGrowth(
+        List.of(createTotal("a", 10, 1), createTotal("b", 5, 5)),
+        List.of(createTotal("a", 30, 4), createTotal("b", 5, 5)));
     meter.addGrowth(List.of(), List.of(createTotal("a", 1, 1)));
 
     assertThat(meter.takeIncrements()).containsExactly(createTotal("a", 21, 4));
@@ -20,7 +23,11 @@ class TransferMeterTest {
 
   @Test
   void namesOnlyThePeersWithTheLongestWaitsAndLosesNoBytes() {
-    meter.addGrowth(List.of(), IntStream.rangeClosed(1, 2_000).mapToObj(index -> createTotal("host-" + index, 10, index)).toList());
+    meter.addGrowth(
+        List.of(),
+        IntStream.rangeClosed(1, 2_000)
+            .mapToObj(index -> createTotal("host-" + index, 10, index))
+            .toList());
 
     List<TransferTotal> increments = meter.takeIncrements();
 
@@ -29,6 +36,10 @@ class TransferMeterTest {
   }
 
   private static TransferTotal createTotal(String host, long byteCount, long waitNanos) {
-    return TransferTotal.newBuilder().setPeerHost(host).setByteCount(byteCount).setWaitNanos(waitNanos).build();
+    return TransferTotal.newBuilder()
+        .setPeerHost(host)
+        .setByteCount(byteCount)
+        .setWaitNanos(waitNanos)
+        .build();
   }
 }

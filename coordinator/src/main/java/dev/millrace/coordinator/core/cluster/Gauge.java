@@ -118,6 +118,11 @@ final class Gauge {
     }
   }
 
+  /** Records that another resource caused all of the window's wait. */
+  void excuseWait() {
+    excusedMillis = waitMillis;
+  }
+
   /** Requires that the window has been measured and its waits attributed. */
   void updateRate(long nowMillis) {
     // Bytes that were already in a socket's buffer arrive faster than any link could carry them.

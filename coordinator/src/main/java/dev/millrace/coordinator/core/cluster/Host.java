@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** A machine that runs workers, stores input blocks, or both. It outlives its workers. */
 public final class Host {
@@ -63,7 +64,7 @@ public final class Host {
   }
 
   public boolean hasSlowDisk() {
-    return getGauge(Resource.DISK).isSlow();
+    return getGauge(Resource.DISK).isSlow() || getGauge(Resource.DISK_WRITE).isSlow();
   }
 
   /** Returns the relative speed at which it serves blocks to other hosts, or 0. */
@@ -75,7 +76,9 @@ public final class Host {
 
   /** Returns the relative speed at which it stores blocks. */
   public double getWriteSpeed() {
-    return Math.min(getGauge(Resource.DISK).getSpeed(), getGauge(Resource.INBOUND_LINK).getSpeed());
+    return Stream.of(Resource.DISK, Resource.DISK_WRITE, Resource.INBOUND_LINK)
+        .mapToDouble(resource -> getGauge(resource).getSpeed())
+        .reduce(1, Math::min);
   }
 
   /** Returns whether a DataNode here is expected to store a new block at full speed. */

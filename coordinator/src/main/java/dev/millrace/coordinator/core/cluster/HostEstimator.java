@@ -1,6 +1,7 @@
 package dev.millrace.coordinator.core.cluster;
 
 import dev.millrace.coordinator.core.state.LogicalClock;
+import dev.millrace.protocol.message.TransferKind;
 import dev.millrace.protocol.message.TransferTotal;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HostEstimator {
   private static final int HEARTBEATS_PER_WINDOW = 2;
+  private static final int WINDOWS_PER_WRITE_WINDOW = 8;
+  private static final int MIN_WAITING_WRITERS = 2;
   private static final int MIN_COMPARABLE_GAUGES = 3;
   private static final double BOTTLENECK_WAIT_FACTOR = 2;
   private static final double SATURATED_WAIT_FACTOR = 4;
@@ -57,7 +60,9 @@ public final class HostEstimator {
   private final Set<Gauge> knownGauges = new LinkedHashSet<>();
 
   private final Map<Resource, Double> typicalRates = new EnumMap<>(Resource.class);
+  private final Set<Gauge> writeGauges = new LinkedHashSet<>();
   private long windowStartMillis;
+  private long writeWindowStartMillis;
 
   public HostEstimator(LogicalClock clock, Cluster cluster) {
     this.clock = clock;
@@ -71,12 +76,14 @@ public final class HostEstimator {
 
   /** Records what {@code receiver} has transferred since its previous heartbeat. */
   public void recordTransfer(Worker receiver, TransferTotal increment) {
+    if (increment.getKind() == TransferKind.BLOCK_WRITE) {
+      recordWrite(increment);
+      return;
+    }
     Flow flow =
-        switch (increment.getKind()) {
-          case BLOCK_READ -> traceBlockRead(receiver, increment);
-          case SHUFFLE_FETCH -> traceFetch(receiver, increment);
-          case UNRECOGNIZED -> null;
-        };
+        increment.getKind() == TransferKind.BLOCK_READ
+            ? traceBlockRead(receiver, increment)
+            : traceFetch(receiver, increment);
     if (flow != null) {
       flows.add(flow);
       flow.streamPath()
@@ -124,6 +131,49 @@ public final class HostEstimator {
               changed.updateSpeed(getTypicalRate(changed.getResource()), (double) windowMillis));
     }
     sampledGauges.clear();
+    if (nowMillis - writeWindowStartMillis >= WINDOWS_PER_WRITE_WINDOW * windowMillis) {
+      updateWriteEstimates(nowMillis);
+    }
+  }
+
+  private void recordWrite(TransferTotal increment) {
+    Host host = cluster.findHost(increment.getPeerHost());
+    if (host != null) {
+      if (writeGauges.isEmpty()) {
+        writeWindowStartMillis = clock.getActiveMillis();
+      }
+      Gauge gauge = host.getGauge(Resource.DISK_WRITE);
+      gauge.addSample(
+          (double) increment.getByteCount(), (double) increment.getWaitNanos() / NANOS_PER_MILLI);
+      writeGauges.add(gauge);
+    }
+  }
+
+  /**
+   * A writer waits for the slowest host of its pipeline, so a host with few waiting writers may
+   * only share them with a slow one. Only those with the most can be bottlenecks.
+   */
+  private void updateWriteEstimates(long nowMillis) {
+    double windowMillis = (double) (nowMillis - writeWindowStartMillis);
+    double mostWaitMillis = writeGauges.stream().mapToDouble(Gauge::getWaitMillis).max().orElse(0);
+    double minWaitMillis =
+        Math.max(mostWaitMillis / BUSIER_WAIT_FACTOR, MIN_WAITING_WRITERS * windowMillis);
+    double explainedMillis =
+        writeGauges.stream().filter(Gauge::isSlow).mapToDouble(Gauge::getWaitMillis).sum();
+    for (Gauge gauge : writeGauges) {
+      gauge.measureWindow(windowMillis);
+      if (gauge.isSlow() || gauge.getWaitMillis() - explainedMillis >= minWaitMillis) {
+        gauge.attributeWait(gauge.getWaitMillis(), gauge);
+      } else {
+        gauge.excuseWait();
+      }
+      gauge.updateRate(nowMillis);
+      knownGauges.add(gauge);
+    }
+    double typicalRate = computeMedianRate(Resource.DISK_WRITE);
+    writeGauges.forEach(
+        gauge -> changeGauge(gauge, changed -> changed.updateSpeed(typicalRate, windowMillis)));
+    writeGauges.clear();
   }
 
   private Flow traceBlockRead(Worker reader, TransferTotal increment) {

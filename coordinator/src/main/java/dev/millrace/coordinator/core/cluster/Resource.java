@@ -8,6 +8,9 @@ public enum Resource {
   /** A saturated disk delivers in bursts, with gaps of half a second. */
   DISK(0.25, 5, "its host reads input blocks slowly"),
 
+  /** Its windows are longer, because writers alternate between filling the cache and syncing. */
+  DISK_WRITE(0.25, 1, "its host stores output slowly"),
+
   /** Busy processors delay transfers for up to a second. */
   OUTBOUND_LINK(0.25, 4, "it sends data slowly"),
   INBOUND_LINK(0.25, 4, "it receives data slowly");

@@ -20,7 +20,11 @@ public final class DurationModel {
     /** A smaller task is not expected to be faster, because part of the duration is fixed. */
     private double estimateMillis(long sizeBytes) {
       return Math.max(millis.getMedian(), millis.getUpperQuantile() / NORMAL_SPREAD)
-          * (bytes.isEmpty() ? 1 : Math.max(1, (double) sizeBytes / bytes.getMedian()));
+          * computeSizeFactor(sizeBytes);
+    }
+
+    private double computeSizeFactor(long sizeBytes) {
+      return bytes.isEmpty() ? 1 : Math.max(1, (double) sizeBytes / bytes.getMedian());
     }
   }
 
@@ -51,6 +55,14 @@ public final class DurationModel {
   /** Returns the duration of finished steps, without extrapolations, or 0 if there are none. */
   public double getFinishedMillis() {
     return Math.max(warm.estimateMillis(0), cold.estimateMillis(0));
+  }
+
+  /**
+   * Returns the median for a task of {@code sizeBytes}, which a minority of stragglers cannot
+   * raise.
+   */
+  public double estimateMedianMillis(long sizeBytes) {
+    return recent.millis.getMedian() * recent.computeSizeFactor(sizeBytes);
   }
 
   /** Returns a cautious estimate for a task of {@code sizeBytes}, or 0 if nothing is known yet. */

@@ -62,7 +62,11 @@ public final class ProgressTracker {
     boolean isAmongLast =
         stage.getWinners().getWinnerCount() > 0 && stage.isInTail(cluster.getSlotCount());
     boolean isRepresentative =
-        isMeasured && !isAmongLast && !attempt.getWorker().isSuspect() && !attempt.isStraggling();
+        isMeasured
+            && !isAmongLast
+            && attempt.getOutputHosts().stream().allMatch(host -> host.getWriteSpeed() == 1)
+            && !attempt.getWorker().isSuspect()
+            && !attempt.isStraggling();
     if (isRepresentative) {
       attempt
           .getStepDurations()

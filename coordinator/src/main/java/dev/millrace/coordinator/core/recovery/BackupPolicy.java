@@ -6,12 +6,15 @@ import dev.millrace.coordinator.core.cluster.HostEstimator;
 import dev.millrace.coordinator.core.cluster.Resource;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.Attempt;
+import dev.millrace.coordinator.core.graph.DurationModel;
 import dev.millrace.coordinator.core.graph.InputLayout;
+import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.ProgressMeter;
 import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.state.LogicalClock;
+import dev.millrace.coordinator.core.view.AttemptState;
 import dev.millrace.protocol.message.AttemptPhase;
 
 /** Applies the {@link CostRule} to running attempts: would a new attempt finish sooner? */
@@ -64,7 +67,7 @@ public final class BackupPolicy {
         || costs.canPostpone(task.getStage())) {
       return;
     }
-    double backupMillis = estimateBackupMillis(attempt);
+    double backupMillis = estimateBackupMillis(attempt) + estimateDisplacementMillis(attempt);
     if (!isWorkerDead
         && !isFrozen(attempt)
         && (cluster.getWorkerCount() == 1
@@ -75,8 +78,22 @@ public final class BackupPolicy {
     if (task.getRunning().size() < MAX_CONCURRENT_ATTEMPTS
         && task.getRunning().stream().allMatch(Attempt::isStraggling)
         && costs.trySpend(attempt.getJob(), backupMillis)) {
-      graph.requestBackup(task);
+      if (needsRestart(attempt)) {
+        graph.cancelAttempt(
+            attempt, AttemptState.PREEMPTED, "A host that stores its output is slow");
+      } else {
+        graph.requestBackup(task);
+      }
     }
+  }
+
+  /**
+   * Without a free slot, an attempt that only needs other hosts for its output gives up its own.
+   */
+  private boolean needsRestart(Attempt attempt) {
+    return attempt.getTask().getStartedCount() == 1
+        && cluster.getIdleWorkers().getHostCount() == 0
+        && attempt.getOutputHosts().stream().anyMatch(host -> host.getWriteSpeed() < 1);
   }
 
   /** HDFS repairs a pipeline through a dead host only after a timeout, if the task outlasts it. */
@@ -111,6 +128,18 @@ public final class BackupPolicy {
         + (isInTail(stage)
             ? Math.min(fetchMillis, estimateTransferMillis(Resource.INBOUND_LINK, sizeBytes))
             : fetchMillis);
+  }
+
+  /** Without a free slot, the backup of a map displaces a reducer, which then fetches again. */
+  private double estimateDisplacementMillis(Attempt attempt) {
+    Job job = attempt.getJob();
+    if (!attempt.getStage().isMap()
+        || job.getFetchingReducers().isEmpty()
+        || cluster.getIdleWorkers().getHostCount() > 0) {
+      return 0;
+    }
+    Attempt reducer = job.getFetchingReducers().getLast();
+    return (double) reducer.getProgress().getStepMillis(clock.getActiveMillis());
   }
 
   private double estimateTransferMillis(Resource resource, long byteCount) {
@@ -154,7 +183,9 @@ public final class BackupPolicy {
         meter.isWaitingForInput()
             ? Math.max(1, isInTail ? 1 : DISK_QUEUE_FACTOR * meter.getFraction())
             : meter.getFraction();
+    // A reducer that has not started would wait a whole wave for the slot of this one's backup.
     return expectedMillis > 0
+        && (attempt.getStage().isMap() || attempt.getStage().getPending().isEmpty())
         && Math.max(meter.getPhaseMillis(), stepMillis + remainingMillis)
             >= SLOW_FACTOR * expectedMillis
         && stepMillis
@@ -168,8 +199,13 @@ public final class BackupPolicy {
 
   /** Returns how long the attempt's current step takes on a healthy worker, or 0. */
   private static double estimateStepMillis(Attempt attempt, boolean isCold) {
-    double peerMillis = attempt.getStepDurations().estimateMillis(attempt.getSizeBytes(), isCold);
+    DurationModel peers = attempt.getStepDurations();
     double speed = getSpeed(attempt);
+    // One slow host can be in the output pipelines of so many attempts that they look normal.
+    double peerMillis =
+        speed < 1
+            ? peers.estimateMedianMillis(attempt.getSizeBytes())
+            : peers.estimateMillis(attempt.getSizeBytes(), isCold);
     return peerMillis > 0 || speed == 1
         ? peerMillis
         : attempt.getProgress().getPhaseMillis() * speed;

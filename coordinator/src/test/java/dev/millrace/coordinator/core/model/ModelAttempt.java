@@ -26,6 +26,7 @@ import java.util.Map;
 /** An attempt on a {@link ModelWorker}: it fetches if it is a reduce, computes, then writes. */
 final class ModelAttempt {
   private static final int FETCH_CONCURRENCY = 8;
+  private static final int WRITE_BURST_BYTES = 32 << 20;
 
   private static final long FAILURE_REPORT_INTERVAL_MILLIS = 1_000;
   private static final long STALLED_FETCH_MILLIS = 400;
@@ -46,6 +47,9 @@ final class ModelAttempt {
   private final Map<ModelWorker, Fetch> fetches = new LinkedHashMap<>();
   private final Map<ModelWorker, Fetch> queuedFetches = new LinkedHashMap<>();
   private final ModelReader reader;
+  private final List<ModelWorker> pipeline;
+  private double writtenBytes;
+  private double reportedWrittenBytes;
   private final double cpuMillis;
   private AttemptPhase phase;
   private double phaseWorkMillis;
@@ -61,6 +65,7 @@ final class ModelAttempt {
     this.worker = worker;
     id = start.getAttempt();
     job = cluster.getJob(id.getJob());
+    pipeline = start.getReplicaHostsList().stream().map(cluster::getStorageWorker).toList();
     reader = new ModelReader(cluster, worker, job, start);
     phase = isMap() ? AttemptPhase.MAPPING : AttemptPhase.FETCHING;
     double baseMillis =
@@ -82,12 +87,16 @@ final class ModelAttempt {
       advanceFetches(stepMillis);
       phase = fetchedMaps.cardinality() == job.mapCount ? AttemptPhase.REDUCING : phase;
     } else if (phase != AttemptPhase.FINISHING) {
-      double readFraction =
-          isMap() ? reader.advanceTime(stepMillis, phaseWorkMillis / cpuMillis) : 1;
+      double transferredFraction =
+          isMap()
+              ? reader.advanceTime(stepMillis, phaseWorkMillis / cpuMillis)
+              : advanceWrite(stepMillis);
       double workMillis =
           Math.min(
               stepMillis / worker.cpuSlowdown,
-              readFraction < 1 ? readFraction * cpuMillis - phaseWorkMillis : stepMillis);
+              transferredFraction < 1
+                  ? transferredFraction * cpuMillis - phaseWorkMillis
+                  : stepMillis);
       blockedMillis += stepMillis - workMillis * worker.cpuSlowdown;
       phaseWorkMillis += workMillis;
       if (phaseWorkMillis >= cpuMillis) {
@@ -179,6 +188,25 @@ final class ModelAttempt {
             .addAllTransfers(listReads());
     job.outcomeEditor.accept(worker.id, ended);
     return ended.build();
+  }
+
+  /**
+   * Returns the part of the output that is stored. Its bytes are reported in bursts, before a sync.
+   */
+  private double advanceWrite(int stepMillis) {
+    if (pipeline.isEmpty() || writtenBytes >= (double) job.outputBytes) {
+      return 1;
+    }
+    double byteCount =
+        pipeline.stream().mapToDouble(host -> host.disk.getShare()).min().orElseThrow();
+    writtenBytes += byteCount;
+    double burstBytes = writtenBytes > reportedWrittenBytes ? WRITE_BURST_BYTES : 0;
+    reportedWrittenBytes += burstBytes;
+    for (ModelWorker host : pipeline) {
+      host.disk.addUse(byteCount);
+      worker.addTransfer(TransferKind.BLOCK_WRITE, host, burstBytes, stepMillis);
+    }
+    return Math.min(1, writtenBytes / (double) job.outputBytes);
   }
 
   private boolean isMap() {

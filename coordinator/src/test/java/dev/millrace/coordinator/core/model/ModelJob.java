@@ -26,6 +26,9 @@ public final class ModelJob {
   public double reduceCpuMillis = 1_000;
   public double reduceDiskMillis = 20;
 
+  /** What a reducer writes to the disk of each of its replica hosts while it computes. */
+  public long outputBytes;
+
   /** The extra CPU time of the first map on each worker. */
   public double warmUpMillis;
 
