@@ -12,12 +12,14 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.DFSClient;
+import org.apache.hadoop.hdfs.ViewDistributedFileSystem;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -94,6 +96,27 @@ class HdfsStorageTest extends StorageContract {
         client.publishFile(directory.resolve("file"), content.getBytes(UTF_8));
         assertThat(storage.readFile(directory.resolve("file"))).asString(UTF_8).isEqualTo(content);
       }
+    }
+  }
+
+  @Test
+  void listsTheTargetOfAViewFsLink(@TempDir Path configuration) throws IOException {
+    writeFile("mounted/stale.tsv", "x");
+    StoragePath expected = writeFile("current/day/a.tsv", "x");
+    String property = "<property><name>%s</name><value>%s</value></property>";
+    Files.writeString(
+        configuration.resolve("core-site.xml"),
+        "<configuration>%s%s</configuration>"
+            .formatted(
+                property.formatted("fs.hdfs.impl", ViewDistributedFileSystem.class.getName()),
+                property.formatted(
+                    "fs.viewfs.mounttable.127.0.0.1.link." + root.resolve("mounted").path(),
+                    root.resolve("current"))));
+    Files.writeString(configuration.resolve("hdfs-site.xml"), "<configuration/>");
+    try (var mounted = new RoutingStorage(Map.of("HADOOP_CONF_DIR", configuration.toString()))) {
+      assertThat(InputManifest.pinInputs(mounted, List.of(root.resolve("mounted/**/*.tsv"))).files())
+          .extracting(InputFile::path)
+          .containsExactly(expected);
     }
   }
 

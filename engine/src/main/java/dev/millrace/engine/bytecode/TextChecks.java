@@ -51,9 +51,10 @@ public final class TextChecks {
   private TextChecks() {}
 
   public static void checkComparison(@Nullable Object first, @Nullable Object second) {
-    Object converted = convertLike(first, second);
-    if (converted != null && converted.equals(second)) {
-      throw new TextComparedWithString(String.valueOf(first));
+    // The JIT folds these tests for most calls, which keeps their views off the heap.
+    if (!(first instanceof Text && second instanceof Text)
+        && !(first instanceof String && second instanceof String)) {
+      inspectComparison(first, second);
     }
   }
 
@@ -114,6 +115,13 @@ public final class TextChecks {
   public static boolean equals(Object first, Object second) {
     checkComparison(first, second);
     return first.equals(second);
+  }
+
+  private static void inspectComparison(@Nullable Object first, @Nullable Object second) {
+    Object converted = convertLike(first, second);
+    if (converted != null && converted.equals(second)) {
+      throw new TextComparedWithString(String.valueOf(first));
+    }
   }
 
   private static void inspectLookup(@Nullable Object container, @Nullable Object key, int site) {
