@@ -114,7 +114,8 @@ class HdfsStorageTest extends StorageContract {
                     root.resolve("current"))));
     Files.writeString(configuration.resolve("hdfs-site.xml"), "<configuration/>");
     try (var mounted = new RoutingStorage(Map.of("HADOOP_CONF_DIR", configuration.toString()))) {
-      assertThat(InputManifest.pinInputs(mounted, List.of(root.resolve("mounted/**/*.tsv"))).files())
+      assertThat(
+              InputManifest.pinInputs(mounted, List.of(root.resolve("mounted/**/*.tsv"))).files())
           .extracting(InputFile::path)
           .containsExactly(expected);
     }

@@ -37,6 +37,8 @@ public final class RowBuffer {
   /** The length of the unfinished row's first column, if that is a scalar text key; else -1. */
   private int scalarKeyLength = -1;
 
+  private int scalarKeyTabCount;
+
   public RowBuffer() {
     check = new RowCheck(null);
   }
@@ -76,6 +78,7 @@ public final class RowBuffer {
   /** Declares that the unfinished row's only column is a scalar text key. */
   void markScalarKey() {
     scalarKeyLength = position - 1 - rowStart;
+    scalarKeyTabCount = Bytes.countByte(bytes, rowStart, position - 1, (byte) '\t');
   }
 
   /**
@@ -213,6 +216,7 @@ public final class RowBuffer {
   public void appendColumns(RowBuffer source) {
     appendBytes(source.bytes, source.rowStart, source.position - source.rowStart);
     scalarKeyLength = source.scalarKeyLength;
+    scalarKeyTabCount = source.scalarKeyTabCount;
   }
 
   public void endRow() {
@@ -222,7 +226,7 @@ public final class RowBuffer {
     bytes[position - 1] = '\n';
     check.checkRow(bytes, rowStart, position - 1);
     if (scalarKeyLength >= 0 && rowStart + scalarKeyLength < position - 1) {
-      check.checkKey(bytes, rowStart, rowStart + scalarKeyLength);
+      check.checkKey(bytes, rowStart, rowStart + scalarKeyLength, scalarKeyTabCount);
     }
     scalarKeyLength = -1;
     rowStart = position;

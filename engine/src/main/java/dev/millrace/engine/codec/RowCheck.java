@@ -1,6 +1,5 @@
 package dev.millrace.engine.codec;
 
-import dev.millrace.api.internal.Bytes;
 import dev.millrace.api.internal.Utf8;
 import dev.millrace.engine.layout.RecordFilter;
 import dev.millrace.engine.program.KeyShape;
@@ -26,6 +25,13 @@ public final class RowCheck {
 
   /** Checks the row from {@code start} to its LF. */
   public void checkRow(byte[] bytes, int start, int lineFeed) {
+    // Every byte that readers drop or end a line at is below a space, as a signed value.
+    if (bytes[start] < ' ' || bytes[lineFeed - 1] == '\r') {
+      inspectRow(bytes, start, lineFeed);
+    }
+  }
+
+  private void inspectRow(byte[] bytes, int start, int lineFeed) {
     if (lineFeed == start) {
       recordFailure("is empty, and an empty line is no record", bytes, start, lineFeed);
     } else if (bytes[lineFeed - 1] == '\r') {
@@ -40,8 +46,7 @@ public final class RowCheck {
   }
 
   /** Checks a scalar text key that has a column after it. */
-  void checkKey(byte[] bytes, int start, int end) {
-    int tabCount = Bytes.countByte(bytes, start, end, (byte) '\t');
+  void checkKey(byte[] bytes, int start, int end, int tabCount) {
     if (tabCount != keyTabCount && context != null && failure == null) {
       keyTabCount = tabCount;
       try {
