@@ -52,3 +52,7 @@ That is 2.2x Spark against a target of 3x. Each change by itself, on similar dat
 | The map's sample sort also for short values, if no key repeats in the first batch | Task time from 15.9 to 14.4 s, side by side. A job with 200,000 uniform keys, which looks the same in 256 records, went from 3.7 to 3.9 s |
 | Padding short decoded texts to 16 bytes, for the encoder's fast path | Nothing measurable; removed |
 | Zstandard level -1 for results | Nothing measurable; removed |
+
+With the two that stayed, the same command gave 4.59, 4.54 and 4.11 s against Spark's 12.9, 11.1 and 12.2 s and DuckDB's 2.21, 1.83 and
+2.09 s: 2.7x Spark, so the target is missed at this size. The profile is now flat: hashing records for reconciliation (11%), cache misses in the
+map's gather, the merge, and Zstandard (10%) lead it. The default verification repeats 9 of the 139 tasks.
