@@ -50,7 +50,7 @@ class TaskOptionsIT {
     CommandResult result = runJob("--mapper", "cat", "--task-memory", "900g");
 
     assertThat(result.exitCode()).isEqualTo(2);
-    assertThat(result.stderr()).contains("No worker can hold --task-memory 900");
+    assertThat(result.stderr()).contains("No worker can hold --task-memory 921600m");
   }
 
   private CommandResult runJob(Object... options) throws IOException {

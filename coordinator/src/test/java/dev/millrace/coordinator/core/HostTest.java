@@ -108,6 +108,21 @@ class HostTest {
   }
 
   @Test
+  void aRestartedWorkerHelpsWithALongStageButNotWithItsLastWave() {
+    cluster.addWorkers(20, 1);
+    ModelJob large = new ModelJob("large", 200, 0);
+    large.noise = 0.1;
+    ModelWorker victim = cluster.workers.getFirst();
+    victim.killProcess();
+    cluster.scheduleAction(3_500, () -> victim.restartProcess(false));
+    cluster.runJob(large);
+
+    assertThat(victim.receivedStarts)
+        .isNotEmpty()
+        .allMatch(start -> start.getAttempt().getTaskIndex() <= 180);
+  }
+
+  @Test
   void allOutputsOfAHostWithASlowLinkRerunTogether() {
     for (int index = 0; index < 5; index++) {
       cluster.addHost(4);

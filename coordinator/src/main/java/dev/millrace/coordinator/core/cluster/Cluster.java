@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
-import dev.millrace.protocol.config.ByteSizes;
 import dev.millrace.protocol.log.StorageHost;
 import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.protocol.message.Register;
@@ -144,10 +143,10 @@ public final class Cluster {
             .mapToLong(worker -> worker.getSlotCount() * worker.getTaskMemoryBytes())
             .reduce(0, Math::max);
     return "No worker can hold --task-memory "
-        + ByteSizes.formatBytes(job.getTaskMemoryBytes())
-        + ": the largest has "
-        + ByteSizes.formatBytes(largestBytes)
-        + " in all of its slots";
+        + (job.getTaskMemoryBytes() >> 20)
+        + "m: the largest has "
+        + (largestBytes >> 20)
+        + "m in all of its slots";
   }
 
   /** Returns whether one of several hosts is down, is starting, or has a slow disk or link. */

@@ -2,7 +2,7 @@ package dev.millrace.coordinator.core.graph;
 
 import dev.millrace.protocol.message.AttemptPhase;
 import dev.millrace.protocol.message.AttemptProgress;
-import java.util.concurrent.TimeUnit;
+import java.time.Duration;
 
 /** Measures a running attempt: the time of its current step, and its speed in its current phase. */
 public final class ProgressMeter {
@@ -124,7 +124,7 @@ public final class ProgressMeter {
     stepStartMillis += isWaiting ? nowMillis - lastReportMillis : 0;
     lastReportMillis = nowMillis;
     silentMillis = report.getSilentMillis();
-    blockedMillis = TimeUnit.NANOSECONDS.toMillis(report.getBlockedNanos());
+    blockedMillis = Duration.ofNanos(report.getBlockedNanos()).toMillis();
     if (report.getFetchedMapCount() > fetchedMapCount
         || report.getProcessedBytes() > processedBytes) {
       lastReceiptMillis = nowMillis;

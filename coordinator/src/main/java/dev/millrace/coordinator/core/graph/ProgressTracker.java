@@ -10,7 +10,7 @@ import dev.millrace.protocol.message.AttemptProgress;
 import dev.millrace.protocol.message.AttemptResult;
 import dev.millrace.protocol.message.TransferKind;
 import dev.millrace.protocol.message.TransferTotal;
-import java.util.concurrent.TimeUnit;
+import java.time.Duration;
 
 /** Learns from attempts' reports how long a job's steps take, and how fast each worker computes. */
 public final class ProgressTracker {
@@ -104,14 +104,15 @@ public final class ProgressTracker {
               .estimateStoredBytes(result.getReduce().getConsumed().getByteCount());
       durationMillis =
           ended.getElapsedMillis()
-              - TimeUnit.NANOSECONDS.toMillis(
-                  result.getPhaseNanosOrDefault("startup", 0)
-                      + result.getPhaseNanosOrDefault("fetch", 0));
+              - Duration.ofNanos(
+                      result.getPhaseNanosOrDefault("startup", 0)
+                          + result.getPhaseNanosOrDefault("fetch", 0))
+                  .toMillis();
       if (attempt.isFetching()) {
         finishFetchStep(attempt, sizeBytes, nowMillis - durationMillis);
       }
     }
-    long computeMillis = durationMillis - TimeUnit.NANOSECONDS.toMillis(ended.getBlockedNanos());
+    long computeMillis = durationMillis - Duration.ofNanos(ended.getBlockedNanos()).toMillis();
     if (stage.isMap()) {
       measureWorker(attempt, sizeBytes, 1, (double) computeMillis);
     }

@@ -34,6 +34,9 @@ final class WorkerFilter {
   /** On a slower worker, a reducer would only fetch its partition for nothing. */
   private static final double MIN_REDUCER_SPEED = 1.0 / 6;
 
+  /** Compilation and a restarted DataNode slow the first few attempts, not only the first. */
+  private static final int LAST_WAVE_WARM_ATTEMPTS_PER_SLOT = 8;
+
   private static final int EARLY_BACKLOG_WAVES = 2;
 
   private final Stage stage;
@@ -139,13 +142,19 @@ final class WorkerFilter {
         || isBestAlternative(task, worker);
   }
 
-  /** Returns whether a worker started after the job's first result, and has compiled none of it. */
+  /**
+   * Returns whether a worker started after the job's first result, and has run too little of it.
+   */
   boolean isColdStart(Worker worker) {
     if (worker.getColdStartMillis() <= job.getFirstResultMillis()) {
       return false;
     }
     JobWorker jobWorker = job.findJobWorker(worker);
-    return jobWorker == null || jobWorker.countFinishedAttempts(stage) == 0;
+    int requiredCount =
+        stage.getPending().size() < cluster.getSlotCount()
+            ? LAST_WAVE_WARM_ATTEMPTS_PER_SLOT * worker.getSlotCount()
+            : 1;
+    return jobWorker == null || jobWorker.countFinishedAttempts(stage) < requiredCount;
   }
 
   private boolean isOutOfChoices() {
