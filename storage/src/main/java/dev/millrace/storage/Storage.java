@@ -73,8 +73,8 @@ public interface Storage extends AutoCloseable {
   /** Applies to the files that any thread opens or creates from now on. */
   default void setHostPreferences(HostPreferences preferences) {}
 
-  /** Counts the reads of the pinned files that any thread opens from now on. */
-  default void setReadMeter(ReadMeter meter) {}
+  /** Counts the transfers of the pinned and new files that any thread opens from now on. */
+  default void setTransferMeter(TransferMeter meter) {}
 
   /**
    * Creates {@code directory} unless it exists. It is durable after {@link #syncDirectory} on its

@@ -144,10 +144,10 @@ class HdfsStorageTest extends StorageContract {
     HdfsProcesses.writeSiteFile(
         configuration,
         Map.of("dfs.client.read.shortcircuit", "false", "dfs.client.socket-timeout", "600000"));
-    var meter = new ReadMeter();
+    var meter = new TransferMeter();
     hdfs.signalDaemon("datanode0", "STOP");
     try (Storage client = new RoutingStorage(Map.of("HADOOP_CONF_DIR", configuration.toString()))) {
-      client.setReadMeter(meter);
+      client.setTransferMeter(meter);
       try (InputStream input =
           client.openPinnedFile(file).openRanges(List.of(new FileRange(0, file.length())))) {
         assertThat(new String(input.readAllBytes(), UTF_8).equals(content)).isTrue();
@@ -155,9 +155,25 @@ class HdfsStorageTest extends StorageContract {
     } finally {
       hdfs.signalDaemon("datanode0", "CONT");
     }
-    assertThat(meter.listTotals())
-        .extracting(ReadMeter.HostTotal::host, ReadMeter.HostTotal::byteCount)
+    assertThat(meter.reads.listTotals())
+        .extracting(TransferMeter.HostTotal::host, TransferMeter.HostTotal::byteCount)
         .containsExactly(tuple("127.0.0.1", file.length()));
+  }
+
+  @Test
+  void chargesAWriteToTheHostsOfItsPipeline() throws IOException {
+    var meter = new TransferMeter();
+    storage.setTransferMeter(meter);
+    try (StorageOutput output = storage.createFile(root.resolve("large"))) {
+      for (int index = 0; index < 48; index++) {
+        output.write(new byte[64 << 10]);
+      }
+      output.finish();
+    }
+    TransferMeter.HostTotal total = meter.writes.listTotals().getFirst();
+    assertThat(total.host()).isEqualTo("127.0.0.1");
+    assertThat(total.byteCount()).isBetween(1L << 20, 3L << 20);
+    assertThat(total.waitNanos()).isPositive();
   }
 
   @Test

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,12 +41,14 @@ class PipelineRecoveryTest {
 
         hdfs.killDaemon("datanode2");
 
-        firstBlock.write(content);
-        for (StorageOutput output : List.of(lastBlock, firstBlock)) {
-          assertThatThrownBy(output::finish)
+        // A file with further blocks fails at the end of the next one, long before it is closed.
+        for (ThrowingCallable action :
+            List.<ThrowingCallable>of(lastBlock::finish, () -> firstBlock.write(content))) {
+          assertThatThrownBy(action)
               .isInstanceOf(StorageUnavailableException.class)
               .hasMessageContaining("the block at offset 0 was being synced");
         }
+        assertThatThrownBy(firstBlock::finish).isInstanceOf(StorageUnavailableException.class);
         streaming.write(content, BLOCK_BYTES / 2, content.length - BLOCK_BYTES / 2);
         streaming.finish();
       }

@@ -35,11 +35,16 @@ final class DurabilityCheck {
 
   /** Called when the block at {@code blockOffset} has been flushed and is about to end. */
   void recordGenerationStamp(long blockOffset) throws IOException {
-    LocatedBlock block = client.getLocatedBlocks(path, blockOffset, 1).getLastLocatedBlock();
+    // The range includes the previous block, so a failed sync ends the write now and not at close.
+    LocatedBlocks blocks = client.getLocatedBlocks(path, Math.max(0, blockOffset - 1), 2);
+    LocatedBlock block = blocks.getLastLocatedBlock();
     if (block == null) {
       throw new IOException("another file has replaced it");
     }
     generationStampsByOffset.put(blockOffset, block.getBlock().getGenerationStamp());
+    if (blockOffset > 0) {
+      verifyGenerationStamp(blocks.get(0));
+    }
   }
 
   /** DataNodes report replicas asynchronously, and closing the file waits for only one. */
@@ -61,18 +66,22 @@ final class DurabilityCheck {
   private boolean isDurable() throws IOException {
     LocatedBlocks blocks = client.getLocatedBlocks(path, 0, Long.MAX_VALUE);
     for (LocatedBlock block : blocks.getLocatedBlocks()) {
-      if (!Objects.equals(
-          generationStampsByOffset.get(block.getStartOffset()),
-          block.getBlock().getGenerationStamp())) {
-        throw new IOException(
-            "a DataNode failed while the block at offset "
-                + block.getStartOffset()
-                + " was being synced");
-      }
+      verifyGenerationStamp(block);
       if (block.isCorrupt() || block.getLocations().length < minReplicaCount) {
         return false;
       }
     }
     return !blocks.isUnderConstruction();
+  }
+
+  private void verifyGenerationStamp(LocatedBlock block) throws IOException {
+    if (!Objects.equals(
+        generationStampsByOffset.get(block.getStartOffset()),
+        block.getBlock().getGenerationStamp())) {
+      throw new IOException(
+          "a DataNode failed while the block at offset "
+              + block.getStartOffset()
+              + " was being synced");
+    }
   }
 }

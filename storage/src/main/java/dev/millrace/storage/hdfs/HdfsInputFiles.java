@@ -6,9 +6,9 @@ import dev.millrace.storage.FileRange;
 import dev.millrace.storage.InputChangedException;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.PinnedFile;
-import dev.millrace.storage.ReadMeter;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
+import dev.millrace.storage.TransferMeter;
 import dev.millrace.storage.replica.Extent;
 import dev.millrace.storage.replica.Replica;
 import dev.millrace.storage.replica.ReplicaReader;
@@ -43,7 +43,7 @@ final class HdfsInputFiles implements AutoCloseable {
     dataNodes = new DataNodeReplicas(client, configuration);
   }
 
-  PinnedFile openPinnedFile(InputFile file, List<String> avoidedHosts, ReadMeter meter)
+  PinnedFile openPinnedFile(InputFile file, List<String> avoidedHosts, TransferMeter meter)
       throws StorageException {
     LocatedBlocks allBlocks = verifyAndLocateFile(file);
     return ranges ->

@@ -5,8 +5,15 @@ import static dev.millrace.storage.hdfs.HdfsErrors.runHadoop;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StorageOutput;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.TransferMeter;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Arrays;
+import java.util.List;
+import org.apache.hadoop.crypto.CryptoOutputStream;
 import org.apache.hadoop.fs.FSDataOutputStream;
+import org.apache.hadoop.hdfs.DFSOutputStream;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,10 +27,17 @@ final class HdfsOutput extends StorageOutput {
   private final FSDataOutputStream stream;
   private final long blockBytes;
   private final DurabilityCheck durability;
+  private final TransferMeter meter;
+  private List<String> pipelineHosts = List.of();
   private boolean closed;
 
   HdfsOutput(
-      StoragePath path, FSDataOutputStream stream, long blockBytes, DurabilityCheck durability) {
+      StoragePath path,
+      FSDataOutputStream stream,
+      long blockBytes,
+      DurabilityCheck durability,
+      TransferMeter meter) {
+    this.meter = meter;
     this.path = path;
     this.stream = stream;
     this.blockBytes = blockBytes;
@@ -32,7 +46,7 @@ final class HdfsOutput extends StorageOutput {
 
   @Override
   public void write(byte[] bytes, int offset, int length) throws StorageException {
-    runHadoop(path, () -> writeRange(bytes, offset, offset + length));
+    runMetered(length, () -> writeRange(bytes, offset, offset + length));
   }
 
   /** Sets up the current block's pipeline, and does all that precedes the end of that block. */
@@ -45,8 +59,8 @@ final class HdfsOutput extends StorageOutput {
 
   @Override
   public void finish() throws StorageException {
-    runHadoop(
-        path,
+    runMetered(
+        0,
         () -> {
           if (stream.getPos() > 0) {
             prepareBlockEnd();
@@ -72,6 +86,32 @@ final class HdfsOutput extends StorageOutput {
               LOG.debug("Cannot close the abandoned file {}", path, e);
             }
           });
+    }
+  }
+
+  private void runMetered(int byteCount, HdfsErrors.HadoopAction action) throws StorageException {
+    updatePipelineHosts();
+    List<String> hosts = pipelineHosts;
+    meter.blockedTime.startInterval();
+    hosts.forEach(meter.writes::startRequest);
+    try {
+      runHadoop(path, action);
+      hosts.forEach(host -> meter.writes.addBytes(host, byteCount));
+    } finally {
+      hosts.forEach(meter.writes::endRequest);
+      meter.blockedTime.endInterval();
+    }
+  }
+
+  /** Between two blocks there is no pipeline, and the previous one is still being synced. */
+  private void updatePipelineHosts() {
+    OutputStream wrapped = stream.getWrappedStream();
+    if (wrapped instanceof CryptoOutputStream encrypting) {
+      wrapped = encrypting.getWrappedStream();
+    }
+    DatanodeInfo[] nodes = ((DFSOutputStream) wrapped).getPipeline();
+    if (nodes != null) {
+      pipelineHosts = Arrays.stream(nodes).map(DatanodeInfo::getHostName).distinct().toList();
     }
   }
 

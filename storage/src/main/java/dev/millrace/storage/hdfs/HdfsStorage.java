@@ -12,11 +12,11 @@ import dev.millrace.storage.OverflowDetector;
 import dev.millrace.storage.PathExistsException;
 import dev.millrace.storage.PathNotFoundException;
 import dev.millrace.storage.PinnedFile;
-import dev.millrace.storage.ReadMeter;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StorageOutput;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.TransferMeter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
@@ -58,7 +58,7 @@ public final class HdfsStorage implements Storage {
   private final Configuration site;
   private final HdfsInputFiles inputFiles;
   private volatile HostPreferences preferences = HostPreferences.NONE;
-  private volatile ReadMeter meter = new ReadMeter();
+  private volatile TransferMeter meter = new TransferMeter();
 
   private HdfsStorage(DistributedFileSystem fileSystem, Configuration site) throws IOException {
     this.fileSystem = fileSystem;
@@ -206,7 +206,8 @@ public final class HdfsStorage implements Storage {
               file,
               stream,
               blockBytes,
-              new DurabilityCheck(fileSystem.getClient(), file.path(), replication));
+              new DurabilityCheck(fileSystem.getClient(), file.path(), replication),
+              meter);
         });
   }
 
@@ -283,7 +284,7 @@ public final class HdfsStorage implements Storage {
   }
 
   @Override
-  public void setReadMeter(ReadMeter meter) {
+  public void setTransferMeter(TransferMeter meter) {
     this.meter = meter;
   }
 

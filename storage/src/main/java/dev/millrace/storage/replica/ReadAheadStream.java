@@ -1,9 +1,9 @@
 package dev.millrace.storage.replica;
 
 import dev.millrace.storage.BulkInputStream;
-import dev.millrace.storage.ReadMeter;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.TransferMeter;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -32,7 +32,7 @@ final class ReadAheadStream extends BulkInputStream {
 
   private final ReplicaReader reader;
   private final StoragePath path;
-  private final ReadMeter meter;
+  private final TransferMeter meter;
 
   // Guarded by this.
   private final Deque<ExtentCursor> remainingExtents = new ArrayDeque<>();
@@ -47,7 +47,8 @@ final class ReadAheadStream extends BulkInputStream {
   private int position;
   private int limit;
 
-  ReadAheadStream(ReplicaReader reader, StoragePath path, List<Extent> extents, ReadMeter meter) {
+  ReadAheadStream(
+      ReplicaReader reader, StoragePath path, List<Extent> extents, TransferMeter meter) {
     this.reader = reader;
     this.path = path;
     this.meter = meter;
@@ -111,7 +112,7 @@ final class ReadAheadStream extends BulkInputStream {
   private void startRequest(ReadRequest request) {
     request.unit.requests.add(request);
     requestsByServer.put(request.replica.server(), request);
-    meter.startRequest(request.replica.host());
+    meter.reads.startRequest(request.replica.host());
     reader.runInBackground(() -> runRequest(request));
   }
 
@@ -130,14 +131,15 @@ final class ReadAheadStream extends BulkInputStream {
         throw StorageException.wrap(path, unit.latestFailure);
       }
       startRequests();
-      long startNanos = System.nanoTime();
+      meter.blockedTime.startInterval();
       try {
         wait(OVERDUE_CHECK_MILLIS);
       } catch (InterruptedException _) {
         Thread.currentThread().interrupt();
         throw StorageException.wrap(path, new InterruptedIOException("the read was interrupted"));
+      } finally {
+        meter.blockedTime.endInterval();
       }
-      meter.addBlockedNanos(System.nanoTime() - startNanos);
     }
     chunk = next;
     limit = unit.getChunkLength(nextChunkIndex++);
@@ -238,7 +240,7 @@ final class ReadAheadStream extends BulkInputStream {
       return false;
     }
     request.byteCount += unit.getChunkLength(chunkIndex);
-    meter.addBytes(request.replica.host(), unit.getChunkLength(chunkIndex));
+    meter.reads.addBytes(request.replica.host(), unit.getChunkLength(chunkIndex));
     if (!unit.addChunk(chunkIndex, received)) {
       reader.releaseChunk(received);
       return true;
@@ -278,6 +280,6 @@ final class ReadAheadStream extends BulkInputStream {
 
   private void removeRequest(ReadRequest request) {
     request.unit.requests.remove(request);
-    meter.endRequest(request.replica.host());
+    meter.reads.endRequest(request.replica.host());
   }
 }

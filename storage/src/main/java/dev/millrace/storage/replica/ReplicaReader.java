@@ -1,7 +1,7 @@
 package dev.millrace.storage.replica;
 
-import dev.millrace.storage.ReadMeter;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.TransferMeter;
 import java.io.InputStream;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -40,7 +40,7 @@ public final class ReplicaReader implements AutoCloseable {
   }
 
   /** Starts to read {@code extents} of the file {@code path}, and returns their concatenation. */
-  public InputStream openExtents(StoragePath path, List<Extent> extents, ReadMeter meter) {
+  public InputStream openExtents(StoragePath path, List<Extent> extents, TransferMeter meter) {
     var stream = new ReadAheadStream(this, path, extents, meter);
     stream.startRequests();
     return stream;

@@ -5,11 +5,11 @@ import dev.millrace.storage.HostPreferences;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.LocatedStatus;
 import dev.millrace.storage.PinnedFile;
-import dev.millrace.storage.ReadMeter;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StorageOutput;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.TransferMeter;
 import dev.millrace.storage.file.FileStorage;
 import dev.millrace.storage.hdfs.HdfsStorage;
 import dev.millrace.storage.hdfs.HdfsUser;
@@ -30,7 +30,7 @@ public final class RoutingStorage implements Storage {
   private final Map<String, Storage> hdfsByAuthority = new HashMap<>();
   private final HdfsConnector connector;
   private HostPreferences preferences = HostPreferences.NONE;
-  private ReadMeter meter = new ReadMeter();
+  private TransferMeter meter = new TransferMeter();
 
   public RoutingStorage() {
     this(System.getenv());
@@ -100,9 +100,9 @@ public final class RoutingStorage implements Storage {
   }
 
   @Override
-  public synchronized void setReadMeter(ReadMeter meter) {
+  public synchronized void setTransferMeter(TransferMeter meter) {
     this.meter = meter;
-    hdfsByAuthority.values().forEach(storage -> storage.setReadMeter(meter));
+    hdfsByAuthority.values().forEach(storage -> storage.setTransferMeter(meter));
   }
 
   @Override
@@ -164,7 +164,7 @@ public final class RoutingStorage implements Storage {
     if (storage == null) {
       storage = connector.connect(path);
       storage.setHostPreferences(preferences);
-      storage.setReadMeter(meter);
+      storage.setTransferMeter(meter);
       hdfsByAuthority.put(path.authority(), storage);
     }
     return storage;

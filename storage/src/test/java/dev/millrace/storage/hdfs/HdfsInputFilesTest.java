@@ -6,9 +6,9 @@ import dev.millrace.storage.FileRange;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputManifest;
 import dev.millrace.storage.PinnedFile;
-import dev.millrace.storage.ReadMeter;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.TransferMeter;
 import dev.millrace.storage.file.FileStorage;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
@@ -44,7 +44,7 @@ class HdfsInputFilesTest {
     try (var files =
         new HdfsInputFiles(
             storage, new DFSClient(null, protocol, configuration, null), configuration)) {
-      PinnedFile pinned = files.openPinnedFile(file, List.of(), new ReadMeter());
+      PinnedFile pinned = files.openPinnedFile(file, List.of(), new TransferMeter());
       // A call without a substitute fails the job, instead of making it wait for ever.
       assertThatThrownBy(() -> pinned.openRanges(List.of(new FileRange(0, 1))))
           .isExactlyInstanceOf(StorageException.class)

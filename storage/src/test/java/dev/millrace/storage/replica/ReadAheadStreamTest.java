@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.storage.BulkInputStream;
 import dev.millrace.storage.FileRange;
-import dev.millrace.storage.ReadMeter;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.StorageUnavailableException;
+import dev.millrace.storage.TransferMeter;
 import dev.millrace.storage.replica.Replica.Tier;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -33,7 +33,7 @@ class ReadAheadStreamTest {
   }
 
   private final ReplicaReader reader = new ReplicaReader(WINDOW_BYTES);
-  private final ReadMeter meter = new ReadMeter();
+  private final TransferMeter meter = new TransferMeter();
   private final CompletableFuture<Boolean> testEnded = new CompletableFuture<>();
 
   /** Runs after a replica has filled the array, and before its read returns. */
@@ -62,7 +62,9 @@ class ReadAheadStreamTest {
         createReplica("busy", Tier.REMOTE, (_, _) -> testEnded.join()),
         createHealthyReplica("idle", Tier.REMOTE));
     assertThat(getByteCount("idle")).isEqualTo(CONTENT.length);
-    assertThat(meter.listTotals()).extracting(ReadMeter.HostTotal::host).doesNotContain("avoided");
+    assertThat(meter.reads.listTotals())
+        .extracting(TransferMeter.HostTotal::host)
+        .doesNotContain("avoided");
   }
 
   @Test
@@ -176,9 +178,9 @@ class ReadAheadStreamTest {
   }
 
   private long getByteCount(String host) {
-    return meter.listTotals().stream()
+    return meter.reads.listTotals().stream()
         .filter(total -> total.host().equals(host))
-        .mapToLong(ReadMeter.HostTotal::byteCount)
+        .mapToLong(TransferMeter.HostTotal::byteCount)
         .sum();
   }
 

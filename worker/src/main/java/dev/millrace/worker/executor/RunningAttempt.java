@@ -22,8 +22,8 @@ import dev.millrace.protocol.message.RunAttempt;
 import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.protocol.message.TransferTotal;
 import dev.millrace.storage.InputSplit;
-import dev.millrace.storage.ReadMeter;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.TransferMeter;
 import dev.millrace.worker.disk.JobPaths;
 import dev.millrace.worker.process.BoundedOutput;
 import dev.millrace.worker.shuffle.client.ConnectionPool;
@@ -39,7 +39,7 @@ final class RunningAttempt implements PartitionFetcher.Listener {
   final ExecutorJob job;
   final RunAttempt command;
   final JobPaths paths;
-  final ReadMeter readMeter = new ReadMeter();
+  final TransferMeter transferMeter = new TransferMeter();
   private final Consumer<ExecutorReport> reports;
   private final BoundedOutput taskOutput;
   private volatile @Nullable Task task;
@@ -130,7 +130,7 @@ final class RunningAttempt implements PartitionFetcher.Listener {
         AttemptProgress.newBuilder()
             .setAttempt(getId())
             .addAllTransfers(listTransfers())
-            .setBlockedNanos(readMeter.getBlockedNanos());
+            .setBlockedNanos(transferMeter.blockedTime.getTotalNanos());
     PartitionFetcher currentFetcher = fetcher;
     if (currentFetcher != null) {
       message.setFetchedMapCount(currentFetcher.getFetchedMapCount());
@@ -156,7 +156,9 @@ final class RunningAttempt implements PartitionFetcher.Listener {
 
   /** Sends the rest of the task's output and then {@code outcome}, unless one was sent before. */
   void reportOutcome(ExecutorReport.Builder outcome) {
-    outcome.addAllTransfers(listTransfers()).setBlockedNanos(readMeter.getBlockedNanos());
+    outcome
+        .addAllTransfers(listTransfers())
+        .setBlockedNanos(transferMeter.blockedTime.getTotalNanos());
     synchronized (this) {
       if (!ended) {
         reportOutput(taskOutput.takeAll());
@@ -196,7 +198,7 @@ final class RunningAttempt implements PartitionFetcher.Listener {
 
   /** Must not be called under this monitor, which the fetcher takes under its own. */
   private List<TransferTotal> listTransfers() {
-    List<TransferTotal> transfers = new ArrayList<>(TaskMessages.toTransfers(readMeter));
+    List<TransferTotal> transfers = new ArrayList<>(TaskMessages.toTransfers(transferMeter));
     PartitionFetcher currentFetcher = fetcher;
     if (currentFetcher != null) {
       transfers.addAll(currentFetcher.listTransfers());

@@ -15,13 +15,14 @@ import dev.millrace.protocol.message.TransferKind;
 import dev.millrace.protocol.message.TransferTotal;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputSplit;
-import dev.millrace.storage.ReadMeter;
 import dev.millrace.storage.StorageOverflowException;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.TransferMeter;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Converts between the protocol's messages and the engine's types. */
 final class TaskMessages {
@@ -43,18 +44,25 @@ final class TaskMessages {
     return new InputSplit(converted);
   }
 
-  static List<TransferTotal> toTransfers(ReadMeter meter) {
-    return meter.listTotals().stream()
+  static List<TransferTotal> toTransfers(TransferMeter meter) {
+    return Stream.concat(
+            toTransfers(TransferKind.BLOCK_READ, meter.reads),
+            toTransfers(TransferKind.BLOCK_WRITE, meter.writes))
+        .toList();
+  }
+
+  private static Stream<TransferTotal> toTransfers(
+      TransferKind kind, TransferMeter.Requests requests) {
+    return requests.listTotals().stream()
         .filter(total -> !total.host().isEmpty())
         .map(
             total ->
                 TransferTotal.newBuilder()
-                    .setKind(TransferKind.BLOCK_READ)
+                    .setKind(kind)
                     .setPeerHost(total.host())
                     .setByteCount(total.byteCount())
                     .setWaitNanos(total.waitNanos())
-                    .build())
-        .toList();
+                    .build());
   }
 
   static AttemptFailure toFailure(Throwable failure) {

@@ -198,7 +198,7 @@ final class TaskThread {
     Storage storage = identity.getStorage(attempt.command.getStorageTokens());
     storage.setHostPreferences(
         new HostPreferences(start.getReplicaHostsList(), start.getAvoidedHostsList()));
-    storage.setReadMeter(attempt.readMeter);
+    storage.setTransferMeter(attempt.transferMeter);
     TaskResources resources =
         new TaskResources(storage, memory, scratchDirectory, settings.getScratchLimitBytes());
     TaskResult result = attempt.runTask(program, resources, connections);
