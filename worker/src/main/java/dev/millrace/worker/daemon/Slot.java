@@ -4,25 +4,17 @@ import com.google.protobuf.ByteString;
 import dev.millrace.protocol.TaskSlots;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptFailure;
-import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.AttemptResult;
 import dev.millrace.protocol.message.ExecutorCommand;
 import dev.millrace.protocol.message.ExecutorReport;
 import dev.millrace.protocol.message.FailureCause;
-import dev.millrace.protocol.message.RunAttempt;
-import dev.millrace.protocol.message.TaskAccount;
-import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.protocol.message.WorkerMessage;
 import dev.millrace.storage.IoErrors;
 import dev.millrace.storage.identity.OsAccount;
 import dev.millrace.worker.process.ExecutorLauncher;
 import dev.millrace.worker.process.ExecutorProcess;
 import java.io.IOException;
-import java.util.HashMap;
-import java.util.HashSet;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,22 +59,9 @@ final class Slot {
   private final Listener listener;
   private final ExecutorTimeouts timeouts = new ExecutorTimeouts();
 
-  /** The jobs that the executor knows, each with how much of the location list it has. */
-  private final Map<LocalJob, LocationList.Position> sentLocations = new HashMap<>();
-
-  /** The executor's tasks that need two executors, without epoch and number. */
-  private final Set<AttemptId> verifiedTasks = new HashSet<>();
-
-  private @Nullable AttemptId latestTask;
-  private ExecutorProcess executor;
-
-  /** The user that the executor has become, if any. */
-  private @Nullable OsAccount account;
-
+  private ExecutorSession executor;
   private long lastUseNanos;
-  private boolean holdsMemory;
   private State state = State.STARTING;
-  private int definedJobCount;
   private @Nullable LocalAttempt attempt;
   private boolean closed;
 
@@ -91,13 +70,13 @@ final class Slot {
     this.launcher = launcher;
     this.link = link;
     this.listener = listener;
-    executor = new ExecutorProcess(getHeapBytes(null));
+    executor = new ExecutorSession(getHeapBytes(null));
   }
 
   /** Starts an executor with the heap size of {@code job}, or else the default one. */
   void startExecutor(@Nullable LocalJob job) {
-    executor = new ExecutorProcess(getHeapBytes(job));
-    executor.start(
+    executor = new ExecutorSession(getHeapBytes(job));
+    executor.process.start(
         launcher,
         new ExecutorProcess.Listener() {
           @Override
@@ -115,7 +94,7 @@ final class Slot {
           public void onExit(int exitCode) {
             String output;
             synchronized (lock) {
-              output = executor.takeNativeOutput().toStringUtf8();
+              output = executor.process.takeNativeOutput().toStringUtf8();
               handleExit(exitCode, output);
             }
             LOG.info(
@@ -134,10 +113,10 @@ final class Slot {
     if (state == State.KILLED) {
       return Readiness.STARTING;
     } else if (!isSuitable(job)) {
-      return sentLocations.isEmpty() ? Readiness.NEEDS_REPLACEMENT : Readiness.OTHER_JOB;
+      return executor.getActiveJobs().isEmpty() ? Readiness.NEEDS_REPLACEMENT : Readiness.OTHER_JOB;
     } else if (state == State.STARTING) {
       return Readiness.STARTING;
-    } else if (sentLocations.containsKey(job)) {
+    } else if (executor.getActiveJobs().contains(job)) {
       return Readiness.SAME_JOB;
     }
     return isUnused() ? Readiness.UNUSED : Readiness.USED;
@@ -145,13 +124,12 @@ final class Slot {
 
   /** Returns whether the executor, or the one that is about to replace it, has had no job. */
   boolean isUnused() {
-    return definedJobCount == 0 || state == State.KILLED;
+    return executor.getDefinedJobCount() == 0 || state == State.KILLED;
   }
 
   /** Returns whether the executor is known to have run another attempt of the same task. */
   boolean hasRunTask(LocalAttempt other) {
-    AttemptId task = other.getTaskId();
-    return Objects.equals(task, latestTask) || verifiedTasks.contains(task);
+    return executor.hasRunTask(other.getTaskId());
   }
 
   /** Returns how many slots' memory an attempt of {@code job} takes. */
@@ -166,9 +144,8 @@ final class Slot {
 
   /** Keeps the memory of all executors within what the busy ones may use. */
   void releaseMemoryUnlessSuitable(LocalJob job) {
-    if (holdsMemory && state == State.READY && !isSuitable(job)) {
-      holdsMemory = false;
-      executor.send(ExecutorCommand.newBuilder().setReleaseMemory(true));
+    if (state == State.READY && !isSuitable(job)) {
+      executor.releaseMemory();
     }
   }
 
@@ -214,73 +191,33 @@ final class Slot {
     if (!job.isPrepared || (job.account != null && job.storageTokens == null)) {
       return;
     }
-    if (job.account != null && account == null) {
-      account = job.account;
-      executor.send(ExecutorCommand.newBuilder().setBecomeUser(describeAccount(job.account)));
-    }
-    if (sentLocations.putIfAbsent(current.job, LocationList.Position.START) == null) {
-      if (definedJobCount++ == 0) {
-        executor.takeNativeOutput(); // The JVM's start-up notices are not the task's output.
-      }
-      executor.send(ExecutorCommand.newBuilder().setDefineJob(current.job.definition));
-    }
-    latestTask = current.getTaskId();
-    if (current.start.getNeedsOtherExecutor()) {
-      verifiedTasks.add(current.getTaskId());
-    }
     current.isSent = true;
     current.sentNanos = System.nanoTime();
     lastUseNanos = current.sentNanos;
-    holdsMemory = true;
     timeouts.resetSilence();
-    forwardLocations();
-
-    executor.send(
-        ExecutorCommand.newBuilder()
-            .setRunAttempt(
-                RunAttempt.newBuilder()
-                    .setStart(current.start)
-                    .setRepeated(current.isRepeated)
-                    .setJobDirectory(job.disks.assignPaths(current.getId()).directory().toString())
-                    .setStorageTokens(
-                        Objects.requireNonNullElse(job.storageTokens, ByteString.empty()))));
+    executor.sendAttempt(current);
   }
 
   /** Brings a running reducer's location list up to date. */
   void forwardLocations() {
-    LocalAttempt current = attempt;
-    if (current != null
-        && current.isSent
-        && !current.isCancelled
-        && current.getId().getKind() == TaskKind.REDUCE) {
-      LocationList list = current.job.locations;
-      LocationList.Position end = list.getEnd();
-      LocationList.Position sent = sentLocations.replace(current.job, end);
-      if (sent != null && !sent.equals(end)) {
-        executor.send(ExecutorCommand.newBuilder().setLocationDelta(list.createDelta(sent)));
-      }
+    if (attempt != null && attempt.isSent) {
+      executor.forwardLocations(attempt);
     }
   }
 
   void resetLocations() {
-    for (LocalJob job : sentLocations.keySet()) {
-      executor.send(ExecutorCommand.newBuilder().setResetLocations(job.getKey()));
-    }
-    sentLocations.replaceAll((_, _) -> LocationList.Position.START);
+    executor.resetLocations();
   }
 
   void removeJob(LocalJob job) {
-    verifiedTasks.removeIf(task -> task.getJob().equals(job.getKey()));
-    if (sentLocations.remove(job) != null) {
-      executor.send(ExecutorCommand.newBuilder().setRemoveJob(job.getKey()));
-    }
+    executor.removeJob(job);
   }
 
   void cancelAttempt() {
     LocalAttempt current = Objects.requireNonNull(attempt);
     current.isCancelled = true;
     if (current.isSent) {
-      executor.send(ExecutorCommand.newBuilder().setCancelAttempt(current.getId()));
+      executor.process.send(ExecutorCommand.newBuilder().setCancelAttempt(current.getId()));
     } else {
       failAttempt(Failures.CANCELLED);
     }
@@ -303,7 +240,7 @@ final class Slot {
     } else if (state == State.READY && current != null && current.isSent) {
       timeouts.addSilence(elapsedMillis);
       current.cancelledMillis += current.isCancelled ? elapsedMillis : 0;
-      current.pendingFailure = timeouts.findTimeout(current, executor);
+      current.pendingFailure = timeouts.findTimeout(current, executor.process);
       if (current.pendingFailure != null) {
         killExecutor();
       }
@@ -320,22 +257,8 @@ final class Slot {
     return jobBytes > 0 ? jobBytes : launcher.getSettings().getTaskMemoryBytes();
   }
 
-  /** A job's account is unknown until it is prepared, and differs if the user's groups changed. */
   private boolean isSuitable(LocalJob job) {
-    return executor.getHeapBytes() == getHeapBytes(job)
-        && (account == null
-            || (job.account == null
-                ? account.name().equals(job.definition.getUser())
-                : account.equals(job.account)));
-  }
-
-  private static TaskAccount.Builder describeAccount(OsAccount account) {
-    return TaskAccount.newBuilder()
-        .setName(account.name())
-        .setUserId(account.userId())
-        .setGroupId(account.groupId())
-        .addAllGroupIds(account.groupIds())
-        .setHomeDirectory(account.homeDirectory());
+    return executor.process.getHeapBytes() == getHeapBytes(job) && executor.canRunAsUserOf(job);
   }
 
   /**
@@ -347,7 +270,7 @@ final class Slot {
     OsAccount writer;
     synchronized (lock) {
       current = attempt != null && attempt.isSent ? attempt : null;
-      writer = account;
+      writer = executor.getAccount();
     }
     try {
       if (current != null && current.job.hasMapOutput(current.getId())) {
@@ -364,7 +287,7 @@ final class Slot {
 
   private void killExecutor() {
     state = State.KILLED;
-    executor.kill();
+    executor.process.kill();
   }
 
   private void handleReport(ExecutorReport report) {
@@ -429,16 +352,10 @@ final class Slot {
       return;
     }
     boolean hasStarted = state != State.STARTING;
-    boolean hasRunOtherJobs = definedJobCount > 1;
-    long heapBytes = executor.getHeapBytes();
+    boolean hasRunOtherJobs = executor.getDefinedJobCount() > 1;
+    long heapBytes = executor.process.getHeapBytes();
     LocalAttempt current = attempt;
-    account = null;
-    holdsMemory = false;
     state = State.STARTING;
-    sentLocations.clear();
-    verifiedTasks.clear();
-    latestTask = null;
-    definedJobCount = 0;
     timeouts.resetSilence();
     startExecutor(current == null ? null : current.job);
 
@@ -469,7 +386,7 @@ final class Slot {
       ended.setFailure(Failures.CANCELLED);
     }
     if (current.isSent && state != State.STARTING) {
-      sendTaskLog(current, executor.takeNativeOutput());
+      sendTaskLog(current, executor.process.takeNativeOutput());
     }
     ended
         .setAttempt(current.getId())
