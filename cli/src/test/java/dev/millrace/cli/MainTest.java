@@ -13,7 +13,7 @@ class MainTest {
     assertThat(listLeafCommands(Main.createCommandLine()))
         .filteredOn(command -> command.findOption("--json") == null)
         .map(CommandSpec::name)
-        .containsExactlyInAnyOrder("coordinator", "worker", "completion", "help");
+        .containsExactlyInAnyOrder("coordinator", "worker", "completion", "check-promises", "help");
   }
 
   private static Stream<CommandSpec> listLeafCommands(CommandLine command) {
