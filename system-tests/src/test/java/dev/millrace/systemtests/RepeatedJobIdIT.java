@@ -7,6 +7,8 @@ import dev.millrace.systemtests.support.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -22,6 +24,12 @@ class RepeatedJobIdIT {
     addInput("early");
     assertThat(runJob("cat").requireSuccess().stderr()).doesNotContain("Reattached");
     assertThat(runJob("cat").requireSuccess().stderr()).contains("Reattached");
+
+    Path part = getOutput().resolve("part-00000");
+    FileTime originalTime = Files.getLastModifiedTime(part);
+    Files.setLastModifiedTime(part, FileTime.from(Instant.now().plusSeconds(60)));
+    assertRefused(runJob("cat"), "has been changed or replaced");
+    Files.setLastModifiedTime(part, originalTime);
 
     addInput("late");
     assertRefused(runJob("cat"), "its input has changed");

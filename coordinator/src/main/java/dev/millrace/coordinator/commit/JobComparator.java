@@ -26,6 +26,9 @@ import java.util.stream.Collectors;
 
 /** Compares storage with the record of a job whose submission has been repeated. */
 record JobComparator(Storage storage, JobEnded job) {
+  /** By how much the clock of storage may lead the coordinator's. */
+  private static final long MAX_CLOCK_SKEW_MILLIS = 5_000;
+
   static InputManifest pinInputs(Storage storage, JobRequest request) throws StorageException {
     return InputManifest.pinInputs(
         storage,
@@ -59,7 +62,7 @@ record JobComparator(Storage storage, JobEnded job) {
         return Difference.OUTPUT_DELETED;
       }
       if (!(job.getOutputIdentity().isEmpty() || job.getOutputIdentity().equals(identity.get()))
-          || !hasAllParts(output)) {
+          || !hasOriginalParts(output)) {
         return Difference.OUTPUT_CHANGED;
       }
     }
@@ -69,7 +72,7 @@ record JobComparator(Storage storage, JobEnded job) {
     return isSameInput(pinInputs(storage, request)) ? Difference.NONE : Difference.INPUT_CHANGED;
   }
 
-  private boolean hasAllParts(StoragePath output) throws StorageException {
+  private boolean hasOriginalParts(StoragePath output) throws StorageException {
     JobTotals totals = job.getTotals();
     int taskCount = totals.getReducerCount() > 0 ? totals.getReducerCount() : totals.getMapCount();
     if (totals.getFinishedMapCount() + totals.getFinishedReducerCount()
@@ -80,7 +83,13 @@ record JobComparator(Storage storage, JobEnded job) {
     // Version 1 of the log has no identity, and one file for each task.
     return parts.size()
             == (job.getOutputIdentity().isEmpty() ? taskCount : totals.getOutputFileCount())
-        && parts.stream().mapToLong(FileStatus::length).sum() == totals.getOutputBytes();
+        && parts.stream().mapToLong(FileStatus::length).sum() == totals.getOutputBytes()
+        && parts.stream().noneMatch(this::wasModifiedAfterCommit);
+  }
+
+  private boolean wasModifiedAfterCommit(FileStatus part) {
+    return TimeUnit.NANOSECONDS.toMillis(part.modificationTimeNanos())
+        > job.getEndEpochMillis() + MAX_CLOCK_SKEW_MILLIS;
   }
 
   private boolean isSameInput(InputManifest manifest) {
