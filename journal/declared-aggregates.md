@@ -13,7 +13,7 @@ total, which meant a job with `reduce` that shuffles every record. The worker, w
   A fold that does not fit starts another entry for the key, as a long's overflow already did. A new entry copies the minima and
   maxima of the record that creates it and zeroes its sums, so no column needs an identity element. If column 3 overflows after
   columns 1 and 2 were added, their addends are zeroed in the batch and the record is folded again, which is harmless for a minimum.
-- **Encoded**, everywhere else, folded by `ValueFolder` with `BigDecimal` and 128-bit integers. A value without a lane form (text, or
+- **Encoded**, everywhere else, folded by `ValueAggregator` with `BigDecimal` and 128-bit integers. A value without a lane form (text, or
   more than 127 bits) spills the table and turns the rest of that map into sort-then-fold.
 
 Only the map's collector takes lanes, so `--sequential` shares none of that code and checks it.

@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * Finds the directories in which no output may be created. It judges by storage alone, because an
+ * Finds the directories in which no output may be created. It consults only storage, because an
  * output outlives every record of its job.
  */
 public final class OutputPathChecker {

@@ -125,7 +125,7 @@ final class ExecutorIsolationTest {
   }
 
   @Test
-  void blamesATaskOnlyForTheHeapThatItsOwnJobUses() throws Exception {
+  void chargesATaskOnlyForTheHeapThatItsOwnJobUses() throws Exception {
     long pid = getExecutorPid(worker.runMap(job, 0, "retain"));
     DefineJob otherJob = worker.defineJob(worker.createJavaJob(2));
     assertThat(getExecutorPid(worker.runMap(otherJob, 0, "retain"))).isNotEqualTo(pid);
@@ -233,7 +233,7 @@ final class ExecutorIsolationTest {
     "side, 'load side file\nfail'",
     "millrace-job.jar, load class"
   })
-  void blamesTheWorkerIfAnAttemptReadsASilentlyCorruptedFile(String name, String input)
+  void reportsAWorkerFaultIfAnAttemptReadsASilentlyCorruptedFile(String name, String input)
       throws Exception {
     DefineJob.Builder builder = worker.createJavaJob(4);
     worker.addArtifact(builder, "side", "key\t1".getBytes(UTF_8));

@@ -67,7 +67,7 @@ class DiskBoundTest {
     "OUTBOUND_LINK, sends",
     "INBOUND_LINK, receives"
   })
-  void onlyTheSlowResourceIsBlamed(DiskBoundCluster.Slowness slowness, String description) {
+  void onlyTheSlowResourceIsReported(DiskBoundCluster.Slowness slowness, String description) {
     ModelJob job = model.createRollup("job", 4);
     model.scheduleSlowness(slowness, 3_000);
     cluster.submitJob(job);

@@ -43,7 +43,7 @@ class ProtocolTest {
   }
 
   @Test
-  void aCancelledReducerBlamesNobody() {
+  void aCancelledReducerMakesNoSourceSuspect() {
     job.segmentBytes = 200 << 20;
     job.request.setBackupsEnabled(false);
     cluster.submitJob(job);

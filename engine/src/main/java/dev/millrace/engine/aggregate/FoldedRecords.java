@@ -11,13 +11,13 @@ import dev.millrace.engine.program.SortedRecords;
  */
 public final class FoldedRecords extends SortedRecords {
   private final SortedRecords source;
-  private final ValueFolder folder;
+  private final ValueAggregator aggregator;
   private final RecordBatch firstValue = new RecordBatch(1, 0);
   private boolean hasValue;
 
   private FoldedRecords(SortedRecords source, Aggregates aggregates) {
     this.source = source;
-    this.folder = new ValueFolder(aggregates);
+    this.aggregator = new ValueAggregator(aggregates);
   }
 
   /** Folds {@code source}, whose values are in padded arrays, unless there are no aggregates. */
@@ -48,12 +48,13 @@ public final class FoldedRecords extends SortedRecords {
     ByteArrays.copyPadded(
         source.getValueBytes(), source.getValueOffset(), valueBytes, 0, valueLength);
     if (source.nextValue()) {
-      folder.addValue(valueBytes, 0, valueLength);
+      aggregator.addValue(valueBytes, 0, valueLength);
       do {
-        folder.addValue(source.getValueBytes(), source.getValueOffset(), source.getValueLength());
+        aggregator.addValue(
+            source.getValueBytes(), source.getValueOffset(), source.getValueLength());
       } while (source.nextValue());
-      valueLength = folder.finishValue();
-      valueBytes = folder.getValueBytes();
+      valueLength = aggregator.finishValue();
+      valueBytes = aggregator.getValueBytes();
     }
     return true;
   }

@@ -10,7 +10,7 @@ public enum Encoding {
 
   /**
    * An aggregated value between map and reduce: as {@link #VALUE}, but integers are varints, which
-   * a sum may extend to 128 bits. Only {@code ValueFolder} reads it.
+   * a sum may extend to 128 bits. Only {@code ValueAggregator} reads it.
    */
   AGGREGATE
 }

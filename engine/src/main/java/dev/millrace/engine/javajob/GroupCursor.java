@@ -1,6 +1,6 @@
 package dev.millrace.engine.javajob;
 
-import dev.millrace.engine.aggregate.ValueFolder;
+import dev.millrace.engine.aggregate.ValueAggregator;
 import dev.millrace.engine.codec.ColumnFormatter;
 import dev.millrace.engine.codec.DataType;
 import dev.millrace.engine.codec.Decoder;
@@ -30,7 +30,7 @@ final class GroupCursor {
   private final List<DataType> valueColumns;
 
   /** Null for a job without aggregates. */
-  private final @Nullable ValueFolder folder;
+  private final @Nullable ValueAggregator aggregator;
 
   private int foldedLength;
   private byte[] key = new byte[64];
@@ -53,7 +53,7 @@ final class GroupCursor {
     guard.context.setKeyDescriber(() -> peekKey(code.createKeyFormatter()));
     this.valueColumns = code.jobClass.valueType().getColumns();
     Aggregates aggregates = code.jobClass.aggregates();
-    this.folder = aggregates.isEmpty() ? null : new ValueFolder(aggregates);
+    this.aggregator = aggregates.isEmpty() ? null : new ValueAggregator(aggregates);
   }
 
   boolean nextGroup() {
@@ -85,9 +85,9 @@ final class GroupCursor {
     try {
       while (!isGroupEnded) {
         if (input.nextValue()) {
-          if (folder != null) {
-            foldKey(folder);
-            finishFold(folder);
+          if (aggregator != null) {
+            foldKey(aggregator);
+            finishFold(aggregator);
           }
           return true;
         }
@@ -102,26 +102,26 @@ final class GroupCursor {
 
   /** Folds the values of all keys of the group, and opens the result. */
   Decoder foldGroup() {
-    ValueFolder groupFolder = Objects.requireNonNull(folder);
+    ValueAggregator groupAggregator = Objects.requireNonNull(aggregator);
     while (!isGroupEnded) {
       if (input.nextValue()) {
-        foldKey(groupFolder);
+        foldKey(groupAggregator);
       }
       isGroupEnded = !(groupsByPrefix && nextKeyOfGroup());
     }
-    finishFold(groupFolder);
+    finishFold(groupAggregator);
     return openValue();
   }
 
   /** Adds the current value and the key's remaining ones. */
-  private void foldKey(ValueFolder target) {
+  private void foldKey(ValueAggregator target) {
     do {
       target.addValue(input.getValueBytes(), input.getValueOffset(), input.getValueLength());
     } while (input.nextValue());
   }
 
-  private void finishFold(ValueFolder source) {
-    ValueFolder.Overflow overflow = source.findOverflow();
+  private void finishFold(ValueAggregator source) {
+    ValueAggregator.Overflow overflow = source.findOverflow();
     if (overflow != null) {
       DataType column = valueColumns.get(overflow.columnIndex());
       throw new TaskFailure(
@@ -174,8 +174,8 @@ final class GroupCursor {
   }
 
   Decoder openValue() {
-    return folder != null
-        ? decoder.reset(folder.getValueBytes(), 0, foldedLength)
+    return aggregator != null
+        ? decoder.reset(aggregator.getValueBytes(), 0, foldedLength)
         : decoder.reset(input.getValueBytes(), input.getValueOffset(), input.getValueLength());
   }
 

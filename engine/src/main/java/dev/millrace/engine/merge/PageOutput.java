@@ -1,6 +1,6 @@
 package dev.millrace.engine.merge;
 
-import dev.millrace.engine.segment.ByteSink;
+import dev.millrace.engine.program.ByteSink;
 import java.util.List;
 
 /** Fills a list of pages in order. */

@@ -4,6 +4,7 @@ import static dev.millrace.engine.memory.TaskMemory.PADDING_BYTES;
 import static dev.millrace.engine.segment.SegmentCodec.BLOCK_BYTES;
 
 import dev.millrace.engine.memory.ByteArrays;
+import dev.millrace.engine.program.ByteSink;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;

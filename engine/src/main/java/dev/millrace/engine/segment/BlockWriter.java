@@ -1,6 +1,7 @@
 package dev.millrace.engine.segment;
 
 import dev.millrace.engine.memory.ByteArrays;
+import dev.millrace.engine.program.ByteSink;
 
 /** Compresses, seals and appends the blocks of consecutive segments. */
 final class BlockWriter {

@@ -3,6 +3,7 @@ package dev.millrace.engine.segment;
 import static dev.millrace.engine.memory.TaskMemory.PADDING_BYTES;
 
 import dev.millrace.engine.memory.ByteArrays;
+import dev.millrace.engine.program.ByteSink;
 import dev.millrace.engine.program.SortedRecords;
 import java.util.Arrays;
 import java.util.function.LongSupplier;

@@ -1,7 +1,7 @@
 package dev.millrace.engine.sort;
 
-import dev.millrace.engine.aggregate.LaneFolder;
-import dev.millrace.engine.aggregate.ValueFolder;
+import dev.millrace.engine.aggregate.LaneAggregator;
+import dev.millrace.engine.aggregate.ValueAggregator;
 import dev.millrace.engine.memory.ByteArrays;
 import dev.millrace.engine.program.Aggregates;
 import dev.millrace.engine.program.RecordBatch;
@@ -11,15 +11,15 @@ import dev.millrace.engine.program.RecordBatch;
  * one for the key, and a key's entries are folded without a limit after the sort.
  */
 final class LaneAccumulator implements ValueAccumulator {
-  private final LaneFolder laneFolder;
-  private final ValueFolder valueFolder;
+  private final LaneAggregator laneAggregator;
+  private final ValueAggregator valueAggregator;
   private final int laneCount;
   private final RecordBatch encoded = new RecordBatch(1, 0);
 
   LaneAccumulator(Aggregates aggregates) {
-    laneFolder = new LaneFolder(aggregates);
-    valueFolder = new ValueFolder(aggregates);
-    laneCount = laneFolder.getLaneCount();
+    laneAggregator = new LaneAggregator(aggregates);
+    valueAggregator = new ValueAggregator(aggregates);
+    laneCount = laneAggregator.getLaneCount();
   }
 
   @Override
@@ -31,7 +31,7 @@ final class LaneAccumulator implements ValueAccumulator {
   public void startEntry(
       int entryIndex, byte[] page, int offset, RecordBatch batch, int recordIndex) {
     // A page is padded, and the bytes after its latest entry are unused.
-    laneFolder.startState(page, offset, batch.getLanes(), recordIndex * laneCount);
+    laneAggregator.startState(page, offset, batch.getLanes(), recordIndex * laneCount);
   }
 
   @Override
@@ -41,7 +41,8 @@ final class LaneAccumulator implements ValueAccumulator {
     for (int index = firstIndex; index < count; index++) {
       int address = addresses[index];
       int offset = KeyEntries.getPayloadOffset(address, batch.getKeyLength(start + index));
-      if (!laneFolder.tryFold(keys.getPage(address), offset, lanes, (start + index) * laneCount)) {
+      if (!laneAggregator.tryFold(
+          keys.getPage(address), offset, lanes, (start + index) * laneCount)) {
         return index;
       }
     }
@@ -83,18 +84,18 @@ final class LaneAccumulator implements ValueAccumulator {
         loadLanes(
             entries.arena.getPage(address),
             PageArena.getOffset(address) + KeyEntries.SORT_KEY_OFFSET + keyLength);
-        if (!laneFolder.tryFold(keyBytes, keyOffset + keyLength, lanes, 0)) {
+        if (!laneAggregator.tryFold(keyBytes, keyOffset + keyLength, lanes, 0)) {
           encodeLanes();
-          valueFolder.addValue(valueBytes, 0, valueLength);
+          valueAggregator.addValue(valueBytes, 0, valueLength);
           hasOverflowed = true;
         }
       }
       loadLanes(keyBytes, keyOffset + keyLength);
       encodeLanes();
       if (hasOverflowed) {
-        valueFolder.addValue(valueBytes, 0, valueLength);
-        valueLength = valueFolder.finishValue();
-        valueBytes = valueFolder.getValueBytes();
+        valueAggregator.addValue(valueBytes, 0, valueLength);
+        valueLength = valueAggregator.finishValue();
+        valueBytes = valueAggregator.getValueBytes();
       }
       return true;
     }
@@ -106,7 +107,7 @@ final class LaneAccumulator implements ValueAccumulator {
     }
 
     private void encodeLanes() {
-      valueLength = laneFolder.encodeValue(lanes, 0, encoded, 0);
+      valueLength = laneAggregator.encodeValue(lanes, 0, encoded, 0);
       valueBytes = encoded.getBytes();
     }
   }

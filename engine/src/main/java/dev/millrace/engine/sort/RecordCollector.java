@@ -1,7 +1,7 @@
 package dev.millrace.engine.sort;
 
 import dev.millrace.engine.aggregate.FoldedRecords;
-import dev.millrace.engine.aggregate.LaneFolder;
+import dev.millrace.engine.aggregate.LaneAggregator;
 import dev.millrace.engine.memory.TaskMemory;
 import dev.millrace.engine.merge.SpillSet;
 import dev.millrace.engine.program.Aggregates;
@@ -19,7 +19,7 @@ public final class RecordCollector implements RecordSink, AutoCloseable {
   private final TaskMemory memory;
   private final SpillSet spills;
   private final Aggregates aggregates;
-  private final LaneFolder laneFolder;
+  private final LaneAggregator laneAggregator;
   private final RecordBuffer groups;
   private final RecordBatch encodedBatch;
   private SortBuffer buffer;
@@ -35,8 +35,8 @@ public final class RecordCollector implements RecordSink, AutoCloseable {
     this.spills = spills;
     this.aggregates = aggregates;
     this.memory = memory;
-    laneFolder = new LaneFolder(aggregates);
-    isFoldingLanes = laneFolder.getLaneCount() > 0;
+    laneAggregator = new LaneAggregator(aggregates);
+    isFoldingLanes = laneAggregator.getLaneCount() > 0;
     encodedBatch = new RecordBatch(context.getPartitionCount(), 0);
     groups = memory.getWorkspace(RecordBuffer.class, () -> new RecordBuffer(memory));
     groups.setAggregates(isFoldingLanes ? aggregates : Aggregates.NONE);
@@ -45,7 +45,7 @@ public final class RecordCollector implements RecordSink, AutoCloseable {
 
   @Override
   public int getLaneCount() {
-    return laneFolder.getLaneCount();
+    return laneAggregator.getLaneCount();
   }
 
   @Override
@@ -108,7 +108,8 @@ public final class RecordCollector implements RecordSink, AutoCloseable {
       System.arraycopy(batch.getBytes(), batch.getKeyOffset(index), target, start, length);
       int end = start + length;
       if (batch.getValueLength(index) == 0) {
-        end = laneFolder.encodeValue(batch.getLanes(), index * getLaneCount(), encodedBatch, end);
+        end =
+            laneAggregator.encodeValue(batch.getLanes(), index * getLaneCount(), encodedBatch, end);
       }
       encodedBatch.commitRecord(start + batch.getKeyLength(index), end);
       encodedBatch.setLastPartition(batch.getPartition(index));

@@ -1,6 +1,6 @@
 package dev.millrace.engine.stage;
 
-import dev.millrace.engine.segment.ByteSink;
+import dev.millrace.engine.program.ByteSink;
 import java.nio.ByteBuffer;
 
 /** Passes bytes to a sink on another thread. A failure of the sink surfaces in a later call. */

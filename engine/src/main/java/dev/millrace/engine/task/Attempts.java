@@ -29,7 +29,7 @@ final class Attempts {
       checkShared(storage, definition.stagedFile().getParent());
       return body.get();
     } catch (TaskFailure e) {
-      // Cancellation interrupts I/O and deletes files, which must not be blamed on disk or storage.
+      // Cancellation interrupts I/O and deletes files, which is no disk or storage failure.
       context.checkCancelled();
       throw e;
     }

@@ -119,7 +119,7 @@ class CompressedInputTest {
   }
 
   @Test
-  void storageErrorIsNotBlamedOnTheData() throws IOException {
+  void storageErrorIsNotReportedAsCorruptData() throws IOException {
     byte[] member = compress("a\n");
     InputStream unavailable =
         new InputStream() {

@@ -69,8 +69,11 @@ class ShuffleModelTest {
   @CsvSource({
     // memoryKibibytes, keyCount, addendBits, recordsPerLargeAddend
     "8192, 300, 20, 1000000000",
-    "8, 3, 51, 1000000000", // Totals exceed 64 bits.
+    "8192, 3, 51, 1000000000", // Totals exceed 64 bits.
+    "64, 25, 20, 1000000000",
+    "8, 3, 51, 1000000000",
     "600, 3000, 20, 1000000000", // Keys seldom repeat.
+    "8192, 300, 20, 3000",
     "64, 25, 51, 3000"
   })
   void mergingFoldsManySmallSegments(

@@ -124,7 +124,7 @@ final class LeakDetector {
         : Optional.empty();
   }
 
-  /** Judges the live heap, measured after the engine's buffers were released. */
+  /** Checks the live heap, measured after the engine's buffers were released. */
   Optional<String> findLeakedMemory(long usedBytes) {
     return usedBytes > Runtime.getRuntime().maxMemory() / 4 + (16 << 20)
         ? Optional.of("jobs left " + ByteSizes.formatBytes(usedBytes) + " on its heap")

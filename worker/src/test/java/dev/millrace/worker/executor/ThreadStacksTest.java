@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class ThreadStacksTest {
   @Test
-  void blamesStorageWhileTheTaskWaitsForItsInputCheck() throws InterruptedException {
+  void reportsAStorageWaitWhileTheTaskWaitsForItsInputCheck() throws InterruptedException {
     var reply = new Semaphore(0);
     var check = new BackgroundCheck();
     check.start(reply::acquireUninterruptibly);

@@ -205,7 +205,7 @@ final class ShuffleTest {
   }
 
   @Test
-  void blamesOnlyTheFaultySources() throws Exception {
+  void reportsOnlyTheFaultySources() throws Exception {
     try (var harness = new ShuffleHarness(directory, 30, 1, false)) {
       List<ShuffleHarness.Server> servers = new ArrayList<>();
       for (int mapIndex = 0; mapIndex < 30; mapIndex++) {
@@ -324,7 +324,7 @@ final class ShuffleTest {
   }
 
   @Test
-  void randomResponsesAreBlamedOnTheSourceAndNeverAccepted() throws Exception {
+  void randomResponsesAreAttributedToTheSourceAndNeverAccepted() throws Exception {
     Random random = new Random(6);
     try (var harness = new ShuffleHarness(directory, 1, 1, false);
         ServerSocket faulty = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {

@@ -126,7 +126,7 @@ public final class Cluster {
     return hostCount >= MIN_COMPARABLE_HOSTS;
   }
 
-  /** Returns the workers that share the fate of {@code worker}, itself included. */
+  /** Returns the workers in the failure domain of {@code worker}, itself included. */
   public List<Worker> getFailureDomain(Worker worker) {
     return hasComparableHosts() ? worker.getHost().getWorkers() : List.of(worker);
   }

@@ -168,7 +168,7 @@ public final class TaskGraph {
     return jobWorker;
   }
 
-  /** Writes off the attempts of a worker that is no longer connected. */
+  /** Marks the attempts of a disconnected worker as lost. */
   public void removeWorker(Worker worker, String message) {
     WorkerLoad load = getLoad(worker);
     for (Attempt attempt : load.attempts) {

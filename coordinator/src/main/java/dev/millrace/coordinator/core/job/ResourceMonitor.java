@@ -14,7 +14,7 @@ import java.util.Map;
 public final class ResourceMonitor {
   private static final long HEAP_CHECK_INTERVAL_MILLIS = 200;
 
-  /** Storage must be found full twice, at least this far apart, before a job is blamed. */
+  /** Storage must be found full twice, at least this far apart, before a job fails. */
   private static final long MIN_OVERFLOW_MILLIS = 3_000;
 
   /** After this time without a report, a job no longer counts as filling storage. */

@@ -24,7 +24,7 @@ import java.util.SequencedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Admits workers, writes off what a lost worker held, and describes both kinds. */
+/** Registers workers, releases the state of lost ones, and describes both kinds. */
 final class WorkerMembership {
   private static final int MAX_SLOT_COUNT = 4_096;
   private static final int MAX_LOST_WORKER_VIEWS = 1_000;
@@ -97,7 +97,7 @@ final class WorkerMembership {
     removeWorker(worker, cause);
   }
 
-  /** Writes off a worker's attempts and outputs. If it returns, its registration restores them. */
+  /** Marks a worker's attempts and outputs as lost. A later registration restores them. */
   void removeWorker(Worker worker, String cause) {
     String message = "Worker " + worker.getId() + " was lost: " + cause;
     outbox.logWarning(message);

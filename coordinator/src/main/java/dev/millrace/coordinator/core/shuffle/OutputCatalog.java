@@ -158,7 +158,7 @@ public final class OutputCatalog implements GraphListener {
     getOutputs(job).getLocations().answerRequest(worker, request);
   }
 
-  /** Writes off the outputs and copies of a worker that is no longer connected. */
+  /** Marks the outputs and copies of a disconnected worker as lost. */
   public void removeHolder(OutputHolder holder, String message) {
     holder.listOutputs().forEach(output -> loseOutput(output, message));
     holder.getJobOutputs().getCopier().removeHolder(holder);

@@ -29,7 +29,7 @@ public final class LogicalClock {
 
   /**
    * Returns the time for which this leader has been processing ticks. It stands still while the
-   * process is paused or overloaded, so a timeout on it never blames a worker for that.
+   * process is paused or overloaded, so a timeout on it never attributes that to a worker.
    */
   public long getActiveMillis() {
     return tickActiveMillis + Math.min(epochMillis - tickEpochMillis, MAX_TICK_GAP_MILLIS);

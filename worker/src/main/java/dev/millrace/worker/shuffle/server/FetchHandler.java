@@ -140,7 +140,7 @@ record FetchHandler(
   }
 
   /**
-   * Gives up an output only on evidence that it or its disk is damaged. Any other error, such as a
+   * Discards an output only if the error shows damage to it or its disk. Any other error, such as a
    * lack of descriptors, fails this request alone, and the coordinator decides if it persists.
    */
   private void handleFailure(

@@ -17,9 +17,10 @@ import java.util.stream.LongStream;
 
 /**
  * Folds values in their fixed-width form ({@link ColumnType}) into a state of the same form, which
- * lies in a page of the map's hash table. What does not fit there is left to {@link ValueFolder}.
+ * lies in a page of the map's hash table. What does not fit there is left to {@link
+ * ValueAggregator}.
  */
-public final class LaneFolder {
+public final class LaneAggregator {
   private static final long[] POWERS_OF_TEN =
       LongStream.iterate(1, power -> 10 * power).limit(19).toArray();
 
@@ -31,7 +32,7 @@ public final class LaneFolder {
   private final int laneCount;
   private final boolean hasOnlyIntegerSums;
 
-  public LaneFolder(Aggregates aggregates) {
+  public LaneAggregator(Aggregates aggregates) {
     columns = aggregates.columns().toArray(Column[]::new);
     laneCount = aggregates.getLaneCount();
     hasOnlyIntegerSums =

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Folds values of the encoding {@link Encoding#AGGREGATE} into one. An integer sum has 128 bits,
  * which 2^64 addends cannot overflow.
  */
-public final class ValueFolder {
+public final class ValueAggregator {
   /** Aligning two decimals takes time and memory in proportion to the difference of scales. */
   private static final int MAX_DECIMAL_SCALE = 1000;
 
@@ -38,7 +38,7 @@ public final class ValueFolder {
   private final byte[][] extremes;
   private final int[] extremeLengths;
 
-  public ValueFolder(Aggregates aggregates) {
+  public ValueAggregator(Aggregates aggregates) {
     columns = aggregates.columns().toArray(Column[]::new);
     lows = new long[columns.length];
     highs = new long[columns.length];
@@ -72,7 +72,7 @@ public final class ValueFolder {
       long low = lows[index];
       if (highs[index] != low >> 63
           || (low != (int) low && columns[index].type() == ColumnType.INT)) {
-        return new Overflow(index, LaneFolder.toBigInteger(highs[index], low));
+        return new Overflow(index, LaneAggregator.toBigInteger(highs[index], low));
       }
     }
     return null;
