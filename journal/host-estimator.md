@@ -31,6 +31,7 @@ of two heartbeats.
 | A verdict may last a minute | A host with a "slow" link got no work that could clear it, and idled through later jobs, at 5% each | A link's verdict lasts 5 s and doubles. Its host keeps mapping, because a rerun loses no more than idling does |
 | Running attempts show the current load | At the end of a stage only stragglers run, so they became their own standard: a 0.9 s map ran 4.2 s without a backup while 70 slots idled | No projections in the last 15% of a wave, where a backup is also priced at idle disks |
 | Writes cannot be attributed, because a pipeline has three hosts | A disk that turned slow while a full shuffle wrote its output went unnoticed: 59 s against 27 on real machines | Writes count for all three hosts over windows of 3.2 s, and only the hosts with the most waiting writers can be slow |
+| The median rate shows what a link can do | Healthy links with little to send showed a fifth of their rate, so a tenfold slower one measured 0.47. The worst model runs with slow workers took 34.9 s (rollup) and 53.8 s (regroup) | A sender with eight times the median queue is slow below 0.6: 32.6 and 46.2 s |
 | Two equal waves need a cap of half the maps | One verification then formed a third wave (28.0 s against 25.1 in the model) | Two spare attempts, and only the first wave is capped in total |
 
 After the third and fourth change, which were not measured separately, single real runs took 19.2 s (one block, 1.13x the disk limit), 20.4 s (four) and
@@ -62,8 +63,12 @@ recovered (a second wave for every short job), the JIT compilation of a restarte
 Spare workers, the slot limit, the start-up reservation of restarted hosts, timed copies, and the 1.8x, 6x, 50x and last-reducer rules were deleted unmeasured on real machines;
 the release's own model had shown at most 0.7 s for each of the last four, and 2.6 s for timed copies, which now feed the estimator.
 
-In `FaultExperiment` with slow workers, the medians relative to the healthy run went from 1.04x, 1.19x and 1.10x (rollup, full shuffle, regroup) to
-1.08x, 1.18x and 1.13x. The slower verdicts cost that. The model's links also changed, so the comparison is rough.
+In `FaultExperiment` with slow workers (eight seeds), the release's worst runs took 32.5, 38.2 and 45.8 s (rollup, full shuffle, regroup), and these take 32.6, 39.2
+and 46.2 s. The model's links also changed, so the comparison is rough.
+
+A worker's own scratch disk has no gauge: waiting for it counts as computing time. So it is found only while a job that writes much to it runs maps there, and a job
+that does not write clears that verdict. The release kept verdicts for each job to prevent this, and its test of that was deleted with the rule. A test now checks the
+effect instead: jobs that write still end as soon as they would without that worker. The slow disks of `FaultExperiment` are of this kind, beside a job that hardly writes.
 
 ## Cost at scale
 

@@ -66,6 +66,24 @@ class BackupTest {
   }
 
   @Test
+  void aSlowScratchDiskDelaysNoJobAlthoughAnotherJobFindsTheWorkerFast() {
+    ModelJob background = new ModelJob("background", 1_000, 1);
+    background.request.setPriority(1);
+    victim.diskSlowdown = 10;
+    cluster.submitJob(background);
+    for (String id : List.of("first", "second")) {
+      cluster.runFor(10_000);
+      assertThat(getVictimState()).isEqualTo(WorkerView.State.HEALTHY);
+      ModelJob writing = new ModelJob(id, 50, 1);
+      writing.mapDiskMillis = 500;
+
+      assertThat(cluster.runJob(writing).summary().elapsedMillis())
+          .as("six waves on nine workers, and the reducer")
+          .isLessThan(6 * 1_500 + 1_300);
+    }
+  }
+
+  @Test
   void aSlowReducerGetsABackupReducer() {
     job.reduceCpuMillis = 4_000;
     cluster.scheduleAction(5_500, () -> victim.cpuSlowdown = 10);
@@ -97,6 +115,24 @@ class BackupTest {
     cluster.runFor(6_000);
 
     assertThat(cluster.sendRequest(new Request.GetMetrics()).suspectWorkers()).isZero();
+  }
+
+  @Test
+  void aSlowSourceIsFoundAlthoughNoHealthyLinkIsEverBusy() {
+    ModelCluster wide = ModelCluster.withWorkers(100);
+    wide.linkBytesPerMilli = 10_000;
+    ModelJob small = new ModelJob("small", 1_000, 99);
+    small.mapCpuMillis = 2_500;
+    small.segmentBytes = 5_000;
+    small.noise = 0.1;
+    small.copiesSucceed = true;
+    wide.workers.getFirst().outboundSlowdown = 10;
+    wide.runJob(small);
+
+    assertThat(wide.getTimeline(small))
+        .filteredOn(attempt -> attempt.state() == AttemptState.OUTPUT_LOST)
+        .isNotEmpty()
+        .allMatch(attempt -> attempt.workerId().equals("worker-0"));
   }
 
   @Test

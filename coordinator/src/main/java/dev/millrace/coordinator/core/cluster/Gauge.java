@@ -18,6 +18,11 @@ final class Gauge {
   private static final double MIN_LINK_BUSY_FRACTION = 0.8;
   private static final int RECOVERY_WINDOW_COUNT = 2;
 
+  // Links that are never busy show only part of their rate, so the median is too low. A sender
+  // with this many times the queue of its peers is therefore slow at a higher relative speed.
+  private static final double BACKLOG_WAIT_FACTOR = 8;
+  private static final double BACKLOG_SLOW_SPEED = 0.6;
+
   /**
    * A slow link gets little traffic that could clear it, so its timeout starts short and doubles.
    */
@@ -132,14 +137,17 @@ final class Gauge {
     lastSampleMillis = nowMillis;
   }
 
-  /** Ends the window. */
-  void updateSpeed(double typicalRate, double windowMillis) {
+  /** Ends the window. {@code senderWaitMillis} is the median of the senders' summed waits in it. */
+  void updateSpeed(double typicalRate, double senderWaitMillis, double windowMillis) {
     double measured = typicalRate > 0 ? Math.max(MIN_SPEED, amount / busyMillis / typicalRate) : 1;
     if (resource.isLink()
         && (double) (lastSampleMillis - lastSlowWindowMillis) > 1.5 * windowMillis) {
       slowWindowCount = 0;
     }
-    if (measured >= resource.getSlowSpeed()) {
+    boolean hasBacklog =
+        resource == Resource.OUTBOUND_LINK
+            && bottleneckMillis >= BACKLOG_WAIT_FACTOR * Math.max(windowMillis, senderWaitMillis);
+    if (measured >= (hasBacklog ? BACKLOG_SLOW_SPEED : resource.getSlowSpeed())) {
       slowWindowCount = 0;
       speed = ++fastWindowCount >= RECOVERY_WINDOW_COUNT ? 1 : speed;
     } else if (wasBottleneck(windowMillis)) {

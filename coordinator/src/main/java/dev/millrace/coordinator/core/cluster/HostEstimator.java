@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -122,13 +123,16 @@ public final class HostEstimator {
     }
     knownGauges.removeIf(gauge -> gauge.getRate() == 0 && !gauge.isSlow());
     for (Resource resource : Resource.values()) {
-      typicalRates.put(resource, resource == Resource.CPU ? 1 : computeMedianRate(resource));
+      typicalRates.put(
+          resource, resource == Resource.CPU ? 1 : computeMedian(resource, Gauge::getRate));
     }
+    double senderWaitMillis = computeMedian(Resource.OUTBOUND_LINK, Gauge::getWaitMillis);
     for (Gauge gauge : sampledGauges) {
       changeGauge(
           gauge,
           changed ->
-              changed.updateSpeed(getTypicalRate(changed.getResource()), (double) windowMillis));
+              changed.updateSpeed(
+                  getTypicalRate(changed.getResource()), senderWaitMillis, (double) windowMillis));
     }
     sampledGauges.clear();
     if (nowMillis - writeWindowStartMillis >= WINDOWS_PER_WRITE_WINDOW * windowMillis) {
@@ -170,9 +174,9 @@ public final class HostEstimator {
       gauge.updateRate(nowMillis);
       knownGauges.add(gauge);
     }
-    double typicalRate = computeMedianRate(Resource.DISK_WRITE);
+    double typicalRate = computeMedian(Resource.DISK_WRITE, Gauge::getRate);
     writeGauges.forEach(
-        gauge -> changeGauge(gauge, changed -> changed.updateSpeed(typicalRate, windowMillis)));
+        gauge -> changeGauge(gauge, changed -> changed.updateSpeed(typicalRate, 0, windowMillis)));
     writeGauges.clear();
   }
 
@@ -261,14 +265,14 @@ public final class HostEstimator {
     return first.getWaitPerByte() > BOTTLENECK_WAIT_FACTOR * second.getWaitPerByte();
   }
 
-  private double computeMedianRate(Resource resource) {
-    double[] rates =
+  private double computeMedian(Resource resource, ToDoubleFunction<Gauge> quantity) {
+    double[] values =
         knownGauges.stream()
             .filter(gauge -> gauge.getResource() == resource && gauge.getRate() > 0)
-            .mapToDouble(Gauge::getRate)
+            .mapToDouble(quantity)
             .sorted()
             .toArray();
-    return rates.length < MIN_COMPARABLE_GAUGES ? 0 : rates[rates.length / 2];
+    return values.length < MIN_COMPARABLE_GAUGES ? 0 : values[values.length / 2];
   }
 
   private void changeGauge(Gauge gauge, Consumer<Gauge> change) {
