@@ -47,6 +47,11 @@ A file that is not read as CSV is still checked for unbalanced quotes, but only 
 `parse_csv`. The tests of the old mechanism showed the realistic gap: CSV named `part-00000`, filtered and then parsed by other means. Such a file is now
 recognized by its first rows and read correctly. What remains needs a `.log`, or first rows of unequal widths, and no `--input-format`.
 
+That was weaker than the release, and the check also missed blocks before a split's first CSV call. Two checks replace it. The reader refuses a record
+with a line break that is exactly what a CSV writer makes, whatever the job does. Refusing every open quote would refuse a word count of a novel, so the record needs two values and no
+space after a delimiter. For looser records the job's own CSV calls remain the evidence, and the first suspect line of earlier blocks is remembered. Both checks skip a chunk whose
+first eight lines are TSV, JSON or an access log, so those get no further pass. A record that no writer makes still passes if the job uses its own parser.
+
 Recognizing content made every split of a file without a suffix read the file's head, usually from another machine's busy disk, and the main job's
 files have no suffix. Now a split whose own first 2 KiB are TSV or JSON goes on without it. If the head shows compression or CSV, the first split applies that
 test at every other split's offset and fails if any passes, as gzip at level 0 does.

@@ -26,8 +26,14 @@ each reports its count and the coordinator compares them. A job whose every key 
 | **Check at the call while the job runs** | Chosen |
 
 The check fails only if the lookup missed and the converted key is present, so a collection that mixes both types raises no alarm. It looks at the collection's
-first element, which is slow in a sparse table. A call site is therefore checked 4,096 times and then once in 256, and always once it has seen the other type. A helper that
-is used rightly thousands of times and then wrongly a few times can escape it.
+first element, which is slow in a sparse table. At first a call site was checked 4,096 times and then once in 256, which let a late
+miss escape. Now a cache holds the pairs of container identity and key type that agree, and every other lookup is checked. It stores 32-bit fingerprints, because references
+would keep a job's tables alive; a new pair is mistaken for a cached one with a probability below 10^-5.
+
+## Later headers
+
+A sum of the header's bytes found only its permutations, so a renamed or added column made a record of it. Each line's cells are now compared with the names until the first number,
+which is usually the first cell. With two columns, one matching name must suffice, so `name,foo` below `name,value` is refused although it may be a record.
 
 ## The examples
 

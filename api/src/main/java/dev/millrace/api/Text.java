@@ -7,6 +7,7 @@ import dev.millrace.api.internal.DelimitedFields;
 import dev.millrace.api.internal.JsonObject;
 import dev.millrace.api.internal.JsonStrings;
 import dev.millrace.api.internal.Numbers;
+import dev.millrace.api.internal.ParsedLines;
 import dev.millrace.api.internal.Timestamps;
 import dev.millrace.api.internal.Utf8;
 import java.math.BigDecimal;
@@ -137,7 +138,9 @@ public final class Text implements Comparable<Text> {
   /** Returns all CSV fields, unquoted. */
   public List<Text> splitCsv(char delimiter) {
     List<Text> fields = new ArrayList<>();
-    CsvParser record = new CsvParser(delimiter).parseRecord(bytes, start, end);
+    var record = new CsvParser(delimiter);
+    ParsedLines.recordSplit(bytes, start, end, delimiter);
+    record.parseRecord(bytes, start, end);
     for (int index = 0; index < record.getFieldCount(); index++) {
       fields.add(wrapCsvField(bytes, record.getField(index), record));
     }

@@ -17,9 +17,6 @@ import java.util.regex.Pattern;
 
 /** Expands the inputs of one job into a manifest. */
 final class InputLister {
-  private static final Map<String, String> TABLE_FORMATS_BY_LOG_NAME =
-      Map.of("_delta_log", "Delta Lake", ".hoodie", "Hudi");
-
   /** The suffixes of files that Hadoop, Flume and download tools rename when they are complete. */
   private static final Pattern INCOMPLETE_SUFFIX =
       Pattern.compile(
@@ -76,20 +73,8 @@ final class InputLister {
     }
     files.forEach(file -> skippedPaths.remove(file.path()));
     skippedPaths.removeAll(visitedDirectories);
-    checkNoTableLog();
+    TableFormats.checkNoTable(storage, files, skippedPaths, visitedDirectories);
     return new InputManifest(files, List.copyOf(skippedPaths), blocks);
-  }
-
-  /** Such a table keeps replaced files, so reading all of them would count rows twice. */
-  private void checkNoTableLog() throws StorageException {
-    for (StoragePath path : skippedPaths) {
-      String format = TABLE_FORMATS_BY_LOG_NAME.get(path.getName());
-      if (format != null) {
-        throw new StorageException(
-            "%s is a %s table, whose log %s decides which of its files are current; export it as plain Parquet files"
-                .formatted(path.getParent(), format, path.getName()));
-      }
-    }
   }
 
   private void addInput(StoragePath namedInput) throws StorageException {

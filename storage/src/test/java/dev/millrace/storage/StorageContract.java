@@ -181,7 +181,7 @@ abstract class StorageContract {
   void tableWithALogIsRefusedButItsLogCanBeNamed() throws IOException {
     writeFile("table/part-0.parquet", "");
     writeFile("table/_delta_log/0.json", "");
-    assertThatThrownBy(() -> pinNames(root)).hasMessageContaining("table is a Delta Lake table");
+    assertThatThrownBy(() -> pinNames(root)).hasMessageContaining("table is a table of Delta Lake");
     assertThat(pinNames(root.resolve("table/_delta_log")))
         .containsExactly("table/_delta_log/0.json");
   }

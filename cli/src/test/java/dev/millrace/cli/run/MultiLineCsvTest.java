@@ -27,6 +27,47 @@ class MultiLineCsvTest extends LocalRunFixture {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"a.log", "part-00000"})
+  void recordOfSeveralLinesIsRefusedHoweverTheJobParsesIt(String fileName) throws IOException {
+    writeInput(
+        fileName, "view\nview,1,2\n" + "view,1\n".repeat(40) + "view,\"a\r\nclick,5\r\nb\"\r\n");
+    Path job = writeSplittingJob();
+    for (int splitBytes : List.of(300, 1000)) {
+      assertThat(captureError(1, job, "--reducers=0", "--split-size", splitBytes))
+          .contains(fileName, "offset 294", "--input-format csv", "--input-format text");
+    }
+    assertThat(computeParts(job, "--reducers=0", "--input-format=csv")).containsExactly("");
+    assertThat(computeParts(job, "--reducers=0", "--input-format=text"))
+        .containsExactly("click\t5\n");
+  }
+
+  @Test
+  void quotationsInProseAreNotCsv() throws IOException {
+    writeInput(
+        "a.txt",
+        """
+        He said, "one
+        and two."
+        "Three
+        and four", she said.
+        "Five
+        and six",
+        seven," he said, and "eight
+        click,5
+        """);
+    assertThat(computeParts(writeSplittingJob(), "--reducers=0")).containsExactly("click\t5\n");
+  }
+
+  @Test
+  void unbalancedQuoteLongBeforeTheFirstCsvCallIsRefused() throws IOException {
+    String filler = "inner,1\n".repeat(50_000);
+    writeInput("a.log", "view, \"first\n" + filler + "click,5\n");
+    for (Path job : writeJobs()) {
+      assertThat(captureError(1, job, "--reducers=0")).contains("offset 0 has an unbalanced quote");
+    }
+  }
+
   @Test
   void innerLineIsNoRecordOfACsvFileAtAnySplitSize() throws IOException {
     writeInput("a.csv", "click,1\nview 5\",\"first\nclick,5\nlast\",7\"\nclick,2\n");
@@ -49,6 +90,16 @@ class MultiLineCsvTest extends LocalRunFixture {
             .isEqualTo("click\t5\nsale\t6,\n");
       }
     }
+  }
+
+  private Path writeSplittingJob() throws IOException {
+    return writeFile(
+        "split.py",
+        """
+        def map(line, context):
+            if line.startswith("click"):
+                yield tuple(line.split(","))
+        """);
   }
 
   /** Returns a job in each language that filters raw lines, and uses two delimiters. */

@@ -35,12 +35,24 @@ class TextComparisonTest extends LocalRunFixture {
         "Optional.of(text).filter(\"c1\"::equals).isPresent()"
       })
   void missBetweenTextAndStringFailsAJar(String condition) throws Exception {
-    // The match comes after the lookups that are always checked.
+    // The match comes after many lookups that miss either way.
     writeInput("a", "c2\n".repeat(10_000) + "c1\n");
     Path jar = directory.resolve("job.jar");
     Files.write(jar, JobCompiler.compileJob(writeJob(condition), null).jar());
     assertThat(captureError(1, jar, "--file", writeTable(), "--max-bad-records=9"))
         .contains("a Text never equals a String", "c1", "Filter.map(Filter.java:");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "table.containsKey(text.contentEquals(\"c1\") ? text.toString() : text)",
+        "(text.contentEquals(\"c1\") ? Set.of(\"c1\") : table.keySet()).contains(text)"
+      })
+  void singleMissAfterManyRightLookupsAtItsCallSiteFails(String condition) throws IOException {
+    writeInput("a", "c2\n".repeat(10_000) + "c1\n");
+    assertThat(captureError(1, writeJob(condition), "--file", writeTable()))
+        .contains("a Text never equals a String", "c1");
   }
 
   @Test

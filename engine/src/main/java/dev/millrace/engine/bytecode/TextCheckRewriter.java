@@ -4,7 +4,6 @@ import static java.lang.constant.ConstantDescs.CD_Collection;
 import static java.lang.constant.ConstantDescs.CD_Map;
 import static java.lang.constant.ConstantDescs.CD_Object;
 import static java.lang.constant.ConstantDescs.CD_boolean;
-import static java.lang.constant.ConstantDescs.CD_int;
 import static java.lang.constant.ConstantDescs.CD_void;
 
 import java.lang.classfile.ClassFile;
@@ -23,7 +22,6 @@ import java.lang.constant.MethodHandleDesc;
 import java.lang.constant.MethodTypeDesc;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +30,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TextCheckRewriter {
   private static final ClassDesc CHECKS = ClassDesc.of(TextChecks.class.getName());
-  private static final MethodTypeDesc COMPARISON = MethodTypeDesc.of(CD_void, CD_Object, CD_Object);
-  private static final MethodTypeDesc LOOKUP = COMPARISON.insertParameterTypes(2, CD_int);
+  private static final MethodTypeDesc CHECK_TYPE = MethodTypeDesc.of(CD_void, CD_Object, CD_Object);
 
   private static final String EQUALS = "equals(Ljava/lang/Object;)";
   private static final String GET_OR_DEFAULT = "getOrDefault(Ljava/lang/Object;Ljava/lang/Object;)";
@@ -63,8 +60,6 @@ public final class TextCheckRewriter {
           "java/util/Collections.frequency", "checkLookup",
           "java/util/Collections.disjoint", "checkBulkLookup");
   private static final String IS_EQUAL = "java/util/function/Predicate.isEqual";
-
-  private static final AtomicInteger SITE_COUNTER = new AtomicInteger();
 
   private TextCheckRewriter() {}
 
@@ -123,15 +118,14 @@ public final class TextCheckRewriter {
             ? CHECKS_BY_LOOKUP.get(signature)
             : CHECKS_BY_STATIC_LOOKUP.get(getQualifiedName(call.method()));
     if (isVirtual ? signature.equals(EQUALS) : isStaticComparison(call.method())) {
-      code.dup2().invokestatic(CHECKS, "checkComparison", COMPARISON);
+      code.dup2().invokestatic(CHECKS, "checkComparison", CHECK_TYPE);
     } else if (lookupCheck != null) {
       if (signature.equals(GET_OR_DEFAULT)) {
         code.dup_x2().pop().dup2_x1(); // Copies the map and the key above the default value.
       } else {
         code.dup2();
       }
-      code.loadConstant(Math.floorMod(SITE_COUNTER.getAndIncrement(), TextChecks.SITE_COUNT))
-          .invokestatic(CHECKS, lookupCheck, LOOKUP);
+      code.invokestatic(CHECKS, lookupCheck, CHECK_TYPE);
     }
   }
 

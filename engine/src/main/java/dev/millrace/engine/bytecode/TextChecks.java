@@ -21,20 +21,14 @@ import org.jspecify.annotations.Nullable;
  * result.
  */
 public final class TextChecks {
-  /** The number of call site indexes. Sites that share one only sample each other's lookups. */
-  static final int SITE_COUNT = 1 << 14;
-
-  /** A site is checked at each of this many lookups with the right type, and then at each 256th. */
-  private static final int ALWAYS_CHECKED_COUNT = 4096;
-
   /** A longer list is not taken for a composite key. */
   private static final int MAX_COMPONENT_COUNT = 16;
 
-  /** The site of all method references, which is never sampled. */
-  private static final int NO_SITE = -1;
-
-  /** Races between threads only change which lookups are sampled. */
-  private static final int[] MATCHED_LOOKUP_COUNTS = new int[SITE_COUNT];
+  /**
+   * A direct-mapped cache of the pairs of a container and a key type that were found to agree.
+   * Finding a container's first element is slow in a sparse table. A race only loses an entry.
+   */
+  private static final int[] AGREEING_FINGERPRINTS = new int[1 << 14];
 
   /** An Error, so that neither {@code catch (Exception e)} nor --max-bad-records hides it. */
   private static final class TextComparedWithString extends Error {
@@ -59,31 +53,29 @@ public final class TextChecks {
   }
 
   /** Checks a lookup among the elements of a collection or the keys of a map. */
-  public static void checkLookup(@Nullable Object container, @Nullable Object key, int site) {
-    if (key instanceof Text
-        || key instanceof String
-        || key instanceof List
-        || key instanceof Map.Entry
-        || key instanceof Optional) {
-      int count = ++MATCHED_LOOKUP_COUNTS[site];
-      if (count <= ALWAYS_CHECKED_COUNT || (count & 0xff) == 0) {
-        inspectLookup(container, key, site);
+  public static void checkLookup(@Nullable Object container, @Nullable Object key) {
+    int keyType = key instanceof Text ? 1 : key instanceof String ? 2 : hashComponentTypes(key);
+    if (keyType != 0 && container != null) {
+      int fingerprint = System.identityHashCode(container) + keyType * 0x9E3779B9;
+      int index = fingerprint & (AGREEING_FINGERPRINTS.length - 1);
+      if (AGREEING_FINGERPRINTS[index] != fingerprint && inspectLookup(container, key)) {
+        AGREEING_FINGERPRINTS[index] = fingerprint;
       }
     }
   }
 
-  public static void checkValueLookup(@Nullable Object map, @Nullable Object value, int site) {
+  public static void checkValueLookup(@Nullable Object map, @Nullable Object value) {
     if (map instanceof Map<?, ?> entries && isStandard(entries)) {
-      checkLookup(entries.values(), value, site);
+      checkLookup(entries.values(), value);
     }
   }
 
   /** Checks {@code containsAll}, {@code removeAll}, {@code retainAll} and {@code disjoint}. */
-  public static void checkBulkLookup(@Nullable Object container, @Nullable Object keys, int site) {
+  public static void checkBulkLookup(@Nullable Object container, @Nullable Object keys) {
     if (container instanceof Collection<?> elements
         && keys instanceof Collection<?> keyElements
         && convertLike(findFirstElement(keyElements), findFirstElement(elements)) != null) {
-      keyElements.forEach(key -> inspectLookup(container, key, site));
+      keyElements.forEach(key -> inspectLookup(container, key));
     }
   }
 
@@ -98,17 +90,17 @@ public final class TextChecks {
   // The targets of method references, such as blocklist::contains.
 
   public static boolean contains(Collection<?> collection, Object key) {
-    inspectLookup(collection, key, NO_SITE);
+    checkLookup(collection, key);
     return collection.contains(key);
   }
 
   public static boolean containsKey(Map<?, ?> map, Object key) {
-    inspectLookup(map, key, NO_SITE);
+    checkLookup(map, key);
     return map.containsKey(key);
   }
 
   public static @Nullable Object get(Map<?, ?> map, Object key) {
-    inspectLookup(map, key, NO_SITE);
+    checkLookup(map, key);
     return map.get(key);
   }
 
@@ -124,23 +116,39 @@ public final class TextChecks {
     }
   }
 
-  private static void inspectLookup(@Nullable Object container, @Nullable Object key, int site) {
+  /** Returns whether later lookups in {@code container} of keys like {@code key} need no check. */
+  private static boolean inspectLookup(@Nullable Object container, @Nullable Object key) {
     Collection<?> elements =
         switch (container) {
           case Collection<?> collection -> collection;
           case Map<?, ?> map when isStandard(map) -> map.keySet();
           case null, default -> null;
         };
-    Object converted = elements == null ? null : convertLike(key, findFirstElement(elements));
-    if (elements == null || converted == null) {
-      return;
+    if (elements == null || !isStandard(elements)) {
+      return true;
     }
-    if (site != NO_SITE) {
-      MATCHED_LOOKUP_COUNTS[site] = 0;
+    Object firstElement = findFirstElement(elements);
+    Object converted = convertLike(key, firstElement);
+    if (converted == null) {
+      return firstElement != null;
     }
     if (containsSafely(elements, converted) && !containsSafely(elements, key)) {
       throw new TextComparedWithString(String.valueOf(key));
     }
+    return false;
+  }
+
+  /** Returns a hash of where a composite key has Texts and Strings, or 0 if it has neither. */
+  private static int hashComponentTypes(@Nullable Object key) {
+    List<?> components = listComponents(key);
+    int hash = 0;
+    for (int index = 0; components != null && index < components.size(); index++) {
+      Object component = components.get(index);
+      hash = 3 * hash + (component instanceof Text ? 1 : component instanceof String ? 2 : 0);
+    }
+    return components == null || hash == 0
+        ? 0
+        : hash * (MAX_COMPONENT_COUNT + 1) + components.size();
   }
 
   /**

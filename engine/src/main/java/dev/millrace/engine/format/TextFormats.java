@@ -19,11 +19,17 @@ final class TextFormats {
     InputFormat format = InputFormat.findNamedFormat(file, settings).orElse(null);
     boolean isLog =
         format == null && !settings.hasHeader() && file.path().getName().endsWith(".log");
+    boolean isStreaming = StreamingSettings.isStreamingJob(settings);
     Syntax syntax =
-        format == InputFormat.TEXT || isLog || StreamingSettings.isStreamingJob(settings)
+        format == InputFormat.TEXT || isLog || isStreaming
             ? Syntax.LINES
             : format == null ? null : findSyntax(format);
-    return new TextOptions(syntax, settings.hasHeader(), List.of(), settings.getEncoding());
+    return new TextOptions(
+        syntax,
+        settings.hasHeader(),
+        List.of(),
+        settings.getEncoding(),
+        format == null && !isStreaming);
   }
 
   static TextOptions getRowOptions(

@@ -8,13 +8,14 @@ public final class InvalidInputException extends StorageException {
     super("Cannot read " + path + ": " + problem);
   }
 
-  /** The job parses CSV in a file that was divided into lines, one of which may be a fragment. */
+  /** A file was divided into lines, one of which may be a fragment of a CSV record. */
   public static InvalidInputException forUnbalancedQuote(String path, long offset) {
     return new InvalidInputException(
         path,
         "the CSV line at offset "
             + offset
-            + " has an unbalanced quote; line breaks inside quoted fields and inch marks need --input-format csv");
+            + " has an unbalanced quote; line breaks inside quoted fields and inch marks need --input-format csv"
+            + ", and a job that does not parse CSV gets each line with --input-format text");
   }
 
   /** The file's header was found below a title, and the job has read no column by name. */

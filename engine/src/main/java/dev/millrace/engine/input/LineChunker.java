@@ -4,6 +4,7 @@ import static dev.millrace.engine.program.InputChunk.PADDING_BYTES;
 
 import dev.millrace.api.internal.Bytes;
 import dev.millrace.api.internal.CsvParser;
+import dev.millrace.engine.layout.CsvEvidence;
 import dev.millrace.engine.layout.RecordFilter;
 import dev.millrace.engine.layout.TextLayout;
 import dev.millrace.engine.program.InputChunk;
@@ -37,6 +38,7 @@ final class LineChunker {
   private final Limits limits;
   private final TextLayout layout;
   private final @Nullable CsvParser csvParser;
+  private final boolean refusesCsvRecords;
 
   // buffer[position, limit) was read but not handed out, and buffer[0] is at bufferOffset.
   private byte[] buffer = new byte[0];
@@ -50,6 +52,7 @@ final class LineChunker {
 
   /**
    * @param stream positioned at {@link #getStreamOffset getStreamOffset(rangeStart)}
+   * @param mayBeCsv see {@link dev.millrace.engine.layout.TextOptions}
    */
   LineChunker(
       InputStream stream,
@@ -57,6 +60,7 @@ final class LineChunker {
       long rangeStart,
       long rangeEnd,
       TextLayout layout,
+      boolean mayBeCsv,
       Limits limits) {
     this.stream = stream;
     this.path = path;
@@ -65,6 +69,7 @@ final class LineChunker {
     this.limits = limits;
     this.layout = layout;
     csvParser = layout.isCsv() ? layout.createCsvParser(layout.delimiter()) : null;
+    refusesCsvRecords = mayBeCsv && !layout.isCsv();
     bufferOffset = getStreamOffset(rangeStart);
   }
 
@@ -88,7 +93,7 @@ final class LineChunker {
       } else if (next > offset && !isAtRecord) {
         return false;
       } else {
-        position = (int) (next - bufferOffset);
+        position = getIndex(next);
       }
     }
     return true;
@@ -100,6 +105,11 @@ final class LineChunker {
       return null;
     }
     int end = csvParser == null ? findChunkEnd() : findRecordBoundary(csvParser, findChunkEnd());
+    if (refusesCsvRecords && CsvEvidence.mayBeCsv(buffer, position, end)) {
+      long endOffset = getOffset(end);
+      checkNoMultilineRecord(endOffset);
+      end = getIndex(endOffset);
+    }
     var chunk = new InputChunk(buffer, position, end, path, getOffset(position), layout);
     position = end;
     return chunk;
@@ -191,6 +201,26 @@ final class LineChunker {
     return Bytes.findAfterLastByte(buffer, position, limit, LINE_FEED);
   }
 
+  /** Fails if a line before {@code endOffset} starts a CSV record that later lines complete. */
+  private void checkNoMultilineRecord(long endOffset) throws IOException {
+    for (long offset = getOffset(position); ; ) {
+      int lineStart = CsvEvidence.findIrregularLine(buffer, getIndex(offset), getIndex(endOffset));
+      long lineOffset = getOffset(lineStart);
+      if (lineOffset == endOffset) {
+        return;
+      }
+      offset = getOffset(Bytes.findByte(buffer, lineStart, limit, LINE_FEED) + 1);
+      for (char delimiter : CsvEvidence.DELIMITERS.toCharArray()) {
+        long nextOffset = findNextRecord(new CsvParser(delimiter), lineOffset, false);
+        int start = RecordFilter.skipNonText(buffer, getIndex(lineOffset));
+        int end = RecordFilter.removeCarriageReturn(buffer, start, getIndex(nextOffset) - 1);
+        if (nextOffset > offset && CsvEvidence.isWrittenAsCsv(buffer, start, end, delimiter)) {
+          throw InvalidInputException.forUnbalancedQuote(path, lineOffset);
+        }
+      }
+    }
+  }
+
   /** Returns the end of the CSV record that holds the line before index {@code lineEnd}. */
   private int findRecordBoundary(CsvParser parser, int lineEnd) throws IOException {
     int afterQuote = Bytes.findAfterLastByte(buffer, position, lineEnd, (byte) '"');
@@ -208,7 +238,7 @@ final class LineChunker {
     while (offset <= quoteOffset) {
       offset = findNextRecord(parser, offset, false);
     }
-    return (int) (Math.max(offset, endOffset) - bufferOffset);
+    return getIndex(Math.max(offset, endOffset));
   }
 
   /**
@@ -220,7 +250,7 @@ final class LineChunker {
   private long findNextRecord(CsvParser parser, long offset, boolean startsInQuotes)
       throws IOException {
     while (true) {
-      int start = (int) (offset - bufferOffset);
+      int start = getIndex(offset);
       int end = findWholeLinesEnd();
       // A line that is still incomplete at this distance cannot be part of the record.
       boolean isLast = endOfStream || limit - start > 2 * CsvParser.MAX_MULTILINE_BYTES;
@@ -266,6 +296,10 @@ final class LineChunker {
     int readBytes = stream.readNBytes(buffer, keptBytes, requestedBytes);
     limit = keptBytes + readBytes;
     endOfStream = readBytes < requestedBytes;
+  }
+
+  private int getIndex(long offset) {
+    return (int) (offset - bufferOffset);
   }
 
   private long getOffset(int index) {

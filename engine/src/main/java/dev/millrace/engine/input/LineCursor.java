@@ -85,12 +85,21 @@ public final class LineCursor {
       case DIFFERENT_HEADER ->
           throw createFailure(
               "is a header with other columns, or another order, than the first; divide the file"
-                  + " there");
+                  + " there or, if the line is a record, rename the header's columns"
+                  + describeTitleGuess());
       case HEADER_OR_RECORD ->
           throw createFailure(
               "equals the header; with one column it may be a record or a repeated header, so"
                   + " remove it or rename the column");
     };
+  }
+
+  private String describeTitleGuess() {
+    TextLayout.Header header = chunk.layout().header();
+    return header != null && header.kind() == TextLayout.HeaderKind.AFTER_TITLE
+        ? ". The file's first line may be the header or a title above it; --input-format text takes"
+            + " it as the header"
+        : "";
   }
 
   private TaskFailure createFailure(String problem) {

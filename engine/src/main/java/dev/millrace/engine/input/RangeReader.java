@@ -31,6 +31,7 @@ public final class RangeReader implements RangeSource<InputChunk> {
   private final PinnedFile file;
   private final LineChunker.Limits limits;
   private TextLayout layout = TextLayout.LINES;
+  private boolean mayBeCsv;
   private @Nullable StoredBytes stored;
   private InputStream content = InputStream.nullInputStream();
 
@@ -95,6 +96,7 @@ public final class RangeReader implements RangeSource<InputChunk> {
 
   private void openContent(TextOptions options) throws IOException {
     InputFile input = range.file();
+    mayBeCsv = options.mayBeCsv();
     if (range.offset() > 0 && PlainLines.isApplicable(options)) {
       byte[] sample = openStoredBytes(range.offset()).readNBytes(PlainLines.SAMPLE_BYTES);
       if (PlainLines.matchesSample(sample, options)) {
@@ -170,7 +172,7 @@ public final class RangeReader implements RangeSource<InputChunk> {
 
   private LineChunker createChunker(InputStream stream, long startOffset, long endOffset) {
     return new LineChunker(
-        stream, range.file().path().toString(), startOffset, endOffset, layout, limits);
+        stream, range.file().path().toString(), startOffset, endOffset, layout, mayBeCsv, limits);
   }
 
   private long getEndOffset() {

@@ -3,10 +3,8 @@ package dev.millrace.engine.layout;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.millrace.api.internal.Bytes;
 import dev.millrace.engine.layout.TextLayout.Header;
 import dev.millrace.engine.layout.TextLayout.HeaderKind;
-import dev.millrace.engine.table.ColumnNames;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,11 +32,8 @@ public final class RecordFilter {
   private final boolean skipsBlankRows;
   private final boolean skipsDirectives;
 
-  // A line is compared with the header if it has one of these lengths, and then the same byte sum.
-  private final int headerLength;
-  private final int unquotedHeaderLength;
-  private final int quotedHeaderLength;
-  private final int headerByteSum;
+  /** Null unless the header has several columns. */
+  private final @Nullable HeaderMatcher headerMatcher;
 
   private final int maxPreambleLength;
 
@@ -49,11 +44,10 @@ public final class RecordFilter {
         layout.syntax() == Syntax.JSON
             || (layout.syntax() != Syntax.LINES && layout.getColumnCount() > 1);
     skipsDirectives = header != null && header.kind() == HeaderKind.DIRECTIVE;
-    byte[] line = header == null ? new byte[0] : header.line();
-    headerLength = line.length;
-    unquotedHeaderLength = line.length - Bytes.countByte(line, 0, line.length, (byte) '"');
-    quotedHeaderLength = unquotedHeaderLength + 2 * layout.getColumnCount();
-    headerByteSum = sumBytes(line, 0, line.length);
+    headerMatcher =
+        header != null && layout.getColumnCount() > 1
+            ? new HeaderMatcher(header.line(), layout.delimiter())
+            : null;
     maxPreambleLength =
         header == null
             ? 0
@@ -110,11 +104,11 @@ public final class RecordFilter {
     if (length <= maxPreambleLength && isPreamble(header, bytes, start, end)) {
       return Verdict.SKIPPED;
     }
-    return (length == headerLength
-                || length == unquotedHeaderLength
-                || length == quotedHeaderLength)
-            && sumBytes(bytes, start, end) == headerByteSum
-        ? compareWithHeader(header, bytes, start, end)
+    if (headerMatcher != null) {
+      return headerMatcher.classifyLine(bytes, start, end);
+    }
+    return Arrays.equals(bytes, start, end, header.line(), 0, header.line().length)
+        ? Verdict.HEADER_OR_RECORD
         : Verdict.RECORD;
   }
 
@@ -148,24 +142,6 @@ public final class RecordFilter {
         : Verdict.SKIPPED;
   }
 
-  private Verdict compareWithHeader(Header header, byte[] bytes, int start, int end) {
-    if (header.names().size() == 1) {
-      return Arrays.equals(bytes, start, end, header.line(), 0, headerLength)
-          ? Verdict.HEADER_OR_RECORD
-          : Verdict.RECORD;
-    }
-    int limit = Bytes.findByte(bytes, end, bytes.length, (byte) '\n') + 1;
-    List<String> expected = normalizeNames(header.names());
-    List<String> names =
-        normalizeNames(SampleRow.parseRow(bytes, start, limit, layout.delimiter(), true).values());
-    if (names.equals(expected)) {
-      return Verdict.SKIPPED;
-    }
-    return names.stream().sorted().toList().equals(expected.stream().sorted().toList())
-        ? Verdict.DIFFERENT_HEADER
-        : Verdict.RECORD;
-  }
-
   private boolean isBlank(byte[] bytes, int start, int end) {
     for (int index = start; index < end; index++) {
       byte current = bytes[index];
@@ -183,19 +159,5 @@ public final class RecordFilter {
 
   private boolean isFieldEnd(byte value) {
     return value == layout.delimiter() || value == '\r' || value == '\n';
-  }
-
-  private static List<String> normalizeNames(List<String> names) {
-    return names.stream().map(ColumnNames::normalizeName).toList();
-  }
-
-  /** Returns a sum that ignores quotes, the order of the bytes and the case of ASCII letters. */
-  private static int sumBytes(byte[] bytes, int start, int end) {
-    int sum = 0;
-    for (int index = start; index < end; index++) {
-      int folded = (bytes[index] | 0x20) - '"';
-      sum += folded * folded;
-    }
-    return sum;
   }
 }

@@ -16,6 +16,7 @@ final class FileState {
   final String path;
   final TextLayout layout;
   final RecordFilter filter;
+  final FragmentCheck fragmentCheck = new FragmentCheck();
 
   /** The dialect of the layout, by which a name without a delimiter is looked up. */
   final int namedDialect;

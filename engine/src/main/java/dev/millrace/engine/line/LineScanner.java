@@ -1,7 +1,6 @@
 package dev.millrace.engine.line;
 
 import dev.millrace.api.internal.Bytes;
-import dev.millrace.api.internal.CsvParser;
 import dev.millrace.api.internal.Utf8;
 import dev.millrace.engine.input.InvalidInputException;
 import dev.millrace.engine.input.LineCursor;
@@ -49,7 +48,7 @@ public final class LineScanner {
   /** Returns the next block, or null at the end of the split. */
   public @Nullable LineBlock readBlock() {
     if (latestBlock != null) {
-      checkQuotes(latestBlock);
+      latestBlock.file.fragmentCheck.checkBlock(latestBlock);
       latestBlock = null;
     }
     while (chunk == null || file == null || position == chunk.end()) {
@@ -71,26 +70,6 @@ public final class LineScanner {
 
   private static boolean isInFile(@Nullable InputChunk chunk, FileState file) {
     return chunk != null && chunk.path().equals(file.uri);
-  }
-
-  /**
-   * Fails if the job parses CSV in a file that was divided into lines, and one of them has an
-   * unbalanced quote, even a line that the job ignored: its neighbors may be parts of its record.
-   */
-  private static void checkQuotes(LineBlock block) {
-    FileState file = block.file;
-    if (Dialect.isCsv(block.dialect)) {
-      file.usedCsvDialect = block.dialect;
-    } else if (file.usedCsvDialect != Dialect.NONE && !file.isReadAs(file.usedCsvDialect)) {
-      CsvParser parser = file.layout.createCsvParser(Dialect.getDelimiter(file.usedCsvDialect));
-      for (int index = 0; index < block.getLineCount(); index++) {
-        int start = block.getLineStart(index);
-        if (parser.mayBeFragment(block.bytes, start, block.getLineEnd(index))) {
-          throw StorageFailures.toTaskFailure(
-              InvalidInputException.forUnbalancedQuote(file.uri, block.baseOffset + start));
-        }
-      }
-    }
   }
 
   private void startChunk(InputChunk next) {

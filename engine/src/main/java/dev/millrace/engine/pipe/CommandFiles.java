@@ -6,7 +6,9 @@ import dev.millrace.engine.program.TaskFailure;
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,11 +58,14 @@ public final class CommandFiles implements AutoCloseable {
     archivesByName.clear();
   }
 
-  void linkFiles(Path workingDirectory, TaskContext context) throws IOException {
+  /** Returns the entries that it creates in {@code workingDirectory}. */
+  List<Path> linkFiles(Path workingDirectory, TaskContext context) throws IOException {
+    List<Path> links = new ArrayList<>();
     try (DirectoryStream<Path> artifacts = Files.newDirectoryStream(artifactDirectory)) {
       for (Path artifact : artifacts) {
         String name = artifact.getFileName().toString();
         Path target = workingDirectory.resolve(name);
+        links.add(target);
         if (archiveNames.contains(name)) {
           Files.createSymbolicLink(target, getArchive(name, context).getDirectory());
           continue;
@@ -74,6 +79,7 @@ public final class CommandFiles implements AutoCloseable {
         }
       }
     }
+    return links;
   }
 
   private UnpackedArchive getArchive(String name, TaskContext context) throws IOException {
@@ -89,6 +95,14 @@ public final class CommandFiles implements AutoCloseable {
     if (!Files.isDirectory(runner.getWorkingDirectory())) {
       throw new TaskFailure(
           TaskFailure.Kind.ARTIFACT_MODIFIED, "The task's working directory was deleted");
+    }
+    for (Path link : runner.getLinks()) {
+      if (!Files.exists(link, LinkOption.NOFOLLOW_LINKS)) {
+        throw new TaskFailure(
+            TaskFailure.Kind.ARTIFACT_MODIFIED,
+            "The file %s was deleted from the task's working directory; a command must keep it there"
+                .formatted(link.getFileName()));
+      }
     }
     for (Map.Entry<String, UnpackedArchive> entry : archivesByName.entrySet()) {
       Optional<Path> changedFile = entry.getValue().findChangedFile();

@@ -35,16 +35,21 @@ public final class CommandRunner {
 
   private final TaskContext context;
   private final Path workingDirectory;
+  private final List<Path> links;
 
   public CommandRunner(TaskContext context, CommandFiles files) {
     this.context = context;
     try {
       Path scratchDirectory = Files.createDirectories(context.getScratchDirectory());
       workingDirectory = Files.createTempDirectory(scratchDirectory, "work-").toAbsolutePath();
-      files.linkFiles(workingDirectory, context);
+      links = files.linkFiles(workingDirectory, context);
     } catch (IOException e) {
       throw TaskFailure.forDiskError(e);
     }
+  }
+
+  List<Path> getLinks() {
+    return links;
   }
 
   Path getWorkingDirectory() {

@@ -27,6 +27,8 @@ class FileLayout:
         self.is_header_unconfirmed = "T" in flags
         # A delimiter with which the job parses CSV, although records were not assembled by it.
         self.unverified_delimiter = None
+        # For each usual delimiter, the first line with an unbalanced quote before that is known.
+        self.fragment_offsets = {}
         self._is_padded = "P" in flags
         self._names_by_dialect = {}
 

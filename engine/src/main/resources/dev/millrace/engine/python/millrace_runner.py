@@ -148,13 +148,23 @@ class Task:
 
     def check_quotes(self, lines):
         """Fails at an unbalanced quote, even in an ignored line, unless the file is read as CSV."""
-        delimiter = self.context.layout.unverified_delimiter
-        for offset, line, _ in lines if delimiter else ():
-            if b'"' in line and may_be_fragment(line.decode(errors="replace"), delimiter):
-                raise TaskFailure(f"Cannot read {self.uri.decode()}") from ValueError(
-                    f"the CSV line at offset {offset} has an unbalanced quote; "
-                    "line breaks inside quoted fields and inch marks need --input-format csv"
-                )
+        layout = self.context.layout
+        delimiter, offsets = layout.unverified_delimiter, layout.fragment_offsets
+        if delimiter or not layout.record_delimiter:
+            for candidate in set(delimiter or ",;") - offsets.keys():
+                for offset, line, _ in lines:
+                    if (
+                        b'"' in line
+                        and (delimiter or line.count(b'"') % 2)
+                        and may_be_fragment(line.decode(errors="replace"), candidate)
+                    ):
+                        offsets[candidate] = offset
+                        break
+        if delimiter in offsets:
+            raise TaskFailure(f"Cannot read {self.uri.decode()}") from ValueError(
+                f"the CSV line at offset {offsets[delimiter]} has an unbalanced quote; "
+                "line breaks inside quoted fields and inch marks need --input-format csv"
+            )
 
     def map_records(self, function, records):
         """Each record is an offset, its text, and None, a dict of columns or an error message."""

@@ -107,6 +107,34 @@ class SplitReaderTest {
         .hasMessageContainingAll("offset 7", "equals the header");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "site,campaign,price",
+        "domain,campaign,cost",
+        "day,site,campaign,cost",
+        "\"Cost\",\"Site\",\"Region\",\"Campaign\"",
+        "site,cost",
+        "site,price"
+      })
+  void refusesALaterHeaderWithOtherColumns(String header) throws IOException {
+    InputFile file = writeText("site,campaign,cost\na,b,1\n" + header + "\nc,d,2\n");
+    for (int splitBytes : List.of(3, 1000)) {
+      assertThatThrownBy(() -> readInSplits(file, splitBytes, 4, true))
+          .hasMessageContainingAll("offset 25", "other columns");
+    }
+  }
+
+  @Test
+  void recordMayHoldColumnNames() throws IOException {
+    List<String> records =
+        List.of(
+            "site,campaign,-5", "site,a,b", "site,,", "site,site,", "a,\"site,cost\",b", "site");
+    InputFile file =
+        writeText("site,campaign,cost\n" + String.join("\n", records) + "\nSite, Campaign, (Cost)");
+    assertThat(readInSplits(file, 7, 4, true)).extracting(InputRecord::text).isEqualTo(records);
+  }
+
   @Test
   void packedFilesKeepTheirOwnHeadersAndLastLines() throws IOException {
     List<InputFile> files = new ArrayList<>();

@@ -97,7 +97,7 @@ class JobFailuresTest {
         "a,\"first\nmiddle,1\nlast\"",
         "a,b\nignored,\"first\nmiddle,1\nignored\"",
         "ignored,\"first\nmiddle,1\nignored\"",
-        "ignored,\"first\nthe closing quote is in the next split,1\n"
+        "ignored,\"first\nthe closing quote is in the next split,1"
       })
   void lineBreakInCsvFieldIsNeverMisread(String content) {
     assertThatThrownBy(
@@ -155,14 +155,17 @@ class JobFailuresTest {
   @ValueSource(
       strings = {
         "ignored\ttab,\"first\nmiddle,1\nignored\"",
-        "ignored, \"first\nmiddle,1\n",
-        "ignored,\"a \\\"b\\\"\",\"first\nmiddle,1\n",
+        "ignored, \"first\nmiddle,1",
+        "ignored,\"a \\\"b\\\"\",\"first\nmiddle,1",
         "ignored 5\" disk,\"first\nmiddle,1\nignored\",7\" disk",
         "the opening quote is in the previous split,1\nignored\""
       })
   void recordThatBreaksRfc4180IsNeverMisread(String content) {
-    assertThatThrownBy(new JobTester(TolerantCsv.class).addInputFile("a.log", content)::runJob)
-        .hasMessageContaining("line breaks inside quoted fields");
+    for (JobTester tester :
+        List.of(new JobTester(TolerantCsv.class), new JobTester(IndirectCsv.class))) {
+      assertThatThrownBy(tester.addInputFile("a.log", content)::runJob)
+          .hasMessageContaining("line breaks inside quoted fields");
+    }
   }
 
   @Test

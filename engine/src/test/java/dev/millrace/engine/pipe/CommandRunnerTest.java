@@ -98,6 +98,26 @@ class CommandRunnerTest {
   }
 
   @Test
+  void deletedLinkToASideFileFailsTheAttempt() throws IOException {
+    shipFile("table.tsv", "a\n");
+    try (var files = new CommandFiles(new JobSettings(Map.of()), artifactDirectory)) {
+      assertThatThrownBy(
+              () ->
+                  files.runCommands(
+                      context,
+                      runner ->
+                          runner.runCommand(
+                              "The command",
+                              "rm table.tsv; cat",
+                              Map.of(),
+                              this::fillBlock,
+                              output)))
+          .hasFieldOrPropertyWithValue("kind", TaskFailure.Kind.ARTIFACT_MODIFIED)
+          .hasMessageContaining("table.tsv was deleted");
+    }
+  }
+
+  @Test
   void nonZeroExitAfterHalfTheOutputFails() {
     assertThatThrownBy(() -> runCommand("head -n 500000; echo parse error >&2; exit 3"))
         .hasMessageContainingAll("status 3", "parse error");

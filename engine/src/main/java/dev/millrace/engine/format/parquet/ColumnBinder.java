@@ -17,12 +17,15 @@ import org.apache.parquet.format.LogicalType;
 /** Matches a projection's fields with a file's schema, and collects the leaves that they need. */
 final class ColumnBinder {
   private final StoragePath path;
+  private final WriterCalendar calendar;
   private final Function<SchemaNode, LeafReader> readerFactory;
   private final TreeMap<Integer, LeafReader> readersByLeafIndex = new TreeMap<>();
   private final List<GroupColumn> groups = new ArrayList<>();
 
-  ColumnBinder(StoragePath path, Function<SchemaNode, LeafReader> readerFactory) {
+  ColumnBinder(
+      StoragePath path, WriterCalendar calendar, Function<SchemaNode, LeafReader> readerFactory) {
     this.path = path;
+    this.calendar = calendar;
     this.readerFactory = readerFactory;
   }
 
@@ -92,6 +95,9 @@ final class ColumnBinder {
         field,
         node,
         LeafColumns.describeType(node.element));
+    if (column instanceof TemporalColumn temporal) {
+      temporal.applyCalendar(calendar);
+    }
     if (column instanceof BinaryColumn && field.kind() != Kind.BYTES) {
       reader.enableUtf8Check();
     }

@@ -69,6 +69,7 @@ public final class ParquetReader implements RangeSource<RowBatch> {
     var binder =
         new ColumnBinder(
             path,
+            WriterCalendar.fromMetadata(metadata),
             leaf ->
                 new LeafReader(
                     leaf, new ChunkReader(file, decompressor), !projection.mayRetainViews()));

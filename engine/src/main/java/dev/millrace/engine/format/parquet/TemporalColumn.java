@@ -20,11 +20,27 @@ final class TemporalColumn extends ValueColumn {
   private static final long SECONDS_PER_DAY = 86_400;
   private static final long JULIAN_EPOCH_DAY = 2_440_588;
 
+  /** From this day on, the hybrid calendar equals the Gregorian. */
+  private static final LocalDate FIRST_GREGORIAN_DATE = LocalDate.of(1582, 10, 15);
+
+  /** Before this day, writers of the hybrid calendar also used other time zone offsets. */
+  private static final LocalDate FIRST_STANDARD_TIME_DATE = LocalDate.of(1900, 1, 1);
+
   private final Unit unit;
+  private long minEpochSecond = Long.MIN_VALUE;
 
   TemporalColumn(String name, LeafReader reader, Unit unit) {
     super(name, reader);
     this.unit = unit;
+  }
+
+  /** Makes a bad record of each value that {@code calendar} may have shifted. */
+  void applyCalendar(WriterCalendar calendar) {
+    if (unit == Unit.INT96 ? calendar.isInt96Hybrid() : calendar.isHybrid()) {
+      minEpochSecond =
+          (unit == Unit.DAYS ? FIRST_GREGORIAN_DATE : FIRST_STANDARD_TIME_DATE).toEpochDay()
+              * SECONDS_PER_DAY;
+    }
   }
 
   @Override
@@ -53,18 +69,29 @@ final class TemporalColumn extends ValueColumn {
       seconds = unit == Unit.DAYS ? value * SECONDS_PER_DAY : 0;
       nanos = unit == Unit.DAYS ? 0 : value;
     }
+    checkCalendar(seconds);
     return Instant.ofEpochSecond(seconds, nanos);
   }
 
   @Override
   public LocalDate getDate(int row) {
     if (unit == Unit.DAYS) {
-      return LocalDate.ofEpochDay(readBits(row));
+      long epochDay = readBits(row);
+      checkCalendar(epochDay * SECONDS_PER_DAY);
+      return LocalDate.ofEpochDay(epochDay);
     }
     Instant instant = getInstant(row);
     if (instant.getNano() != 0 || instant.getEpochSecond() % SECONDS_PER_DAY != 0) {
       throw createInexactError(row, "a date");
     }
     return LocalDate.ofInstant(instant, ZoneOffset.UTC);
+  }
+
+  private void checkCalendar(long epochSecond) {
+    if (epochSecond < minEpochSecond) {
+      throw createValueError(
+          "a value before %s is in the Julian calendar of Spark 2 or Hive; rewrite the file with Spark 3.1 or later"
+              .formatted(LocalDate.ofEpochDay(minEpochSecond / SECONDS_PER_DAY)));
+    }
   }
 }

@@ -25,7 +25,10 @@ import dev.millrace.storage.StorageException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,6 +42,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
+import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -122,6 +128,45 @@ final class ParquetReaderTest {
                     chunk -> Set.of("id", "name").contains(chunk.getPath_in_schema().getFirst()))
                 .mapToLong(ColumnMetaData::getTotal_compressed_size)
                 .sum());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "org.apache.spark.version, 2.4.8, true",
+    "org.apache.spark.sql.parquet.row.metadata, {}, true",
+    "org.apache.spark.legacyDateTime, '', true",
+    "writer.date.proleptic, false, true",
+    "org.apache.spark.version, 3.5.1, false"
+  })
+  void refusesOldDatesOnlyInTheHybridCalendar(String key, String value, boolean isHybrid)
+      throws IOException {
+    record Recent(LocalDate recentDay) {}
+    record Old(LocalDate oldDay) {}
+    record OldTime(Instant oldTime) {}
+    InputFile original = copyFixture("pyarrow-old-dates");
+    FileMetaData metadata =
+        Footer.readMetadata(STORAGE.openPinnedFile(original), original.length())
+            .setKey_value_metadata(List.of(new KeyValue(key).setValue(value)));
+    byte[] bytes = ParquetFixture.readResource("pyarrow-old-dates");
+    ByteBuffer trailer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    int trailerOffset = bytes.length - 8;
+    int footerOffset = trailerOffset - trailer.getInt(trailerOffset);
+    var content = new ByteArrayOutputStream();
+    content.write(bytes, 0, footerOffset);
+    Util.writeFileMetaData(metadata, content);
+    trailer.putInt(trailerOffset, content.size() - footerOffset);
+    content.write(bytes, trailerOffset, 8);
+    InputFile file =
+        ParquetFixture.writeFile(directory.resolve("b.parquet"), content.toByteArray());
+
+    assertThat(readRecords(file, Recent.class))
+        .containsExactly(new Recent(LocalDate.of(1582, 10, 15)));
+    if (isHybrid) {
+      assertThatThrownBy(() -> readRecords(file, Old.class)).hasMessageContaining("1582-10-15");
+      assertThatThrownBy(() -> readRecords(file, OldTime.class)).hasMessageContaining("1900-01-01");
+    } else {
+      assertThat(readRecords(file, Old.class)).containsExactly(new Old(LocalDate.of(1582, 10, 4)));
+    }
   }
 
   @Test

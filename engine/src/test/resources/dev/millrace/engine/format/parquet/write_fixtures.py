@@ -110,6 +110,14 @@ def write_types_file():
     }), "types.parquet", store_schema=False, write_statistics=False)
 
 
+def write_old_dates_file():
+    pq.write_table(pa.table({
+        "recent_day": [datetime.date(1582, 10, 15)],
+        "old_day": [datetime.date(1582, 10, 4)],
+        "old_time": [datetime.datetime(1899, 12, 31)],
+    }), "pyarrow-old-dates.parquet", store_schema=False)
+
+
 def write_duckdb_files():
     for version in ["v1", "v2"]:
         duckdb.sql(f"COPY (FROM 'pyarrow-default.parquet') TO 'duckdb-{version}.parquet'"
@@ -130,5 +138,6 @@ if __name__ == "__main__":
     os.chdir(os.path.dirname(os.path.abspath(__file__)))
     write_pyarrow_files(pa.Table.from_pylist([create_row(index) for index in range(ROW_COUNT)], SCHEMA))
     write_types_file()
+    write_old_dates_file()
     write_duckdb_files()
     write_spark_files(spark_jar_directory)
