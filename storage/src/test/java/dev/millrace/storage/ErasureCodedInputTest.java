@@ -1,0 +1,70 @@
+package dev.millrace.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.storage.routing.RoutingStorage;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.DFSClient;
+import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A DataNode holds only stripes of an erasure-coded block, so it cannot be read as a replica. */
+@Timeout(180)
+class ErasureCodedInputTest {
+  private static final String POLICY_NAME = "XOR-2-1-1024k";
+  private static final int START_OFFSET = 1_000;
+
+  @Test
+  void readsARangeAcrossBlockGroupsAlsoWithoutOneDataNode(@TempDir Path directory)
+      throws Exception {
+    byte[] content = new byte[5 << 20];
+    new Random(1).nextBytes(content);
+    byte[] expected = Arrays.copyOfRange(content, START_OFFSET, content.length);
+    try (var hdfs = new HdfsProcesses(directory, List.of(), Map.of());
+        Storage storage = new RoutingStorage(Map.of())) {
+      hdfs.startDaemons("namenode", "datanode0", "datanode1", "datanode2");
+      HdfsProcesses.awaitWritable(storage, hdfs.getRoot());
+      StoragePath file = hdfs.getRoot().resolve("striped");
+      writeStripedFile(file, content);
+      InputFile pinned = InputManifest.pinInputs(storage, List.of(file)).files().getFirst();
+
+      assertThat(readFromStartOffset(storage, pinned)).isEqualTo(expected);
+      hdfs.killDaemon("datanode0");
+      assertThat(readFromStartOffset(storage, pinned)).isEqualTo(expected);
+    }
+  }
+
+  private static void writeStripedFile(StoragePath file, byte[] content) throws Exception {
+    var configuration = new Configuration();
+    configuration.setLong("dfs.blocksize", 1 << 20);
+    try (var client = new DFSClient(URI.create(file.toString()), configuration)) {
+      while (client.datanodeReport(DatanodeReportType.LIVE).length < 3) {
+        Thread.sleep(50);
+      }
+      client.enableErasureCodingPolicy(POLICY_NAME);
+      client.setErasureCodingPolicy("/", POLICY_NAME);
+      try (OutputStream output = client.create(file.path(), false)) {
+        output.write(content);
+      }
+      assertThat(client.getFileInfo(file.path()).isErasureCoded()).isTrue();
+    }
+  }
+
+  private static byte[] readFromStartOffset(Storage storage, InputFile file) throws IOException {
+    var range = new FileRange(START_OFFSET, file.length() - START_OFFSET);
+    try (InputStream input = storage.openPinnedFile(file).openRanges(List.of(range))) {
+      return input.readAllBytes();
+    }
+  }
+}
