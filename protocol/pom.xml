@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.millrace</groupId>
     <artifactId>millrace</artifactId>
-    <version>0.1.0</version>
+    <version>0.2.0</version>
   </parent>
   <artifactId>millrace-protocol</artifactId>
   <description>Messages, transport and authentication.</description>
@@ -28,6 +28,9 @@
         <version>3.10.3</version>
         <configuration>
           <protocVersion>${protobuf.version}</protocVersion>
+          <!-- The class of a removed message would otherwise remain, and fail to compile. -->
+          <cleanOutputDirectories>true</cleanOutputDirectories>
+          <incrementalCompilation>false</incrementalCompilation>
         </configuration>
         <executions>
           <execution>

@@ -9,7 +9,7 @@ import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The scalar encodings of docs/api.md, called by generated codecs. Each method writes at {@code
+ * The scalar encodings of docs/formats.md, called by generated codecs. Each method writes at {@code
  * position}, may overwrite the batch's padding after its end, and returns that end.
  */
 public final class Encoders {
