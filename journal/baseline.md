@@ -2,7 +2,7 @@
 
 The baseline is commit `7119cbd`, the first on which `bin/millrace demo` works. It has the final
 architecture with a straightforward data path. Later versions are measured against it; the side-by-side
-figures are in [docs/performance.md](../docs/performance.md).
+figures are in [the figures of release 0.1.0](release-0.1-figures.md).
 
 ## Times at that commit
 

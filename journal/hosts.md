@@ -28,7 +28,7 @@ jobs, because each JVM pays for it. So the surplus workers of an oversubscribed 
 | Limit the slots of one worker | `--slots` is the operator's explicit choice, so a worker is spare as a whole or not at all |
 
 This weakens 1,000 workers as a stand-in for 1,000 machines: only 250 run tasks. `worker.host-processors=20` makes all of them
-active, and [docs/performance.md](../docs/performance.md) gives both figures.
+active, and [the figures of release 0.1.0](release-0.1-figures.md) gives both figures.
 
 ## Whole machines failing
 

@@ -1,6 +1,6 @@
 # Fifty machines: the bottlenecks in order
 
-The rollup over 200 GB on HDFS; the hardware is in [docs/performance.md](../docs/performance.md). The limit with one
+The rollup over 200 GB on HDFS; the hardware is in [the figures of release 0.1.0](release-0.1-figures.md). The limit with one
 worker a machine is about 2.2 s of map CPU, 0.4 s of link time for 2.7 GB, and 0.4 s for planning and commit.
 
 Spark took 16 s with 1,667 x 200 tasks. Coalescing to 400 maps, to aggregate more, was a wrong guess: 29 to 31 s.
