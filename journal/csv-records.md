@@ -29,7 +29,7 @@ The limit trades the largest field against the look-ahead in a file without quot
 The convention is chosen for each record, because a split sees too little of the file to choose for all: RFC 4180 if the record follows it, else
 backslashes if they give the header's width. At first a line that was complete with backslashes ended its record. An independent check then wrote
 `1,"say \""`, a line break and `2,fake"` with Python's writer, and got a false record. RFC 4180 now wins if later lines complete it, and the random test
-includes backslashes. Two cases remain. Spark's `"a\\b"` without any quote inside is valid RFC 4180 and keeps both backslashes. A Spark record whose
+includes backslashes. Two cases remain. Spark's `"a\\b"` without any quote inside is valid RFC 4180 and keeps both backslashes, so it is refused in a file that has Spark's name. A Spark record whose
 first line is valid RFC 4180 by itself is a bad record.
 
 An open line that later lines do not complete to the header's width is one bad record. Without the width test, a truncated line and a

@@ -77,6 +77,11 @@ public final class CsvParser {
         || (!result.usesBackslash && Bytes.countByte(bytes, start, end, (byte) '"') % 2 != 0);
   }
 
+  /** Returns whether the latest record was read with backslash escapes. */
+  public boolean hasBackslashEscapes() {
+    return result.usesBackslash;
+  }
+
   public int getFieldCount() {
     return result.fieldCount;
   }

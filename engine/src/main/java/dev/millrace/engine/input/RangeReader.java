@@ -30,6 +30,7 @@ public final class RangeReader implements RangeSource<InputChunk> {
   private final InputSplit.Range range;
   private final PinnedFile file;
   private final LineChunker.Limits limits;
+  private final boolean hasSparkFileName;
   private TextLayout layout = TextLayout.LINES;
   private boolean mayBeCsv;
   private @Nullable StoredBytes stored;
@@ -42,6 +43,7 @@ public final class RangeReader implements RangeSource<InputChunk> {
     this.range = range;
     this.file = file;
     this.limits = limits;
+    hasSparkFileName = SparkEscapeCheck.isSparkFileName(range.file().path().getName());
   }
 
   public static RangeReader open(Storage storage, InputSplit.Range range, TextOptions options)
@@ -71,6 +73,8 @@ public final class RangeReader implements RangeSource<InputChunk> {
     InputChunk chunk = chunker == null ? null : chunker.readChunk();
     if (chunk == null) {
       chunker = null;
+    } else if (layout.isCsv() && hasSparkFileName) {
+      SparkEscapeCheck.checkChunk(chunk);
     }
     return chunk;
   }

@@ -2,6 +2,7 @@ package dev.millrace.engine.input;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.engine.input.InputFixture.InputRecord;
 import dev.millrace.engine.layout.Syntax;
@@ -71,6 +72,19 @@ class CsvSplitTest {
     for (int splitBytes = 1; splitBytes <= file.length(); splitBytes++) {
       assertThat(readRecords(file, splitBytes, 3, true)).isEqualTo(records);
     }
+  }
+
+  @Test
+  void refusesAmbiguousBackslashesOnlyInAFileOfSpark() throws IOException {
+    Path path = directory.resolve("part-00000-0b7e3a52-6c1d-4f0e-9a47-5d2c8e1f7b36-c000.csv");
+    String content = HEADER + "1,x\\\\y,3\n1,\"x\\\\y \\\"z\\\"\",3\n";
+    assertThat(readRecords(InputFixture.writeFile(path, content.getBytes(UTF_8)), 9, 3, true))
+        .hasSize(2);
+    String ambiguous = content + "1,\"x\\\\y,\",3\n";
+    assertThat(readRecords(writeFile(ambiguous), 9, 3, true)).hasSize(3);
+    InputFile file = InputFixture.writeFile(path, ambiguous.getBytes(UTF_8));
+    assertThatThrownBy(() -> readRecords(file, 9, 3, true))
+        .hasMessageContainingAll("offset " + content.length(), "Spark");
   }
 
   @Test
