@@ -77,6 +77,7 @@ With `--jobs 300 --leak-threads`, every job left a thread, and each executor had
 |---|---|---|
 | Two spinning virtual threads of one job hung all later jobs | They held both carriers. They belong to no thread group, and a reducer that waits for fetches has no timeout, because its fetch timer is a virtual thread | A class that names a virtual-thread factory, even as a string, binds the executor to its job. After each such attempt the scheduler must be idle. Waiting for fetches counts as progress only while a probe thread gets to run |
 | A task left in the common pool | Only the task's thread group was searched | All platform threads are searched for frames of user code |
+| A delayed task left in the common pool | It has no thread until it is due | The pool is asked for its delayed tasks |
 | Native memory | Nothing measured it between jobs | Anonymous memory beyond the committed heap is limited to 256 MiB when the executor changes jobs. It is not checked between one job's tasks, which may keep a large native table on purpose |
 | A side file deleted during an attempt gave a committed wrong row | The check read through a descriptor that it had opened before, and ignored a missing path | The path must still lead to the same inode. Reinstalling therefore leaves intact files alone; otherwise each repair would fail the other slots' attempts, which would start another repair |
 

@@ -210,7 +210,13 @@ final class ExecutorIsolationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"leak sleeping virtual threads", "leak native memory", "leak pool task"})
+  @ValueSource(
+      strings = {
+        "leak sleeping virtual threads",
+        "leak native memory",
+        "leak pool task",
+        "leak delayed task"
+      })
   void leakDoesNotReachTheNextJob(String input) throws Exception {
     long pid = getExecutorPid(worker.runMap(job, 0, input + "\npause"));
     worker.removeJob(job);

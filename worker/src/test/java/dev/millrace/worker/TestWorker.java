@@ -89,6 +89,7 @@ final class TestWorker implements AutoCloseable {
             case "leak virtual threads" -> VirtualThreads.spinAfter(0);
             case "leak sleeping virtual threads" -> VirtualThreads.spinAfter(1000);
             case "leak pool task" -> java.util.concurrent.ForkJoinPool.commonPool().execute(() -> new java.util.concurrent.Semaphore(0).acquireUninterruptibly());
+            case "leak delayed task" -> java.util.concurrent.CompletableFuture.delayedExecutor(1, java.util.concurrent.TimeUnit.HOURS).execute(() -> {});
             case "leak native memory" -> {
               var field = Class.forName("sun.misc.Unsafe").getDeclaredField("theUnsafe");
               field.setAccessible(true);

@@ -7,8 +7,8 @@ import dev.millrace.engine.program.InputChunk;
 import java.util.regex.Pattern;
 
 /**
- * Refuses two backslashes in a quoted field of Spark's CSV, in a record that is also valid RFC 4180.
- * They are one backslash with Spark's default escape character, and two if that was a quote.
+ * Refuses two backslashes in a quoted field of Spark's CSV, in a record that is also valid RFC
+ * 4180. They are one backslash with Spark's default escape character, and two if that was a quote.
  */
 final class SparkEscapeCheck {
   private static final Pattern FILE_NAME =
@@ -52,7 +52,8 @@ final class SparkEscapeCheck {
       int fieldStart = ByteRange.getStart(parser.getField(index));
       if (fieldStart > start
           && bytes[fieldStart - 1] == '"'
-          && Bytes.contains(bytes, fieldStart, ByteRange.getEnd(parser.getField(index)), BACKSLASHES)) {
+          && Bytes.contains(
+              bytes, fieldStart, ByteRange.getEnd(parser.getField(index)), BACKSLASHES)) {
         return true;
       }
     }

@@ -9,6 +9,7 @@ import java.lang.management.MemoryPoolMXBean;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import jdk.management.VirtualThreadSchedulerMXBean;
@@ -54,6 +55,7 @@ final class LeakDetector {
   Optional<String> findLeakOfJob() {
     return JdkRegistries.findChangeByJob()
         .or(this::findLeakedThread)
+        .or(this::findDelayedTask)
         .or(this::findLeakedNativeMemory)
         .or(this::countEndedJob);
   }
@@ -94,6 +96,13 @@ final class LeakDetector {
       }
     }
     return Optional.empty();
+  }
+
+  /** A task of {@code CompletableFuture.delayedExecutor} has no thread until it is due. */
+  private Optional<String> findDelayedTask() {
+    return ForkJoinPool.commonPool().getDelayedTaskCount() > 0
+        ? Optional.of("a job left a delayed task in the common pool")
+        : Optional.empty();
   }
 
   private Optional<String> findLeakedNativeMemory() {
