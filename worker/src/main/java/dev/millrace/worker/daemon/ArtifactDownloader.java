@@ -3,7 +3,6 @@ package dev.millrace.worker.daemon;
 import dev.millrace.protocol.message.Artifact;
 import dev.millrace.protocol.message.ArtifactChunk;
 import dev.millrace.protocol.message.ArtifactRequest;
-import dev.millrace.protocol.message.WorkerMessage;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.OutputStream;
@@ -14,10 +13,11 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Downloads artifacts from the leader, one chunk at a time. Thread-safe without the lock. */
+/** Downloads artifacts from the leader, one chunk at a time. Thread-safe. */
 final class ArtifactDownloader {
   private static final Logger LOG = LoggerFactory.getLogger(ArtifactDownloader.class);
   private static final Duration ERROR_RETRY_DELAY = Duration.ofSeconds(1);
@@ -25,11 +25,11 @@ final class ArtifactDownloader {
 
   private record PendingRequest(ArtifactRequest request, CompletableFuture<ArtifactChunk> reply) {}
 
-  private final CoordinatorLink link;
+  private final Consumer<ArtifactRequest> requestSender;
   private final List<PendingRequest> requests = new CopyOnWriteArrayList<>();
 
-  ArtifactDownloader(CoordinatorLink link) {
-    this.link = link;
+  ArtifactDownloader(Consumer<ArtifactRequest> requestSender) {
+    this.requestSender = requestSender;
   }
 
   /** Waits through failovers and storage outages, until the thread is interrupted. */
@@ -67,23 +67,19 @@ final class ArtifactDownloader {
 
   /** Repeats the requests that an earlier connection may have lost. */
   void resendRequests() {
-    requests.forEach(pending -> sendRequest(pending.request()));
+    requests.forEach(pending -> requestSender.accept(pending.request()));
   }
 
   private ArtifactChunk requestChunk(ArtifactRequest request) throws InterruptedException {
     PendingRequest pending = new PendingRequest(request, new CompletableFuture<>());
     requests.add(pending);
     try {
-      sendRequest(request);
+      requestSender.accept(request);
       return pending.reply().get(REPLY_TIMEOUT_SECONDS, TimeUnit.SECONDS);
     } catch (TimeoutException | ExecutionException e) {
       return ArtifactChunk.newBuilder().setError("no coordinator replied").build();
     } finally {
       requests.remove(pending);
     }
-  }
-
-  private void sendRequest(ArtifactRequest request) {
-    link.send(WorkerMessage.newBuilder().setArtifactRequest(request));
   }
 }

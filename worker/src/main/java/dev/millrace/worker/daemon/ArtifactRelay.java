@@ -4,8 +4,11 @@ import com.google.protobuf.ByteString;
 import dev.millrace.protocol.message.Artifact;
 import dev.millrace.protocol.message.ArtifactChunk;
 import dev.millrace.protocol.message.ArtifactRequest;
+import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.RelayRequest;
 import dev.millrace.worker.disk.ArtifactCache;
+import dev.millrace.worker.disk.DataDirectories;
+import dev.millrace.worker.shuffle.ShuffleKeys;
 import dev.millrace.worker.shuffle.client.RelayClient;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -29,14 +32,14 @@ final class ArtifactRelay {
   private ArtifactRelay() {}
 
   /** Copies as much of {@code artifact} as the job's peer delivers, and returns that length. */
-  static long downloadFromPeer(LocalJob job, Artifact artifact, OutputStream output)
+  static long downloadFromPeer(DefineJob job, ShuffleKeys keys, Artifact artifact, OutputStream output)
       throws IOException {
-    if (!job.definition.hasArtifactPeer() || artifact.getLength() < MIN_RELAYED_BYTES) {
+    if (!job.hasArtifactPeer() || artifact.getLength() < MIN_RELAYED_BYTES) {
       return 0;
     }
     long offset = 0;
     try (RelayClient client =
-        new RelayClient(job.definition.getArtifactPeer(), job.getKey(), job.keys, PEER_TIMEOUT)) {
+        new RelayClient(job.getArtifactPeer(), job.getJob(), keys, PEER_TIMEOUT)) {
       while (offset < artifact.getLength() && !Thread.currentThread().isInterrupted()) {
         ByteString data = requestChunk(client, artifact, offset);
         if (data.isEmpty()) {
@@ -50,10 +53,10 @@ final class ArtifactRelay {
   }
 
   /** Answers a peer. Returns empty if the requested bytes do not arrive here in time. */
-  static Optional<ArtifactChunk> answerRequest(LocalJob job, ArtifactRequest request)
+  static Optional<ArtifactChunk> answerRequest(DefineJob job, DataDirectories disks, ArtifactRequest request)
       throws InterruptedException {
     Optional<Artifact> artifact =
-        job.definition.getProgram().getArtifactsList().stream()
+        job.getProgram().getArtifactsList().stream()
             .filter(candidate -> candidate.getSha256().equals(request.getSha256()))
             .findFirst();
     long deadlineNanos = System.nanoTime() + SERVE_TIMEOUT.toNanos();
@@ -62,7 +65,7 @@ final class ArtifactRelay {
         && System.nanoTime() - deadlineNanos < 0) {
       ByteString data =
           ArtifactCache.readAvailableBytes(
-              artifact.get(), job.disks.getHomePaths(), request.getOffset(), CHUNK_BYTES);
+              artifact.get(), disks.getHome().getJobPaths(job.getJob()), request.getOffset(), CHUNK_BYTES);
       if (!data.isEmpty()) {
         return Optional.of(ArtifactChunk.newBuilder().setData(data).build());
       }

@@ -1,22 +1,20 @@
 package dev.millrace.worker.daemon;
 
-import com.google.protobuf.ByteString;
 import dev.millrace.protocol.config.HostPort;
-import dev.millrace.protocol.message.AttemptEnded;
-import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.CoordinatorMessage;
-import dev.millrace.protocol.message.Heartbeat;
-import dev.millrace.protocol.message.InventoryPart;
-import dev.millrace.protocol.message.Register;
+import dev.millrace.protocol.message.Registered;
 import dev.millrace.protocol.message.WorkerMessage;
 import dev.millrace.protocol.security.ClusterKeys;
 import dev.millrace.protocol.transport.MessageConnection;
+import dev.millrace.worker.core.Connection;
+import dev.millrace.worker.core.WorkerCore;
+import dev.millrace.worker.disk.DataDirectories;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -24,9 +22,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the leading coordinator and stays registered with it. One thread serves each address, so a
- * suspended coordinator delays no other. While the leader is silent the others are tried too, and
- * its connection stays open until one of them accepts the worker.
+ * Connects to the coordinators while the state machine needs a leader, and delivers their messages
+ * as events. One thread serves each address, so a suspended coordinator delays no other.
  */
 final class CoordinatorLink {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorLink.class);
@@ -34,84 +31,66 @@ final class CoordinatorLink {
   private static final Duration RECEIVE_TIMEOUT = Duration.ofSeconds(15);
   private static final long MIN_RETRY_MILLIS = 10;
   private static final long MAX_RETRY_MILLIS = 200;
-  private static final int MAX_UNANSWERED_HEARTBEATS = 5;
-  private static final int INVENTORY_PART_BYTES = 4 << 20;
 
-  /** Called under the lock, except {@link #joinCluster}. */
-  interface Handler {
-    /** Returns the registration without its finished attempts. */
-    Register createRegistration();
+  private record Sender(MessageConnection<CoordinatorMessage, WorkerMessage> connection)
+      implements Connection {
+    @Override
+    public void send(WorkerMessage message) {
+      connection.send(message);
+    }
 
-    /** Returns the serialized {@code AttemptEnded} of each finished attempt. */
-    List<ByteString> listFinishedAttempts();
+    @Override
+    public void sendBulk(WorkerMessage message) {
+      connection.sendBulk(message);
+    }
 
-    /** Returns false if the worker must not serve that cluster. */
-    boolean joinCluster(String clusterId);
-
-    /** Receives the leader's messages, starting with {@code Registered}. */
-    void handleMessage(CoordinatorMessage message);
+    @Override
+    public void close() {
+      connection.close();
+    }
   }
 
-  private final Object lock;
-  private final Handler handler;
-  private final UnsavedTaskLogs taskLogs = new UnsavedTaskLogs();
-  private final List<Thread> threads = new ArrayList<>();
-
-  // Every connection that has sent Register gets all later messages, as any may become the
-  // leader's.
-  private final List<MessageConnection<CoordinatorMessage, WorkerMessage>> connections =
-      new CopyOnWriteArrayList<>();
-  private @Nullable MessageConnection<CoordinatorMessage, WorkerMessage> leader;
-  private int leaderEpoch;
-  private int unansweredHeartbeats;
+  private final EventDispatcher events;
+  private final WorkerCore core;
+  private final DataDirectories disks;
+  private final Set<Thread> idleThreads = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable IOException fatalFailure;
   private volatile boolean closed;
 
-  CoordinatorLink(Object lock, Handler handler) {
-    this.lock = lock;
-    this.handler = handler;
+  CoordinatorLink(EventDispatcher events, WorkerCore core, DataDirectories disks) {
+    this.events = events;
+    this.core = core;
+    this.disks = disks;
   }
 
   void start(List<HostPort> addresses, ClusterKeys keys) {
     for (HostPort address : addresses) {
-      threads.add(
           Thread.ofPlatform()
               .daemon()
               .name("coordinator-" + address)
-              .start(() -> maintainConnection(address, keys)));
+              .start(() -> maintainConnection(address, keys));
     }
   }
 
-  /** Sends {@code message}, or drops it if there is no connection. Does not need the lock. */
-  void send(WorkerMessage.Builder message) {
-    WorkerMessage built = message.build();
-    for (MessageConnection<CoordinatorMessage, WorkerMessage> connection : connections) {
-      connection.send(built);
+  /** Throws if the data directories belong to another cluster than the leader. */
+  void checkCluster() throws IOException {
+    IOException failure = fatalFailure;
+    if (failure != null) {
+      throw failure;
     }
   }
 
-  /** Sends task output now, and again after a failover. Does not need the lock. */
-  void sendTaskLog(AttemptId attempt, ByteString text) {
-    send(taskLogs.addFragment(attempt, text, System.nanoTime()).toBuilder());
-  }
-
-  void sendHeartbeat(Heartbeat heartbeat) {
-    send(WorkerMessage.newBuilder().setHeartbeat(heartbeat));
-    if (leader != null && ++unansweredHeartbeats == MAX_UNANSWERED_HEARTBEATS) {
-      threads.forEach(LockSupport::unpark);
+  /** Wakes the threads of the other addresses if the leader is gone or silent. */
+  void searchIfLeaderIsNeeded() {
+    if (events.callEvent(core::isLeaderNeeded)) {
+      idleThreads.forEach(LockSupport::unpark);
     }
   }
 
-  /** Makes the leader forget what it has told this worker. */
-  void reconnect() {
-    connections.forEach(MessageConnection::close);
-  }
-
+  /** Opens no further connections. */
   void close() {
     closed = true;
-    leader = null;
-    connections.forEach(MessageConnection::close);
-    connections.clear();
-    threads.forEach(LockSupport::unpark);
+    idleThreads.forEach(LockSupport::unpark);
   }
 
   private void maintainConnection(HostPort address, ClusterKeys keys) {
@@ -121,12 +100,14 @@ final class CoordinatorLink {
       long startNanos = System.nanoTime();
       try (MessageConnection<CoordinatorMessage, WorkerMessage> connection =
           MessageConnection.connect(address, keys, CoordinatorMessage.parser(), CONNECT_TIMEOUT)) {
+        Sender sender = new Sender(connection);
         try {
-          register(connection, address);
+          register(sender, address);
           lastProblem = "";
-          receiveMessages(connection);
+          receiveMessages(sender);
         } finally {
-          removeConnection(connection);
+          events.runEvent(() -> core.removeConnection(sender));
+          searchIfLeaderIsNeeded();
         }
       } catch (IOException e) {
         String problem = Objects.requireNonNullElse(e.getMessage(), "the connection was closed");
@@ -143,92 +124,47 @@ final class CoordinatorLink {
 
   /** Returns false if the link was closed. */
   private boolean waitUntilLeaderIsNeeded() {
-    while (!closed) {
-      synchronized (lock) {
-        if (leader == null || unansweredHeartbeats >= MAX_UNANSWERED_HEARTBEATS) {
-          return true;
-        }
-      }
+    idleThreads.add(Thread.currentThread());
+    while (!closed && !events.callEvent(core::isLeaderNeeded)) {
       LockSupport.park(this);
     }
-    return false;
+    idleThreads.remove(Thread.currentThread());
+    return !closed;
   }
 
-  private void register(
-      MessageConnection<CoordinatorMessage, WorkerMessage> connection, HostPort address)
-      throws IOException {
-    connection.setReceiveTimeout(RECEIVE_TIMEOUT);
-    synchronized (lock) {
-      if (closed) {
-        throw new IOException("the worker is stopping");
-      }
-      sendRegistration(connection);
-      connections.add(connection);
-    }
-    CoordinatorMessage reply = receiveMessage(connection);
+  private void register(Sender sender, HostPort address) throws IOException {
+    sender.connection().setReceiveTimeout(RECEIVE_TIMEOUT);
+    events.runEvent(
+        () -> {
+          if (closed) {
+            sender.close();
+          } else {
+            core.addConnection(sender, disks.getClusterId());
+          }
+        });
+    CoordinatorMessage reply = receiveMessage(sender.connection());
     while (!reply.hasRegistered()) {
-      reply = receiveMessage(connection);
+      reply = receiveMessage(sender.connection());
     }
-    if (!handler.joinCluster(reply.getRegistered().getClusterId())) {
-      throw new IOException("it leads another cluster");
+    Registered registered = reply.getRegistered();
+    try {
+      disks.joinCluster(registered.getClusterId());
+    } catch (IOException e) {
+      fatalFailure = e;
+      throw new IOException("it leads another cluster", e);
     }
-    int epoch = reply.getRegistered().getEpoch();
-    synchronized (lock) {
-      if (epoch < leaderEpoch || !connections.contains(connection)) {
-        throw new IOException(
-            "its epoch is "
-                + epoch
-                + ", and a leader of epoch "
-                + leaderEpoch
-                + " has replaced it");
-      }
-      for (MessageConnection<CoordinatorMessage, WorkerMessage> other : List.copyOf(connections)) {
-        if (!other.equals(connection)) {
-          other.close();
-          connections.remove(other);
-        }
-      }
-      leader = connection;
-      leaderEpoch = epoch;
-      unansweredHeartbeats = 0;
-      handler.handleMessage(reply);
-      taskLogs.listMessages().forEach(connection::send);
+    if (!events.callEvent(() -> core.handleRegistered(sender, registered))) {
+      throw new IOException(
+          "its epoch is " + registered.getEpoch() + ", and another leader has replaced it");
     }
-    LOG.info("Registered with coordinator {} in epoch {}", address, epoch);
+    LOG.info("Registered with coordinator {} in epoch {}", address, registered.getEpoch());
   }
 
-  /** Sends an inventory that is too large for one frame in parts, ahead of the registration. */
-  private void sendRegistration(MessageConnection<CoordinatorMessage, WorkerMessage> connection)
-      throws IOException {
-    InventoryPart.Builder part = InventoryPart.newBuilder();
-    long partBytes = 0;
-    for (ByteString ended : handler.listFinishedAttempts()) {
-      part.addFinished(ended);
-      partBytes += ended.size();
-      if (partBytes >= INVENTORY_PART_BYTES) {
-        connection.sendBulk(WorkerMessage.newBuilder().setInventoryPart(part).build());
-        part.clear();
-        partBytes = 0;
-      }
-    }
-    Register.Builder registration = handler.createRegistration().toBuilder();
-    for (ByteString ended : part.getFinishedList()) {
-      registration.addFinished(AttemptEnded.parseFrom(ended));
-    }
-    connection.send(WorkerMessage.newBuilder().setRegister(registration).build());
-  }
-
-  private void receiveMessages(MessageConnection<CoordinatorMessage, WorkerMessage> connection)
-      throws IOException {
+  private void receiveMessages(Sender sender) throws IOException {
     while (true) {
-      CoordinatorMessage message = receiveMessage(connection);
-      synchronized (lock) {
-        if (!connection.equals(leader)) {
-          return;
-        }
-        unansweredHeartbeats = 0;
-        taskLogs.removeSaved(System.nanoTime());
-        handler.handleMessage(message);
+      CoordinatorMessage message = receiveMessage(sender.connection());
+      if (!events.callEvent(() -> core.handleMessage(sender, message))) {
+        return;
       }
     }
   }
@@ -240,17 +176,5 @@ final class CoordinatorLink {
       throw new IOException("it refused this worker: " + message.getRefused().getReason());
     }
     return message;
-  }
-
-  private void removeConnection(MessageConnection<CoordinatorMessage, WorkerMessage> connection) {
-    synchronized (lock) {
-      connections.remove(connection);
-      if (connection.equals(leader)) {
-        leader = null;
-        threads.stream()
-            .filter(thread -> !thread.equals(Thread.currentThread()))
-            .forEach(LockSupport::unpark);
-      }
-    }
   }
 }

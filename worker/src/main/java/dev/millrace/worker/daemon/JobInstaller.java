@@ -2,130 +2,126 @@ package dev.millrace.worker.daemon;
 
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.protocol.message.Artifact;
-import dev.millrace.protocol.message.AttemptFailure;
+import dev.millrace.protocol.message.ArtifactChunk;
+import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.security.PrivateFiles;
 import dev.millrace.storage.IoErrors;
 import dev.millrace.storage.identity.OsAccount;
+import dev.millrace.worker.core.Failures;
+import dev.millrace.worker.core.Installer;
 import dev.millrace.worker.disk.ArtifactCache;
 import dev.millrace.worker.disk.DataDirectories;
 import dev.millrace.worker.disk.DataDirectory;
 import dev.millrace.worker.disk.InventoryFile;
 import dev.millrace.worker.disk.JobPaths;
 import dev.millrace.worker.disk.UserDirectories;
+import dev.millrace.worker.shuffle.ShuffleKeys;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Installs a job's directory and artifacts, on one thread for each job. */
-final class JobInstaller {
+final class JobInstaller implements Installer {
   private static final Logger LOG = LoggerFactory.getLogger(JobInstaller.class);
 
-  private final Object lock;
-  private final JobTable jobs;
+  private final EventDispatcher events;
+  private final ShuffleDriver shuffle;
   private final DataDirectories disks;
   private final ArtifactDownloader downloader;
   private final @Nullable UserDirectories userDirectories;
 
   JobInstaller(
-      Object lock,
-      JobTable jobs,
+      EventDispatcher events,
+      ShuffleDriver shuffle,
       DataDirectories disks,
       ArtifactDownloader downloader,
       @Nullable UserDirectories userDirectories) {
-    this.lock = lock;
-    this.jobs = jobs;
+    this.events = events;
+    this.shuffle = shuffle;
     this.disks = disks;
     this.downloader = downloader;
     this.userDirectories = userDirectories;
   }
 
-  /**
-   * Starts installing the job's files, unless that is done or in progress.
-   *
-   * @param callback called under the lock with the failure, if any
-   */
-  void prepareJob(LocalJob job, Consumer<Optional<AttemptFailure>> callback) {
-    if (job.isPrepared || job.preparation != null) {
-      return;
-    }
-    boolean usePeer = job.preparationCount++ == 0; // The peer may be why an earlier one failed.
+  @Override
+  public Runnable startInstallation(
+      DefineJob job, JobPaths homePaths, boolean usePeer, Consumer<Outcome> callback) {
+    ShuffleKeys keys = shuffle.getKeys(job.getJob());
     ArtifactCache.Source source =
         (artifact, output) ->
             downloader.downloadArtifact(
                 artifact,
-                usePeer ? ArtifactRelay.downloadFromPeer(job, artifact, output) : 0,
+                usePeer ? ArtifactRelay.downloadFromPeer(job, keys, artifact, output) : 0,
                 output);
-    Runnable preparation =
-        () -> {
-          DataDirectory home = disks.getHome();
-          Optional<AttemptFailure> failure = installFiles(job, home, source);
-          synchronized (lock) {
-            if (!home.equals(disks.getHome())) {
-              failure = Optional.of(Failures.DISK_FAILED);
-            }
-            job.preparation = null;
-            job.isPrepared = failure.isEmpty();
-            jobs.deleteIfUnused(job);
-            callback.accept(failure);
-          }
-        };
-    job.preparation = Thread.ofPlatform().daemon().name("job-preparation").start(preparation);
+    Thread thread =
+        Thread.ofPlatform()
+            .daemon()
+            .name("job-preparation")
+            .start(() -> events.wrapCallback(callback).accept(installFiles(job, homePaths, source)));
+    return thread::interrupt;
   }
 
-  private Optional<AttemptFailure> installFiles(
-      LocalJob job, DataDirectory home, ArtifactCache.Source artifactSource) {
+  @Override
+  public void acceptChunk(ArtifactChunk chunk) {
+    downloader.acceptChunk(chunk);
+  }
+
+  @Override
+  public void resendRequests() {
+    downloader.resendRequests();
+  }
+
+  private Outcome installFiles(DefineJob job, JobPaths paths, ArtifactCache.Source artifactSource) {
+    DataDirectory home =
+        disks.listAll().stream()
+            .filter(disk -> disk.getJobPaths(job.getJob()).equals(paths))
+            .findFirst()
+            .orElseThrow();
     try {
       requireJar(job);
-      JobPaths paths = home.getJobPaths(job.getKey());
       createDirectories(job, paths);
-      for (Artifact artifact : job.definition.getProgram().getArtifactsList()) {
+      for (Artifact artifact : job.getProgram().getArtifactsList()) {
         home.getArtifactCache().installArtifact(artifact, paths, artifactSource);
       }
-      if (userDirectories != null) {
-        OsAccount account = userDirectories.shareJob(paths, job.definition.getUser());
-        synchronized (lock) {
-          job.account = account;
-        }
-      }
-      installOnOtherDisks(job, home);
-      return Optional.empty();
+      OsAccount account =
+          userDirectories == null ? null : userDirectories.shareJob(paths, job.getUser());
+      return new Installed(installOnOtherDisks(job, home), account);
     } catch (OsAccount.RefusedException e) {
       // Other workers may have the account.
-      return Optional.of(
+      return new Failed(
           Failures.create(FailureCause.PATH_NOT_SHARED, String.valueOf(e.getMessage())));
     } catch (IOException | UncheckedIOException e) {
-      return Optional.of(
+      return new Failed(
           Failures.create(
               FailureCause.WORKER_FAULT,
               "cannot store the job's files: " + IoErrors.describeFailure(e)));
     } catch (IllegalArgumentException e) {
-      return Optional.of(Failures.create(FailureCause.INVALID_JOB, String.valueOf(e.getMessage())));
+      return new Failed(Failures.create(FailureCause.INVALID_JOB, String.valueOf(e.getMessage())));
     }
   }
 
-  private static void createDirectories(LocalJob job, JobPaths paths) throws IOException {
-    InventoryFile.createIfAbsent(paths, job.definition);
+  private static void createDirectories(DefineJob job, JobPaths paths) throws IOException {
+    InventoryFile.createIfAbsent(paths, job);
     Files.createDirectories(paths.getArtifactDirectory());
     PrivateFiles.createDirectories(paths.getTaskDirectory());
   }
 
-  private void installOnOtherDisks(LocalJob job, DataDirectory home) {
+  private List<JobPaths> installOnOtherDisks(DefineJob job, DataDirectory home) {
     List<JobPaths> installedPaths = new ArrayList<>();
     for (DataDirectory disk : disks.listHealthy()) {
-      JobPaths paths = disk.getJobPaths(job.getKey());
+      JobPaths paths = disk.getJobPaths(job.getJob());
       try {
         if (!disk.equals(home)) {
           createDirectories(job, paths);
           if (userDirectories != null) {
-            userDirectories.shareJob(paths, job.definition.getUser());
+            userDirectories.shareJob(paths, job.getUser());
           }
         }
         installedPaths.add(paths);
@@ -133,12 +129,12 @@ final class JobInstaller {
         LOG.warn("Cannot use {}: {}", paths.directory(), IoErrors.describeFailure(e));
       }
     }
-    job.disks.setInstalledPaths(installedPaths);
+    return installedPaths;
   }
 
   /** An executor would report the absent file as a worker fault, which is retried without limit. */
-  private static void requireJar(LocalJob job) {
-    var program = job.definition.getProgram();
+  private static void requireJar(DefineJob job) {
+    var program = job.getProgram();
     if (new JobSettings(program.getSettingsMap()).getJobClassName().isPresent()
         && program.getArtifactsList().stream()
             .noneMatch(artifact -> artifact.getName().equals(JobSettings.JAR_ARTIFACT_NAME))) {

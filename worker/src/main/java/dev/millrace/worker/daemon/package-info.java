@@ -1,7 +1,6 @@
 /**
- * The worker's state: jobs, attempts, slots and the link to the leader. One lock, the monitor of
- * {@code WorkerDaemon}, guards all of it. Threads that receive messages take that lock, and no disk
- * or network I/O happens under it.
+ * The threads and the I/O around {@code WorkerCore}. Each thread delivers its own events through
+ * {@code EventDispatcher}, whose monitor is the only lock on the worker's state.
  */
 @NullMarked
 package dev.millrace.worker.daemon;

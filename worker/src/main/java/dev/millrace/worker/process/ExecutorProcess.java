@@ -9,6 +9,7 @@ import dev.millrace.protocol.message.ExecutorSettings;
 import dev.millrace.protocol.transport.Closeables;
 import dev.millrace.protocol.transport.Frames;
 import dev.millrace.protocol.transport.MessageSender;
+import dev.millrace.worker.core.ExecutorStarter;
 import dev.millrace.worker.disk.LocalFiles;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** One executor JVM, from its start to its exit. Thread-safe; no method blocks. */
-public final class ExecutorProcess {
+public final class ExecutorProcess implements ExecutorStarter.Handle {
   private static final Duration FAILED_START_DELAY = Duration.ofSeconds(1);
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(2);
 
@@ -48,10 +49,6 @@ public final class ExecutorProcess {
     this.heapBytes = heapBytes;
   }
 
-  public long getHeapBytes() {
-    return heapBytes;
-  }
-
   /** Starts the process in the background. */
   public void start(ExecutorLauncher launcher, Listener listener) {
     Thread.ofPlatform()
@@ -60,11 +57,13 @@ public final class ExecutorProcess {
         .start(() -> listener.onExit(superviseProcess(launcher, listener)));
   }
 
+  @Override
   public void send(ExecutorCommand.Builder command) {
     Objects.requireNonNull(sender).send(command.build());
   }
 
   /** Kills the JVM, whose watchdog then kills its child processes. */
+  @Override
   public synchronized void kill() {
     killed = true;
     if (process != null) {
@@ -72,10 +71,12 @@ public final class ExecutorProcess {
     }
   }
 
+  @Override
   public synchronized boolean isSuspended() {
     return process != null && ProcFiles.isSuspended(process.pid());
   }
 
+  @Override
   public ByteString takeNativeOutput() {
     return nativeOutput.takeAll();
   }

@@ -6,6 +6,7 @@ import dev.millrace.protocol.message.FetchRequest;
 import dev.millrace.protocol.message.MapAttemptList;
 import dev.millrace.protocol.message.ShuffleSource;
 import dev.millrace.protocol.transport.Closeables;
+import dev.millrace.worker.core.Shuffle;
 import dev.millrace.worker.shuffle.ShuffleKeys;
 import dev.millrace.worker.shuffle.ShuffleSockets;
 import java.io.DataInputStream;
@@ -20,9 +21,9 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * One transfer of another worker's whole map output file. The bytes stay opaque: reducers verify
- * each segment, wherever they fetch it. One thread runs it, and any thread may close it.
+ * each segment, wherever they fetch it. One thread runs it, and any thread may cancel it.
  */
-public final class OutputDownload implements AutoCloseable {
+public final class OutputDownload implements Shuffle.Download {
   private static final int TIMEOUT_MILLIS = 30_000;
   private static final int BUFFER_BYTES = 64 << 10;
 
@@ -67,17 +68,19 @@ public final class OutputDownload implements AutoCloseable {
   }
 
   /** Returns for how long it has waited for the source, and not for its own disk. */
+  @Override
   public long getWaitNanos() {
     return waitTimer.getWaitNanos();
   }
 
+  @Override
   public long getReceivedBytes() {
     return receivedBytes.get();
   }
 
   /** Makes {@link #writeFile} fail promptly. */
   @Override
-  public void close() {
+  public void cancel() {
     Closeables.closeQuietly(socket);
   }
 

@@ -1,20 +1,22 @@
-package dev.millrace.worker.daemon;
+package dev.millrace.worker.core;
 
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.LocationDelta;
 import dev.millrace.protocol.message.LocationDeltaOrBuilder;
+import dev.millrace.protocol.message.LocationQuery;
 import dev.millrace.protocol.message.LocationRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /**
  * The prefix of a job's location list that this worker has received on one connection. It has its
- * own monitor, because peers read it without the daemon's lock.
+ * own monitor, because the threads that answer peers read it between events.
  */
-final class LocationList {
+public final class LocationList {
   /** How much of a list someone has. */
   record Position(int sourceCount, int entryCount, boolean fetchEagerly) {
     static final Position START = new Position(0, 0, false);
@@ -84,8 +86,22 @@ final class LocationList {
         .build();
   }
 
+  /** Answers a peer, on its thread. Returns empty if the entries do not arrive in {@code timeout}. */
+  public Optional<LocationDelta> answerQuery(LocationQuery query, Duration timeout)
+      throws InterruptedException {
+    LocationRequest request = query.getRequest();
+    if (request.getFirstSourceIndex() < 0
+        || request.getFirstEntryIndex() < 0
+        || query.getEpoch() != epoch
+        || !waitForLength(query.getSourceCount(), query.getEntryCount(), timeout)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        createDelta(new Position(request.getFirstSourceIndex(), request.getFirstEntryIndex(), false)));
+  }
+
   /** Returns whether the list reached the given length within {@code timeout}. */
-  synchronized boolean waitForLength(int sourceCount, int entryCount, Duration timeout)
+  private synchronized boolean waitForLength(int sourceCount, int entryCount, Duration timeout)
       throws InterruptedException {
     long deadlineNanos = System.nanoTime() + timeout.toNanos();
     while (!hasLength(sourceCount, entryCount) && System.nanoTime() - deadlineNanos < 0) {

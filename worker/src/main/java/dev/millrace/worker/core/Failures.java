@@ -1,4 +1,4 @@
-package dev.millrace.worker.daemon;
+package dev.millrace.worker.core;
 
 import dev.millrace.protocol.config.ByteSizes;
 import dev.millrace.protocol.message.AttemptFailure;
@@ -8,7 +8,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Describes the failures that the daemon observes itself. */
-final class Failures {
+public final class Failures {
   static final AttemptFailure DISK_FAILED =
       create(FailureCause.WORKER_FAULT, "the disk with the job's files has failed");
   static final AttemptFailure CANCELLED =
@@ -23,7 +23,7 @@ final class Failures {
 
   private Failures() {}
 
-  static AttemptFailure create(FailureCause cause, String message) {
+  public static AttemptFailure create(FailureCause cause, String message) {
     return AttemptFailure.newBuilder().setCause(cause).setMessage(message).build();
   }
 

@@ -1,4 +1,4 @@
-package dev.millrace.worker.daemon;
+package dev.millrace.worker.core;
 
 import com.google.protobuf.ByteString;
 import dev.millrace.protocol.message.AttemptId;
@@ -11,7 +11,6 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The task logs that a leader may not have saved yet, which each registration sends again.
- * Thread-safe.
  */
 final class UnsavedTaskLogs {
   private static final long MAX_BYTES = 256 << 10;
@@ -26,7 +25,7 @@ final class UnsavedTaskLogs {
   private long nextSequence;
 
   /** Retains a fragment, and returns the message that carries it. */
-  synchronized WorkerMessage addFragment(AttemptId attempt, ByteString text, long nowNanos) {
+  WorkerMessage addFragment(AttemptId attempt, ByteString text, long nowNanos) {
     WorkerMessage message =
         WorkerMessage.newBuilder()
             .setTaskLog(
@@ -41,13 +40,13 @@ final class UnsavedTaskLogs {
   }
 
   /** Drops the fragments that the leader, which answered at {@code nowNanos}, has saved. */
-  synchronized void removeSaved(long nowNanos) {
+  void removeSaved(long nowNanos) {
     while (!entries.isEmpty() && nowNanos - entries.element().sendNanos() > SAVE_DELAY_NANOS) {
       removeOldest();
     }
   }
 
-  synchronized List<WorkerMessage> listMessages() {
+  List<WorkerMessage> listMessages() {
     return entries.stream().map(Entry::message).toList();
   }
 

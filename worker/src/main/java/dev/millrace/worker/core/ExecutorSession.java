@@ -1,4 +1,4 @@
-package dev.millrace.worker.daemon;
+package dev.millrace.worker.core;
 
 import com.google.protobuf.ByteString;
 import dev.millrace.protocol.message.AttemptId;
@@ -7,20 +7,20 @@ import dev.millrace.protocol.message.RunAttempt;
 import dev.millrace.protocol.message.TaskAccount;
 import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.storage.identity.OsAccount;
-import dev.millrace.worker.process.ExecutorProcess;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** One executor, and all that it has been told. Used under the daemon's lock. */
+/** One executor, and all that it has been told. */
 final class ExecutorSession {
-  final ExecutorProcess process;
+  final ExecutorStarter.Handle process;
+  final long heapBytes;
 
   /** The jobs that it knows, each with how much of the location list it has. */
-  private final Map<LocalJob, LocationList.Position> sentLocations = new HashMap<>();
+  private final Map<LocalJob, LocationList.Position> sentLocations = new LinkedHashMap<>();
 
   /** Its tasks that need two executors, without epoch and number. */
   private final Set<AttemptId> verifiedTasks = new HashSet<>();
@@ -33,8 +33,9 @@ final class ExecutorSession {
   private int definedJobCount;
   private boolean holdsMemory;
 
-  ExecutorSession(long heapBytes) {
-    process = new ExecutorProcess(heapBytes);
+  ExecutorSession(ExecutorStarter.Handle process, long heapBytes) {
+    this.process = process;
+    this.heapBytes = heapBytes;
   }
 
   @Nullable OsAccount getAccount() {

@@ -1,8 +1,9 @@
-package dev.millrace.worker.daemon;
+package dev.millrace.worker.core;
 
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.Register;
 import dev.millrace.protocol.message.StartAttempt;
 import dev.millrace.protocol.message.TransferKind;
 import dev.millrace.protocol.message.TransferTotal;
@@ -11,31 +12,37 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Assigns attempts to slots in arrival order. */
 final class AttemptQueue {
   private final JobTable jobs;
-  private final JobInstaller installer;
   private final SlotPool pool;
   private final List<Slot> slots;
   private final TransferMeter transfers;
   private final Deque<LocalAttempt> queuedAttempts = new ArrayDeque<>();
 
   AttemptQueue(
+      Register identity,
+      Environment environment,
+      LeaderLink link,
       JobTable jobs,
-      JobInstaller installer,
-      TransferMeter transfers,
-      int slotCount,
-      boolean isolatesUsers,
-      Function<Slot.Listener, Slot> slotFactory) {
+      TransferMeter transfers) {
     this.jobs = jobs;
-    this.installer = installer;
     this.transfers = transfers;
     pool =
-        new SlotPool(slotCount, isolatesUsers, () -> slotFactory.apply(this::handleEndedAttempt));
+        new SlotPool(
+            identity.getSlotCount(),
+            identity.getIsolatesUsers(),
+            environment.time(),
+            job ->
+                new Slot(
+                    environment, identity.getTaskMemoryBytes(), link, this::handleEndedAttempt, job));
     slots = pool.getSlots();
+  }
+
+  void startExecutors() {
+    pool.startExecutors();
   }
 
   List<Slot> getSlots() {
@@ -124,7 +131,7 @@ final class AttemptQueue {
   }
 
   private void prepareJob(LocalJob job) {
-    installer.prepareJob(
+    jobs.prepareJob(
         job,
         failure ->
             failure.ifPresentOrElse(

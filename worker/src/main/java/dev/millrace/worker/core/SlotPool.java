@@ -1,10 +1,10 @@
-package dev.millrace.worker.daemon;
+package dev.millrace.worker.core;
 
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,17 +21,22 @@ final class SlotPool {
 
   private final int maxBusyCount;
   private final int spareCount;
-  private final Supplier<Slot> slotFactory;
+  private final EventTime time;
+  private final Function<@Nullable LocalJob, Slot> slotFactory;
 
   /** It can grow during an iteration, because an ended attempt makes room for the next. */
   private final List<Slot> slots = new CopyOnWriteArrayList<>();
 
-  SlotPool(int maxBusyCount, boolean isolatesUsers, Supplier<Slot> slotFactory) {
+  SlotPool(int maxBusyCount, boolean isolatesUsers, EventTime time, Function<@Nullable LocalJob, Slot> slotFactory) {
     this.maxBusyCount = maxBusyCount;
     this.slotFactory = slotFactory;
     spareCount = isolatesUsers ? ISOLATION_SPARE_COUNT : 0;
+    this.time = time;
+  }
+
+  void startExecutors() {
     for (int i = 0; i < maxBusyCount + spareCount; i++) {
-      slots.add(slotFactory.get());
+      addSlot(null);
     }
   }
 
@@ -94,7 +99,7 @@ final class SlotPool {
       slots.stream()
           .filter(slot -> slot.getAttempt() == null)
           .filter(slot -> needsReplacement(slot, job))
-          .filter(slot -> System.nanoTime() - slot.getLastUseNanos() > RETENTION_TIME.toNanos())
+          .filter(slot -> time.getNanos() - slot.getLastUseNanos() > RETENTION_TIME.toNanos())
           .min(Comparator.comparingLong(Slot::getLastUseNanos))
           .ifPresent(Slot::replaceExecutor);
     }
@@ -109,9 +114,8 @@ final class SlotPool {
   }
 
   private Slot addSlot(@Nullable LocalJob job) {
-    Slot slot = slotFactory.get();
+    Slot slot = slotFactory.apply(job);
     slots.add(slot);
-    slot.startExecutor(job);
     return slot;
   }
 }

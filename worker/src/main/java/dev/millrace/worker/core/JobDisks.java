@@ -1,22 +1,21 @@
-package dev.millrace.worker.daemon;
+package dev.millrace.worker.core;
 
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.JobKey;
-import dev.millrace.worker.disk.DataDirectories;
 import dev.millrace.worker.disk.JobPaths;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Which data directory holds the files of each of a job's attempts. Thread-safe. */
+/** Which data directory holds the files of each of a job's attempts. */
 final class JobDisks {
   private final JobKey job;
-  private final DataDirectories disks;
+  private final Disks disks;
   private final Map<AttemptId, JobPaths> pathsByAttempt = new HashMap<>();
   private List<JobPaths> installedPaths = List.of();
   private int selectionCount;
 
-  JobDisks(JobKey job, DataDirectories disks) {
+  JobDisks(JobKey job, Disks disks) {
     this.job = job;
     this.disks = disks;
     selectionCount = job.hashCode(); // Jobs with one attempt here do not all use the same disk.
@@ -24,19 +23,19 @@ final class JobDisks {
 
   /** Returns where the job's artifacts are, or will be installed. */
   JobPaths getHomePaths() {
-    return disks.getHome().getJobPaths(job);
+    return disks.getHomePaths(job);
   }
 
   List<JobPaths> listAllPaths() {
-    return disks.listAll().stream().map(disk -> disk.getJobPaths(job)).toList();
+    return disks.listAllPaths(job);
   }
 
-  synchronized void setInstalledPaths(List<JobPaths> paths) {
+  void setInstalledPaths(List<JobPaths> paths) {
     installedPaths = List.copyOf(paths);
   }
 
   /** Returns the job's directories on healthy disks in turn. */
-  synchronized JobPaths selectPaths() {
+  JobPaths selectPaths() {
     List<JobPaths> usable =
         installedPaths.stream().filter(paths -> !disks.isOnFailedDisk(paths.directory())).toList();
     return usable.isEmpty()
@@ -45,16 +44,16 @@ final class JobDisks {
   }
 
   /** Returns the directory of {@code attempt}, which the first call selects. */
-  synchronized JobPaths assignPaths(AttemptId attempt) {
+  JobPaths assignPaths(AttemptId attempt) {
     return pathsByAttempt.computeIfAbsent(attempt, _ -> selectPaths());
   }
 
-  synchronized void setPaths(AttemptId attempt, JobPaths paths) {
+  void setPaths(AttemptId attempt, JobPaths paths) {
     pathsByAttempt.put(attempt, paths);
   }
 
   /** Forgets an attempt whose files the caller deletes, and returns its directory. */
-  synchronized JobPaths releasePaths(AttemptId attempt) {
+  JobPaths releasePaths(AttemptId attempt) {
     JobPaths paths = pathsByAttempt.remove(attempt);
     return paths != null ? paths : getHomePaths();
   }

@@ -1,4 +1,4 @@
-package dev.millrace.worker.daemon;
+package dev.millrace.worker.core;
 
 import dev.millrace.protocol.message.CredentialRequest;
 import dev.millrace.protocol.message.JobCredentials;
@@ -12,18 +12,20 @@ import java.util.concurrent.TimeUnit;
 final class CredentialRefresher {
   private static final long RETRY_MILLIS = 500;
 
-  private final CoordinatorLink link;
+  private final LeaderLink link;
   private final AttemptQueue attempts;
+  private final EventTime time;
   private final boolean isolatesUsers;
 
-  CredentialRefresher(CoordinatorLink link, AttemptQueue attempts, boolean isolatesUsers) {
+  CredentialRefresher(LeaderLink link, AttemptQueue attempts, EventTime time, boolean isolatesUsers) {
+    this.time = time;
     this.link = link;
     this.attempts = attempts;
     this.isolatesUsers = isolatesUsers;
   }
 
   void requestIfDue(LocalJob job) {
-    if (isolatesUsers && System.nanoTime() - job.nextCredentialRequestNanos >= 0) {
+    if (isolatesUsers && time.getNanos() - job.nextCredentialRequestNanos >= 0) {
       delayNextRequest(job, RETRY_MILLIS);
       link.send(
           WorkerMessage.newBuilder()
@@ -45,7 +47,7 @@ final class CredentialRefresher {
     }
   }
 
-  private static void delayNextRequest(LocalJob job, long millis) {
-    job.nextCredentialRequestNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(millis);
+  private void delayNextRequest(LocalJob job, long millis) {
+    job.nextCredentialRequestNanos = time.getNanos() + TimeUnit.MILLISECONDS.toNanos(millis);
   }
 }

@@ -1,24 +1,19 @@
-package dev.millrace.worker.daemon;
+package dev.millrace.worker.core;
 
 import com.google.protobuf.ByteString;
 import dev.millrace.protocol.TaskSlots;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptFailure;
+import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.AttemptResult;
 import dev.millrace.protocol.message.ExecutorCommand;
 import dev.millrace.protocol.message.ExecutorReport;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.WorkerMessage;
-import dev.millrace.storage.IoErrors;
-import dev.millrace.storage.identity.OsAccount;
-import dev.millrace.worker.process.ExecutorLauncher;
-import dev.millrace.worker.process.ExecutorProcess;
-import java.io.IOException;
+import dev.millrace.worker.disk.JobPaths;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Runs one attempt at a time in an executor, and replaces the executor whenever it exits.
@@ -27,9 +22,7 @@ import org.slf4j.LoggerFactory;
  * STARTING --ready--> READY --kill--> KILLED;   any state --exit--> STARTING
  * </pre>
  */
-final class Slot {
-  private static final Logger LOG = LoggerFactory.getLogger(Slot.class);
-
+final class Slot implements ExecutorStarter.Listener {
   private enum State {
     STARTING,
     READY,
@@ -47,15 +40,14 @@ final class Slot {
     SAME_JOB
   }
 
-  /** Called under the lock. */
   interface Listener {
     /** The slot is free again when this is called. */
     void onAttemptEnded(LocalAttempt attempt, AttemptEnded ended);
   }
 
-  private final Object lock;
-  private final ExecutorLauncher launcher;
-  private final CoordinatorLink link;
+  private final Environment environment;
+  private final long defaultHeapBytes;
+  private final LeaderLink link;
   private final Listener listener;
   private final ExecutorTimeouts timeouts = new ExecutorTimeouts();
 
@@ -65,44 +57,18 @@ final class Slot {
   private @Nullable LocalAttempt attempt;
   private boolean closed;
 
-  Slot(Object lock, ExecutorLauncher launcher, CoordinatorLink link, Listener listener) {
-    this.lock = lock;
-    this.launcher = launcher;
+  /** Starts an executor with the heap size of {@code job}, or else with {@code defaultHeapBytes}. */
+  Slot(
+      Environment environment,
+      long defaultHeapBytes,
+      LeaderLink link,
+      Listener listener,
+      @Nullable LocalJob job) {
+    this.environment = environment;
+    this.defaultHeapBytes = defaultHeapBytes;
     this.link = link;
     this.listener = listener;
-    executor = new ExecutorSession(getHeapBytes(null));
-  }
-
-  /** Starts an executor with the heap size of {@code job}, or else the default one. */
-  void startExecutor(@Nullable LocalJob job) {
-    executor = new ExecutorSession(getHeapBytes(job));
-    executor.process.start(
-        launcher,
-        new ExecutorProcess.Listener() {
-          @Override
-          public void onReport(ExecutorReport report) {
-            if (!report.getReplacementReason().isEmpty()) {
-              LOG.info("Replacing an executor: {}", report.getReplacementReason());
-            }
-            ExecutorReport accepted = report.hasResult() ? takeMapOutput(report) : report;
-            synchronized (lock) {
-              handleReport(accepted);
-            }
-          }
-
-          @Override
-          public void onExit(int exitCode) {
-            String output;
-            synchronized (lock) {
-              output = executor.process.takeNativeOutput().toStringUtf8();
-              handleExit(exitCode, output);
-            }
-            LOG.info(
-                "An executor exited with code {}. {}",
-                exitCode,
-                output.replaceAll("\\p{Cntrl}+", " "));
-          }
-        });
+    executor = startExecutor(job);
   }
 
   @Nullable LocalAttempt getAttempt() {
@@ -135,7 +101,7 @@ final class Slot {
   /** Returns how many slots' memory an attempt of {@code job} takes. */
   int countSlots(LocalJob job) {
     return TaskSlots.countSlots(
-        job.definition.getTaskMemoryBytes(), launcher.getSettings().getTaskMemoryBytes());
+        job.definition.getTaskMemoryBytes(), defaultHeapBytes);
   }
 
   long getLastUseNanos() {
@@ -173,7 +139,7 @@ final class Slot {
 
   void assignAttempt(LocalAttempt assigned) {
     attempt = assigned;
-    assigned.assignedNanos = System.nanoTime();
+    assigned.assignedNanos = environment.time().getNanos();
     runAttemptIfReady();
   }
 
@@ -192,7 +158,7 @@ final class Slot {
       return;
     }
     current.isSent = true;
-    current.sentNanos = System.nanoTime();
+    current.sentNanos = environment.time().getNanos();
     lastUseNanos = current.sentNanos;
     timeouts.resetSilence();
     executor.sendAttempt(current);
@@ -254,35 +220,16 @@ final class Slot {
 
   private long getHeapBytes(@Nullable LocalJob job) {
     long jobBytes = job == null ? 0 : job.definition.getTaskMemoryBytes();
-    return jobBytes > 0 ? jobBytes : launcher.getSettings().getTaskMemoryBytes();
+    return jobBytes > 0 ? jobBytes : defaultHeapBytes;
   }
 
   private boolean isSuitable(LocalJob job) {
-    return executor.process.getHeapBytes() == getHeapBytes(job) && executor.canRunAsUserOf(job);
+    return executor.heapBytes == getHeapBytes(job) && executor.canRunAsUserOf(job);
   }
 
-  /**
-   * Returns {@code report}, or a failure in its place. It moves the file without the lock; only the
-   * calling thread ends an attempt that the executor has.
-   */
-  private ExecutorReport takeMapOutput(ExecutorReport report) {
-    LocalAttempt current;
-    OsAccount writer;
-    synchronized (lock) {
-      current = attempt != null && attempt.isSent ? attempt : null;
-      writer = executor.getAccount();
-    }
-    try {
-      if (current != null && current.job.hasMapOutput(current.getId())) {
-        current.job.takeMapOutput(current.getId(), writer);
-      }
-      return report;
-    } catch (IOException e) {
-      String message = "cannot store the map's output: " + IoErrors.describeFailure(e);
-      return report.toBuilder()
-          .setFailure(Failures.create(FailureCause.WORKER_FAULT, message))
-          .build();
-    }
+  private ExecutorSession startExecutor(@Nullable LocalJob job) {
+    long heapBytes = getHeapBytes(job);
+    return new ExecutorSession(environment.executors().startExecutor(heapBytes, this), heapBytes);
   }
 
   private void killExecutor() {
@@ -290,7 +237,20 @@ final class Slot {
     executor.process.kill();
   }
 
-  private void handleReport(ExecutorReport report) {
+  /** Only the executor's own events end an attempt that it has, so the plan stays valid. */
+  @Override
+  public ExecutorStarter.@Nullable OutputMove planOutputMove() {
+    if (attempt == null || !attempt.isSent || !attempt.job.hasMapOutput(attempt.getId())) {
+      return null;
+    }
+    AttemptId id = attempt.getId();
+    JobPaths paths = attempt.job.disks.assignPaths(id);
+    return new ExecutorStarter.OutputMove(
+        paths.getUnfinishedOutputFile(id), paths.getMapOutputFile(id), executor.getAccount());
+  }
+
+  @Override
+  public void handleReport(ExecutorReport report) {
     if (state == State.KILLED) {
       return;
     }
@@ -347,17 +307,18 @@ final class Slot {
     }
   }
 
-  private void handleExit(int exitCode, String output) {
+  @Override
+  public void handleExit(int exitCode, String output) {
     if (closed) {
       return;
     }
     boolean hasStarted = state != State.STARTING;
     boolean hasRunOtherJobs = executor.getDefinedJobCount() > 1;
-    long heapBytes = executor.process.getHeapBytes();
+    long heapBytes = executor.heapBytes;
     LocalAttempt current = attempt;
     state = State.STARTING;
     timeouts.resetSilence();
-    startExecutor(current == null ? null : current.job);
+    executor = startExecutor(current == null ? null : current.job);
 
     if (current != null && !hasStarted) {
       failAttempt(
@@ -391,7 +352,7 @@ final class Slot {
     ended
         .setAttempt(current.getId())
         .addAllTransfers(current.progress.getTransfersList())
-        .setElapsedMillis(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - current.assignedNanos));
+        .setElapsedMillis(TimeUnit.NANOSECONDS.toMillis(environment.time().getNanos() - current.assignedNanos));
     listener.onAttemptEnded(current, ended.build());
   }
 

@@ -1,8 +1,7 @@
-package dev.millrace.worker.daemon;
+package dev.millrace.worker.core;
 
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.FailureCause;
-import dev.millrace.worker.process.ExecutorProcess;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when an executor has been silent, or has ignored a cancellation, for too long. */
@@ -29,7 +28,7 @@ final class ExecutorTimeouts {
     return silentMillis > MIN_SILENCE_TIMEOUT_MILLIS;
   }
 
-  @Nullable AttemptFailure findTimeout(LocalAttempt current, ExecutorProcess executor) {
+  @Nullable AttemptFailure findTimeout(LocalAttempt current, ExecutorStarter.Handle executor) {
     if (current.cancelledMillis > CANCEL_TIMEOUT_MILLIS) {
       return Failures.CANCELLED;
     }

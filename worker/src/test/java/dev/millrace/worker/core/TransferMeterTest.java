@@ -1,4 +1,4 @@
-package dev.millrace.worker.daemon;
+package dev.millrace.worker.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

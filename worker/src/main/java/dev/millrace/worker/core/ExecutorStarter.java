@@ -1,0 +1,47 @@
+package dev.millrace.worker.core;
+
+import com.google.protobuf.ByteString;
+import dev.millrace.protocol.message.ExecutorCommand;
+import dev.millrace.protocol.message.ExecutorReport;
+import dev.millrace.storage.identity.OsAccount;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** Starts executor processes. */
+public interface ExecutorStarter {
+  /** One executor, from its start to its exit. */
+  interface Handle {
+    /** Requires that the executor has reported {@code ready}. */
+    void send(ExecutorCommand.Builder command);
+
+    void kill();
+
+    boolean isSuspended();
+
+    /** Returns what the JVM itself has printed since the previous call. */
+    ByteString takeNativeOutput();
+  }
+
+  /**
+   * Moves a finished map's file to where its task can no longer replace it.
+   *
+   * @param owner the user that must own the file, if users are isolated
+   */
+  record OutputMove(Path source, Path target, @Nullable OsAccount owner) {}
+
+  /** The events of one executor, in order. */
+  interface Listener {
+    /**
+     * Precedes the report of a result. The driver executes the move before it delivers the report,
+     * and delivers a failure instead if the move fails.
+     */
+    @Nullable OutputMove planOutputMove();
+
+    void handleReport(ExecutorReport report);
+
+    /** Called exactly once, last. */
+    void handleExit(int exitCode, String nativeOutput);
+  }
+
+  Handle startExecutor(long heapBytes, Listener listener);
+}

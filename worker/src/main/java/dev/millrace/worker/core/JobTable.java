@@ -1,0 +1,243 @@
+package dev.millrace.worker.core;
+
+import com.google.protobuf.ByteString;
+import dev.millrace.protocol.message.AttemptEnded;
+import dev.millrace.protocol.message.AttemptFailure;
+import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.DefineJob;
+import dev.millrace.protocol.message.FailureCause;
+import dev.millrace.protocol.message.JobKey;
+import dev.millrace.protocol.message.OutputLost;
+import dev.millrace.protocol.message.WorkerMessage;
+import dev.millrace.worker.disk.JobPaths;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The jobs on this worker, and the life cycle of their files. */
+final class JobTable {
+  private static final long SHORT_ATTEMPT_MILLIS = 20;
+
+  private final Environment environment;
+  private final Disks disks;
+  private final Shuffle shuffle;
+  private final LeaderLink link;
+  private final Map<JobKey, LocalJob> jobs = new LinkedHashMap<>();
+
+  /** Removed jobs whose files remain, and whether a leader has defined each of them again. */
+  private final Map<JobKey, Boolean> redefinedByRemovedJob = new HashMap<>();
+
+  private int leaderEpoch;
+
+  /** What short attempts left until the next heartbeat, so that each does not wake a thread. */
+  private final List<DiskAction> deferredDiskWork = new ArrayList<>();
+
+  JobTable(Environment environment, LeaderLink link) {
+    this.environment = environment;
+    this.link = link;
+    disks = environment.disks();
+    shuffle = environment.shuffle();
+  }
+
+  @Nullable LocalJob findJob(JobKey key) {
+    return jobs.get(key);
+  }
+
+  /**
+   * A job that is still being deleted stays undefined until then, and this worker registers anew.
+   */
+  void defineJob(DefineJob definition) {
+    if (redefinedByRemovedJob.replace(definition.getJob(), true) == null) {
+      addJob(definition);
+    }
+  }
+
+  private LocalJob addJob(DefineJob definition) {
+    return jobs.computeIfAbsent(
+        definition.getJob(),
+        key -> {
+          LocalJob job =
+              new LocalJob(
+                  definition, new JobDisks(key, disks), leaderEpoch, environment.time().getNanos());
+          shuffle.registerJob(definition, this::reportLostOutput);
+          shuffle.publishLocations(key, job.locations);
+          return job;
+        });
+  }
+
+  void restoreJob(DefineJob definition, List<AttemptEnded> mapAttempts, JobPaths paths) {
+    LocalJob job = addJob(definition);
+    for (AttemptEnded ended : mapAttempts) {
+      if (!job.finishedAttempts.containsKey(ended.getAttempt())) {
+        addFinishedAttempt(job, ended, paths);
+      }
+    }
+  }
+
+  /**
+   * Starts installing the job's files, unless that is done or in progress.
+   *
+   * @param callback called with the failure, if any
+   */
+  void prepareJob(LocalJob job, Consumer<Optional<AttemptFailure>> callback) {
+    if (job.isPrepared || job.preparation != null) {
+      return;
+    }
+    boolean usePeer = job.preparationCount++ == 0; // The peer may be why an earlier one failed.
+    JobPaths homePaths = job.disks.getHomePaths();
+    job.preparation =
+        environment
+            .installer()
+            .startInstallation(
+                job.definition,
+                homePaths,
+                usePeer,
+                outcome -> callback.accept(finishPreparation(job, homePaths, outcome)));
+  }
+
+  private Optional<AttemptFailure> finishPreparation(
+      LocalJob job, JobPaths homePaths, Installer.Outcome outcome) {
+    Optional<AttemptFailure> failure = Optional.empty();
+    switch (outcome) {
+      case Installer.Installed installed -> {
+        job.account = installed.account();
+        job.disks.setInstalledPaths(installed.paths());
+      }
+      case Installer.Failed failed -> failure = Optional.of(failed.failure());
+    }
+    if (!homePaths.equals(job.disks.getHomePaths())) {
+      failure = Optional.of(Failures.DISK_FAILED);
+    }
+    job.preparation = null;
+    job.isPrepared = failure.isEmpty();
+    deleteIfUnused(job);
+    return failure;
+  }
+
+  /** Makes each job's next attempt install its files again. */
+  void invalidateInstallations() {
+    jobs.values().forEach(job -> job.isPrepared = false);
+  }
+
+  List<JobKey> listJobKeys() {
+    return List.copyOf(jobs.keySet());
+  }
+
+  List<ByteString> listFinishedAttempts() {
+    return jobs.values().stream().flatMap(job -> job.finishedAttempts.values().stream()).toList();
+  }
+
+  void resetLocations(int epoch) {
+    leaderEpoch = epoch;
+    for (LocalJob job : jobs.values()) {
+      job.locations = new LocationList(job.getKey(), epoch);
+      shuffle.publishLocations(job.getKey(), job.locations);
+    }
+  }
+
+  /**
+   * Keeps a successful attempt's output, deletes all other files of the attempt, and reports it.
+   */
+  void recordEndedAttempt(LocalJob job, AttemptEnded ended) {
+    AttemptId attempt = ended.getAttempt();
+    JobPaths paths = job.disks.releasePaths(attempt);
+    ByteString record = ended.hasResult() ? addFinishedAttempt(job, ended, paths) : null;
+    link.send(WorkerMessage.newBuilder().setAttemptEnded(ended));
+    if (record == null) {
+      deferredDiskWork.add(new DiskAction.Delete(paths.getUnfinishedOutputFile(attempt)));
+      deferredDiskWork.add(new DiskAction.Delete(paths.getMapOutputFile(attempt)));
+    } else if (job.hasMapOutput(attempt)) {
+      deferredDiskWork.add(new DiskAction.AppendToInventory(paths, record));
+    }
+    deferredDiskWork.add(new DiskAction.DeleteScratch(paths.getScratchDirectory(attempt)));
+    if (record == null || ended.getElapsedMillis() >= SHORT_ATTEMPT_MILLIS) {
+      startDeferredDiskWork();
+    }
+    FailureCause cause = ended.getFailure().getCause();
+    if (cause == FailureCause.WORKER_FAULT || cause == FailureCause.ARTIFACT_MODIFIED) {
+      job.isPrepared = false; // The fault may have damaged the job's files.
+    }
+    job.activeAttemptCount--;
+    deleteIfUnused(job);
+  }
+
+  /** Starts serving another worker's output, whose file is in place. */
+  void addCopy(LocalJob job, AttemptEnded inventoryEntry, JobPaths paths) {
+    ByteString record = addFinishedAttempt(job, inventoryEntry, paths);
+    disks.submitActions(List.of(new DiskAction.AppendToInventory(paths, record)));
+  }
+
+  void startDeferredDiskWork() {
+    if (!deferredDiskWork.isEmpty()) {
+      disks.submitActions(List.copyOf(deferredDiskWork));
+      deferredDiskWork.clear();
+    }
+  }
+
+  void discardFinishedAttempt(AttemptId attempt) {
+    LocalJob job = jobs.get(attempt.getJob());
+    if (job != null && job.finishedAttempts.remove(attempt) != null && job.hasMapOutput(attempt)) {
+      JobPaths paths = job.disks.releasePaths(attempt);
+      disks.submitActions(
+          List.of(
+              new DiskAction.RemoveOutput(attempt),
+              new DiskAction.Delete(paths.getMapOutputFile(attempt))));
+    }
+  }
+
+  /** Forgets {@code job}. Its files are deleted once no thread or attempt can write to them. */
+  void removeJob(LocalJob job) {
+    jobs.remove(job.getKey());
+    redefinedByRemovedJob.put(job.getKey(), false);
+    job.isRemoved = true;
+    job.copies.values().forEach(CopyTable.Copy::cancel);
+    job.copies.clear();
+    if (job.preparation != null) {
+      job.preparation.run();
+    }
+    deleteIfUnused(job);
+  }
+
+  private ByteString addFinishedAttempt(LocalJob job, AttemptEnded ended, JobPaths paths) {
+    AttemptId attempt = ended.getAttempt();
+    ByteString record = ended.toByteString();
+    job.finishedAttempts.put(attempt, record);
+    if (job.hasMapOutput(attempt)) {
+      job.disks.setPaths(attempt, paths);
+      shuffle.addOutput(ended, paths.getMapOutputFile(attempt));
+    }
+    return record;
+  }
+
+  void deleteIfUnused(LocalJob job) {
+    if (job.isRemoved
+        && job.activeAttemptCount == 0
+        && job.unfinishedCopyCount == 0
+        && job.preparation == null) {
+      startDeferredDiskWork();
+      List<DiskAction> actions = new ArrayList<>();
+      actions.add(new DiskAction.UnregisterJob(job.getKey()));
+      for (JobPaths paths : job.disks.listAllPaths()) {
+        actions.add(new DiskAction.Delete(paths.directory()));
+      }
+      disks.submitActions(
+          actions,
+          _ -> {
+            if (Boolean.TRUE.equals(redefinedByRemovedJob.remove(job.getKey()))) {
+              link.reconnect();
+            }
+          });
+    }
+  }
+
+  /** One event does both, so a connection gets either this or a Register without the output. */
+  private void reportLostOutput(OutputLost lost) {
+    discardFinishedAttempt(lost.getAttempt());
+    link.send(WorkerMessage.newBuilder().setOutputLost(lost));
+  }
+}

@@ -1,0 +1,64 @@
+package dev.millrace.worker.core;
+
+import com.google.protobuf.ByteString;
+import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.DefineJob;
+import dev.millrace.protocol.message.JobKey;
+import dev.millrace.protocol.message.TaskKind;
+import dev.millrace.storage.identity.OsAccount;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What this worker holds for one job. */
+final class LocalJob {
+  final DefineJob definition;
+  final JobDisks disks;
+
+  /** Replaced on each registration. */
+  LocationList locations;
+
+  /**
+   * Each successful attempt's {@code AttemptEnded}, which is far smaller serialized than parsed.
+   */
+  final Map<AttemptId, ByteString> finishedAttempts = new LinkedHashMap<>();
+
+  /** Interrupts the installation of the job's files, if one is in progress. */
+  @Nullable Runnable preparation;
+
+  /** The submitter's account, once the job is prepared on a worker that isolates users. */
+  @Nullable OsAccount account;
+
+  /** Null until the coordinator has answered; see {@link CredentialRefresher}. */
+  @Nullable ByteString storageTokens;
+
+  long nextCredentialRequestNanos;
+
+  int preparationCount;
+  boolean isPrepared;
+  boolean isRemoved;
+
+  /** The number of attempts that are queued or in a slot. */
+  int activeAttemptCount;
+
+  /** The copies of map outputs that are being downloaded. */
+  final Map<AttemptId, CopyTable.Copy> copies = new LinkedHashMap<>();
+
+  /** Includes cancelled downloads that may still write to the job's directory. */
+  int unfinishedCopyCount;
+
+  LocalJob(DefineJob definition, JobDisks disks, int epoch, long nowNanos) {
+    this.definition = definition;
+    this.disks = disks;
+    locations = new LocationList(definition.getJob(), epoch);
+    nextCredentialRequestNanos = nowNanos;
+  }
+
+  JobKey getKey() {
+    return definition.getJob();
+  }
+
+  boolean hasMapOutput(AttemptId attempt) {
+    return attempt.getKind() == TaskKind.MAP && definition.getReducerCount() > 0;
+  }
+}

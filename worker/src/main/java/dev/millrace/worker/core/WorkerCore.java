@@ -1,0 +1,205 @@
+package dev.millrace.worker.core;
+
+import dev.millrace.protocol.message.ArtifactRequest;
+import dev.millrace.protocol.message.AttemptEnded;
+import dev.millrace.protocol.message.AttemptFailure;
+import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.CoordinatorMessage;
+import dev.millrace.protocol.message.CopyOutput;
+import dev.millrace.protocol.message.DefineJob;
+import dev.millrace.protocol.message.FailureCause;
+import dev.millrace.protocol.message.Heartbeat;
+import dev.millrace.protocol.message.JobCredentials;
+import dev.millrace.protocol.message.JobKey;
+import dev.millrace.protocol.message.LocationDelta;
+import dev.millrace.protocol.message.LocationHint;
+import dev.millrace.protocol.message.Register;
+import dev.millrace.protocol.message.Registered;
+import dev.millrace.protocol.message.StartAttempt;
+import dev.millrace.protocol.message.WorkerMessage;
+import dev.millrace.worker.disk.JobPaths;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Carries out the leader's commands, and reports this worker's state to it. Its methods, and the
+ * callbacks that it passes to its {@link Environment}, are events, which must not overlap.
+ */
+public final class WorkerCore {
+  private static final int DEFAULT_HEARTBEAT_INTERVAL_MILLIS = 200;
+
+  private final Register identity;
+  private final Installer installer;
+  private final TransferMeter transfers = new TransferMeter();
+  private final LeaderLink link;
+  private final JobTable jobs;
+  private final AttemptQueue attempts;
+  private final CredentialRefresher credentials;
+  private final CopyTable copies;
+  private final LocationRelay locationRelay;
+  private int heartbeatIntervalMillis = DEFAULT_HEARTBEAT_INTERVAL_MILLIS;
+  private long startedAttemptCount;
+
+  /** Creates an idle worker. {@code identity} holds the fields of a registration that never change. */
+  public WorkerCore(Register identity, Environment environment) {
+    this.identity = identity;
+    installer = environment.installer();
+    link = new LeaderLink(environment.time());
+    jobs = new JobTable(environment, link);
+    attempts = new AttemptQueue(identity, environment, link, jobs, transfers);
+    credentials =
+        new CredentialRefresher(link, attempts, environment.time(), identity.getIsolatesUsers());
+    copies = new CopyTable(environment, jobs, link, transfers);
+    locationRelay =
+        new LocationRelay(
+            environment.shuffle(), link, () -> attempts.getSlots().forEach(Slot::forwardLocations));
+  }
+
+  public void startExecutors() {
+    attempts.startExecutors();
+  }
+
+  /** Adds the map outputs that an earlier process left in {@code paths}. */
+  public void restoreJob(DefineJob definition, List<AttemptEnded> mapAttempts, JobPaths paths) {
+    jobs.restoreJob(definition, mapAttempts, paths);
+  }
+
+  /** Returns whether the driver should open connections to the coordinators. */
+  public boolean isLeaderNeeded() {
+    return link.isLeaderNeeded();
+  }
+
+  public int getHeartbeatIntervalMillis() {
+    return heartbeatIntervalMillis;
+  }
+
+  /** Sends a registration on a new connection. */
+  public void addConnection(Connection connection, String clusterId) {
+    Register.Builder registration =
+        identity.toBuilder()
+            .setClusterId(clusterId)
+            .setStartedAttemptCount(startedAttemptCount)
+            .addAllJobs(jobs.listJobKeys());
+    attempts.listAttempts().forEach(attempt -> registration.addRunning(attempt.getId()));
+    link.addConnection(connection, registration, jobs.listFinishedAttempts());
+  }
+
+  /** Returns false if another leader has replaced the sender of {@code registered}. */
+  public boolean handleRegistered(Connection connection, Registered registered) {
+    if (!link.acceptLeader(connection, registered.getEpoch())) {
+      return false;
+    }
+    setHeartbeatInterval(registered.getHeartbeatIntervalMillis());
+    jobs.resetLocations(registered.getEpoch());
+    attempts.getSlots().forEach(Slot::resetLocations);
+    installer.resendRequests();
+    return true;
+  }
+
+  /** Returns false, and ignores {@code message}, unless {@code connection} is the leader's. */
+  public boolean handleMessage(Connection connection, CoordinatorMessage message) {
+    if (!link.acceptMessage(connection)) {
+      return false;
+    }
+      switch (message.getBodyCase()) {
+        case DEFINE_JOB -> jobs.defineJob(message.getDefineJob());
+        case START_ATTEMPT -> startAttempt(message.getStartAttempt());
+        case CANCEL_ATTEMPT -> {
+          AttemptId attempt = message.getCancelAttempt().getAttempt();
+          ifJobIsDefined(attempt.getJob(), job -> copies.cancelCopy(job, attempt));
+          attempts.cancelAttempt(attempt);
+        }
+        case COPY_OUTPUT -> {
+          CopyOutput command = message.getCopyOutput();
+          ifJobIsDefined(
+              command.getInventoryEntry().getAttempt().getJob(),
+              job -> copies.startCopy(job, command));
+        }
+        case LOCATION_DELTA -> {
+          LocationDelta delta = message.getLocationDelta();
+          ifJobIsDefined(delta.getJob(), job -> locationRelay.applyDelta(job, delta));
+        }
+        case LOCATION_HINT -> {
+          LocationHint hint = message.getLocationHint();
+          ifJobIsDefined(hint.getJob(), job -> locationRelay.applyHint(job, hint));
+        }
+        case REMOVE_JOB -> ifJobIsDefined(message.getRemoveJob().getJob(), attempts::removeJob);
+        case ARTIFACT_CHUNK -> installer.acceptChunk(message.getArtifactChunk());
+        case PING -> setHeartbeatInterval(message.getPing().getHeartbeatIntervalMillis());
+        case JOB_CREDENTIALS -> {
+          JobCredentials reply = message.getJobCredentials();
+          ifJobIsDefined(reply.getJob(), job -> credentials.acceptReply(job, reply));
+        }
+        case REGISTERED, REFUSED, BODY_NOT_SET -> {}
+      }
+    return true;
+  }
+
+  public void removeConnection(Connection connection) {
+    link.removeConnection(connection);
+  }
+
+  public void requestArtifact(ArtifactRequest request) {
+    link.send(WorkerMessage.newBuilder().setArtifactRequest(request));
+  }
+
+  /** Starts all attempts' executors and installations again, because the home directory failed. */
+  public void handleHomeChange() {
+    attempts.restartOnNewDisk();
+  }
+
+  public void close() {
+    link.close();
+    jobs.startDeferredDiskWork();
+    attempts.getSlots().forEach(Slot::close);
+  }
+
+  /** Advances the timeouts by {@code elapsedMillis}, and returns the number of running attempts. */
+  public int sendHeartbeat(int elapsedMillis, long freeDiskBytes) {
+    Heartbeat.Builder heartbeat = Heartbeat.newBuilder().setFreeDiskBytes(freeDiskBytes);
+    for (Slot slot : attempts.getSlots()) {
+      slot.advanceTime(elapsedMillis);
+      LocalAttempt attempt = slot.getAttempt();
+      if (attempt != null) {
+        heartbeat.addAttempts(
+            attempt.progress.toBuilder().clearTransfers().setSilentMillis(slot.getSilentMillis()));
+        credentials.requestIfDue(attempt.job);
+      }
+    }
+    attempts.measureTransfers();
+    copies.measureTransfers();
+    heartbeat.addAllTransfers(transfers.takeIncrements());
+    link.sendHeartbeat(heartbeat.build());
+    jobs.startDeferredDiskWork();
+    return heartbeat.getAttemptsCount();
+  }
+
+  private void startAttempt(StartAttempt start) {
+    startedAttemptCount++;
+    LocalJob job = jobs.findJob(start.getAttempt().getJob());
+    if (job != null) {
+      credentials.requestIfDue(job);
+      attempts.startAttempt(job, start);
+    } else {
+      AttemptFailure failure =
+          Failures.create(FailureCause.WORKER_FAULT, "the job is not defined on this worker");
+      link.send(
+          WorkerMessage.newBuilder()
+              .setAttemptEnded(
+                  AttemptEnded.newBuilder().setAttempt(start.getAttempt()).setFailure(failure)));
+    }
+  }
+
+  private void ifJobIsDefined(JobKey key, Consumer<LocalJob> action) {
+    LocalJob job = jobs.findJob(key);
+    if (job != null) {
+      action.accept(job);
+    }
+  }
+
+  private void setHeartbeatInterval(int intervalMillis) {
+    if (intervalMillis > 0) {
+      heartbeatIntervalMillis = intervalMillis;
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package dev.millrace.worker.daemon;
+
+import com.google.protobuf.ByteString;
+import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.JobKey;
+import dev.millrace.worker.core.DiskAction;
+import dev.millrace.worker.core.Disks;
+import dev.millrace.worker.disk.DataDirectories;
+import dev.millrace.worker.disk.InventoryFile;
+import dev.millrace.worker.disk.JobPaths;
+import dev.millrace.worker.disk.LocalFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Executes disk actions in order on one thread. */
+final class DiskDriver implements Disks {
+  private static final Logger LOG = LoggerFactory.getLogger(DiskDriver.class);
+
+  private final EventDispatcher events;
+  private final DataDirectories disks;
+  private final Executor diskThread;
+  private final ShuffleDriver shuffle;
+
+  DiskDriver(
+      EventDispatcher events, DataDirectories disks, Executor diskThread, ShuffleDriver shuffle) {
+    this.events = events;
+    this.disks = disks;
+    this.diskThread = diskThread;
+    this.shuffle = shuffle;
+  }
+
+  @Override
+  public JobPaths getHomePaths(JobKey job) {
+    return disks.getHome().getJobPaths(job);
+  }
+
+  @Override
+  public List<JobPaths> listAllPaths(JobKey job) {
+    return disks.listAll().stream().map(disk -> disk.getJobPaths(job)).toList();
+  }
+
+  @Override
+  public boolean isOnFailedDisk(Path file) {
+    return disks.isOnFailedDisk(file);
+  }
+
+  @Override
+  public void submitActions(List<DiskAction> actions) {
+    diskThread.execute(() -> executeActions(actions));
+  }
+
+  @Override
+  public void submitActions(List<DiskAction> actions, Consumer<Boolean> callback) {
+    diskThread.execute(() -> events.wrapCallback(callback).accept(executeActions(actions)));
+  }
+
+  /** Returns false if a rename has failed. */
+  private boolean executeActions(List<DiskAction> actions) {
+    boolean succeeded = true;
+    for (DiskAction action : actions) {
+      switch (action) {
+        case DiskAction.AppendToInventory(JobPaths paths, ByteString entry) ->
+            appendToInventory(paths, entry);
+        case DiskAction.Delete(Path path) -> LocalFiles.deleteRecursively(path);
+        case DiskAction.DeleteScratch(Path directory) -> {
+          if (Files.exists(directory)) {
+            LocalFiles.deleteRecursively(directory);
+          }
+        }
+        case DiskAction.Rename(Path source, Path target) -> succeeded &= tryRename(source, target);
+        case DiskAction.RemoveOutput(AttemptId attempt) -> shuffle.removeOutput(attempt);
+        case DiskAction.UnregisterJob(JobKey job) -> shuffle.unregisterJob(job);
+      }
+    }
+    return succeeded;
+  }
+
+  private static void appendToInventory(JobPaths paths, ByteString entry) {
+    try {
+      InventoryFile.appendAttempt(paths, entry);
+    } catch (IOException e) {
+      LOG.warn(
+          "A map output in {} will not survive a restart: {}", paths.directory(), e.toString());
+    }
+  }
+
+  private static boolean tryRename(Path source, Path target) {
+    try {
+      Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+      return true;
+    } catch (IOException e) {
+      LOG.warn("Cannot rename {} to {}: {}", source, target, e.toString());
+      return false;
+    }
+  }
+}

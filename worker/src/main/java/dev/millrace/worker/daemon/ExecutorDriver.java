@@ -1,0 +1,79 @@
+package dev.millrace.worker.daemon;
+
+import dev.millrace.protocol.message.ExecutorReport;
+import dev.millrace.protocol.message.FailureCause;
+import dev.millrace.storage.IoErrors;
+import dev.millrace.storage.identity.OsAccount;
+import dev.millrace.worker.core.ExecutorStarter;
+import dev.millrace.worker.core.Failures;
+import dev.millrace.worker.disk.UserDirectories;
+import dev.millrace.worker.process.ExecutorLauncher;
+import dev.millrace.worker.process.ExecutorProcess;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.StandardCopyOption;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Starts executor JVMs, and delivers their reports and exits as events. */
+final class ExecutorDriver implements ExecutorStarter {
+  private static final Logger LOG = LoggerFactory.getLogger(ExecutorDriver.class);
+
+  private final EventDispatcher events;
+  private final ExecutorLauncher launcher;
+
+  ExecutorDriver(EventDispatcher events, ExecutorLauncher launcher) {
+    this.events = events;
+    this.launcher = launcher;
+  }
+
+  @Override
+  public Handle startExecutor(long heapBytes, Listener listener) {
+    ExecutorProcess process = new ExecutorProcess(heapBytes);
+    process.start(
+        launcher,
+        new ExecutorProcess.Listener() {
+          @Override
+          public void onReport(ExecutorReport report) {
+            if (!report.getReplacementReason().isEmpty()) {
+              LOG.info("Replacing an executor: {}", report.getReplacementReason());
+            }
+            ExecutorReport accepted = report.hasResult() ? takeMapOutput(report, listener) : report;
+            events.runEvent(() -> listener.handleReport(accepted));
+          }
+
+          @Override
+          public void onExit(int exitCode) {
+            String output = process.takeNativeOutput().toStringUtf8();
+            events.runEvent(() -> listener.handleExit(exitCode, output));
+            LOG.info(
+                "An executor exited with code {}. {}",
+                exitCode,
+                output.replaceAll("\\p{Cntrl}+", " "));
+          }
+        });
+    return process;
+  }
+
+  /** Returns {@code report}, or a failure if its output file cannot be moved. */
+  private ExecutorReport takeMapOutput(ExecutorReport report, Listener listener) {
+    OutputMove move = events.callEvent(() -> Optional.ofNullable(listener.planOutputMove())).orElse(null);
+    if (move == null) {
+      return report;
+    }
+    try {
+      Files.move(move.source(), move.target(), StandardCopyOption.ATOMIC_MOVE);
+      OsAccount owner = move.owner();
+      if (owner != null && !UserDirectories.isOwnFile(move.target(), owner)) {
+        throw new IOException("it is not a regular file of user " + owner.name());
+      }
+      return report;
+    } catch (IOException e) {
+      String message = "cannot store the map's output: " + IoErrors.describeFailure(e);
+      return report.toBuilder()
+          .setFailure(Failures.create(FailureCause.WORKER_FAULT, message))
+          .build();
+    }
+  }
+}
