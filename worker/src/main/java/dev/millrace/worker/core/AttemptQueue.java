@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Assigns attempts to slots in arrival order. */
-final class AttemptQueue {
+final class AttemptQueue implements Slot.Listener {
   private final JobTable jobs;
   private final SlotPool pool;
   private final List<Slot> slots;
@@ -35,9 +35,7 @@ final class AttemptQueue {
             identity.getSlotCount(),
             identity.getIsolatesUsers(),
             environment.time(),
-            job ->
-                new Slot(
-                    environment, identity.getTaskMemoryBytes(), link, this::handleEndedAttempt, job));
+            job -> new Slot(environment, identity.getTaskMemoryBytes(), link, this, job));
     slots = pool.getSlots();
   }
 
@@ -93,17 +91,19 @@ final class AttemptQueue {
       jobs.discardFinishedAttempt(id);
     } else {
       stopAttempt(attempt, Failures.CANCELLED, Slot::cancelAttempt);
+      assignAttempts(); // It may have been first in the queue, and needed more slots than the next.
     }
   }
 
   void removeJob(LocalJob job) {
     for (LocalAttempt attempt : listAttempts()) {
       if (attempt.job.equals(job)) {
-        cancelAttempt(attempt.getId());
+        stopAttempt(attempt, Failures.CANCELLED, Slot::cancelAttempt);
       }
     }
     slots.forEach(slot -> slot.removeJob(job));
     jobs.removeJob(job);
+    assignAttempts();
   }
 
   private @Nullable LocalAttempt findAttempt(AttemptId id) {
@@ -145,9 +145,16 @@ final class AttemptQueue {
         stopAttempt(attempt, failure, slot -> slot.failAttempt(failure));
       }
     }
+    assignAttempts();
   }
 
-  private void handleEndedAttempt(LocalAttempt attempt, AttemptEnded ended) {
+  @Override
+  public void onJobNeeded(LocalJob job) {
+    prepareJob(job);
+  }
+
+  @Override
+  public void onAttemptEnded(LocalAttempt attempt, AttemptEnded ended) {
     assignAttempts(); // First, because the executor is idle until it gets the next attempt.
     measureTransfers(attempt);
     // The status needs only the reads, and a reducer has a total for each worker.
@@ -157,9 +164,6 @@ final class AttemptQueue {
             .toList();
     jobs.recordEndedAttempt(
         attempt.job, ended.toBuilder().clearTransfers().addAllTransfers(reads).build());
-    if (attempt.job.activeAttemptCount > 0 && !attempt.job.isRemoved) {
-      prepareJob(attempt.job);
-    }
   }
 
   private void measureTransfers(LocalAttempt attempt) {

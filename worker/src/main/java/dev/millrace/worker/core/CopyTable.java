@@ -122,7 +122,8 @@ final class CopyTable {
       } else {
         environment
             .disks()
-            .submitActions(List.of(new DiskAction.Delete(isRenamed ? getOutputFile() : partialFile)));
+            .submitActions(
+                List.of(new DiskAction.Delete(isRenamed ? getOutputFile() : partialFile)));
       }
       if (isCurrent) {
         reportEnd(entry.getAttempt(), isRenamed);

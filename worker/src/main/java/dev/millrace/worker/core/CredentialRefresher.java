@@ -17,7 +17,8 @@ final class CredentialRefresher {
   private final EventTime time;
   private final boolean isolatesUsers;
 
-  CredentialRefresher(LeaderLink link, AttemptQueue attempts, EventTime time, boolean isolatesUsers) {
+  CredentialRefresher(
+      LeaderLink link, AttemptQueue attempts, EventTime time, boolean isolatesUsers) {
     this.time = time;
     this.link = link;
     this.attempts = attempts;

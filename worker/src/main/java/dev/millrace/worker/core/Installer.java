@@ -14,7 +14,9 @@ public interface Installer {
   /** How an installation has ended. */
   sealed interface Outcome {}
 
-  /** The job has directories at {@code paths}. {@code account} is null unless users are isolated. */
+  /**
+   * The job has directories at {@code paths}. {@code account} is null unless users are isolated.
+   */
   record Installed(List<JobPaths> paths, @Nullable OsAccount account) implements Outcome {}
 
   /** The job's attempts that wait for the installation fail with {@code failure}. */

@@ -13,8 +13,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Which connection is the leader's. While the leader is silent the other coordinators are tried too,
- * and its connection stays open until one of them accepts the worker.
+ * Which connection is the leader's. While the leader is silent the other coordinators are tried
+ * too, and its connection stays open until one of them accepts the worker.
  */
 final class LeaderLink {
   private static final int MAX_UNANSWERED_HEARTBEATS = 5;
@@ -23,7 +23,9 @@ final class LeaderLink {
   private final EventTime time;
   private final UnsavedTaskLogs taskLogs = new UnsavedTaskLogs();
 
-  /** Each connection that has sent Register gets all later messages, as any may become the leader's. */
+  /**
+   * Each connection that has sent Register gets all later messages, as any may become the leader's.
+   */
   private final List<Connection> connections = new ArrayList<>();
 
   private @Nullable Connection leader;

@@ -86,7 +86,9 @@ public final class LocationList {
         .build();
   }
 
-  /** Answers a peer, on its thread. Returns empty if the entries do not arrive in {@code timeout}. */
+  /**
+   * Answers a peer, on its thread. Returns empty if the entries do not arrive in {@code timeout}.
+   */
   public Optional<LocationDelta> answerQuery(LocationQuery query, Duration timeout)
       throws InterruptedException {
     LocationRequest request = query.getRequest();
@@ -97,7 +99,8 @@ public final class LocationList {
       return Optional.empty();
     }
     return Optional.of(
-        createDelta(new Position(request.getFirstSourceIndex(), request.getFirstEntryIndex(), false)));
+        createDelta(
+            new Position(request.getFirstSourceIndex(), request.getFirstEntryIndex(), false)));
   }
 
   /** Returns whether the list reached the given length within {@code timeout}. */

@@ -43,6 +43,9 @@ final class Slot implements ExecutorStarter.Listener {
   interface Listener {
     /** The slot is free again when this is called. */
     void onAttemptEnded(LocalAttempt attempt, AttemptEnded ended);
+
+    /** The slot's attempt waits for the installation of {@code job}. */
+    void onJobNeeded(LocalJob job);
   }
 
   private final Environment environment;
@@ -57,7 +60,9 @@ final class Slot implements ExecutorStarter.Listener {
   private @Nullable LocalAttempt attempt;
   private boolean closed;
 
-  /** Starts an executor with the heap size of {@code job}, or else with {@code defaultHeapBytes}. */
+  /**
+   * Starts an executor with the heap size of {@code job}, or else with {@code defaultHeapBytes}.
+   */
   Slot(
       Environment environment,
       long defaultHeapBytes,
@@ -100,8 +105,7 @@ final class Slot implements ExecutorStarter.Listener {
 
   /** Returns how many slots' memory an attempt of {@code job} takes. */
   int countSlots(LocalJob job) {
-    return TaskSlots.countSlots(
-        job.definition.getTaskMemoryBytes(), defaultHeapBytes);
+    return TaskSlots.countSlots(job.definition.getTaskMemoryBytes(), defaultHeapBytes);
   }
 
   long getLastUseNanos() {
@@ -154,7 +158,11 @@ final class Slot implements ExecutorStarter.Listener {
       replaceExecutor();
       return;
     }
-    if (!job.isPrepared || (job.account != null && job.storageTokens == null)) {
+    if (!job.isPrepared) {
+      listener.onJobNeeded(job);
+      return;
+    }
+    if (job.account != null && job.storageTokens == null) {
       return;
     }
     current.isSent = true;
@@ -303,7 +311,12 @@ final class Slot implements ExecutorStarter.Listener {
         }
       }
       // An executor that asks to be replaced between attempts has not started this one.
-      case READY, BODY_NOT_SET -> current.isSent = false;
+      case READY, BODY_NOT_SET -> {
+        current.isSent = false;
+        if (current.isCancelled) {
+          failAttempt(Failures.CANCELLED);
+        }
+      }
     }
   }
 
@@ -352,7 +365,8 @@ final class Slot implements ExecutorStarter.Listener {
     ended
         .setAttempt(current.getId())
         .addAllTransfers(current.progress.getTransfersList())
-        .setElapsedMillis(TimeUnit.NANOSECONDS.toMillis(environment.time().getNanos() - current.assignedNanos));
+        .setElapsedMillis(
+            TimeUnit.NANOSECONDS.toMillis(environment.time().getNanos() - current.assignedNanos));
     listener.onAttemptEnded(current, ended.build());
   }
 

@@ -27,7 +27,11 @@ final class SlotPool {
   /** It can grow during an iteration, because an ended attempt makes room for the next. */
   private final List<Slot> slots = new CopyOnWriteArrayList<>();
 
-  SlotPool(int maxBusyCount, boolean isolatesUsers, EventTime time, Function<@Nullable LocalJob, Slot> slotFactory) {
+  SlotPool(
+      int maxBusyCount,
+      boolean isolatesUsers,
+      EventTime time,
+      Function<@Nullable LocalJob, Slot> slotFactory) {
     this.maxBusyCount = maxBusyCount;
     this.slotFactory = slotFactory;
     spareCount = isolatesUsers ? ISOLATION_SPARE_COUNT : 0;

@@ -9,9 +9,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/**
- * The task logs that a leader may not have saved yet, which each registration sends again.
- */
+/** The task logs that a leader may not have saved yet, which each registration sends again. */
 final class UnsavedTaskLogs {
   private static final long MAX_BYTES = 256 << 10;
 

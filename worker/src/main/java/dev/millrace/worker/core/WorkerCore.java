@@ -40,7 +40,9 @@ public final class WorkerCore {
   private int heartbeatIntervalMillis = DEFAULT_HEARTBEAT_INTERVAL_MILLIS;
   private long startedAttemptCount;
 
-  /** Creates an idle worker. {@code identity} holds the fields of a registration that never change. */
+  /**
+   * Creates an idle worker. {@code identity} holds the fields of a registration that never change.
+   */
   public WorkerCore(Register identity, Environment environment) {
     this.identity = identity;
     installer = environment.installer();
@@ -101,37 +103,37 @@ public final class WorkerCore {
     if (!link.acceptMessage(connection)) {
       return false;
     }
-      switch (message.getBodyCase()) {
-        case DEFINE_JOB -> jobs.defineJob(message.getDefineJob());
-        case START_ATTEMPT -> startAttempt(message.getStartAttempt());
-        case CANCEL_ATTEMPT -> {
-          AttemptId attempt = message.getCancelAttempt().getAttempt();
-          ifJobIsDefined(attempt.getJob(), job -> copies.cancelCopy(job, attempt));
-          attempts.cancelAttempt(attempt);
-        }
-        case COPY_OUTPUT -> {
-          CopyOutput command = message.getCopyOutput();
-          ifJobIsDefined(
-              command.getInventoryEntry().getAttempt().getJob(),
-              job -> copies.startCopy(job, command));
-        }
-        case LOCATION_DELTA -> {
-          LocationDelta delta = message.getLocationDelta();
-          ifJobIsDefined(delta.getJob(), job -> locationRelay.applyDelta(job, delta));
-        }
-        case LOCATION_HINT -> {
-          LocationHint hint = message.getLocationHint();
-          ifJobIsDefined(hint.getJob(), job -> locationRelay.applyHint(job, hint));
-        }
-        case REMOVE_JOB -> ifJobIsDefined(message.getRemoveJob().getJob(), attempts::removeJob);
-        case ARTIFACT_CHUNK -> installer.acceptChunk(message.getArtifactChunk());
-        case PING -> setHeartbeatInterval(message.getPing().getHeartbeatIntervalMillis());
-        case JOB_CREDENTIALS -> {
-          JobCredentials reply = message.getJobCredentials();
-          ifJobIsDefined(reply.getJob(), job -> credentials.acceptReply(job, reply));
-        }
-        case REGISTERED, REFUSED, BODY_NOT_SET -> {}
+    switch (message.getBodyCase()) {
+      case DEFINE_JOB -> jobs.defineJob(message.getDefineJob());
+      case START_ATTEMPT -> startAttempt(message.getStartAttempt());
+      case CANCEL_ATTEMPT -> {
+        AttemptId attempt = message.getCancelAttempt().getAttempt();
+        ifJobIsDefined(attempt.getJob(), job -> copies.cancelCopy(job, attempt));
+        attempts.cancelAttempt(attempt);
       }
+      case COPY_OUTPUT -> {
+        CopyOutput command = message.getCopyOutput();
+        ifJobIsDefined(
+            command.getInventoryEntry().getAttempt().getJob(),
+            job -> copies.startCopy(job, command));
+      }
+      case LOCATION_DELTA -> {
+        LocationDelta delta = message.getLocationDelta();
+        ifJobIsDefined(delta.getJob(), job -> locationRelay.applyDelta(job, delta));
+      }
+      case LOCATION_HINT -> {
+        LocationHint hint = message.getLocationHint();
+        ifJobIsDefined(hint.getJob(), job -> locationRelay.applyHint(job, hint));
+      }
+      case REMOVE_JOB -> ifJobIsDefined(message.getRemoveJob().getJob(), attempts::removeJob);
+      case ARTIFACT_CHUNK -> installer.acceptChunk(message.getArtifactChunk());
+      case PING -> setHeartbeatInterval(message.getPing().getHeartbeatIntervalMillis());
+      case JOB_CREDENTIALS -> {
+        JobCredentials reply = message.getJobCredentials();
+        ifJobIsDefined(reply.getJob(), job -> credentials.acceptReply(job, reply));
+      }
+      case REGISTERED, REFUSED, BODY_NOT_SET -> {}
+    }
     return true;
   }
 

@@ -32,8 +32,8 @@ final class ArtifactRelay {
   private ArtifactRelay() {}
 
   /** Copies as much of {@code artifact} as the job's peer delivers, and returns that length. */
-  static long downloadFromPeer(DefineJob job, ShuffleKeys keys, Artifact artifact, OutputStream output)
-      throws IOException {
+  static long downloadFromPeer(
+      DefineJob job, ShuffleKeys keys, Artifact artifact, OutputStream output) throws IOException {
     if (!job.hasArtifactPeer() || artifact.getLength() < MIN_RELAYED_BYTES) {
       return 0;
     }
@@ -53,8 +53,8 @@ final class ArtifactRelay {
   }
 
   /** Answers a peer. Returns empty if the requested bytes do not arrive here in time. */
-  static Optional<ArtifactChunk> answerRequest(DefineJob job, DataDirectories disks, ArtifactRequest request)
-      throws InterruptedException {
+  static Optional<ArtifactChunk> answerRequest(
+      DefineJob job, DataDirectories disks, ArtifactRequest request) throws InterruptedException {
     Optional<Artifact> artifact =
         job.getProgram().getArtifactsList().stream()
             .filter(candidate -> candidate.getSha256().equals(request.getSha256()))
@@ -65,7 +65,10 @@ final class ArtifactRelay {
         && System.nanoTime() - deadlineNanos < 0) {
       ByteString data =
           ArtifactCache.readAvailableBytes(
-              artifact.get(), disks.getHome().getJobPaths(job.getJob()), request.getOffset(), CHUNK_BYTES);
+              artifact.get(),
+              disks.getHome().getJobPaths(job.getJob()),
+              request.getOffset(),
+              CHUNK_BYTES);
       if (!data.isEmpty()) {
         return Optional.of(ArtifactChunk.newBuilder().setData(data).build());
       }

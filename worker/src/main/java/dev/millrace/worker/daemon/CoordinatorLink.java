@@ -65,10 +65,10 @@ final class CoordinatorLink {
 
   void start(List<HostPort> addresses, ClusterKeys keys) {
     for (HostPort address : addresses) {
-          Thread.ofPlatform()
-              .daemon()
-              .name("coordinator-" + address)
-              .start(() -> maintainConnection(address, keys));
+      Thread.ofPlatform()
+          .daemon()
+          .name("coordinator-" + address)
+          .start(() -> maintainConnection(address, keys));
     }
   }
 

@@ -5,8 +5,8 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * Delivers the events of all threads to the state machine, one at a time. An event runs on the thread
- * that received it, which saves each short task the wake-up of another thread.
+ * Delivers the events of all threads to the state machine, one at a time. An event runs on the
+ * thread that received it, which saves each short task the wake-up of another thread.
  *
  * <p>A virtual thread must not call it: a stalled disk can block the thread's carrier.
  */

@@ -58,7 +58,8 @@ final class ExecutorDriver implements ExecutorStarter {
 
   /** Returns {@code report}, or a failure if its output file cannot be moved. */
   private ExecutorReport takeMapOutput(ExecutorReport report, Listener listener) {
-    OutputMove move = events.callEvent(() -> Optional.ofNullable(listener.planOutputMove())).orElse(null);
+    OutputMove move =
+        events.callEvent(() -> Optional.ofNullable(listener.planOutputMove())).orElse(null);
     if (move == null) {
       return report;
     }

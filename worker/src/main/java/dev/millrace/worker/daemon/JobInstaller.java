@@ -64,7 +64,8 @@ final class JobInstaller implements Installer {
         Thread.ofPlatform()
             .daemon()
             .name("job-preparation")
-            .start(() -> events.wrapCallback(callback).accept(installFiles(job, homePaths, source)));
+            .start(
+                () -> events.wrapCallback(callback).accept(installFiles(job, homePaths, source)));
     return thread::interrupt;
   }
 

@@ -1,0 +1,46 @@
+package dev.millrace.worker.core;
+
+/** What the worker's state machine guarantees in every order of events. */
+enum Invariant {
+  /** Each started attempt, and each copy that is not cancelled, is reported ended exactly once. */
+  ENDED_EXACTLY_ONCE,
+
+  /** A registration lists exactly the attempts that the earlier messages imply. */
+  REGISTRATION_MATCHES_REPORTS,
+
+  /** The inventory lists exactly the outputs that exist and are served. */
+  INVENTORY_MATCHES_FILES,
+
+  /** A job that the leader has defined is served, whatever became of an earlier definition. */
+  DEFINED_JOB_IS_SERVED,
+
+  /** The first queued attempt does not fit into the idle slots. */
+  NO_IDLE_SLOT,
+
+  /** Concurrent attempts need at most the memory of the worker's slots. */
+  MEMORY_IS_BOUNDED,
+
+  /** An attempt is neither sent to an executor nor reported successful after its cancellation. */
+  CANCELLATION_IS_FINAL,
+
+  /** An executor gets one attempt at a time, after its job, user, tokens, heap and directory. */
+  EXECUTOR_IS_PREPARED,
+
+  /** Nothing remains of a failed attempt or a removed job, on a disk or in an executor. */
+  NOTHING_LEAKS,
+
+  /** Only the newest leader's messages take effect. */
+  ONE_LEADER;
+
+  void check(boolean holds, Object subject) {
+    if (!holds) {
+      throw new AssertionError(name() + " is violated by " + subject);
+    }
+  }
+
+  void checkEqual(Object actual, Object expected) {
+    if (!actual.equals(expected)) {
+      throw new AssertionError(name() + " is violated: expected " + expected + ", got " + actual);
+    }
+  }
+}

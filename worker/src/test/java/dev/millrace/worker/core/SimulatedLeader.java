@@ -1,0 +1,313 @@
+package dev.millrace.worker.core;
+
+import static dev.millrace.worker.core.Invariant.ENDED_EXACTLY_ONCE;
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.AttemptProgress;
+import dev.millrace.protocol.message.CoordinatorMessage;
+import dev.millrace.protocol.message.DefineJob;
+import dev.millrace.protocol.message.FailureCause;
+import dev.millrace.protocol.message.Heartbeat;
+import dev.millrace.protocol.message.JobCredentials;
+import dev.millrace.protocol.message.JobKey;
+import dev.millrace.protocol.message.LocationDelta;
+import dev.millrace.protocol.message.LocationRequest;
+import dev.millrace.protocol.message.Register;
+import dev.millrace.protocol.message.Registered;
+import dev.millrace.protocol.message.StartAttempt;
+import dev.millrace.protocol.message.TaskKind;
+import dev.millrace.protocol.message.WorkerMessage;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Sends random commands to a worker, and derives from the worker's messages what it must hold. It
+ * reads those on a connection that never becomes the leader's, so that it misses none.
+ */
+final class SimulatedLeader {
+  static final long SLOT_BYTES = 100;
+
+  final Register identity;
+
+  /** In the order in which they were started. */
+  final Set<AttemptId> runningAttempts = new LinkedHashSet<>();
+
+  final Set<AttemptId> finishedAttempts = new LinkedHashSet<>();
+  final Set<AttemptId> requestedCopies = new HashSet<>();
+  final Set<JobKey> activeJobs = new LinkedHashSet<>();
+
+  private final EventSchedule schedule;
+  private final Map<JobKey, DefineJob> definitions = new LinkedHashMap<>();
+  private final Map<JobKey, Integer> entryCounts = new HashMap<>();
+  private final Set<AttemptId> cancelledAttempts = new HashSet<>();
+  private final WorkerCore core;
+  private FakeConnection connection = new FakeConnection(_ -> {});
+  private int epoch = 1;
+  private int attemptCount;
+
+  private static final class FakeConnection implements Connection {
+    private final Consumer<WorkerMessage> receiver;
+    private boolean isClosed;
+
+    FakeConnection(Consumer<WorkerMessage> receiver) {
+      this.receiver = receiver;
+    }
+
+    @Override
+    public void send(WorkerMessage message) {
+      receiver.accept(message);
+    }
+
+    @Override
+    public void sendBulk(WorkerMessage message) {
+      send(message);
+    }
+
+    @Override
+    public void close() {
+      isClosed = true;
+    }
+  }
+
+  SimulatedLeader(EventSchedule schedule, Register identity, WorkerCore core) {
+    this.schedule = schedule;
+    this.identity = identity;
+    this.core = core;
+    for (int index = 0; index < 3; index++) {
+      JobKey key = JobKey.newBuilder().setLow(index).build();
+      definitions.put(
+          key,
+          DefineJob.newBuilder()
+              .setJob(key)
+              .setUser(schedule.pickElement(List.of("ada", "bob")))
+              .setReducerCount(schedule.random.nextInt(4))
+              .setTaskMemoryBytes(schedule.random.nextInt(3) * SLOT_BYTES)
+              .build());
+    }
+  }
+
+  static LocationDelta createDelta(JobKey job, int firstIndex, int endIndex) {
+    LocationDelta.Builder delta =
+        LocationDelta.newBuilder().setJob(job).setFirstEntryIndex(firstIndex);
+    for (int index = firstIndex; index < endIndex; index++) {
+      delta.addMapIndexes(index).addSourceIndexes(0).addAttemptEpochs(1).addAttemptNumbers(0);
+    }
+    return delta.build();
+  }
+
+  DefineJob getDefinition(JobKey job) {
+    return requireNonNull(definitions.get(job));
+  }
+
+  int getEntryCount(JobKey job) {
+    return entryCounts.getOrDefault(job, 0);
+  }
+
+  long countSlots(AttemptId attempt) {
+    return Math.max(1, getDefinition(attempt.getJob()).getTaskMemoryBytes() / SLOT_BYTES);
+  }
+
+  boolean hasMapOutput(AttemptId attempt) {
+    return attempt.getKind() == TaskKind.MAP
+        && getDefinition(attempt.getJob()).getReducerCount() > 0;
+  }
+
+  void checkNotCancelled(AttemptId attempt) {
+    Invariant.CANCELLATION_IS_FINAL.check(!cancelledAttempts.contains(attempt), attempt);
+  }
+
+  /** Returns the registration that a new leader would get now. */
+  Register requestRegistration() {
+    List<WorkerMessage> messages = new ArrayList<>();
+    FakeConnection probe = new FakeConnection(messages::add);
+    core.addConnection(probe, "");
+    core.removeConnection(probe);
+    return messages.getLast().getRegister();
+  }
+
+  /** Replaces the leader's connection, and tries the old one and a stale epoch afterwards. */
+  void registerWorker() {
+    FakeConnection previous = connection;
+    connection = new FakeConnection(_ -> {});
+    core.addConnection(connection, "");
+    epoch += schedule.random.nextInt(2);
+    Registered.Builder registered = Registered.newBuilder().setEpoch(epoch);
+    Invariant.ONE_LEADER.check(core.handleRegistered(connection, registered.build()), epoch);
+    core.addConnection(new FakeConnection(this::handleMessage), "");
+
+    FakeConnection stale = new FakeConnection(_ -> {});
+    core.addConnection(stale, "");
+    Invariant.ONE_LEADER.check(
+        !core.handleRegistered(stale, registered.setEpoch(epoch - 1).build())
+            && !core.handleMessage(previous, CoordinatorMessage.getDefaultInstance()),
+        epoch);
+    core.removeConnection(stale);
+    core.removeConnection(previous);
+    activeJobs.forEach(this::defineJob);
+  }
+
+  /** Returns whether the worker had closed its connection. */
+  boolean registerIfClosed() {
+    boolean isClosed = connection.isClosed;
+    if (isClosed) {
+      registerWorker();
+    }
+    return isClosed;
+  }
+
+  void sendRandomCommand() {
+    JobKey job = schedule.pickElement(definitions.keySet());
+    if (activeJobs.add(job)) {
+      defineJob(job);
+    }
+    // Few IDs, so that copies of one output overlap with its deletions.
+    AttemptId remoteMap = AttemptId.newBuilder().setJob(job).setNumber(1_000_000).build();
+    switch (schedule.random.nextInt(16)) {
+      case 0 -> removeJob(job);
+      case 1, 2, 3 -> {
+        List<AttemptId> attempts = new ArrayList<>(runningAttempts);
+        attempts.addAll(finishedAttempts);
+        attempts.add(remoteMap);
+        cancelAttempt(schedule.pickElement(attempts));
+      }
+      case 4, 5, 6 -> requestCopy(remoteMap);
+      case 7, 8 -> addLocation(job);
+      default -> startAttempt(job);
+    }
+  }
+
+  void removeJob(JobKey job) {
+    activeJobs.remove(job);
+    runningAttempts.stream().filter(id -> id.getJob().equals(job)).forEach(cancelledAttempts::add);
+    finishedAttempts.removeIf(id -> id.getJob().equals(job));
+    requestedCopies.removeIf(id -> id.getJob().equals(job));
+    sendCommand(command -> command.getRemoveJobBuilder().setJob(job));
+  }
+
+  private void defineJob(JobKey job) {
+    sendCommand(command -> command.setDefineJob(getDefinition(job)));
+    sendCommand(command -> command.setLocationDelta(createDelta(job, 0, getEntryCount(job))));
+  }
+
+  private void startAttempt(JobKey job) {
+    if (runningAttempts.size() > 2 * identity.getSlotCount()) {
+      return;
+    }
+    StartAttempt start =
+        StartAttempt.newBuilder()
+            .setAttempt(
+                AttemptId.newBuilder()
+                    .setJob(job)
+                    .setKind(schedule.random.nextInt(3) == 0 ? TaskKind.REDUCE : TaskKind.MAP)
+                    .setTaskIndex(schedule.random.nextInt(3))
+                    .setNumber(attemptCount++))
+            .setNeedsOtherExecutor(schedule.random.nextInt(5) == 0)
+            .build();
+    runningAttempts.add(start.getAttempt());
+    sendCommand(command -> command.setStartAttempt(start));
+    if (runningAttempts.contains(start.getAttempt()) && schedule.drawFault(5)) {
+      sendCommand(command -> command.setStartAttempt(start));
+    }
+  }
+
+  private void cancelAttempt(AttemptId attempt) {
+    if (runningAttempts.contains(attempt)) {
+      cancelledAttempts.add(attempt);
+    }
+    finishedAttempts.remove(attempt);
+    requestedCopies.remove(attempt);
+    sendCommand(command -> command.getCancelAttemptBuilder().setAttempt(attempt));
+  }
+
+  private void requestCopy(AttemptId attempt) {
+    if (hasMapOutput(attempt) && requestRegistration().getJobsList().contains(attempt.getJob())) {
+      requestedCopies.add(attempt);
+      sendCommand(
+          command -> command.getCopyOutputBuilder().getInventoryEntryBuilder().setAttempt(attempt));
+    }
+  }
+
+  private void addLocation(JobKey job) {
+    int entryCount = entryCounts.merge(job, 1, Integer::sum);
+    if (schedule.random.nextBoolean()) {
+      sendCommand(
+          command -> command.setLocationDelta(createDelta(job, entryCount - 1, entryCount)));
+    } else {
+      sendCommand(
+          command -> command.getLocationHintBuilder().setJob(job).setEntryCount(entryCount));
+    }
+  }
+
+  private void sendCommand(Consumer<CoordinatorMessage.Builder> initializer) {
+    CoordinatorMessage.Builder command = CoordinatorMessage.newBuilder();
+    initializer.accept(command);
+    Invariant.ONE_LEADER.check(core.handleMessage(connection, command.build()), command);
+  }
+
+  private void handleMessage(WorkerMessage message) {
+    switch (message.getBodyCase()) {
+      case ATTEMPT_ENDED -> {
+        AttemptId attempt = message.getAttemptEnded().getAttempt();
+        ENDED_EXACTLY_ONCE.check(runningAttempts.remove(attempt), message);
+        if (message.getAttemptEnded().hasResult()) {
+          checkNotCancelled(attempt);
+          finishedAttempts.add(attempt);
+        }
+      }
+      case COPY_ENDED -> {
+        ENDED_EXACTLY_ONCE.check(
+            requestedCopies.remove(message.getCopyEnded().getAttempt()), message);
+        if (message.getCopyEnded().getSucceeded()) {
+          finishedAttempts.add(message.getCopyEnded().getAttempt());
+        }
+      }
+      case OUTPUT_LOST -> finishedAttempts.remove(message.getOutputLost().getAttempt());
+      case HEARTBEAT -> checkSlots(message.getHeartbeat());
+      case LOCATION_REQUEST -> schedule.addEvent(() -> sendLocations(message.getLocationRequest()));
+      case CREDENTIAL_REQUEST ->
+          schedule.addEvent(() -> sendCredentials(message.getCredentialRequest().getJob()));
+      default -> {}
+    }
+  }
+
+  private void sendLocations(LocationRequest request) {
+    JobKey job = request.getJob();
+    LocationDelta delta = createDelta(job, request.getFirstEntryIndex(), getEntryCount(job));
+    sendCommand(command -> command.setLocationDelta(delta));
+  }
+
+  private void sendCredentials(JobKey job) {
+    JobCredentials.Builder reply = JobCredentials.newBuilder().setJob(job).setRefreshMillis(60_000);
+    if (schedule.drawFault(5)) {
+      reply.setFailure(Failures.create(FailureCause.WORKER_FAULT, "storage is unavailable"));
+    } else {
+      reply.setStorageTokens(ByteString.copyFromUtf8(getDefinition(job).getUser()));
+    }
+    if (!schedule.drawFault(5)) {
+      sendCommand(command -> command.setJobCredentials(reply));
+    }
+  }
+
+  private void checkSlots(Heartbeat heartbeat) {
+    List<AttemptId> assigned =
+        heartbeat.getAttemptsList().stream().map(AttemptProgress::getAttempt).toList();
+    long idleCount = identity.getSlotCount() - assigned.stream().mapToLong(this::countSlots).sum();
+    Invariant.MEMORY_IS_BOUNDED.check(idleCount >= 0 || assigned.size() == 1, heartbeat);
+    runningAttempts.stream()
+        .filter(attempt -> !assigned.contains(attempt))
+        .findFirst()
+        .ifPresent(
+            first ->
+                Invariant.NO_IDLE_SLOT.check(
+                    !assigned.isEmpty() && countSlots(first) > idleCount, first));
+  }
+}

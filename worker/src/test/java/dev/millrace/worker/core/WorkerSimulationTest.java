@@ -1,0 +1,166 @@
+package dev.millrace.worker.core;
+
+import static dev.millrace.worker.core.Invariant.INVENTORY_MATCHES_FILES;
+import static dev.millrace.worker.core.Invariant.NOTHING_LEAKS;
+import static dev.millrace.worker.core.Invariant.REGISTRATION_MATCHES_REPORTS;
+import static java.util.stream.Collectors.toSet;
+
+import dev.millrace.protocol.message.AttemptEnded;
+import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.JobKey;
+import dev.millrace.protocol.message.Register;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Runs a {@link WorkerCore} in seeded interleavings of commands, reconnections, executor faults and
+ * delayed disk actions, and checks each {@link Invariant}. The properties {@code worker.firstSeed}
+ * and {@code worker.seedCount} select the seeds.
+ */
+final class WorkerSimulationTest {
+  @Test
+  void invariantsHoldUnderRandomFaults() {
+    int firstSeed = Integer.getInteger("worker.firstSeed", 0);
+    int endSeed = firstSeed + Integer.getInteger("worker.seedCount", 5000);
+    for (int seed = firstSeed; seed < endSeed; seed++) {
+      try {
+        new Simulation(seed).runWorker();
+      } catch (AssertionError | RuntimeException e) {
+        throw new AssertionError("seed " + seed + ": " + e.getMessage(), e);
+      }
+    }
+  }
+
+  private static final class Simulation implements ExecutorStarter {
+    private static final int MAX_RECOVERY_SECONDS = 1000;
+
+    private final EventTime time = new EventTime();
+    private final List<SimulatedExecutor> executors = new ArrayList<>();
+    private final EventSchedule schedule;
+    private final SimulatedMachine machine;
+    private final WorkerCore core;
+    private final SimulatedLeader leader;
+
+    Simulation(int seed) {
+      schedule = new EventSchedule(seed);
+      Register identity =
+          Register.newBuilder()
+              .setSlotCount(schedule.random.nextInt(1, 5))
+              .setTaskMemoryBytes(SimulatedLeader.SLOT_BYTES)
+              .setIsolatesUsers(schedule.random.nextBoolean())
+              .build();
+      machine = new SimulatedMachine(schedule, identity.getIsolatesUsers());
+      core = new WorkerCore(identity, new Environment(time, machine, this, machine, machine));
+      leader = new SimulatedLeader(schedule, identity, core);
+    }
+
+    @Override
+    public Handle startExecutor(long heapBytes, Listener listener) {
+      executors.add(new SimulatedExecutor(schedule, machine, leader, heapBytes, listener));
+      return executors.getLast();
+    }
+
+    void runWorker() {
+      core.startExecutors();
+      leader.registerWorker();
+      List<Runnable> steps = listWeightedSteps();
+      for (int count = schedule.random.nextInt(1000); count > 0; count--) {
+        time.setNanos(time.getNanos() + schedule.random.nextInt(5_000_000));
+        schedule.pickElement(steps).run();
+        checkRegistration();
+      }
+      schedule.stopFaults();
+      runUntilIdle();
+      List.copyOf(leader.activeJobs).forEach(leader::removeJob);
+      runUntilIdle();
+      NOTHING_LEAKS.checkEqual(machine.directories, Set.of());
+    }
+
+    /** Each seed has its own speeds, so that some starve the disk and others the executors. */
+    private List<Runnable> listWeightedSteps() {
+      List<Runnable> steps = new ArrayList<>();
+      steps.add(this::injectFault);
+      steps.add(leader::registerIfClosed);
+      steps.add(() -> sendHeartbeat(schedule.pickElement(List.of(200, 200, 5000))));
+      for (Runnable step :
+          List.<Runnable>of(
+              leader::sendRandomCommand,
+              schedule::deliverEvent,
+              machine::advanceDiskQueue,
+              () -> advanceExecutor(schedule.pickElement(executors)))) {
+        for (int weight = 1 << schedule.random.nextInt(1, 6); weight > 0; weight--) {
+          steps.add(step);
+        }
+      }
+      return List.copyOf(steps);
+    }
+
+    private void injectFault() {
+      if (schedule.drawFault(3)) {
+        leader.registerWorker();
+      } else if (schedule.drawFault(10) && machine.failFirstDisk()) {
+        schedule.addEvent(core::handleHomeChange);
+      } else {
+        machine.loseOutput();
+      }
+    }
+
+    private void advanceExecutor(SimulatedExecutor executor) {
+      if (executor.advanceExecutor()) {
+        executors.remove(executor);
+      }
+    }
+
+    private void sendHeartbeat(int elapsedMillis) {
+      time.setNanos(time.getNanos() + elapsedMillis * 1_000_000L);
+      core.sendHeartbeat(elapsedMillis, 0);
+    }
+
+    private void runUntilIdle() {
+      for (int seconds = 0; seconds < MAX_RECOVERY_SECONDS; seconds++) {
+        List.copyOf(executors).forEach(this::advanceExecutor);
+        boolean hasEndedAll = leader.runningAttempts.isEmpty();
+        sendHeartbeat(1000);
+        while (schedule.deliverEvent() || machine.advanceDiskQueue() || leader.registerIfClosed()) {
+          checkRegistration();
+        }
+        if (hasEndedAll) {
+          break;
+        }
+      }
+      Invariant.ENDED_EXACTLY_ONCE.checkEqual(leader.runningAttempts, Set.of());
+      Invariant.ENDED_EXACTLY_ONCE.checkEqual(leader.requestedCopies, Set.of());
+      Invariant.DEFINED_JOB_IS_SERVED.checkEqual(
+          Set.copyOf(leader.requestRegistration().getJobsList()), leader.activeJobs);
+      INVENTORY_MATCHES_FILES.checkEqual(
+          machine.servedOutputs.keySet(),
+          leader.finishedAttempts.stream().filter(leader::hasMapOutput).collect(toSet()));
+      NOTHING_LEAKS.checkEqual(machine.files, Set.copyOf(machine.servedOutputs.values()));
+      INVENTORY_MATCHES_FILES.check(
+          machine.inventoriedFiles.containsAll(machine.files), machine.files);
+      NOTHING_LEAKS.checkEqual(machine.servedJobs.keySet(), leader.activeJobs);
+      for (SimulatedExecutor executor : executors) {
+        Set<JobKey> jobs = executor.entryCounts.keySet();
+        NOTHING_LEAKS.check(leader.activeJobs.containsAll(jobs), jobs);
+      }
+    }
+
+    private void checkRegistration() {
+      Register registration = leader.requestRegistration();
+      REGISTRATION_MATCHES_REPORTS.checkEqual(
+          Set.copyOf(registration.getRunningList()), leader.runningAttempts);
+      REGISTRATION_MATCHES_REPORTS.checkEqual(
+          registration.getFinishedList().stream().map(AttemptEnded::getAttempt).collect(toSet()),
+          leader.finishedAttempts);
+      registration.getJobsList().forEach(machine::checkServed);
+      for (AttemptId attempt : leader.finishedAttempts) {
+        INVENTORY_MATCHES_FILES.check(
+            !leader.hasMapOutput(attempt)
+                || machine.files.contains(machine.servedOutputs.get(attempt)),
+            attempt);
+      }
+    }
+  }
+}
