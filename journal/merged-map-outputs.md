@@ -81,6 +81,6 @@ single for the reducers that follow, and copies are not merged. Some workers ser
 | A moved map is requested while its old request runs | 1 | The same |
 | An aborted request counts as fetched | 0 | Each reducer ends |
 
-The simulation covers the catalog and the fetch plan. The daemon's slots, jobs and copies still share one lock and are not simulated.
+The simulation covers the catalog and the fetch plan. The daemon's slots, jobs and copies have [their own](worker-state-machine.md).
 
 `ContentHash` was not replaced by hash4j: the log holds digests and totals, so a job that resumes after an upgrade needs the same hash.
