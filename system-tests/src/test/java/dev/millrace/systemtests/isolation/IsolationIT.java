@@ -249,7 +249,7 @@ class IsolationIT {
       bobExecutors.addAll(runScript(bob, "echo $MILLRACE_EXECUTOR_ID"));
     }
 
-    // A job has three executors at most: a map's, a reducer's and one that verifies either.
+    // Without reuse, each of the four jobs would have its own executor.
     assertThat(anaExecutors).hasSizeBetween(1, 3).doesNotContainAnyElementsOf(bobExecutors);
   }
 
@@ -299,16 +299,27 @@ class IsolationIT {
     assertThat(result.stderr()).contains("Permission denied: user=" + user);
   }
 
-  /** Runs a shell command as a mapper, and returns the lines that it printed. */
+  /** Runs a shell command as a mapper, and returns the lines that it printed, which may vary. */
   private static List<String> runScript(String user, String command) throws IOException {
     Path output = directory.resolve(user).resolve("output-" + jobCount++);
-    runJob(user, command, getInput(user), output).requireSuccess();
+    runJob(user, command, getInput(user), output, "--verify", "off").requireSuccess();
     return Files.readAllLines(output.resolve("part-00000")).stream().map(String::strip).toList();
   }
 
-  private static CommandResult runJob(String user, String mapper, Object input, Object output) {
+  private static CommandResult runJob(
+      String user, String mapper, Object input, Object output, Object... options) {
     return runAs(
-        user, "run", "--mapper", mapper, "--reducer", "cat", "--input", input, "--output", output);
+        user,
+        "run",
+        "--mapper",
+        mapper,
+        "--reducer",
+        "cat",
+        "--input",
+        input,
+        "--output",
+        output,
+        List.of(options));
   }
 
   private static CommandResult runAs(String user, Object... arguments) {
