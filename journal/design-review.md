@@ -102,3 +102,46 @@ cluster or a cheaper JIT compiler would change what the fault tests exercise, so
 `HostTable` took host health out of `WorkerPool`. The tests for a late-started worker and for unhealthy replicas each existed twice, and
 now once. A host's evidence was kept on its first worker, and now belongs to the job. A restarting host was ignored when choosing
 replicas unless another host was suspect, against the manual. `SlowSourceDetector` lost its three kinds of vote ([hosts.md](hosts.md)).
+
+## The review of 0.2.0
+
+A model that wrote none of the changes since 0.1.0 read the differences in the fault tests, the simulation and the shuffle and input tests.
+It put deleted or altered cases back, to see whether they still passed.
+
+| Changed test | Verdict |
+|---|---|
+| `JobFailuresTest`: a line feed was added to three inputs | Loosened, and it hid a misread. Without the line feed, a fragment of a CSV record in a `.log` became a row, because quotes were checked only from the block of the first CSV call on. Fixed, and the inputs are restored |
+| `ShuffleModelTest`: three cases of folding were removed | They pass, and are restored |
+| `ReplicaOrderingClientTest` was deleted with its class | It was the only test of erasure-coded blocks. `ErasureCodedInputTest` now reads them from real DataNodes, also with one killed |
+| `BackupTest`: a worker with a slow scratch disk is no longer required to be suspect | The old test fails, since no estimate covers that disk ([host-estimator.md](host-estimator.md)). Its replacement bounds the job's time instead |
+| `BackupTest`: a slow link is used again after 6 s, not at once; a slow worker may get tasks of the next job | Both follow from estimates that outlive a job. The second now bounds that job's time |
+| `HostTest`: the tests of spare workers and of a restarted host's 20 s were deleted | The mechanisms are gone. The second had a measured gain on real machines ([hosts.md](hosts.md)), which no test now guards |
+| `LargeCopyTest` allows a slow mirror to be suspect | As strict about sources, which are its subject |
+| `SchedulingTest`: input on one host now has a 10 Gbit/s link | The model used to charge nothing for remote reads. The time limit is unchanged, but says nothing about slower links |
+| `--verify off` in the P4 scenario and in the jobs that stamp their attempt | Needed: one counts executions exactly, and the others are nondeterministic on purpose. P4 with verification is left to the simulation |
+| `PipelineRecoveryTest` expects the error from `write`, and again from `finish` | Stricter |
+| `IsolationIT` allows three executors in four rounds, not two in three | It still fails if each round gets a new executor |
+| `SimulationTest` | Its seeds and faults are kept, and there are more |
+
+| Finding in the code | Outcome |
+|---|---|
+| The sequential runner reached the segment package through `ByteSink` | The interface moved to `engine.program`; the rule is unchanged |
+| Repeated blocks | 277 pairs, 268 of them alike only in shape. The longest are constructors, accessors, two enums and two experiments' drivers, and stay |
+| Unreferenced methods and classes; files over 500 lines | None. Generated codecs and picocli call the few methods that no source names |
+| Metaphors in names and comments | Replaced. `ValueFolder` and `LaneFolder` read like directories, and are now `ValueAggregator` and `LaneAggregator` |
+| Hadoop's private `DFSClient` | It is no longer extended. Five classes of `storage.hdfs` call it, and the tests on real HDFS cover them |
+| `ContentHash` is our own, beside hash4j | Kept, because the log holds its values ([merged-map-outputs.md](merged-map-outputs.md)) |
+| A checkout built at 0.1.0 did not compile after a pull | The protobuf plugin now empties its output directory. Each build therefore compiles the generated classes again |
+| A map that was sent ahead to a slot got no backup when that slot's executor was suspended | Found on five workers with one slot each: the map started only after the 3 s that a cancellation may take, and the job took 6.8 s instead of 2.0 s (one run each, on a loaded machine) |
+
+The Parquet reader's schema rules, page layouts, encodings and types were read, and so were the use of `setfsuid`, `setgroups`, `setresuid` and
+POSIX ACLs, and the issue and renewal of delegation tokens. Nothing wrong was found. The decoders were compared with Parquet's `Encodings.md`,
+the list rules with `LogicalTypes.md`, the result of `setfsuid` with its manual page, and a renewal's limit with Hadoop's source. The rest was read without
+a reference, and the Parquet writer was not read.
+
+The manual's commands ran at small sizes from a release archive: the examples of the README and of the pages on pipelines, Parquet, output, Python,
+streaming and Hadoop, `//DEPS`, the Maven project, the subcommands, the HTTP routes that read or submit, `check-promises local`, one simulation seed and
+the experiments. None failed. Not run: the installation steps, Gradle, `conda pack`, cron, Airflow and `check-promises remote`.
+
+Three caveats in the manual admitted a wrong result under defaults: a pattern over a table format's data files counted replaced rows, dates in the Julian
+calendar were not rebased, and CSV records of several lines in a `.log` were split if a library parsed them. Each is now refused.
