@@ -14,12 +14,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The commands of the README, from generated logs to verified totals. */
+@Order(1)
 class EndToEndIT {
   private static final Path ROLLUP = SharedCluster.EXAMPLES.resolve("BillingRollup.java");
 

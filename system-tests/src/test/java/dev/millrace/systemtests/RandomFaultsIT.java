@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.systemtests.client.ClusterClient;
 import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
@@ -15,6 +16,7 @@ import picocli.CommandLine;
 
 /** Short runs of {@code check-promises}. */
 @Execution(ExecutionMode.CONCURRENT)
+@Order(1)
 class RandomFaultsIT {
   @ParameterizedTest
   @ValueSource(strings = {"file", "hdfs"})

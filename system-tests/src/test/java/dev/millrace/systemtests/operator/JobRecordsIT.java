@@ -9,10 +9,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Checks who can read the text that holds a job's records, and that task logs outlive a leader. */
+@Order(1)
 class JobRecordsIT {
   private static final String SECRET = "secret-record";
   @TempDir private Path directory;
