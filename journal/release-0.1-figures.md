@@ -141,7 +141,7 @@ alternate, after two warm-up jobs each. Spark runs 1,667 x 200 tasks, the better
 
 The second row read all of its input locally. It is bound by CPU: 2.5 s of maps, 2.4 s of reducers, of which a third is the HDFS sync,
 and 0.8 s of planning and commit. By default the scheduler keeps the surplus workers of an oversubscribed host
-[spare](scheduling.md#several-workers-on-one-host), so only the third row shows a shuffle between all workers. Each of its runs started about 155
+[spare](hosts.md), so only the third row shows a shuffle between all workers. Each of its runs started about 155
 needless backups. Run one worker on each machine.
 
 | Other runs | Result |
