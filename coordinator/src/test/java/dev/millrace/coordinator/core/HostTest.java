@@ -168,6 +168,16 @@ class HostTest {
   }
 
   @Test
+  void outputIsNotConfinedToTheHostsOfASmallInput() {
+    cluster.addWorkers(20, 1);
+    job.blockHosts = _ -> List.of("host-0", "host-1", "host-2");
+    cluster.runJob(job);
+    assertThat(listReduceStarts())
+        .isNotEmpty()
+        .allSatisfy(start -> assertThat(start.getReplicaHostsCount()).isZero());
+  }
+
+  @Test
   void aBackupWritesToOtherHostsInTwoRacks() {
     cluster.addWorkers(20, 1);
     ModelJob single = new ModelJob("single", 20, 1);

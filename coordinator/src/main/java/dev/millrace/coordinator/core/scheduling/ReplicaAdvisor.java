@@ -26,6 +26,12 @@ import org.jspecify.annotations.Nullable;
 public final class ReplicaAdvisor {
   private static final int REPLICA_COUNT = 3;
 
+  /**
+   * A host is known to have a DataNode only once it has held a job's input. Below this fraction of
+   * such hosts HDFS chooses, because all output would otherwise go to the few known ones.
+   */
+  private static final double MIN_STORAGE_FRACTION = 0.75;
+
   /** With this many waves of maps queued, a read from a slow local disk delays nothing. */
   private static final int PROBE_BACKLOG_WAVES = 2;
 
@@ -89,6 +95,11 @@ public final class ReplicaAdvisor {
   /** Keeps the usual policy of HDFS: one replica on the writer's host, and at least two racks. */
   private List<Host> choosePipeline(
       @Nullable Host writer, List<Host> previous, Cluster cluster, long nowMillis) {
+    List<Host> candidates = new ArrayList<>(cluster.sampleHealthyHosts());
+    if (candidates.stream().filter(Host::isStorage).count()
+        < MIN_STORAGE_FRACTION * candidates.size()) {
+      return List.of();
+    }
     List<Host> pipeline = new ArrayList<>();
     if (writer != null
         && writer.isStorage()
@@ -96,7 +107,6 @@ public final class ReplicaAdvisor {
         && !previous.contains(writer)) {
       pipeline.add(writer);
     }
-    List<Host> candidates = new ArrayList<>(cluster.sampleHealthyHosts());
     candidates.removeIf(
         host -> !host.isStorage() || !host.isFitForWrites(nowMillis) || pipeline.contains(host));
     Comparator<Host> preference =
