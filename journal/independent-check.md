@@ -5,7 +5,7 @@
 The project's own tests share their authors' assumptions. This check was written by a model that wrote none of the
 engine and did not read its source. It used the manual, `bin/millrace` and the HTTP API, with new jobs and new fault
 schedules. The first two passes ran on one machine. The third was written anew, after the map-side table, the sort and the
-segment code had been rewritten, and also ran on six separate machines. The fifth and the sixth were each written anew again.
+segment code had been rewritten, and also ran on six separate machines. The fifth, sixth and seventh were each written anew again.
 
 ## Method of the first two passes
 
@@ -267,6 +267,64 @@ The check's own errors and limits:
 - The S2, S3, preemption, pinned input and ID scenarios ran only on one machine. Faults that the destroyed machine injected in its
   last seconds are not counted.
 
+## Seventh pass: version 0.2.0, commits 7fb127e to 69e7117
+
+A new driver, written from the manual and the design's promises without the engine's source. Plain Python computes each output file, with
+the documented partition hash, and the counters. pyarrow writes the Parquet input, and pyarrow and DuckDB read the output. The input is 120,000
+events with uneven keys as TSV, JSON lines, Parquet in six codecs, and CSV whose quoted fields hold up to 2,000 lines that look like rows.
+The final run used another seed for the input and the schedules. All runs were on one loaded machine, so their times mean little.
+
+| Promise | Check |
+|---|---|
+| P1: key and value order, the partition, exact aggregates, `combine`, `@GroupBy`, map-only jobs, the same rows in each format | Each committed file against the oracle; for Python and streaming jobs, the rows and their order. Partial sums exceed `long`; one key has 1.4 million values |
+| P2, also with `--overwrite` and `--partition-by` | Listings of the output's top level every 20 ms (HDFS: 100 ms); a failed replacement leaves the old bytes |
+| P3 | All outputs read again after all workers' disks were erased |
+| P4 | Executions counted inside the job, with every node killed; a state directory restored from an older copy |
+| P5; faults spend no attempt | Each job ends within 300 s. About half of the deterministic Java jobs have `--max-attempts 1` |
+| S1, S3, also through merged outputs | Maps emit a random stamp under `--verify off`: all keys have the same stamps, and their sum equals a counter |
+| `--verify` | That job fails with the default and with `all`; deterministic jobs pass |
+| Success means present; the input is pinned | Repeated IDs after late, renamed or rewritten input, a changed option or side file, and a changed or deleted output |
+| A pipeline has one commit | Four stages with an order-sensitive join and a lookup; a damaged or deleted stage result fails it, as documented |
+| Users are isolated | Two OS accounts on `file:`, with a worker and the coordinator killed: ownership, the tasks' user, and refusal of the other's input, output, ID and logs |
+| Plain Java; no silent misread | The 23 known failing inputs, 182 new ones of their kinds, and 120 random CSV files at three split sizes |
+| The upgrade | The release's examples as source and as jars on both versions; its state directory, with a token and two unfinished jobs |
+
+Three to five clients ran while two seeded schedules overlapped:
+
+| Deployment | Faults |
+|---|---|
+| All | Workers killed, paused, or restarted with an old or empty disk; executors killed or paused; the leader killed or paused, or all coordinators killed. Workers' directories deleted, and their files flipped, zeroed, truncated, swapped or deleted, a quarter of the merged ones included |
+| HDFS | Also DataNodes and the NameNode killed or paused, and bytes changed in one DataNode's blocks |
+| `bench/hosts`, four hosts with TLS | Also links cut or limited to 2 Mbit/s, and disks limited to 1 MiB/s |
+
+| Commit | Deployment | `run` commands | Faults | Exit code 0, output correct | Failed, refused or cancelled as expected | Failed otherwise | Wrong output |
+|---|---|---|---|---|---|---|---|
+| 69e7117 | `file:` | 27 | 41 | 24 | 3 | | 0 |
+| 69e7117 | HDFS on loopback | 26 | 26 | 23 | 3 | | 0 |
+| 69e7117 | HDFS on four hosts | 26 | 33 | 24 | 2 | | 0 |
+| 7fb127e to c13c1e1 | Eight runs on all three | 323 | 376 | 290 | 32 | 1 | 0 |
+
+Two more runs at 7fb127e gave findings 14 and 19, which the eight avoided until they were fixed. In the one other failure, the check had damaged the
+native libraries that a running executor had extracted. The JVM crashed, which spends an attempt as documented, and that job had only one.
+
+At 69e7117 the known inputs, the new ones, the CSV files and the two users passed, as did 14 of 15 scenarios; the other is finding 21. Of the
+release's 26 programs, 24 gave the same bytes. Its `WordCount`, as source and as a jar, now fails on words that contain tabs, as the changelog says.
+
+| Path | Evidence at 69e7117 |
+|---|---|
+| Merged outputs | 29 jobs had 256 or more maps. Workers logged 476 merged segments served, and 16 merged files were damaged |
+| A rerun with another digest | 3 stamp jobs warned of one |
+| Shared scans | Two jobs, 3 s apart on disks of 10 MiB/s, read 1.27 times the input from the devices. 49 of 53 splits ran on one host within 5 s |
+| Replica switches | One map of a single block, without backups, read from three hosts after its DataNode was paused, and again after two replicas were corrupted |
+
+The check's own errors and limits:
+
+- It did not use separate machines, power loss, Kerberos, two users on HDFS, or workers with several disks. S2 has no scenario of its own,
+  but 329 backups won in the final runs.
+- The first test of shared scans used splits of 40 KiB and maps that sleep. No split was shared: each job kept two hosts to itself. Sharing appeared once disks were the limit.
+- The first damage to a stage result hit a verification attempt's file, and tested nothing.
+- In the final run the release's two jobs ended before its cluster was stopped. That part was repeated with slower tasks, and both resumed with correct output.
+
 ## Findings
 
 Of 1 to 7, all but 5 and 6 came from the scenarios, and each fix was checked again at c8b926b. 8 and 9 needed a real power loss.
@@ -287,5 +345,13 @@ Of 1 to 7, all but 5 and 6 came from the scenarios, and each fix was checked aga
 | 11 | One changed byte in a worker's copy of a side file, with its length and modification time kept, committed a total of 120 instead of 60 | Fixed by aecc488: the worker verifies the files after each attempt |
 | 12 | A new check for spaces around lookup keys refused a key that ends with U+0001 | Fixed in b686ef8 |
 | 13 | After the write of finding 10, every later attempt of the job on that worker failed too. If it was the only worker, the job failed, also with default options | Fixed in 318202b: the worker installs the file again |
+| 14 | A valid CSV field with `\""` before a line break was read with Spark's escapes, and committed as two records | Fixed by 1109963 |
+| 15 | A `Text` silently missed an equal `String` inside a `List` key or an `Optional`, and in `Collections.disjoint`, `frequency` and `Predicate.isEqual` | Fixed in e4eafeb |
+| 16 | Unfinished files named `.inprogress.ID`, `.tmp.gz` or `.temp`, or in a `._COPYING_` directory, were counted | Fixed in e4eafeb |
+| 17 | In concatenated exports, a repeated `sep=;` line, or a header with one renamed column, became a key | Fixed in e4eafeb and by 69e7117 |
+| 18 | Of two concatenated Parquet files only one was read, and a Delta table was read with its removed files | Fixed in 3da2607: both are refused |
+| 19 | `--verify all` replaced executors continually. Three concurrent jobs had mapped about a tenth of their splits after three minutes | Fixed in 2b9a93f |
+| 20 | A delayed task that one job left in the common pool stalled a later job until its task timeout | Fixed in bbbbd1d |
+| 21 | A repeated job ID exits with 0 after an edit of the output that keeps its length | Narrowed in 82ab006 to edits within 5 s of the commit. That remains, and is documented; `millrace verify` finds it |
 
 The fixes of 1 and 7 covered only some types. [Fresh static state for each task](state-between-tasks.md) later replaced both.
