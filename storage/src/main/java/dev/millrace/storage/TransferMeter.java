@@ -51,13 +51,13 @@ public final class TransferMeter {
     }
 
     public synchronized List<HostTotal> listTotals() {
-      return stopwatchesByHost.keySet().stream()
+      return stopwatchesByHost.entrySet().stream()
           .map(
-              host ->
+              entry ->
                   new HostTotal(
-                      host,
-                      byteCountsByHost.getOrDefault(host, 0L),
-                      getStopwatch(host).getTotalNanos()))
+                      entry.getKey(),
+                      byteCountsByHost.getOrDefault(entry.getKey(), 0L),
+                      entry.getValue().getTotalNanos()))
           .toList();
     }
 
