@@ -21,7 +21,14 @@ public final class CostRule {
 
   private static final int MIN_BUDGET_ACTIONS = 4;
 
+  /**
+   * Congestion lengthens the reducers and with them the budget, while each rerun adds to the
+   * congestion. Reruns that replace the output of live workers are therefore counted too.
+   */
+  private static final double MAX_REPLACED_MAP_FRACTION = 0.2;
+
   private static final class Spending {
+    private int replacedMapCount;
     private int actionCount;
     private double slotMillis;
   }
@@ -45,6 +52,17 @@ public final class CostRule {
   static boolean isFaster(double alternativeMillis, double currentMillis) {
     return currentMillis - alternativeMillis
         > MIN_GAIN_MILLIS + MIN_GAIN_FRACTION * alternativeMillis;
+  }
+
+  /** Like {@link #trySpend}, for reruns of {@code mapCount} maps whose output is still served. */
+  boolean trySpendOnReplacement(Job job, int mapCount, double slotMillis) {
+    Spending spending = spendingByJob.computeIfAbsent(job, _ -> new Spending());
+    if (spending.replacedMapCount >= MAX_REPLACED_MAP_FRACTION * job.getMaps().getTaskCount()
+        || !trySpend(job, slotMillis)) {
+      return false;
+    }
+    spending.replacedMapCount += mapCount;
+    return true;
   }
 
   /** Charges an action to the job's budget, unless that is used up. */

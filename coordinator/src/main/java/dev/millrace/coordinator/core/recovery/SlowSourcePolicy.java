@@ -97,7 +97,9 @@ public final class SlowSourcePolicy {
     double rerunMillis = mapMillis * Math.ceilDiv(maps.size(), cluster.getHealthySlotCount());
     if (!maps.isEmpty()
         && CostRule.isFaster(rerunMillis + refetchMillis, waitMillis)
-        && costs.trySpend(job, mapMillis * maps.size())) {
+        && (isDead
+            ? costs.trySpend(job, mapMillis * maps.size())
+            : costs.trySpendOnReplacement(job, maps.size(), mapMillis * maps.size()))) {
       for (Task map : maps) {
         map.avoidWorker(worker);
         graph.setOutputState(map, Task.OutputState.REPLACING, AttemptReason.SLOW_SOURCE);
