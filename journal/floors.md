@@ -34,3 +34,42 @@ Merging map outputs cost 2,265 and saved 3,202 in the threads that serve and fet
 | `failover` | 2.94 and 3.26 s; 22,017 attempts for 22,000 tasks, no reruns of finished tasks | 450 and 133, with the next row |
 | `libraries` | None 1.93 1.56 1.57; Gson 4.08 3.40 3.28; Jackson 4.36 3.91 3.91; protobuf 3.29 3.01 3.06; Log4j2 2.92 3.02 2.85 | |
 | `night --seconds 60 --seed 1` | Slots 99.4% busy; billing 0.94x median, 0.98x worst; small jobs 1.95x median, 3.56x p99, 5.60x worst | 2,313 and 554 |
+
+That `scheduler` row is void because of the steal. Both commits then ran once on another VM, with under 8 s of steal:
+
+| | Release | 3c97518 |
+|---|---|---|
+| Offered 10,000 a second: assigned, p50, p99, peak RSS | 9,587, 0.7 ms, 16.1 ms, 1,815 MB | 9,576, 0.7 ms, 24.9 ms, 2,103 MB |
+| Offered 40,000: assigned, peak RSS | 24,722, 2,109 MB | 22,832, 1,968 MB |
+| Attempts for 297,690 tasks, in the two passes | 297,690 and 297,796 | 298,296 and 298,296 |
+| `one_key`, 1 GB, 128 MB a task, one cold job | 12.6 s, 24 CPU s | 12.9 s, 45 CPU s |
+
+`one_key` at 4 GB and `compare cold gzip csv json` were cut off on both sides by timeouts of 60 and 90 s, which did not allow for generating and verifying the data. They gave no figures.
+
+## Final series: 69e7117
+
+Under 3 s of steal in each pass. The release's examples on both sides. Each group is one cluster's three warm jobs, with the median job's CPU seconds in parentheses.
+
+| Workload | Release | 69e7117 |
+|---|---|---|
+| `rollup` | 1.04 1.02 1.06 (15.0); 1.03 1.06 1.02 (14.6); 0.97 0.99 0.99 (13.7) | 1.25 1.26 1.24 (17.4); 1.23 1.18 1.25 (16.3); 1.09 1.14 1.10 (14.4) |
+| `plain` | 1.30 1.14 1.20 (16.4); 1.20 1.27 1.27 (17.9); 1.28 1.26 1.14 (17.4) | 1.69 1.38 1.28 (18.9); 1.49 1.34 1.41 (19.2); 1.34 1.29 1.24 (16.9) |
+| `strings` | 2.43 2.42 2.32 (34.4); 2.40 2.48 2.43 (34.6); 2.05 2.06 2.23 (28.8) | 2.48 2.47 2.30 (34.9); 2.46 2.56 2.33 (33.7); 2.50 2.09 2.14 (28.5) |
+| `many_tasks` | 3.77 3.56 3.48 (47.8); 3.80 3.64 3.43 (49.2); 2.97 3.19 3.21 (42.9) | 4.91 4.84 4.69 (60.7); 5.12 5.06 4.79 (63.5); 4.58 4.28 4.38 (53.8) |
+| `regroup` | 3.79 3.47 3.53 (50.8) | 3.60 3.87 3.72 (54.9) |
+| `tiny` | 0.182 0.128 0.111 (0.9) | 0.167 0.163 0.108 (1.6) |
+| `hot_key`, 2 GB | 2.84 2.77 2.80 (14.5) | 2.43 2.20 2.31 (17.8) |
+
+With the commit's own examples:
+
+| Workload | Millrace | Spark | DuckDB |
+|---|---|---|---|
+| `rollup` | 1.25 1.13 1.30 | 4.34 4.35 4.69 | 2.02 1.79 2.04 |
+| `parquet --files 32` | 0.921 0.907 0.880 | 2.62 2.44 2.43 | 0.848 0.831 0.839 |
+| `pipeline` | 3.97 4.15 4.12 | 10.8 10.1 10.3 | |
+| `dominant_key`, 2 GB | 2.12 2.47 2.45 | | |
+
+**Two floors are missed and not fixed:** `rollup` by 21% and `many_tasks` by 38%. Neither cause is established.
+In `many_tasks` the maps end at 3.05 s of 4.36 s, although their phases add up to only 1.1 s for each slot. The untested guesses are that background
+merges of 256 outputs compete with the maps, and that the worker daemon, which now uses C2, is still compiling in the third to fifth job.
+The rollup did not get slower by parsing timestamps: it takes as long with the release's source.
