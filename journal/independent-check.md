@@ -319,7 +319,7 @@ release's 26 programs, 24 gave the same bytes. Its `WordCount`, as source and as
 
 The check's own errors and limits:
 
-- It did not use separate machines, power loss, Kerberos, two users on HDFS, or workers with several disks. S2 has no scenario of its own,
+- A later run on separate machines is in [disk-bound-cluster.md](disk-bound-cluster.md). This pass did not use separate machines, power loss, Kerberos, two users on HDFS, or workers with several disks. S2 has no scenario of its own,
   but 329 backups won in the final runs.
 - The first test of shared scans used splits of 40 KiB and maps that sleep. No split was shared: each job kept two hosts to itself. Sharing appeared once disks were the limit.
 - The first damage to a stage result hit a verification attempt's file, and tested nothing.

@@ -39,6 +39,8 @@ The release's scheduler, with only the reader and the worker's merging changed. 
 With one block the maps ended at 17.8 and 18.1 s, and the disks read 54.3 GB. With four, the old scheduler's 60 to 70 backups and its reruns made
 them read 59 GB, which was the whole remaining excess of the map stage.
 
+[disk-bound-cluster.md](disk-bound-cluster.md) continues with the new scheduler.
+
 ## What it costs
 
 One more copy of each byte, from a pooled 256 KiB chunk into the map's buffer, and one round trip for each block. A read in the middle of a
