@@ -10,9 +10,9 @@ import dev.millrace.coordinator.core.job.JobRegistry;
 import dev.millrace.coordinator.core.job.RequestHandler;
 import dev.millrace.coordinator.core.job.ResourceMonitor;
 import dev.millrace.coordinator.core.job.StorageDispatcher;
-import dev.millrace.coordinator.core.scheduler.Scheduler;
-import dev.millrace.coordinator.core.state.ClusterState;
+import dev.millrace.coordinator.core.scheduling.Scheduler;
 import dev.millrace.coordinator.core.state.CoreConfig;
+import dev.millrace.coordinator.core.state.DurableState;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.protocol.log.LeaderElected;
@@ -34,7 +34,7 @@ final class EventRouter {
   private final JobRegistry registry;
   private final ResourceMonitor resources;
 
-  EventRouter(CoreConfig config, ClusterState state, RandomGenerator random, long nowMillis) {
+  EventRouter(CoreConfig config, DurableState state, RandomGenerator random, long nowMillis) {
     clock = new LogicalClock(nowMillis);
     outbox = new Outbox(state, clock);
     LeaderElected.Builder elected =

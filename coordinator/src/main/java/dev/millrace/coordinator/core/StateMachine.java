@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import dev.millrace.coordinator.core.event.Effects;
 import dev.millrace.coordinator.core.event.Event;
-import dev.millrace.coordinator.core.state.ClusterState;
 import dev.millrace.coordinator.core.state.CoreConfig;
+import dev.millrace.coordinator.core.state.DurableState;
 import dev.millrace.protocol.log.LogRecord;
 import java.util.List;
 import java.util.random.RandomGenerator;
@@ -19,7 +19,7 @@ public final class StateMachine {
 
   private final CoreConfig config;
   private final RandomGenerator random;
-  private final ClusterState state = new ClusterState();
+  private final DurableState state = new DurableState();
   private @Nullable EventRouter router;
 
   /** Creates an empty standby. In production {@code random} must be a {@code SecureRandom}. */

@@ -151,7 +151,7 @@ public final class Cluster {
 
   /** Returns whether one of several hosts is down, is starting, or has a slow disk or link. */
   public boolean hasHostUnfitForWrites() {
-    possiblyUnfitHosts.removeIf(host -> host.isFitForWrites(clock.getActiveMillis()));
+    possiblyUnfitHosts.removeIf(host -> host.acceptsReplicas(clock.getActiveMillis()));
     return hasComparableHosts() && !possiblyUnfitHosts.isEmpty();
   }
 

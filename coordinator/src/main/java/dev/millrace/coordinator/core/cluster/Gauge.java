@@ -52,7 +52,7 @@ final class Gauge {
   private double amount;
   private double waitMillis;
   private double bottleneckMillis;
-  private double excusedMillis;
+  private double externalWaitMillis;
   private double longestWaitMillis;
   private double busyMillis;
 
@@ -119,20 +119,20 @@ final class Gauge {
     if (equals(bottleneck)) {
       bottleneckMillis += millis;
     } else if (bottleneck != null) {
-      excusedMillis += millis;
+      externalWaitMillis += millis;
     }
   }
 
   /** Records that another resource caused all of the window's wait. */
-  void excuseWait() {
-    excusedMillis = waitMillis;
+  void attributeWaitElsewhere() {
+    externalWaitMillis = waitMillis;
   }
 
   /** Requires that the window has been measured and its waits attributed. */
   void updateRate(long nowMillis) {
     // Bytes that were already in a socket's buffer arrive faster than any link could carry them.
     double sustainedRate = amount / Math.max(MIN_WAIT_MILLIS, busyMillis);
-    boolean isLimit = hasLongWait() && 2 * excusedMillis < waitMillis;
+    boolean isLimit = hasLongWait() && 2 * externalWaitMillis < waitMillis;
     rate = rate == 0 || isLimit ? sustainedRate : Math.max(rate, (rate + sustainedRate) / 2);
     lastSampleMillis = nowMillis;
   }
@@ -156,7 +156,7 @@ final class Gauge {
     amount = 0;
     waitMillis = 0;
     bottleneckMillis = 0;
-    excusedMillis = 0;
+    externalWaitMillis = 0;
     longestWaitMillis = 0;
   }
 

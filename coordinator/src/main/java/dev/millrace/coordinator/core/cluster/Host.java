@@ -82,7 +82,7 @@ public final class Host {
   }
 
   /** Returns whether a DataNode here is expected to store a new block at full speed. */
-  public boolean isFitForWrites(long nowMillis) {
+  public boolean acceptsReplicas(long nowMillis) {
     return getRemoteReadSpeed() == 1 && getWriteSpeed() == 1 && nowMillis >= startUpEndMillis;
   }
 

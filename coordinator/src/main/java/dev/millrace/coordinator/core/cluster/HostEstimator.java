@@ -169,7 +169,7 @@ public final class HostEstimator {
       if (gauge.isSlow() || gauge.getWaitMillis() - explainedMillis >= minWaitMillis) {
         gauge.attributeWait(gauge.getWaitMillis(), gauge);
       } else {
-        gauge.excuseWait();
+        gauge.attributeWaitElsewhere();
       }
       gauge.updateRate(nowMillis);
       knownGauges.add(gauge);

@@ -8,33 +8,33 @@ import java.util.TreeMap;
 /** Counts the attempts of one job, or of the cluster. */
 public final class AttemptTally {
   private final Map<String, Long> inputBytesByHost = new TreeMap<>();
-  private long started;
-  private long failed;
-  private long lost;
-  private long preempted;
-  private long backups;
-  private long backupsWon;
-  private long reruns;
-  private long verifications;
+  private long startedCount;
+  private long failedCount;
+  private long lostCount;
+  private long preemptedCount;
+  private long backupCount;
+  private long wonBackupCount;
+  private long rerunCount;
+  private long verificationCount;
   private long slotMillis;
   private long backupSlotMillis;
   private long localInputBytes;
   private long remoteInputBytes;
 
-  public long getFailed() {
-    return failed;
+  public long getFailedCount() {
+    return failedCount;
   }
 
   public AttemptCounts toView() {
     return new AttemptCounts(
-        started,
-        failed,
-        lost,
-        preempted,
-        backups,
-        backupsWon,
-        reruns,
-        verifications,
+        startedCount,
+        failedCount,
+        lostCount,
+        preemptedCount,
+        backupCount,
+        wonBackupCount,
+        rerunCount,
+        verificationCount,
         slotMillis,
         backupSlotMillis,
         localInputBytes,
@@ -43,10 +43,10 @@ public final class AttemptTally {
   }
 
   void countStart(Attempt attempt) {
-    started++;
-    backups += attempt.isSpeculative() ? 1 : 0;
-    reruns += attempt.getReason() == AttemptReason.RERUN ? 1 : 0;
-    verifications += attempt.getReason() == AttemptReason.VERIFICATION ? 1 : 0;
+    startedCount++;
+    backupCount += attempt.isSpeculative() ? 1 : 0;
+    rerunCount += attempt.getReason() == AttemptReason.RERUN ? 1 : 0;
+    verificationCount += attempt.getReason() == AttemptReason.VERIFICATION ? 1 : 0;
   }
 
   void countEnd(Attempt attempt) {
@@ -54,10 +54,10 @@ public final class AttemptTally {
     slotMillis += durationMillis;
     backupSlotMillis += attempt.isSpeculative() ? durationMillis : 0;
     switch (attempt.getState()) {
-      case SUCCEEDED -> backupsWon += attempt.isSpeculative() ? 1 : 0;
-      case FAILED -> failed++;
-      case LOST -> lost++;
-      case PREEMPTED -> preempted++;
+      case SUCCEEDED -> wonBackupCount += attempt.isSpeculative() ? 1 : 0;
+      case FAILED -> failedCount++;
+      case LOST -> lostCount++;
+      case PREEMPTED -> preemptedCount++;
       case RUNNING, OUTPUT_LOST, CANCELLED -> {}
     }
   }

@@ -42,7 +42,7 @@ public final class InputLayout {
   }
 
   /** Returns whether most of the hosts that store the input have a worker. */
-  public boolean isBesideWorkers() {
+  public boolean isColocatedWithWorkers() {
     return 2 * hosts.stream().filter(host -> !host.getWorkers().isEmpty()).count() > hosts.size();
   }
 

@@ -170,7 +170,7 @@ public final class Task {
     return nextAttemptNumber++;
   }
 
-  void rememberAttempt(Attempt attempt) {
+  void addAttempt(Attempt attempt) {
     attempts =
         append(
             attempts.size() < MAX_REMEMBERED_ATTEMPTS

@@ -339,7 +339,7 @@ public final class TaskGraph {
   private Attempt createAttempt(
       AttemptId id, Task task, JobWorker jobWorker, AttemptReason reason) {
     Attempt attempt = new Attempt(id, task, jobWorker, reason, clock.getEpochMillis());
-    task.rememberAttempt(attempt);
+    task.addAttempt(attempt);
     task.getJob().getTimeline().addAttempt(attempt);
     task.getJob().getTally().countStart(attempt);
     tally.countStart(attempt);

@@ -10,8 +10,8 @@ import dev.millrace.coordinator.core.event.StorageOperation;
 import dev.millrace.coordinator.core.event.StorageResult;
 import dev.millrace.coordinator.core.job.ResubmissionPolicy.Action;
 import dev.millrace.coordinator.core.job.ResubmissionPolicy.EarlierState;
-import dev.millrace.coordinator.core.state.ClusterState;
 import dev.millrace.coordinator.core.state.CoreConfig;
+import dev.millrace.coordinator.core.state.DurableState;
 import dev.millrace.coordinator.core.state.HeapEstimates;
 import dev.millrace.coordinator.core.state.JobHistory;
 import dev.millrace.coordinator.core.state.JobLedger;
@@ -66,7 +66,7 @@ public final class JobAdmission {
       List<Runnable> laterSubmissions) {}
 
   private final CoreConfig config;
-  private final ClusterState state;
+  private final DurableState state;
   private final LogicalClock clock;
   private final RandomGenerator random;
   private final StorageDispatcher dispatcher;
@@ -82,7 +82,7 @@ public final class JobAdmission {
 
   public JobAdmission(
       CoreConfig config,
-      ClusterState state,
+      DurableState state,
       LogicalClock clock,
       RandomGenerator random,
       StorageDispatcher dispatcher,

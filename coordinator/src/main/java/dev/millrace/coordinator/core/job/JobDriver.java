@@ -5,7 +5,7 @@ import dev.millrace.coordinator.core.event.RequestRejectedException;
 import dev.millrace.coordinator.core.event.StorageOperation;
 import dev.millrace.coordinator.core.event.StorageResult;
 import dev.millrace.coordinator.core.graph.JobListener;
-import dev.millrace.coordinator.core.scheduler.Scheduler;
+import dev.millrace.coordinator.core.scheduling.Scheduler;
 import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;

@@ -3,9 +3,9 @@ package dev.millrace.coordinator.core.job;
 import dev.millrace.coordinator.core.event.Command;
 import dev.millrace.coordinator.core.event.RejectionReason;
 import dev.millrace.coordinator.core.event.RequestRejectedException;
-import dev.millrace.coordinator.core.scheduler.JobActivity;
-import dev.millrace.coordinator.core.scheduler.RemainingTime;
-import dev.millrace.coordinator.core.state.ClusterState;
+import dev.millrace.coordinator.core.scheduling.JobActivity;
+import dev.millrace.coordinator.core.scheduling.RemainingTime;
+import dev.millrace.coordinator.core.state.DurableState;
 import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
@@ -35,12 +35,12 @@ public final class JobQueries {
   private static final long REPORTED_LOG_STALL_MILLIS = 2_000;
   private static final long NANOS_PER_MILLI = 1_000_000;
 
-  private final ClusterState state;
+  private final DurableState state;
   private final Outbox outbox;
   private final LogicalClock clock;
   private final JobRegistry registry;
 
-  public JobQueries(ClusterState state, Outbox outbox, LogicalClock clock, JobRegistry registry) {
+  public JobQueries(DurableState state, Outbox outbox, LogicalClock clock, JobRegistry registry) {
     this.state = state;
     this.outbox = outbox;
     this.clock = clock;

@@ -3,10 +3,10 @@ package dev.millrace.coordinator.core.job;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import dev.millrace.coordinator.core.scheduler.JobActivity;
-import dev.millrace.coordinator.core.scheduler.Scheduler;
-import dev.millrace.coordinator.core.state.ClusterState;
+import dev.millrace.coordinator.core.scheduling.JobActivity;
+import dev.millrace.coordinator.core.scheduling.Scheduler;
 import dev.millrace.coordinator.core.state.CoreConfig;
+import dev.millrace.coordinator.core.state.DurableState;
 import dev.millrace.coordinator.core.state.HeapEstimates;
 import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.LogicalClock;
@@ -32,10 +32,10 @@ import org.jspecify.annotations.Nullable;
 /** Starts and ends jobs. */
 public final class JobRegistry implements JobDriver.EndListener {
   final StagingCleaner staging;
-  private final HistoryKeeper history;
+  private final HistoryRetention history;
   private final CoreConfig config;
   private final RandomGenerator random;
-  private final ClusterState state;
+  private final DurableState state;
   private final Outbox outbox;
   private final LogicalClock clock;
   private final StorageDispatcher dispatcher;
@@ -48,7 +48,7 @@ public final class JobRegistry implements JobDriver.EndListener {
 
   public JobRegistry(
       CoreConfig config,
-      ClusterState state,
+      DurableState state,
       Outbox outbox,
       LogicalClock clock,
       RandomGenerator random,
@@ -61,7 +61,7 @@ public final class JobRegistry implements JobDriver.EndListener {
     this.clock = clock;
     this.dispatcher = dispatcher;
     this.scheduler = scheduler;
-    history = new HistoryKeeper(config, state.getHistory(), outbox);
+    history = new HistoryRetention(config, state.getHistory(), outbox);
     staging = new StagingCleaner(state, outbox, clock, dispatcher, history::evictJobs);
   }
 

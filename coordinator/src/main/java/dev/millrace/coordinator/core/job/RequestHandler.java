@@ -6,9 +6,9 @@ import dev.millrace.coordinator.core.event.Caller;
 import dev.millrace.coordinator.core.event.RejectionReason;
 import dev.millrace.coordinator.core.event.Request;
 import dev.millrace.coordinator.core.event.RequestRejectedException;
-import dev.millrace.coordinator.core.scheduler.ClusterActivity;
-import dev.millrace.coordinator.core.scheduler.Scheduler;
-import dev.millrace.coordinator.core.state.ClusterState;
+import dev.millrace.coordinator.core.scheduling.ClusterActivity;
+import dev.millrace.coordinator.core.scheduling.Scheduler;
+import dev.millrace.coordinator.core.state.DurableState;
 import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
@@ -30,7 +30,7 @@ import java.util.Optional;
 public final class RequestHandler {
   private static final long MAX_AWAIT_MILLIS = 600_000;
 
-  private final ClusterState state;
+  private final DurableState state;
   private final Outbox outbox;
   private final LogicalClock clock;
   private final Scheduler scheduler;
@@ -40,7 +40,7 @@ public final class RequestHandler {
   private final TokenRegistry tokens;
 
   public RequestHandler(
-      ClusterState state,
+      DurableState state,
       Outbox outbox,
       LogicalClock clock,
       Scheduler scheduler,

@@ -2,7 +2,7 @@ package dev.millrace.coordinator.core.job;
 
 import dev.millrace.coordinator.core.event.StorageOperation;
 import dev.millrace.coordinator.core.event.StorageResult;
-import dev.millrace.coordinator.core.state.ClusterState;
+import dev.millrace.coordinator.core.state.DurableState;
 import dev.millrace.coordinator.core.state.JobHistory;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
@@ -37,7 +37,7 @@ final class StagingCleaner {
   /** Above this count, which only a flood of refused submissions reaches, a path is swept once. */
   private static final int MAX_TRACKED_PATHS = 10_000;
 
-  private final ClusterState state;
+  private final DurableState state;
   private final Outbox outbox;
   private final LogicalClock clock;
   private final StorageDispatcher dispatcher;
@@ -45,7 +45,7 @@ final class StagingCleaner {
   private final Map<JobKey, List<Runnable>> waitersByJob = new HashMap<>();
 
   StagingCleaner(
-      ClusterState state,
+      DurableState state,
       Outbox outbox,
       LogicalClock clock,
       StorageDispatcher dispatcher,

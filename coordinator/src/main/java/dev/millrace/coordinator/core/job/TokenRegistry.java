@@ -4,7 +4,7 @@ import dev.millrace.coordinator.core.event.Caller;
 import dev.millrace.coordinator.core.event.RejectionReason;
 import dev.millrace.coordinator.core.event.Request;
 import dev.millrace.coordinator.core.event.RequestRejectedException;
-import dev.millrace.coordinator.core.state.ClusterState;
+import dev.millrace.coordinator.core.state.DurableState;
 import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.coordinator.core.view.TokenView;
 import dev.millrace.protocol.log.LogRecord;
@@ -15,10 +15,10 @@ import java.util.Optional;
 
 /** Issues, revokes and looks up user tokens. */
 final class TokenRegistry {
-  private final ClusterState state;
+  private final DurableState state;
   private final Outbox outbox;
 
-  TokenRegistry(ClusterState state, Outbox outbox) {
+  TokenRegistry(DurableState state, Outbox outbox) {
     this.state = state;
     this.outbox = outbox;
   }

@@ -9,9 +9,9 @@ import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.ProgressMeter;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
-import dev.millrace.coordinator.core.shuffle.OutputCatalog;
+import dev.millrace.coordinator.core.shuffle.MapOutputReplica;
+import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
 import dev.millrace.coordinator.core.shuffle.OutputHolder;
-import dev.millrace.coordinator.core.shuffle.StoredOutput;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.coordinator.core.view.AttemptState;
@@ -67,13 +67,13 @@ public final class FetchFailurePolicy {
   private final LogicalClock clock;
   private final Cluster cluster;
   private final TaskGraph graph;
-  private final OutputCatalog catalog;
+  private final MapOutputTracker catalog;
   private final Map<Job, JobFailures> failuresByJob = new HashMap<>();
   private final Map<Worker, ReportWindow> reportersBySource = new HashMap<>();
   private long reportCount;
 
   public FetchFailurePolicy(
-      LogicalClock clock, Cluster cluster, TaskGraph graph, OutputCatalog catalog) {
+      LogicalClock clock, Cluster cluster, TaskGraph graph, MapOutputTracker catalog) {
     this.clock = clock;
     this.cluster = cluster;
     this.graph = graph;
@@ -156,7 +156,7 @@ public final class FetchFailurePolicy {
 
   private boolean isConfirmedByQuorum(Attempt reducer, Worker source) {
     Job job = reducer.getJob();
-    boolean isCredible =
+    boolean countsTowardQuorum =
         reducer.getWorker().getFault() != Worker.Fault.CANNOT_FETCH
             && getFailingSources(reducer).size()
                 <= Math.max(MAX_CREDIBLE_SOURCES, cluster.getWorkerCount() / 2);
@@ -165,7 +165,7 @@ public final class FetchFailurePolicy {
             Math.min(catalog.countFetchingWorkers(job), cluster.getWorkerCount() - 1),
             MIN_QUORUM,
             QUORUM);
-    return isCredible
+    return countsTowardQuorum
         && !source.equals(job.getColocation().getWorker())
         && reportersBySource
                 .computeIfAbsent(source, _ -> new ReportWindow(REPORT_WINDOW_MILLIS))
@@ -218,7 +218,7 @@ public final class FetchFailurePolicy {
     JobFailures failures = getFailures(job);
     cluster.reportFault(holder.getWorker(), Worker.Fault.UNREACHABLE);
     failures.replacedSourceCount++;
-    for (StoredOutput output : holder.listOutputs()) {
+    for (MapOutputReplica output : holder.listOutputs()) {
       Task map = output.task();
       if (failures.countEscalation(map) > MAX_RERUNS_BEFORE_COLOCATION || colocates) {
         job.getColocation().addTask(map, clock.getActiveMillis());

@@ -5,8 +5,8 @@ import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
-import dev.millrace.coordinator.core.shuffle.OutputCatalog;
-import dev.millrace.coordinator.core.shuffle.StoredOutput;
+import dev.millrace.coordinator.core.shuffle.MapOutputReplica;
+import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
 import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.coordinator.core.view.AttemptState;
 import dev.millrace.protocol.message.AttemptEnded;
@@ -22,11 +22,11 @@ import java.util.List;
 public final class InventoryAdopter {
   private final Outbox outbox;
   private final TaskGraph graph;
-  private final OutputCatalog catalog;
+  private final MapOutputTracker catalog;
   private final WinnerSelector winners;
 
   public InventoryAdopter(
-      Outbox outbox, TaskGraph graph, OutputCatalog catalog, WinnerSelector winners) {
+      Outbox outbox, TaskGraph graph, MapOutputTracker catalog, WinnerSelector winners) {
     this.outbox = outbox;
     this.graph = graph;
     this.catalog = catalog;
@@ -84,7 +84,7 @@ public final class InventoryAdopter {
   }
 
   private void adoptRunningAttempt(Worker worker, Task task, AttemptId id) {
-    StoredOutput output = catalog.findOutput(task);
+    MapOutputReplica output = catalog.findOutput(task);
     boolean isFinished =
         (output != null && output.id().equals(id))
             || (task.hasWinner() && task.getWinner().getAttempt().equals(id));

@@ -10,9 +10,9 @@ import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.ProgressMeter;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
-import dev.millrace.coordinator.core.shuffle.OutputCatalog;
+import dev.millrace.coordinator.core.shuffle.MapOutputReplica;
+import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
 import dev.millrace.coordinator.core.shuffle.OutputHolder;
-import dev.millrace.coordinator.core.shuffle.StoredOutput;
 import dev.millrace.coordinator.core.view.AttemptReason;
 import java.util.HashSet;
 import java.util.List;
@@ -29,7 +29,7 @@ public final class SlowSourcePolicy {
   private final Cluster cluster;
   private final LivenessMonitor liveness;
   private final TaskGraph graph;
-  private final OutputCatalog catalog;
+  private final MapOutputTracker catalog;
   private final CostRule costs;
   private final Set<Job> jobsWithSlowSource = new HashSet<>();
 
@@ -37,7 +37,7 @@ public final class SlowSourcePolicy {
       Cluster cluster,
       LivenessMonitor liveness,
       TaskGraph graph,
-      OutputCatalog catalog,
+      MapOutputTracker catalog,
       CostRule costs) {
     this.cluster = cluster;
     this.liveness = liveness;
@@ -90,7 +90,7 @@ public final class SlowSourcePolicy {
     }
     List<Task> maps =
         holder.listOutputs().stream()
-            .map(StoredOutput::task)
+            .map(MapOutputReplica::task)
             .filter(map -> isReplaceable(map, isDead))
             .toList();
     double mapMillis = (double) job.getMaps().getDurations().getTypicalMillis();

@@ -5,7 +5,7 @@ import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
-import dev.millrace.coordinator.core.shuffle.OutputCatalog;
+import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
 import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
@@ -30,7 +30,7 @@ public final class WinnerSelector {
   private final Outbox outbox;
   private final LogicalClock clock;
   private final TaskGraph graph;
-  private final OutputCatalog catalog;
+  private final MapOutputTracker catalog;
   private final RetryPolicy retries;
 
   /** When each job that waits for a verification got its last winner. */
@@ -40,7 +40,7 @@ public final class WinnerSelector {
       Outbox outbox,
       LogicalClock clock,
       TaskGraph graph,
-      OutputCatalog catalog,
+      MapOutputTracker catalog,
       RetryPolicy retries) {
     this.outbox = outbox;
     this.clock = clock;

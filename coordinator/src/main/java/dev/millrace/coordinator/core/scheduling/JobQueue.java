@@ -200,14 +200,16 @@ public final class JobQueue implements GraphListener {
         });
   }
 
-  /** Returns whether the express quota keeps {@code claimant} from preempting {@code holder}. */
-  boolean isProtected(Job holder, Job claimant) {
-    return isExpress(holder) && !isExpress(claimant) && expressSlotCount <= getExpressQuota();
+  /**
+   * Returns whether the express quota keeps {@code preemptingJob} from preempting {@code holder}.
+   */
+  boolean isProtected(Job holder, Job preemptingJob) {
+    return isExpress(holder) && !isExpress(preemptingJob) && expressSlotCount <= getExpressQuota();
   }
 
-  /** Lists the jobs from which {@code claimant} may take a slot of the express quota. */
-  List<Job> listExpressVictims(Entry claimant, int limit) {
-    return claimant.express() && expressSlotCount < getExpressQuota()
+  /** Lists the jobs from which {@code preemptingJob} may take a slot of the express quota. */
+  List<Job> listExpressVictims(Entry preemptingJob, int limit) {
+    return preemptingJob.express() && expressSlotCount < getExpressQuota()
         ? streamHolders(Integer.MAX_VALUE).filter(job -> !isExpress(job)).limit(limit).toList()
         : List.of();
   }
@@ -235,31 +237,36 @@ public final class JobQueue implements GraphListener {
   /**
    * Lists jobs with slots that rank below {@code rank}: lowest priority, then most slots, first.
    */
-  List<Job> listJobsBelow(int rank, Job claimant, int limit) {
-    return streamHolders(rank).filter(job -> !isProtected(job, claimant)).limit(limit).toList();
+  List<Job> listJobsBelow(int rank, Job preemptingJob, int limit) {
+    return streamHolders(rank)
+        .filter(job -> !isProtected(job, preemptingJob))
+        .limit(limit)
+        .toList();
   }
 
   /**
    * Returns a job of the same priority whose user, or else which itself, would still hold more than
-   * twice as many slots as {@code claimant} after giving up one.
+   * twice as many slots as {@code preemptingJob} after giving up one.
    */
-  @Nullable Job findJobAboveFairShare(Entry claimant) {
-    Share own = claimant.share();
+  @Nullable Job findJobAboveFairShare(Entry preemptingJob) {
+    Share own = preemptingJob.share();
     Share largest = holderShares.isEmpty() ? own : holderShares.first();
     if (largest.key.priority() == own.key.priority() && largest.slotCount > 2 * own.slotCount + 1) {
       return largest.holders.first().job();
     }
-    return !own.holders.isEmpty() && own.holders.first().slotCount() > 2 * claimant.slotCount() + 1
+    return !own.holders.isEmpty()
+            && own.holders.first().slotCount() > 2 * preemptingJob.slotCount() + 1
         ? own.holders.first().job()
         : null;
   }
 
   /**
-   * Returns a large job of the same priority, if {@code claimant} is its user's first small job.
+   * Returns a large job of the same priority, if {@code preemptingJob} is its user's first small
+   * job.
    */
-  @Nullable Job findLargeJob(Entry claimant, int limit) {
-    Share own = claimant.share();
-    if (!claimant.job().isSmall() || own.smallJobSlotCount > 0) {
+  @Nullable Job findLargeJob(Entry preemptingJob, int limit) {
+    Share own = preemptingJob.share();
+    if (!preemptingJob.job().isSmall() || own.smallJobSlotCount > 0) {
       return null;
     }
     return holderShares.stream()

@@ -31,9 +31,9 @@ final class Preemptor {
     this.clock = clock;
   }
 
-  @Nullable Preemption findPreemption(JobQueue.Entry claimant, Placement placement) {
-    Job job = claimant.job();
-    if (!claimant.isRunnable() && job.isOutputMissing()) {
+  @Nullable Preemption findPreemption(JobQueue.Entry preemptingJob, Placement placement) {
+    Job job = preemptingJob.job();
+    if (!preemptingJob.isRunnable() && job.isOutputMissing()) {
       return null;
     }
     // A job whose attempts fail on storage would only waste the slots that it takes.
@@ -41,29 +41,35 @@ final class Preemptor {
         job.getInfrastructureFailure() == null
             || job.getInfrastructureFailure().getCause() != FailureCause.STORAGE_UNAVAILABLE;
     Preemption preemption =
-        mayPreemptOthers ? findLowerRank(claimant.demandRank(), placement) : null;
-    if (preemption == null && mayPreemptOthers && queue.hasAttemptsBelow(claimant.demandRank())) {
+        mayPreemptOthers ? findLowerRank(preemptingJob.demandRank(), placement) : null;
+    if (preemption == null
+        && mayPreemptOthers
+        && queue.hasAttemptsBelow(preemptingJob.demandRank())) {
       preemption = findLocalVictim(job, placement);
     }
     if (preemption == null && placement.getStage().feedsReducers()) {
       preemption = findOwnReducer(job, placement);
     }
-    if (preemption == null && mayPreemptOthers && claimant.isRunnable() && isStarved(claimant)) {
-      preemption = findFairShareVictim(claimant, placement);
+    if (preemption == null
+        && mayPreemptOthers
+        && preemptingJob.isRunnable()
+        && isStarved(preemptingJob)) {
+      preemption = findFairShareVictim(preemptingJob, placement);
     }
     return preemption;
   }
 
-  private @Nullable Preemption findFairShareVictim(JobQueue.Entry claimant, Placement placement) {
-    Job holder = queue.findJobAboveFairShare(claimant);
+  private @Nullable Preemption findFairShareVictim(
+      JobQueue.Entry preemptingJob, Placement placement) {
+    Job holder = queue.findJobAboveFairShare(preemptingJob);
     if (holder == null) {
-      holder = queue.findLargeJob(claimant, MAX_SCANNED_JOBS);
+      holder = queue.findLargeJob(preemptingJob, MAX_SCANNED_JOBS);
     }
-    if (holder != null && !queue.isProtected(holder, claimant.job())) {
+    if (holder != null && !queue.isProtected(holder, preemptingJob.job())) {
       return findYoungestAttempt(holder, placement, true);
     }
     return BoundedScan.findFirst(
-        queue.listExpressVictims(claimant, MAX_SCANNED_JOBS),
+        queue.listExpressVictims(preemptingJob, MAX_SCANNED_JOBS),
         job -> findNoncriticalAttempt(job, placement));
   }
 
@@ -121,9 +127,9 @@ final class Preemptor {
     return job.scanFetchingReducers(victim -> matchVictim(victim, placement, false));
   }
 
-  private boolean isStarved(JobQueue.Entry claimant) {
-    return claimant.state().getBlockedMillis(clock.getActiveMillis())
-        >= (claimant.job().isSmall() ? SMALL_JOB_TIMEOUT_MILLIS : FAIR_SHARE_TIMEOUT_MILLIS);
+  private boolean isStarved(JobQueue.Entry preemptingJob) {
+    return preemptingJob.state().getBlockedMillis(clock.getActiveMillis())
+        >= (preemptingJob.job().isSmall() ? SMALL_JOB_TIMEOUT_MILLIS : FAIR_SHARE_TIMEOUT_MILLIS);
   }
 
   private static @Nullable Preemption findYoungestAttempt(

@@ -53,7 +53,7 @@ public final class ReplicaAdvisor {
             .addAllAvoidedHosts(listAvoidedHosts(task, worker.getHost(), cluster));
     if (!task.getStage().feedsReducers()
         && cluster.hasComparableHosts()
-        && task.getJob().getInput().isBesideWorkers()) {
+        && task.getJob().getInput().isColocatedWithWorkers()) {
       // A repeated attempt must not wait for the same disks.
       Attempt previous = task.findLatestAttempt();
       start.addAllReplicaHosts(
@@ -108,7 +108,7 @@ public final class ReplicaAdvisor {
       pipeline.add(writer);
     }
     candidates.removeIf(
-        host -> !host.isStorage() || !host.isFitForWrites(nowMillis) || pipeline.contains(host));
+        host -> !host.isStorage() || !host.acceptsReplicas(nowMillis) || pipeline.contains(host));
     Comparator<Host> preference =
         Comparator.<Host, Boolean>comparing(
                 host ->

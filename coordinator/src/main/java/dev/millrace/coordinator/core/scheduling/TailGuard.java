@@ -27,7 +27,7 @@ final class TailGuard {
     if (!job.isSmall()
         && job.findRunnableStage() == null
         && !isOutranked
-        && job.getInput().isBesideWorkers()) {
+        && job.getInput().isColocatedWithWorkers()) {
       endingJob = job;
       endMillis =
           nowMillis

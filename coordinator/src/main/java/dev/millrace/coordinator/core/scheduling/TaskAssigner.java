@@ -10,7 +10,7 @@ import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
-import dev.millrace.coordinator.core.shuffle.OutputCatalog;
+import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.coordinator.core.view.AttemptState;
@@ -36,7 +36,7 @@ public final class TaskAssigner {
   private final Cluster cluster;
   private final HostEstimator estimator;
   private final TaskGraph graph;
-  private final OutputCatalog catalog;
+  private final MapOutputTracker catalog;
   private final JobQueue queue;
   private final SharedScans scans;
   private final Preemptor preemptor;
@@ -53,7 +53,7 @@ public final class TaskAssigner {
       Cluster cluster,
       HostEstimator estimator,
       TaskGraph graph,
-      OutputCatalog catalog,
+      MapOutputTracker catalog,
       JobQueue queue,
       SharedScans scans) {
     this.scans = scans;

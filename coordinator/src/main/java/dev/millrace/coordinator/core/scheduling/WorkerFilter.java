@@ -9,7 +9,7 @@ import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.JobWorker;
 import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.graph.Task;
-import dev.millrace.coordinator.core.shuffle.OutputCatalog;
+import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
 import dev.millrace.coordinator.core.shuffle.OutputHolder;
 import dev.millrace.coordinator.core.view.AttemptReason;
 import java.util.List;
@@ -42,7 +42,7 @@ final class WorkerFilter {
   private final Stage stage;
   private final Job job;
   private final Cluster cluster;
-  private final OutputCatalog catalog;
+  private final MapOutputTracker catalog;
   private final long nowMillis;
   private final long blockedMillis;
   private final long preferenceMillis;
@@ -60,7 +60,7 @@ final class WorkerFilter {
       Stage stage,
       QueuedJob queued,
       Cluster cluster,
-      OutputCatalog catalog,
+      MapOutputTracker catalog,
       long nowMillis,
       boolean isRelaxed,
       boolean isOnlyJob) {
@@ -93,7 +93,7 @@ final class WorkerFilter {
     if (!canRunJob(job, worker, nowMillis) || exceedsMemory(worker)) {
       return false;
     }
-    if (worker.equals(job.getColocation().getWorker()) || (isRelaxed && isOutOfChoices())) {
+    if (worker.equals(job.getColocation().getWorker()) || (isRelaxed && hasPlacementTimedOut())) {
       return true;
     }
     if (isColdStart(worker)
@@ -102,7 +102,7 @@ final class WorkerFilter {
       return false;
     }
     if (worker.isSuspect()) {
-      return isRelaxed && isWorthUsing(worker);
+      return isRelaxed && wouldFinishEarlier(worker);
     }
     return !hasShareOfReducers(worker) || (isRelaxed && job.getMaps().getRunningCount() == 0);
   }
@@ -132,7 +132,7 @@ final class WorkerFilter {
         task.getNextReason() == AttemptReason.BACKUP
             || task.getNextReason() == AttemptReason.SLOW_SOURCE;
     if (worker.isSuspect()
-        && !isOutOfChoices()
+        && !hasPlacementTimedOut()
         && (isForSpeed
             || (worker.getFault() != null && task.getNextReason() != AttemptReason.FIRST))) {
       return false;
@@ -157,7 +157,7 @@ final class WorkerFilter {
     return jobWorker == null || jobWorker.countFinishedAttempts(stage) < requiredCount;
   }
 
-  private boolean isOutOfChoices() {
+  private boolean hasPlacementTimedOut() {
     return cluster.getHealthyWorkerCount() == 0
         || blockedMillis > Math.max(MIN_HEALTHY_WORKER_WAIT_MILLIS, preferenceMillis);
   }
@@ -192,7 +192,7 @@ final class WorkerFilter {
   }
 
   /** Returns whether a suspect worker would end a task before the healthy ones get to it. */
-  private boolean isWorthUsing(Worker worker) {
+  private boolean wouldFinishEarlier(Worker worker) {
     if (stage.getPending().size() + stage.getRunningCount() <= cluster.getHealthySlotCount()) {
       return false;
     }

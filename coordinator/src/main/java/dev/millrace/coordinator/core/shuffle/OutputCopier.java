@@ -46,7 +46,7 @@ final class OutputCopier {
   /** One worker's part in copying, as a source and as a mirror. */
   private static final class Peer {
     private final OutputHolder holder;
-    private final SequencedSet<StoredOutput> outputsToCopy = new LinkedHashSet<>();
+    private final SequencedSet<MapOutputReplica> outputsToCopy = new LinkedHashSet<>();
     private int outgoingCount;
     private @Nullable Peer mirror;
 
@@ -54,7 +54,7 @@ final class OutputCopier {
     private long mirroredBytes;
 
     /** The other workers' outputs of which it holds or downloads a copy. */
-    private final Set<StoredOutput> mirroredOutputs = new LinkedHashSet<>();
+    private final Set<MapOutputReplica> mirroredOutputs = new LinkedHashSet<>();
 
     private Peer(OutputHolder holder) {
       this.holder = holder;
@@ -73,7 +73,7 @@ final class OutputCopier {
 
   // A map has at most one of these two.
   private final Map<Task, Transfer> transfers = new HashMap<>();
-  private final Map<Task, StoredOutput> copies = new HashMap<>();
+  private final Map<Task, MapOutputReplica> copies = new HashMap<>();
 
   OutputCopier(Job job, Outbox outbox, Cluster cluster, HostEstimator estimator, TaskGraph graph) {
     this.job = job;
@@ -95,12 +95,12 @@ final class OutputCopier {
     candidates.remove(peers.remove(holder));
   }
 
-  @Nullable StoredOutput findCopy(Task task) {
+  @Nullable MapOutputReplica findCopy(Task task) {
     return copies.get(task);
   }
 
   /** Has a published output copied, if that is cheap enough. */
-  void requestCopy(StoredOutput output) {
+  void requestCopy(MapOutputReplica output) {
     // While reducers fetch, the transfer takes bandwidth from them, so the measured rate counts.
     double measuredRate =
         job.getFetchingReducers().isEmpty() ? 0 : estimator.getTypicalRate(Resource.OUTBOUND_LINK);
@@ -117,7 +117,7 @@ final class OutputCopier {
   }
 
   /** Records a complete copy from a registration, unless {@code output} has one. */
-  boolean tryAdoptCopy(StoredOutput output, StoredOutput copy) {
+  boolean tryAdoptCopy(MapOutputReplica output, MapOutputReplica copy) {
     if (findMirror(output.task()) != null) {
       return false;
     }
@@ -135,12 +135,12 @@ final class OutputCopier {
         || !transfer.output().id().equals(ended.getAttempt())) {
       return false;
     }
-    StoredOutput output = transfer.output();
+    MapOutputReplica output = transfer.output();
     Peer source = getPeer(output.holder());
-    forgetCopy(output, transfer.mirror());
+    removeCopy(output, transfer.mirror());
     if (ended.getSucceeded()) {
       tryAdoptCopy(
-          output, new StoredOutput(output.id(), task, transfer.mirror(), output.byteCount()));
+          output, new MapOutputReplica(output.id(), task, transfer.mirror(), output.byteCount()));
     } else {
       source.mirror = null;
     }
@@ -149,16 +149,16 @@ final class OutputCopier {
   }
 
   /** Deletes or cancels the copy of a published output. */
-  void discardCopy(StoredOutput output) {
+  void discardCopy(MapOutputReplica output) {
     getPeer(output.holder()).outputsToCopy.remove(output);
     OutputHolder mirror = findMirror(output.task());
     if (mirror != null) {
-      forgetCopy(output, mirror);
+      removeCopy(output, mirror);
       graph.sendCancel(mirror.getWorker(), output.id());
     }
   }
 
-  void discardCopyOn(StoredOutput output, Worker worker) {
+  void discardCopyOn(MapOutputReplica output, Worker worker) {
     OutputHolder mirror = findMirror(output.task());
     if (mirror != null && mirror.getWorker().equals(worker)) {
       discardCopy(output);
@@ -166,14 +166,14 @@ final class OutputCopier {
   }
 
   /** Stops tracking a copy that is about to be published, but leaves its file. */
-  void detachCopy(StoredOutput copy) {
-    forgetCopy(
+  void detachCopy(MapOutputReplica copy) {
+    removeCopy(
         requireNonNull(copy.holder().getJobOutputs().findOutput(copy.task())), copy.holder());
   }
 
   /** Replaces the copies on a lost or suspect worker by new ones elsewhere. */
   void replaceCopiesOn(OutputHolder mirror) {
-    for (StoredOutput output : List.copyOf(getPeer(mirror).mirroredOutputs)) {
+    for (MapOutputReplica output : List.copyOf(getPeer(mirror).mirroredOutputs)) {
       // If both workers are suspect, either may be the one that survives.
       if (!mirror.getWorker().isConnected() || !output.getWorker().isSuspect()) {
         discardCopy(output);
@@ -184,11 +184,11 @@ final class OutputCopier {
 
   private @Nullable OutputHolder findMirror(Task task) {
     Transfer transfer = transfers.get(task);
-    StoredOutput copy = copies.get(task);
+    MapOutputReplica copy = copies.get(task);
     return transfer != null ? transfer.mirror() : copy != null ? copy.holder() : null;
   }
 
-  private void forgetCopy(StoredOutput output, OutputHolder mirror) {
+  private void removeCopy(MapOutputReplica output, OutputHolder mirror) {
     getPeer(mirror).mirroredOutputs.remove(output);
     copies.remove(output.task());
     if (transfers.remove(output.task()) != null) {
@@ -204,7 +204,7 @@ final class OutputCopier {
       if (mirror == null) {
         return;
       }
-      StoredOutput output = source.outputsToCopy.removeFirst();
+      MapOutputReplica output = source.outputsToCopy.removeFirst();
       transfers.put(output.task(), new Transfer(output, mirror.holder));
       mirror.mirroredOutputs.add(output);
       source.outgoingCount++;
@@ -215,7 +215,7 @@ final class OutputCopier {
     }
   }
 
-  private static CopyOutput.Builder buildCommand(StoredOutput output) {
+  private static CopyOutput.Builder buildCommand(MapOutputReplica output) {
     MapResult.Builder result =
         MapResult.newBuilder()
             .setDigest(output.task().getWinner().getResult().getMap().getDigest())

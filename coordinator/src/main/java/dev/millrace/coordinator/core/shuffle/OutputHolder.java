@@ -8,19 +8,19 @@ import java.util.Set;
 
 /** The map outputs of one job that one worker serves. */
 public final class OutputHolder {
-  private final JobOutputs jobOutputs;
+  private final JobShuffleState jobOutputs;
   private final Worker worker;
-  private final Set<StoredOutput> outputs = new LinkedHashSet<>();
+  private final Set<MapOutputReplica> outputs = new LinkedHashSet<>();
 
   /** The total length of the outputs. */
   private long storedBytes;
 
-  OutputHolder(JobOutputs jobOutputs, Worker worker) {
+  OutputHolder(JobShuffleState jobOutputs, Worker worker) {
     this.jobOutputs = jobOutputs;
     this.worker = worker;
   }
 
-  JobOutputs getJobOutputs() {
+  JobShuffleState getJobOutputs() {
     return jobOutputs;
   }
 
@@ -37,7 +37,7 @@ public final class OutputHolder {
   }
 
   /** Lists the outputs that reducers are told to fetch from this worker. */
-  public List<StoredOutput> listOutputs() {
+  public List<MapOutputReplica> listOutputs() {
     return List.copyOf(outputs);
   }
 
@@ -45,12 +45,12 @@ public final class OutputHolder {
     return outputs.size();
   }
 
-  void addOutput(StoredOutput output) {
+  void addOutput(MapOutputReplica output) {
     outputs.add(output);
     storedBytes += output.byteCount();
   }
 
-  void removeOutput(StoredOutput output) {
+  void removeOutput(MapOutputReplica output) {
     outputs.remove(output);
     storedBytes -= output.byteCount();
   }

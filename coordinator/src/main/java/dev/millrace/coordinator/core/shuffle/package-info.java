@@ -1,6 +1,6 @@
 /**
  * The catalog of map outputs: which worker serves each, its copy, and the delivery of locations to
- * reducers. {@link dev.millrace.coordinator.core.shuffle.OutputCatalog} is the only entry point
+ * reducers. {@link dev.millrace.coordinator.core.shuffle.MapOutputTracker} is the only entry point
  * that changes it.
  */
 @NullMarked

@@ -18,7 +18,7 @@ public final class Outbox {
 
   private record Batch(long recordCount, long emitMillis) {}
 
-  private final ClusterState state;
+  private final DurableState state;
   private final LogicalClock clock;
   private final Queue<Deferred> deferred = new ArrayDeque<>();
   private final Queue<Batch> unconfirmedBatches = new ArrayDeque<>();
@@ -27,7 +27,7 @@ public final class Outbox {
   private long appendedCount;
   private long durableCount;
 
-  public Outbox(ClusterState state, LogicalClock clock) {
+  public Outbox(DurableState state, LogicalClock clock) {
     this.state = state;
     this.clock = clock;
   }

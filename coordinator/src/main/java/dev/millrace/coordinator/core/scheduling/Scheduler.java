@@ -1,4 +1,4 @@
-package dev.millrace.coordinator.core.scheduler;
+package dev.millrace.coordinator.core.scheduling;
 
 import static java.util.Objects.requireNonNull;
 
@@ -21,13 +21,9 @@ import dev.millrace.coordinator.core.recovery.InventoryAdopter;
 import dev.millrace.coordinator.core.recovery.RetryPolicy;
 import dev.millrace.coordinator.core.recovery.SlowSourcePolicy;
 import dev.millrace.coordinator.core.recovery.WinnerSelector;
-import dev.millrace.coordinator.core.scheduling.JobQueue;
-import dev.millrace.coordinator.core.scheduling.ReplicaAdvisor;
-import dev.millrace.coordinator.core.scheduling.SharedScans;
-import dev.millrace.coordinator.core.scheduling.TaskAssigner;
-import dev.millrace.coordinator.core.shuffle.OutputCatalog;
-import dev.millrace.coordinator.core.state.ClusterState;
+import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
 import dev.millrace.coordinator.core.state.CoreConfig;
+import dev.millrace.coordinator.core.state.DurableState;
 import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
@@ -55,7 +51,7 @@ public final class Scheduler {
   /** The interval of the work that visits every active job. */
   private static final long SWEEP_INTERVAL_MILLIS = 60;
 
-  private final ClusterState state;
+  private final DurableState state;
   private final Outbox outbox;
   private final LogicalClock clock;
   private final Cluster cluster;
@@ -63,7 +59,7 @@ public final class Scheduler {
   private final HostEstimator estimator;
   private final TaskGraph graph;
   private final ProgressTracker progress;
-  private final OutputCatalog catalog;
+  private final MapOutputTracker catalog;
   private final RetryPolicy retries;
   private final WinnerSelector winners;
   private final InventoryAdopter inventories;
@@ -81,7 +77,7 @@ public final class Scheduler {
   private boolean passDue;
   private boolean exhaustivePassDue;
 
-  public Scheduler(CoreConfig config, ClusterState state, Outbox outbox, LogicalClock clock) {
+  public Scheduler(CoreConfig config, DurableState state, Outbox outbox, LogicalClock clock) {
     this.state = state;
     this.outbox = outbox;
     this.clock = clock;
@@ -90,7 +86,7 @@ public final class Scheduler {
     estimator = new HostEstimator(clock, cluster);
     graph = new TaskGraph(state.getLeader().getEpoch(), outbox, clock, cluster);
     progress = new ProgressTracker(clock, cluster, estimator, graph);
-    catalog = new OutputCatalog(outbox, clock, cluster, estimator, graph);
+    catalog = new MapOutputTracker(outbox, clock, cluster, estimator, graph);
     retries = new RetryPolicy(outbox, clock, cluster, graph);
     winners = new WinnerSelector(outbox, clock, graph, catalog, retries);
     inventories = new InventoryAdopter(outbox, graph, catalog, winners);

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.millrace.coordinator.core.event.Command;
 import dev.millrace.coordinator.core.graph.FinalTimeline;
-import dev.millrace.coordinator.core.scheduler.JobActivity;
-import dev.millrace.coordinator.core.scheduler.Scheduler;
+import dev.millrace.coordinator.core.scheduling.JobActivity;
+import dev.millrace.coordinator.core.scheduling.Scheduler;
 import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.core.state.JobHistory;
 import dev.millrace.coordinator.core.state.Outbox;
@@ -25,7 +25,7 @@ import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps what only this leader knows of ended jobs, and bounds the history. */
-final class HistoryKeeper {
+final class HistoryRetention {
 
   private static final int MAX_HISTORY_ATTEMPTS = 300_000;
 
@@ -44,7 +44,7 @@ final class HistoryKeeper {
   private final SequencedMap<String, List<StageTimeline>> finalTimelines = new LinkedHashMap<>();
   private long retainedAttemptCount;
 
-  HistoryKeeper(CoreConfig config, JobHistory history, Outbox outbox) {
+  HistoryRetention(CoreConfig config, JobHistory history, Outbox outbox) {
     this.config = config;
     this.history = history;
     this.outbox = outbox;

@@ -29,7 +29,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Tracks which worker serves each map's output, and tells the reducers. */
-public final class OutputCatalog implements GraphListener {
+public final class MapOutputTracker implements GraphListener {
   /** Reducers stop deferring small fetches once at most one map in this many is awaited. */
   private static final int EAGER_FETCH_DIVISOR = 20;
 
@@ -38,12 +38,12 @@ public final class OutputCatalog implements GraphListener {
   private final Cluster cluster;
   private final HostEstimator estimator;
   private final TaskGraph graph;
-  private final Map<Job, JobOutputs> outputsByJob = new LinkedHashMap<>();
+  private final Map<Job, JobShuffleState> outputsByJob = new LinkedHashMap<>();
 
   /** The jobs whose last awaited output has arrived since the previous broadcast. */
-  private final Set<JobOutputs> completedJobs = new LinkedHashSet<>();
+  private final Set<JobShuffleState> completedJobs = new LinkedHashSet<>();
 
-  public OutputCatalog(
+  public MapOutputTracker(
       Outbox outbox,
       LogicalClock clock,
       Cluster cluster,
@@ -58,7 +58,8 @@ public final class OutputCatalog implements GraphListener {
 
   public void addJob(Job job) {
     outputsByJob.put(
-        job, new JobOutputs(job, outbox, new OutputCopier(job, outbox, cluster, estimator, graph)));
+        job,
+        new JobShuffleState(job, outbox, new OutputCopier(job, outbox, cluster, estimator, graph)));
   }
 
   public void removeJob(Job job) {
@@ -72,7 +73,7 @@ public final class OutputCatalog implements GraphListener {
 
   @Override
   public void onFetchingChanged(JobWorker jobWorker, boolean isFetching) {
-    LocationList locations = getOutputs(jobWorker.getJob()).getLocations();
+    LocationLog locations = getOutputs(jobWorker.getJob()).getLocations();
     if (isFetching) {
       locations.addSubscriber(jobWorker.getWorker());
     } else {
@@ -91,7 +92,7 @@ public final class OutputCatalog implements GraphListener {
         .toList();
   }
 
-  public @Nullable StoredOutput findOutput(Task task) {
+  public @Nullable MapOutputReplica findOutput(Task task) {
     return getOutputs(task.getJob()).findOutput(task);
   }
 
@@ -107,7 +108,7 @@ public final class OutputCatalog implements GraphListener {
 
   /** Directs reducers to a successful attempt that has the winner's digest, and has it copied. */
   public void publishOutput(Attempt attempt, long byteCount) {
-    StoredOutput output =
+    MapOutputReplica output =
         createOutput(attempt.getId(), attempt.getTask(), attempt.getWorker(), byteCount);
     attachOutput(
         output,
@@ -119,9 +120,9 @@ public final class OutputCatalog implements GraphListener {
 
   /** Adopts an output from a registration: as the one to fetch, or else as its copy. */
   public void restoreOutput(Task task, Worker worker, AttemptEnded ended) {
-    StoredOutput output =
+    MapOutputReplica output =
         createOutput(ended.getAttempt(), task, worker, ended.getResult().getMap().getStoredBytes());
-    StoredOutput current = findOutput(task);
+    MapOutputReplica current = findOutput(task);
     if (current == null || task.needsResult()) {
       String message = "Worker " + worker.getId() + " returned with the output";
       attachOutput(output, message); // Its copy is probably about to be registered too.
@@ -142,7 +143,7 @@ public final class OutputCatalog implements GraphListener {
 
   /** Applies a holder's report of a missing or corrupt output. Returns false if it is stale. */
   public boolean onOutputLost(Task task, Worker worker, OutputLost lost) {
-    StoredOutput output = findOutput(task);
+    MapOutputReplica output = findOutput(task);
     if (output != null && output.matches(lost.getAttempt(), worker)) {
       loseOutput(output, "Worker " + worker.getId() + " lost the output: " + lost.getMessage());
       return true;
@@ -173,7 +174,7 @@ public final class OutputCatalog implements GraphListener {
 
   /** Directs reducers to the copy of a map's output, and returns whether it has a usable one. */
   public boolean trySwitchToCopy(Task task, String cause) {
-    StoredOutput copy = findCopy(task);
+    MapOutputReplica copy = findCopy(task);
     if (copy == null || !canServe(copy.getWorker())) {
       return false;
     }
@@ -182,10 +183,10 @@ public final class OutputCatalog implements GraphListener {
   }
 
   /** Withdraws a published output. Without a copy, its map runs again if a reducer needs it. */
-  public void loseOutput(StoredOutput output, String message) {
+  public void loseOutput(MapOutputReplica output, String message) {
     graph.sendCancel(output.getWorker(), output.id());
     // Even a suspect mirror is worth trying: it may recover, and is otherwise replaced in turn.
-    StoredOutput copy = findCopy(output.task());
+    MapOutputReplica copy = findCopy(output.task());
     if (copy != null) {
       switchToCopy(copy, message);
       return;
@@ -217,11 +218,11 @@ public final class OutputCatalog implements GraphListener {
         && !worker.isSlow(Resource.OUTBOUND_LINK);
   }
 
-  private @Nullable StoredOutput findCopy(Task task) {
+  private @Nullable MapOutputReplica findCopy(Task task) {
     return task.isColocated() ? null : getOutputs(task.getJob()).getCopier().findCopy(task);
   }
 
-  private void switchToCopy(StoredOutput copy, String cause) {
+  private void switchToCopy(MapOutputReplica copy, String cause) {
     String message = cause + "; reducers fetch the copy on worker " + copy.getWorker().getId();
     OutputCopier copier = copy.holder().getJobOutputs().getCopier();
     copier.detachCopy(copy);
@@ -230,15 +231,16 @@ public final class OutputCatalog implements GraphListener {
     graph.cancelAttempts(copy.task().getRunning(), message);
   }
 
-  private StoredOutput createOutput(AttemptId id, Task task, Worker worker, long byteCount) {
+  private MapOutputReplica createOutput(AttemptId id, Task task, Worker worker, long byteCount) {
     graph.joinJob(task.getJob(), worker);
-    return new StoredOutput(id, task, requireNonNull(findHolder(task.getJob(), worker)), byteCount);
+    return new MapOutputReplica(
+        id, task, requireNonNull(findHolder(task.getJob(), worker)), byteCount);
   }
 
   /** Replaces the map's current output, if it has one, for {@code cause}. */
-  private void attachOutput(StoredOutput output, String cause) {
-    JobOutputs outputs = output.holder().getJobOutputs();
-    StoredOutput previous = outputs.findOutput(output.task());
+  private void attachOutput(MapOutputReplica output, String cause) {
+    JobShuffleState outputs = output.holder().getJobOutputs();
+    MapOutputReplica previous = outputs.findOutput(output.task());
     if (previous != null) {
       detachOutput(previous, cause);
     }
@@ -253,18 +255,18 @@ public final class OutputCatalog implements GraphListener {
     }
   }
 
-  private static void detachOutput(StoredOutput output, String cause) {
+  private static void detachOutput(MapOutputReplica output, String cause) {
     output.holder().getJobOutputs().removeOutput(output);
     findProducer(output).ifPresent(attempt -> attempt.markOutputLost(cause));
   }
 
   /** Returns the attempt that wrote {@code output}, unless that is a copy. */
-  private static Optional<Attempt> findProducer(StoredOutput output) {
+  private static Optional<Attempt> findProducer(MapOutputReplica output) {
     return Optional.ofNullable(output.task().findAttempt(output.id()))
         .filter(attempt -> attempt.getWorker().getId().equals(output.getWorker().getId()));
   }
 
-  private JobOutputs getOutputs(Job job) {
+  private JobShuffleState getOutputs(Job job) {
     return requireNonNull(outputsByJob.get(job));
   }
 }

@@ -1,4 +1,4 @@
-package dev.millrace.coordinator.core.scheduler;
+package dev.millrace.coordinator.core.scheduling;
 
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.LivenessMonitor;
@@ -7,9 +7,9 @@ import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.event.Command;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.recovery.FetchFailurePolicy;
-import dev.millrace.coordinator.core.shuffle.OutputCatalog;
+import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
 import dev.millrace.coordinator.core.shuffle.OutputHolder;
-import dev.millrace.coordinator.core.state.ClusterState;
+import dev.millrace.coordinator.core.state.DurableState;
 import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.coordinator.core.view.WorkerView;
 import dev.millrace.protocol.message.CoordinatorMessage;
@@ -29,12 +29,12 @@ final class WorkerMembership {
   private static final int MAX_SLOT_COUNT = 4_096;
   private static final int MAX_LOST_WORKER_VIEWS = 1_000;
 
-  private final ClusterState state;
+  private final DurableState state;
   private final Outbox outbox;
   private final Cluster cluster;
   private final LivenessMonitor liveness;
   private final TaskGraph graph;
-  private final OutputCatalog catalog;
+  private final MapOutputTracker catalog;
   private final FetchFailurePolicy fetchFailures;
 
   /** The last views of workers that were lost and have not returned. */
@@ -43,12 +43,12 @@ final class WorkerMembership {
   private long lostCount;
 
   WorkerMembership(
-      ClusterState state,
+      DurableState state,
       Outbox outbox,
       Cluster cluster,
       LivenessMonitor liveness,
       TaskGraph graph,
-      OutputCatalog catalog,
+      MapOutputTracker catalog,
       FetchFailurePolicy fetchFailures) {
     this.state = state;
     this.outbox = outbox;

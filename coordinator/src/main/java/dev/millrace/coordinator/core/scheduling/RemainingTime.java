@@ -1,4 +1,4 @@
-package dev.millrace.coordinator.core.scheduler;
+package dev.millrace.coordinator.core.scheduling;
 
 import dev.millrace.coordinator.core.cluster.BoundedScan;
 import dev.millrace.coordinator.core.graph.Attempt;

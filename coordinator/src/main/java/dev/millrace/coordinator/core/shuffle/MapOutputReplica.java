@@ -6,7 +6,7 @@ import dev.millrace.protocol.message.AttemptId;
 import org.jspecify.annotations.Nullable;
 
 /** The file of a finished map attempt on one worker: the original, or a complete copy. */
-public record StoredOutput(AttemptId id, Task task, OutputHolder holder, long byteCount) {
+public record MapOutputReplica(AttemptId id, Task task, OutputHolder holder, long byteCount) {
   public Worker getWorker() {
     return holder.getWorker();
   }
@@ -22,7 +22,7 @@ public record StoredOutput(AttemptId id, Task task, OutputHolder holder, long by
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof StoredOutput output
+    return other instanceof MapOutputReplica output
         && task.equals(output.task)
         && holder.equals(output.holder)
         && id.equals(output.id);

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Short deltas go to every subscriber directly. Long ones go only to the roots of a tree of
  * subscribers, and every other subscriber gets a hint to copy them from its parent.
  */
-final class LocationList {
+final class LocationLog {
   private static final int MAX_DELTA_ENTRIES = 8_192;
   private static final int MAX_MESSAGES_PER_MILLI = 5;
   private static final int FAN_OUT = 16;
@@ -76,7 +76,7 @@ final class LocationList {
   private boolean changed;
   private long lastBroadcastMillis;
 
-  LocationList(Outbox outbox, JobKey job, int reducerCount) {
+  LocationLog(Outbox outbox, JobKey job, int reducerCount) {
     this.outbox = outbox;
     this.job = job;
     maxDirectEntries =
@@ -104,7 +104,7 @@ final class LocationList {
     }
   }
 
-  void appendLocation(StoredOutput output) {
+  void appendLocation(MapOutputReplica output) {
     int sourceIndex = sourceIndexes.computeIfAbsent(output.getWorker(), _ -> sources.size());
     if (sourceIndex == sources.size()) {
       sources.add(output.getWorker().getSource());
@@ -113,7 +113,7 @@ final class LocationList {
     markChanged();
   }
 
-  void appendLoss(StoredOutput output) {
+  void appendLoss(MapOutputReplica output) {
     entries.add(new Entry(output.id(), -1));
     markChanged();
   }

@@ -20,7 +20,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Everything that a successor learns from the log. */
-public final class ClusterState {
+public final class DurableState {
   private final Map<JobKey, JobLedger> jobsByKey = new LinkedHashMap<>();
   private final Map<String, JobLedger> jobsById = new HashMap<>();
   private final OutputReservations reservations = new OutputReservations();

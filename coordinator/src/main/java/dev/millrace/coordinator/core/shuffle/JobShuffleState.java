@@ -9,29 +9,29 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One job's part of the catalog. */
-final class JobOutputs {
+final class JobShuffleState {
   private final Job job;
-  private final LocationList locations;
+  private final LocationLog locations;
   private final OutputCopier copier;
   private final Map<Worker, OutputHolder> holders = new HashMap<>();
 
   /** The output that reducers fetch, by map index. */
-  private final @Nullable StoredOutput[] outputs;
+  private final @Nullable MapOutputReplica[] outputs;
 
   private final Map<Task, Long> lossMillisByMap = new HashMap<>();
 
-  JobOutputs(Job job, Outbox outbox, OutputCopier copier) {
+  JobShuffleState(Job job, Outbox outbox, OutputCopier copier) {
     this.job = job;
     this.copier = copier;
-    locations = new LocationList(outbox, job.getLedger().getKey(), job.getReduces().getTaskCount());
-    outputs = new StoredOutput[job.getMaps().getTaskCount()];
+    locations = new LocationLog(outbox, job.getLedger().getKey(), job.getReduces().getTaskCount());
+    outputs = new MapOutputReplica[job.getMaps().getTaskCount()];
   }
 
   Job getJob() {
     return job;
   }
 
-  LocationList getLocations() {
+  LocationLog getLocations() {
     return locations;
   }
 
@@ -54,23 +54,23 @@ final class JobOutputs {
     holders.remove(holder.getWorker());
   }
 
-  @Nullable StoredOutput findOutput(Task task) {
+  @Nullable MapOutputReplica findOutput(Task task) {
     return task.getStage().isMap() ? outputs[task.getIndex()] : null;
   }
 
-  void addOutput(StoredOutput output) {
+  void addOutput(MapOutputReplica output) {
     outputs[output.task().getIndex()] = output;
     output.holder().addOutput(output);
     locations.appendLocation(output);
   }
 
-  void removeOutput(StoredOutput output) {
+  void removeOutput(MapOutputReplica output) {
     copier.discardCopy(output);
     outputs[output.task().getIndex()] = null;
     output.holder().removeOutput(output);
   }
 
-  void recordLoss(StoredOutput output, long nowMillis) {
+  void recordLoss(MapOutputReplica output, long nowMillis) {
     locations.appendLoss(output);
     lossMillisByMap.put(output.task(), nowMillis);
   }

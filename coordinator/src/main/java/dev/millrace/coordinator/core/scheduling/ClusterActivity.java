@@ -1,4 +1,4 @@
-package dev.millrace.coordinator.core.scheduler;
+package dev.millrace.coordinator.core.scheduling;
 
 import dev.millrace.coordinator.core.view.AttemptCounts;
 

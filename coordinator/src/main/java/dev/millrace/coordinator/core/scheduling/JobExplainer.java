@@ -1,4 +1,4 @@
-package dev.millrace.coordinator.core.scheduler;
+package dev.millrace.coordinator.core.scheduling;
 
 import dev.millrace.coordinator.core.cluster.BoundedScan;
 import dev.millrace.coordinator.core.cluster.Cluster;
@@ -144,7 +144,7 @@ final class JobExplainer {
     if (refusal != null) {
       return "a larger worker. " + refusal;
     }
-    long failedCount = runnable.getJob().getTally().getFailed();
+    long failedCount = runnable.getJob().getTally().getFailedCount();
     return failedCount > 0 && cluster.getIdleWorkers().getHostCount() > 0
         ? "the retry delay after " + failedCount + " failed attempt(s)"
         : "a free slot: " + describeBacklog(runnable);
