@@ -126,6 +126,7 @@ public final class RetryPolicy {
         countWorkerFault(attempt, message);
       }
       case CANCELLED -> {} // The worker is shutting down.
+      case GROUP_ABORTED -> {}
     }
   }
 

@@ -91,7 +91,7 @@ final class JobExplainer {
                 switch (attempt.getProgress().getPhase()) {
                   case MAPPING, REDUCING -> attempt.getProgress().getFraction();
                   case FINISHING -> 1;
-                  case STARTING, FETCHING, UNRECOGNIZED -> 0;
+                  case STARTING, FETCHING, WAITING_IN_GROUP, UNRECOGNIZED -> 0;
                 })
         .sum();
   }
