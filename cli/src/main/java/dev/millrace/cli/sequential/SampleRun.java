@@ -8,7 +8,7 @@ import dev.millrace.cli.support.Formats;
 import dev.millrace.engine.codec.TableSink;
 import dev.millrace.engine.format.SplitInput;
 import dev.millrace.engine.format.output.OutputOptions;
-import dev.millrace.engine.input.LineCursor;
+import dev.millrace.engine.format.text.LineCursor;
 import dev.millrace.engine.program.BadRecordSink;
 import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.InputSource;

@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.engine.bytecode.JarClasses;
 import dev.millrace.engine.bytecode.StateAnalysis;
-import dev.millrace.engine.layout.TextLayout;
 import dev.millrace.engine.loader.ProgramLoader;
 import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.TaskContext;
+import dev.millrace.engine.program.TextLayout;
 import java.io.IOException;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;

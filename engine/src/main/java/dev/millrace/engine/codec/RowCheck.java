@@ -1,7 +1,7 @@
 package dev.millrace.engine.codec;
 
 import dev.millrace.api.internal.Utf8;
-import dev.millrace.engine.layout.RecordFilter;
+import dev.millrace.engine.format.text.RecordFilter;
 import dev.millrace.engine.program.KeyShape;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;

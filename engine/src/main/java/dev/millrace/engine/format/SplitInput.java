@@ -1,11 +1,11 @@
 package dev.millrace.engine.format;
 
 import dev.millrace.engine.format.parquet.ParquetReader;
-import dev.millrace.engine.input.RangeReader;
+import dev.millrace.engine.format.text.RangeReader;
+import dev.millrace.engine.format.text.SplitReader;
+import dev.millrace.engine.format.text.TextRows;
 import dev.millrace.engine.input.RangeSequence;
 import dev.millrace.engine.input.RangeSource;
-import dev.millrace.engine.input.SplitReader;
-import dev.millrace.engine.line.TextRows;
 import dev.millrace.engine.pipeline.ResultReader;
 import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.InputSource;

@@ -1,8 +1,8 @@
 package dev.millrace.engine.format;
 
-import dev.millrace.engine.layout.Syntax;
-import dev.millrace.engine.layout.TextOptions;
+import dev.millrace.engine.format.text.TextOptions;
 import dev.millrace.engine.program.JobSettings;
+import dev.millrace.engine.program.Syntax;
 import dev.millrace.engine.streaming.StreamingSettings;
 import dev.millrace.engine.table.Field;
 import dev.millrace.engine.table.Projection;

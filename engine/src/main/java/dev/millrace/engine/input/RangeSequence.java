@@ -61,7 +61,7 @@ public final class RangeSequence<T> implements AutoCloseable {
   }
 
   /** Returns the reader of the range that supplied the latest records. */
-  @Nullable RangeSource<T> getCurrentSource() {
+  public @Nullable RangeSource<T> getCurrentSource() {
     return rangeReader;
   }
 

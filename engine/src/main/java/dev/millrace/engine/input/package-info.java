@@ -1,5 +1,5 @@
 /**
- * Turns a split into chunks of whole records: their ownership, decompression and decoding.
+ * Reads the ranges of a split in order, in any format, and compares each file with the manifest.
  * Everything runs on the task's thread, except the getters that report progress.
  */
 @NullMarked

@@ -16,22 +16,22 @@ public final class JitOptions {
         "-XX:CompileCommand=inline,dev.millrace.engine.codec.GeneratedFactory*::*",
         "-XX:CompileCommand=inline,dev.millrace.engine.javajob.MapLoop*::emit",
         "-XX:CompileCommand=inline,dev.millrace.engine.codec.GeneratedCodec*::*",
-        "-XX:CompileCommand=inline,dev.millrace.engine.line.IndexedLine::*Field",
+        "-XX:CompileCommand=inline,dev.millrace.engine.format.text.IndexedLine::*Field",
         "-XX:CompileCommand=inline,dev.millrace.api.Text::substring",
         "-XX:CompileCommand=inline,dev.millrace.api.Text::tr*",
         "-XX:CompileCommand=inline,dev.millrace.api.Text::parseInstant",
         "-XX:CompileCommand=inline,dev.millrace.api.internal.Timestamps::parseInstant",
         "-XX:CompileCommand=inline,dev.millrace.engine.table.TextColumn::get*",
-        "-XX:CompileCommand=inline,dev.millrace.engine.line.CellColumn::getText",
-        "-XX:CompileCommand=inline,dev.millrace.engine.line.JsonColumn::getText",
-        "-XX:CompileCommand=inline,dev.millrace.engine.line.FieldCursor::getText",
+        "-XX:CompileCommand=inline,dev.millrace.engine.format.text.CellColumn::getText",
+        "-XX:CompileCommand=inline,dev.millrace.engine.format.text.JsonColumn::getText",
+        "-XX:CompileCommand=inline,dev.millrace.engine.format.text.FieldCursor::getText",
         // These run once for each block or on slow paths. Inlining would only compile them again
         // for each caller and each job.
-        "-XX:CompileCommand=dontinline,dev.millrace.engine.line.ByteMatcher::*Words",
-        "-XX:CompileCommand=dontinline,dev.millrace.engine.line.LineScanner::*",
-        "-XX:CompileCommand=dontinline,dev.millrace.engine.line.SeparatorIndex::*",
-        "-XX:CompileCommand=dontinline,dev.millrace.engine.line.LineBlock::scan*",
-        "-XX:CompileCommand=dontinline,dev.millrace.engine.line.FieldCursor::scanLine",
-        "-XX:CompileCommand=dontinline,dev.millrace.engine.line.JsonLineColumn::checkRecord");
+        "-XX:CompileCommand=dontinline,dev.millrace.engine.format.text.ByteMatcher::*Words",
+        "-XX:CompileCommand=dontinline,dev.millrace.engine.format.text.LineScanner::*",
+        "-XX:CompileCommand=dontinline,dev.millrace.engine.format.text.SeparatorIndex::*",
+        "-XX:CompileCommand=dontinline,dev.millrace.engine.format.text.LineBlock::scan*",
+        "-XX:CompileCommand=dontinline,dev.millrace.engine.format.text.FieldCursor::scanLine",
+        "-XX:CompileCommand=dontinline,dev.millrace.engine.format.text.JsonLineColumn::checkRecord");
   }
 }

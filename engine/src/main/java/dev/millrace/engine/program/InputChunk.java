@@ -1,7 +1,5 @@
 package dev.millrace.engine.program;
 
-import dev.millrace.engine.layout.TextLayout;
-
 /**
  * Whole lines of one file, after its header. The chunk starts and ends between two records. Every
  * line ends with LF; the reader appends one to a last line that lacks it. {@code LineCursor} finds

@@ -2,15 +2,15 @@ package dev.millrace.engine.python;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.millrace.engine.input.LineCursor;
-import dev.millrace.engine.layout.Syntax;
-import dev.millrace.engine.layout.TextLayout;
+import dev.millrace.engine.format.text.LineCursor;
 import dev.millrace.engine.pipe.ByteBlock;
 import dev.millrace.engine.pipe.PipeProtocol;
 import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.InputSource;
 import dev.millrace.engine.program.SortedRecords;
+import dev.millrace.engine.program.Syntax;
 import dev.millrace.engine.program.TaskContext;
+import dev.millrace.engine.program.TextLayout;
 import dev.millrace.engine.table.Field;
 import dev.millrace.engine.table.Projection;
 import dev.millrace.engine.table.RowBatch;

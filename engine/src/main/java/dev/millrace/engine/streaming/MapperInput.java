@@ -1,6 +1,6 @@
 package dev.millrace.engine.streaming;
 
-import dev.millrace.engine.input.LineCursor;
+import dev.millrace.engine.format.text.LineCursor;
 import dev.millrace.engine.pipe.ByteBlock;
 import dev.millrace.engine.pipe.PipeProtocol;
 import dev.millrace.engine.program.InputChunk;

@@ -1,0 +1,86 @@
+package dev.millrace.engine.format.text;
+
+import dev.millrace.api.Text;
+import dev.millrace.api.TextAccess;
+import dev.millrace.api.internal.CsvParser;
+import dev.millrace.api.internal.Utf8;
+import dev.millrace.engine.table.ColumnNames;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** The column names of a file, as one dialect splits its header line. */
+final class Header {
+  private static final int AMBIGUOUS = -1;
+  private static final int ABSENT = -2;
+
+  /** Bounds the cache of a job that looks up names which it finds in its data. */
+  private static final int MAX_CACHED_NAME_COUNT = 10_000;
+
+  final int dialect;
+  private final byte[] line;
+  private final int columnCount;
+  private final Map<String, Integer> indexesByExactName = new HashMap<>();
+  private final Map<String, Integer> indexesByNormalizedName = new HashMap<>();
+
+  /** Its keys are the job's own strings, which later lookups match by identity. */
+  private final Map<String, Integer> indexesByRequestedName = new HashMap<>();
+
+  Header(byte[] line, int dialect) {
+    Utf8.checkValid(line, 0, line.length);
+    List<Text> names = splitNames(line, dialect);
+    for (int index = 0; index < names.size(); index++) {
+      String name = names.get(index).trim().toString();
+      indexesByExactName.merge(name, index, (_, _) -> AMBIGUOUS);
+      indexesByNormalizedName.merge(ColumnNames.normalizeName(name), index, (_, _) -> AMBIGUOUS);
+    }
+    this.dialect = dialect;
+    this.line = line;
+    this.columnCount = names.size();
+  }
+
+  /** Refuses a line with another number of fields, in which any of them may have shifted. */
+  int getColumnIndex(String name, int fieldCount) {
+    Integer index = indexesByRequestedName.get(name);
+    return index != null && fieldCount == columnCount ? index : findColumnIndex(name, fieldCount);
+  }
+
+  private int findColumnIndex(String name, int fieldCount) {
+    int index =
+        indexesByExactName.getOrDefault(
+            name, indexesByNormalizedName.getOrDefault(ColumnNames.normalizeName(name), ABSENT));
+    if (index < 0 || fieldCount != columnCount) {
+      throw new IllegalArgumentException(describeError(name, index, fieldCount));
+    }
+    if (indexesByRequestedName.size() < MAX_CACHED_NAME_COUNT) {
+      indexesByRequestedName.put(name, index);
+    }
+    return index;
+  }
+
+  private static List<Text> splitNames(byte[] line, int dialect) {
+    char delimiter = Dialect.getDelimiter(dialect);
+    if (!Dialect.isCsv(dialect)) {
+      return TextAccess.wrapBytes(line, 0, line.length).split(delimiter);
+    }
+    CsvParser record = new CsvParser(delimiter, true, 0).parseRecord(line, 0, line.length);
+    return IntStream.range(0, record.getFieldCount())
+        .mapToObj(index -> TextAccess.wrapCsvField(line, record.getField(index), record))
+        .toList();
+  }
+
+  private String describeError(String name, int index, int fieldCount) {
+    String excerpt = Utf8.quoteExcerpt(line, 0, line.length);
+    return switch (index) {
+      case ABSENT ->
+          "column \"%s\" is not in the header %s%s"
+              .formatted(
+                  name, excerpt, columnCount == 1 ? ", which does not hold the delimiter" : "");
+      case AMBIGUOUS -> "column \"" + name + "\" occurs more than once in the header " + excerpt;
+      default ->
+          "the line's field count is %d but the header's is %d; if that is intended, read fields by index"
+              .formatted(fieldCount, columnCount);
+    };
+  }
+}

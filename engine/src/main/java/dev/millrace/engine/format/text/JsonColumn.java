@@ -1,0 +1,192 @@
+package dev.millrace.engine.format.text;
+
+import dev.millrace.api.Text;
+import dev.millrace.api.TextAccess;
+import dev.millrace.api.internal.ByteRange;
+import dev.millrace.api.internal.JsonObject;
+import dev.millrace.api.internal.Utf8;
+import dev.millrace.engine.table.Column;
+import dev.millrace.engine.table.Field;
+import dev.millrace.engine.table.TextColumn;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A JSON value: a member of the current object, an element of the current array, or the content of
+ * a cell. A string is read as its content, so {@code "12"} is also a number.
+ */
+final class JsonColumn extends TextColumn {
+  private final List<JsonColumn> children;
+  private final JsonMembers members;
+
+  /** Supplies the text of the value, as JSON if {@link #isEmbedded}, or else as a plain string. */
+  private final @Nullable Column fallback;
+
+  private final boolean isEmbedded;
+  private byte[] bytes = {};
+  private long range = ByteRange.ABSENT;
+  private long @Nullable [] elementRanges;
+  private boolean isValidUtf8;
+  private boolean isAbsent = true;
+
+  private JsonColumn(
+      Field field, List<JsonColumn> children, @Nullable Column fallback, boolean isEmbedded) {
+    super(field.name(), children);
+    this.children = children;
+    this.members = new JsonMembers(children);
+    this.fallback = fallback;
+    this.isEmbedded = isEmbedded;
+  }
+
+  /**
+   * Creates the column of a member or an element.
+   *
+   * @param fallback supplies the value of an absent member
+   */
+  static JsonColumn ofMember(Field field, @Nullable Column fallback) {
+    return new JsonColumn(field, createChildren(field), fallback, false);
+  }
+
+  /** Creates the column of a list or a record whose JSON is the text of {@code source}. */
+  static JsonColumn ofText(Field field, Column source) {
+    return new JsonColumn(field, createChildren(field), source, true);
+  }
+
+  private static List<JsonColumn> createChildren(Field field) {
+    return field.children().stream().map(child -> ofMember(child, null)).toList();
+  }
+
+  /** Sets the value to a result of {@link JsonObject#getValueRange}. */
+  void setValue(byte[] source, long valueRange, boolean isSourceValid) {
+    bytes = source;
+    range = valueRange;
+    isValidUtf8 = isSourceValid;
+    isAbsent = false;
+  }
+
+  void setAbsent() {
+    range = ByteRange.ABSENT;
+    isAbsent = true;
+  }
+
+  @Override
+  public boolean isNull(int row) {
+    return (isAbsent && fallback != null)
+        ? fallback.isNull(row)
+        : getRange(row) == ByteRange.ABSENT;
+  }
+
+  @Override
+  public Text getText(int row) {
+    byte[] source = bytes;
+    long valueRange = getRange(row);
+    if (valueRange == ByteRange.ABSENT) {
+      Text text = getFallbackText(row);
+      source = TextAccess.getBytes(text);
+      valueRange = ByteRange.of(TextAccess.getStart(text), TextAccess.getEnd(text));
+    } else if (!isValidUtf8) {
+      Utf8.checkValid(source, ByteRange.getStart(valueRange), ByteRange.getEnd(valueRange));
+    }
+    return TextAccess.wrapJsonValue(source, valueRange);
+  }
+
+  @Override
+  public void checkRecord(int row) {
+    Text json = getContainer(row, "{", "an object");
+    byte[] source = TextAccess.getBytes(json);
+    members.assignMembers(
+        source, JsonObject.parse(source, TextAccess.getStart(json), TextAccess.getEnd(json)), true);
+  }
+
+  @Override
+  public long getElementRange(int row) {
+    Text json = getContainer(row, "[", "an array");
+    JsonColumn element = children.getFirst();
+    byte[] source = TextAccess.getBytes(json);
+    long[] ranges =
+        JsonObject.parseElements(source, TextAccess.getStart(json), TextAccess.getEnd(json));
+    element.setValue(source, ByteRange.ABSENT, true);
+    element.elementRanges = ranges;
+    return ByteRange.of(0, ranges.length);
+  }
+
+  @Override
+  public @Nullable Object getObject(int row) {
+    if (isNull(row)) {
+      return null;
+    }
+    Text text = getText(row);
+    return isAbsent ? text : convertValue(bytes, getRange(row));
+  }
+
+  private long getRange(int row) {
+    return elementRanges == null ? range : elementRanges[row];
+  }
+
+  private Text getFallbackText(int row) {
+    if (!isAbsent) {
+      throw createNullError();
+    }
+    if (fallback == null) {
+      throw createValueError(
+          "the JSON object has no such member; declare the component as Optional to admit that");
+    }
+    return fallback.getText(row);
+  }
+
+  private Text getContainer(int row, String openingBracket, String typeName) {
+    Text json = isEmbedded ? getText(row).trim() : getText(row);
+    if (!json.startsWith(openingBracket)) {
+      throw createValueError("the value is not " + typeName + " of JSON");
+    }
+    return json;
+  }
+
+  /** Converts as Python's {@code json.loads} does. Only a string's content follows a quote. */
+  private static @Nullable Object convertValue(byte[] source, long valueRange) {
+    if (valueRange == ByteRange.ABSENT) {
+      return null;
+    }
+    int start = ByteRange.getStart(valueRange);
+    int end = ByteRange.getEnd(valueRange);
+    Text text = TextAccess.wrapJsonValue(source, valueRange);
+    if (source[start - 1] == '"') {
+      return text;
+    }
+    return switch (source[start]) {
+      case '{' -> convertObject(source, JsonObject.parse(source, start, end));
+      case '[' -> {
+        List<@Nullable Object> elements = new ArrayList<>();
+        for (long elementRange : JsonObject.parseElements(source, start, end)) {
+          elements.add(convertValue(source, elementRange));
+        }
+        yield elements;
+      }
+      case 't', 'f' -> source[start] == 't';
+      default -> convertNumber(text);
+    };
+  }
+
+  private static Map<String, @Nullable Object> convertObject(byte[] source, JsonObject object) {
+    Map<String, @Nullable Object> values = new LinkedHashMap<>();
+    for (int index = 0; index < object.getMemberCount(); index++) {
+      values.put(
+          TextAccess.wrapJsonValue(source, object.getNameRange(index)).toString(),
+          convertValue(source, object.getValueRange(index)));
+    }
+    return values;
+  }
+
+  private static Object convertNumber(Text text) {
+    if (text.contains(".") || text.contains("e") || text.contains("E")) {
+      return text.parseDouble();
+    }
+    if (text.getByteCount() < String.valueOf(Long.MAX_VALUE).length()) {
+      return text.parseLong();
+    }
+    return text.parseBigDecimal().toBigIntegerExact();
+  }
+}

@@ -1,0 +1,143 @@
+package dev.millrace.engine.format.text;
+
+import dev.millrace.api.Line;
+import dev.millrace.api.internal.ByteRange;
+import dev.millrace.api.internal.Bytes;
+import dev.millrace.api.internal.CsvParser;
+import dev.millrace.api.internal.DelimitedFields;
+import dev.millrace.api.internal.JsonObject;
+import dev.millrace.api.internal.Utf8;
+
+/** Consecutive records of one file, with the positions of their fields in one dialect. */
+public final class LineBlock {
+  final byte[] bytes;
+
+  /** The file offset of {@code bytes[0]}. */
+  final long baseOffset;
+
+  final FileState file;
+  final int[] positions;
+
+  /**
+   * The dialect of {@link #positions}; NONE unless every line is valid UTF-8 and well-formed in it.
+   */
+  final int dialect;
+
+  final boolean hasEscapedQuotes;
+  final boolean isPadded;
+
+  private final int[] lineBoundaries;
+  private final int boundaryShift;
+  private final int lineCount;
+  private final boolean isValidUtf8;
+
+  LineBlock(
+      byte[] bytes,
+      long baseOffset,
+      FileState file,
+      SeparatorIndex index,
+      int dialect,
+      boolean isValidUtf8,
+      boolean hasEscapedQuotes) {
+    this.bytes = bytes;
+    this.baseOffset = baseOffset;
+    this.file = file;
+    this.positions = index.positions;
+    this.lineBoundaries = index.lineBoundaries;
+    this.boundaryShift = index.boundaryShift;
+    this.lineCount = index.lineCount;
+    this.dialect = dialect;
+    this.isValidUtf8 = isValidUtf8;
+    this.hasEscapedQuotes = hasEscapedQuotes;
+    this.isPadded = file.layout.isPadded() && file.isReadAs(dialect);
+  }
+
+  /** Returns the number of records. */
+  public int getLineCount() {
+    return lineCount;
+  }
+
+  public String getUri() {
+    return file.uri;
+  }
+
+  /** Returns whether the records were assembled as CSV, so that none continues an earlier one. */
+  public boolean hasCsvRecords() {
+    return file.layout.isCsv();
+  }
+
+  public Line getLine(int lineIndex) {
+    int first = getFirstSeparator(lineIndex);
+    return new IndexedLine(this, first, getLastSeparator(lineIndex) - first, getLineEnd(lineIndex));
+  }
+
+  /** Returns the index, in {@link #positions}, of the separator before a line. */
+  int getFirstSeparator(int lineIndex) {
+    return lineBoundaries[lineIndex << boundaryShift];
+  }
+
+  /** Returns the index, in {@link #positions}, of a line's LF. */
+  int getLastSeparator(int lineIndex) {
+    return lineBoundaries[(lineIndex << boundaryShift) + 1];
+  }
+
+  int getLineStart(int lineIndex) {
+    return positions[getFirstSeparator(lineIndex)] + 1;
+  }
+
+  /** No record is empty, so the byte before its LF is its own. */
+  int getLineEnd(int lineIndex) {
+    int lineFeed = positions[getLastSeparator(lineIndex)];
+    return bytes[lineFeed - 1] == '\r' ? lineFeed - 1 : lineFeed;
+  }
+
+  /** Returns the {@link ByteRange} of the content of an indexed CSV field. */
+  long getCsvContent(int start, int end) {
+    if (bytes[start] != '"') {
+      return isPadded ? removePadding(start, end) : ByteRange.of(start, end);
+    }
+    boolean isEscaped =
+        hasEscapedQuotes && Bytes.findByte(bytes, start + 1, end, (byte) '"') < end - 1;
+    return ByteRange.of(start + 1, end - 1, isEscaped);
+  }
+
+  /** Finds a field without the index. */
+  long scanField(int start, int end, char delimiter, int index) {
+    return checkUtf8(DelimitedFields.findField(bytes, start, end, delimiter, index));
+  }
+
+  CsvParser scanCsvFields(int start, int end, char delimiter) {
+    CsvParser parser = file.layout.createCsvParser(delimiter);
+    file.usedCsvDialect = Dialect.ofCsv(delimiter);
+    return parser.parseRecord(bytes, start, end);
+  }
+
+  JsonObject parseJson(int firstSeparator, int end) {
+    int start = positions[firstSeparator] + 1;
+    return dialect == Dialect.JSON
+        ? JsonObject.parseIndexedLine(bytes, start, end, positions, firstSeparator + 1)
+        : JsonObject.parse(bytes, start, end);
+  }
+
+  int scanFieldCount(int start, int end, char delimiter) {
+    return 1 + Bytes.countByte(bytes, start, end, DelimitedFields.checkDelimiter(delimiter));
+  }
+
+  /** Returns {@code range}, or throws if its content is not valid UTF-8. */
+  long checkUtf8(long range) {
+    if (!isValidUtf8) {
+      Utf8.checkValid(bytes, ByteRange.getStart(range), ByteRange.getEnd(range));
+    }
+    return range;
+  }
+
+  private long removePadding(int start, int end) {
+    while (start < end && bytes[start] == ' ') {
+      start++;
+    }
+    while (start < end && bytes[end - 1] == ' ') {
+      end--;
+    }
+    return ByteRange.of(start, end);
+  }
+}

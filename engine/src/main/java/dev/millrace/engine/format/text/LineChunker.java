@@ -1,0 +1,306 @@
+package dev.millrace.engine.format.text;
+
+import static dev.millrace.engine.program.InputChunk.PADDING_BYTES;
+
+import dev.millrace.api.internal.Bytes;
+import dev.millrace.api.internal.CsvParser;
+import dev.millrace.engine.program.InputChunk;
+import dev.millrace.engine.program.TextLayout;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cuts a stream into chunks of the records that a byte range owns.
+ *
+ * <p>A line starts at offset 0 or after an LF. A record is a line or, in CSV, several, and belongs
+ * to the range that contains its first byte. Ownership never depends on buffer sizes.
+ */
+final class LineChunker {
+  private static final byte LINE_FEED = '\n';
+
+  /** How far past the range the first search for the last line's LF reads. */
+  private static final int LOOKAHEAD_BYTES = 2048;
+
+  /**
+   * @param chunkBytes the usual length of a chunk
+   * @param maxLineBytes the greatest length of a line, without its LF
+   */
+  record Limits(int chunkBytes, int maxLineBytes) {}
+
+  private final InputStream stream;
+  private final String path;
+  private final long rangeStart;
+  private final long rangeEnd;
+  private final Limits limits;
+  private final TextLayout layout;
+  private final @Nullable CsvParser csvParser;
+  private final boolean refusesCsvRecords;
+
+  // buffer[position, limit) was read but not handed out, and buffer[0] is at bufferOffset.
+  private byte[] buffer = new byte[0];
+  private int position;
+  private int limit;
+  private long bufferOffset;
+  private int wholeLinesEnd = -1;
+  private boolean bufferReusable;
+  private boolean started;
+  private boolean endOfStream;
+
+  /**
+   * @param stream positioned at {@link #getStreamOffset getStreamOffset(rangeStart)}
+   * @param mayBeCsv see {@link dev.millrace.engine.format.text.TextOptions}
+   */
+  LineChunker(
+      InputStream stream,
+      String path,
+      long rangeStart,
+      long rangeEnd,
+      TextLayout layout,
+      boolean mayBeCsv,
+      Limits limits) {
+    this.stream = stream;
+    this.path = path;
+    this.rangeStart = rangeStart;
+    this.rangeEnd = rangeEnd;
+    this.limits = limits;
+    this.layout = layout;
+    csvParser = layout.isCsv() ? layout.createCsvParser(layout.delimiter()) : null;
+    refusesCsvRecords = mayBeCsv && !layout.isCsv();
+    bufferOffset = getStreamOffset(rangeStart);
+  }
+
+  /** Reading starts one byte early, because that byte says whether a line starts the range. */
+  static long getStreamOffset(long rangeStart) {
+    return Math.max(0, rangeStart - 1);
+  }
+
+  /**
+   * Skips the CSV records that start before {@code offset}, which is not before this chunker's
+   * start. Returns false if the lines before it do not prove where a record starts, so that a
+   * chunker must start earlier.
+   */
+  boolean skipCsvRecords(long offset) throws IOException {
+    CsvParser parser = Objects.requireNonNull(csvParser);
+    boolean isAtRecord = rangeStart == layout.getDataOffset();
+    while ((!isAtRecord || getPendingOffset() < offset) && bufferOwnedLine()) {
+      long next = findNextRecord(parser, getOffset(position), !isAtRecord);
+      if (next < 0) {
+        isAtRecord = true;
+      } else if (next > offset && !isAtRecord) {
+        return false;
+      } else {
+        position = getIndex(next);
+      }
+    }
+    return true;
+  }
+
+  /** Returns the next chunk, or null after the last owned record. */
+  @Nullable InputChunk readChunk() throws IOException {
+    if (!bufferOwnedLine()) {
+      return null;
+    }
+    int end = csvParser == null ? findChunkEnd() : findRecordBoundary(csvParser, findChunkEnd());
+    if (refusesCsvRecords && CsvEvidence.mayBeCsv(buffer, position, end)) {
+      long endOffset = getOffset(end);
+      checkNoMultilineRecord(endOffset);
+      end = getIndex(endOffset);
+    }
+    var chunk = new InputChunk(buffer, position, end, path, getOffset(position), layout);
+    position = end;
+    return chunk;
+  }
+
+  /** Allows the latest chunk's array to be overwritten. */
+  @SuppressWarnings("ReferenceEquality") // The identity of the array is what matters.
+  void recycleChunk(InputChunk chunk) {
+    bufferReusable = chunk.bytes() == buffer;
+  }
+
+  /** Returns the offset of the first line that has been neither skipped nor handed out. */
+  private long getPendingOffset() throws IOException {
+    if (!started) {
+      started = true;
+      if (rangeStart > 0) {
+        skipPrecedingLine();
+      }
+    }
+    return getOffset(position);
+  }
+
+  private boolean bufferOwnedLine() throws IOException {
+    return getPendingOffset() < rangeEnd && bufferWholeLine();
+  }
+
+  /** Stops at the end of the range, so a line that spans many ranges is not scanned by each. */
+  private void skipPrecedingLine() throws IOException {
+    while (getOffset(position) < rangeEnd && !endOfStream) {
+      refillBuffer(1);
+      int lineFeed = Bytes.findByte(buffer, position, limit, LINE_FEED);
+      if (lineFeed < limit) {
+        position = lineFeed + 1;
+        return;
+      }
+      position = limit;
+    }
+  }
+
+  /** Reads until the line at {@code position} is complete. Returns false when no line is left. */
+  private boolean bufferWholeLine() throws IOException {
+    int lineFeed = Bytes.findByte(buffer, position, limit, LINE_FEED);
+    while (lineFeed == limit && !endOfStream && limit - position <= limits.maxLineBytes()) {
+      skipHole();
+      int searchedBytes = limit - position;
+      // Geometric growth keeps the copying of a long line linear in its length.
+      refillBuffer(Math.min(searchedBytes / 2, limits.maxLineBytes() - searchedBytes) + 1);
+      lineFeed = Bytes.findByte(buffer, searchedBytes, limit, LINE_FEED);
+    }
+    if (position == limit) {
+      return false;
+    }
+    if (lineFeed == limit) {
+      buffer[limit++] = LINE_FEED;
+    }
+    if (getOffset(position) == 0) {
+      checkFirstLine(lineFeed);
+    }
+    if (lineFeed - position > limits.maxLineBytes()) {
+      throw new InvalidInputException(
+          path,
+          "the line at offset %d is longer than the limit of %d bytes"
+              .formatted(getOffset(position), limits.maxLineBytes()));
+    }
+    return true;
+  }
+
+  /** Drops all but one NUL that start a line. Log rotation leaves more than a line may hold. */
+  private void skipHole() {
+    while (position + 1 < limit && buffer[position] == 0 && buffer[position + 1] == 0) {
+      position++;
+    }
+  }
+
+  private void checkFirstLine(int lineFeed) throws InvalidInputException {
+    boolean onlyLine = lineFeed > limits.maxLineBytes() || (endOfStream && lineFeed == limit - 1);
+    TextFormatCheck.checkLineTerminator(path, buffer, lineFeed, onlyLine);
+  }
+
+  /** Returns the index after the last buffered line that is complete and owned. */
+  private int findChunkEnd() {
+    if (getOffset(limit) > rangeEnd) {
+      int lastOwnedIndex = (int) Math.max(position, rangeEnd - 1 - bufferOffset);
+      int lineFeed = Bytes.findByte(buffer, lastOwnedIndex, limit, LINE_FEED);
+      if (lineFeed < limit) {
+        return lineFeed + 1;
+      }
+    }
+    return Bytes.findAfterLastByte(buffer, position, limit, LINE_FEED);
+  }
+
+  /** Fails if a line before {@code endOffset} starts a CSV record that later lines complete. */
+  private void checkNoMultilineRecord(long endOffset) throws IOException {
+    for (long offset = getOffset(position); ; ) {
+      int lineStart = CsvEvidence.findIrregularLine(buffer, getIndex(offset), getIndex(endOffset));
+      long lineOffset = getOffset(lineStart);
+      if (lineOffset == endOffset) {
+        return;
+      }
+      offset = getOffset(Bytes.findByte(buffer, lineStart, limit, LINE_FEED) + 1);
+      for (char delimiter : CsvEvidence.DELIMITERS.toCharArray()) {
+        long nextOffset = findNextRecord(new CsvParser(delimiter), lineOffset, false);
+        int start = RecordFilter.skipNonText(buffer, getIndex(lineOffset));
+        int end = RecordFilter.removeCarriageReturn(buffer, start, getIndex(nextOffset) - 1);
+        if (nextOffset > offset && CsvEvidence.isWrittenAsCsv(buffer, start, end, delimiter)) {
+          throw InvalidInputException.forUnbalancedQuote(path, lineOffset);
+        }
+      }
+    }
+  }
+
+  /** Returns the end of the CSV record that holds the line before index {@code lineEnd}. */
+  private int findRecordBoundary(CsvParser parser, int lineEnd) throws IOException {
+    int afterQuote = Bytes.findAfterLastByte(buffer, position, lineEnd, (byte) '"');
+    if (afterQuote == position) {
+      return lineEnd;
+    }
+    // If the last line with a quote cannot continue a field, the earlier lines need no parsing.
+    int lineStart = Bytes.findAfterLastByte(buffer, position, afterQuote, LINE_FEED);
+    boolean startsRecord =
+        parser.findContinuationEnd(buffer, lineStart, findWholeLinesEnd(), endOfStream)
+            == CsvParser.NO_END;
+    long quoteOffset = getOffset(afterQuote - 1);
+    long endOffset = getOffset(lineEnd);
+    long offset = getOffset(startsRecord ? lineStart : position);
+    while (offset <= quoteOffset) {
+      offset = findNextRecord(parser, offset, false);
+    }
+    return getIndex(Math.max(offset, endOffset));
+  }
+
+  /**
+   * Returns the offset after the record at the buffered line {@code offset}, reading as needed.
+   *
+   * @param startsInQuotes whether to assume that the line continues a quoted field; the result is
+   *     -1 if it cannot
+   */
+  private long findNextRecord(CsvParser parser, long offset, boolean startsInQuotes)
+      throws IOException {
+    while (true) {
+      int start = getIndex(offset);
+      int end = findWholeLinesEnd();
+      // A line that is still incomplete at this distance cannot be part of the record.
+      boolean isLast = endOfStream || limit - start > 2 * CsvParser.MAX_MULTILINE_BYTES;
+      int lineFeed =
+          startsInQuotes
+              ? parser.findContinuationEnd(buffer, start, end, isLast)
+              : parser.findRecordEnd(buffer, RecordFilter.skipNonText(buffer, start), end, isLast);
+      if (lineFeed != CsvParser.NEEDS_MORE_BYTES) {
+        return lineFeed == CsvParser.NO_END ? -1 : getOffset(lineFeed + 1);
+      }
+      refillBuffer(limit - start);
+    }
+  }
+
+  /** Returns the index after the last buffered LF. */
+  private int findWholeLinesEnd() {
+    if (wholeLinesEnd < 0) {
+      if (endOfStream && limit > position && buffer[limit - 1] != LINE_FEED) {
+        buffer[limit++] = LINE_FEED;
+      }
+      wholeLinesEnd = Bytes.findAfterLastByte(buffer, position, limit, LINE_FEED);
+    }
+    return wholeLinesEnd;
+  }
+
+  /** Uses a new buffer unless the old one was recycled, because user code may hold views of it. */
+  private void refillBuffer(int minimumBytes) throws IOException {
+    long remainingBytes = Math.clamp(rangeEnd - getOffset(limit), 0, limits.chunkBytes());
+    int requestedBytes =
+        Math.max(
+            minimumBytes, (int) Math.min(limits.chunkBytes(), remainingBytes + LOOKAHEAD_BYTES));
+    int keptBytes = limit - position;
+    int capacity = keptBytes + requestedBytes + 1 + PADDING_BYTES;
+    boolean reused =
+        bufferReusable && buffer.length >= capacity && buffer.length <= 2L * limits.chunkBytes();
+    byte[] next = reused ? buffer : new byte[capacity + LOOKAHEAD_BYTES];
+    bufferReusable = false;
+    wholeLinesEnd = -1;
+    System.arraycopy(buffer, position, next, 0, keptBytes);
+    bufferOffset += position;
+    buffer = next;
+    position = 0;
+    int readBytes = stream.readNBytes(buffer, keptBytes, requestedBytes);
+    limit = keptBytes + readBytes;
+    endOfStream = readBytes < requestedBytes;
+  }
+
+  private int getIndex(long offset) {
+    return (int) (offset - bufferOffset);
+  }
+
+  private long getOffset(int index) {
+    return bufferOffset + index;
+  }
+}

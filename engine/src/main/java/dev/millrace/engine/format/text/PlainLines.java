@@ -1,0 +1,54 @@
+package dev.millrace.engine.format.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.millrace.api.internal.Bytes;
+import dev.millrace.engine.program.Syntax;
+
+/**
+ * Lets a range inside a file skip reading the file's head, which is usually on another machine's
+ * disk, if its own first bytes are evidently uncompressed lines. When the head says otherwise, the
+ * file's first range applies the same test to all others, so that a disagreement fails the job.
+ */
+final class PlainLines {
+  static final int SAMPLE_BYTES = 2048;
+
+  private PlainLines() {}
+
+  /** Returns whether the options leave plain lines possible, without a header. */
+  static boolean isApplicable(TextOptions options) {
+    return !options.hasHeader()
+        && options.syntax() != Syntax.CSV
+        && options.encoding().equals(UTF_8);
+  }
+
+  /**
+   * Returns whether a full sample has no low control character and, if the file may be CSV, only
+   * lines of TSV or JSON.
+   */
+  static boolean matchesSample(byte[] sample, TextOptions options) {
+    if (sample.length < SAMPLE_BYTES) {
+      return false;
+    }
+    for (byte value : sample) {
+      if (value >= 0 && value < '\t') {
+        return false;
+      }
+    }
+    return options.syntax() != null || hasOnlyTsvOrJsonLines(sample);
+  }
+
+  private static boolean hasOnlyTsvOrJsonLines(byte[] sample) {
+    int start = Bytes.findByte(sample, 0, sample.length, (byte) '\n') + 1;
+    int limit = Bytes.findAfterLastByte(sample, 0, sample.length, (byte) '\n');
+    boolean hasLine = start < limit;
+    while (start < limit) {
+      int end = Bytes.findByte(sample, start, limit, (byte) '\n');
+      if (sample[start] != '{' && !Bytes.containsByte(sample, start, end, (byte) '\t')) {
+        return false;
+      }
+      start = end + 1;
+    }
+    return hasLine;
+  }
+}

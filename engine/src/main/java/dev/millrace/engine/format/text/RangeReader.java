@@ -1,0 +1,185 @@
+package dev.millrace.engine.format.text;
+
+import dev.millrace.engine.input.RangeSource;
+import dev.millrace.engine.program.InputChunk;
+import dev.millrace.engine.program.TextLayout;
+import dev.millrace.storage.FileRange;
+import dev.millrace.storage.InputFile;
+import dev.millrace.storage.InputSplit;
+import dev.millrace.storage.PinnedFile;
+import dev.millrace.storage.Storage;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the records that one range of a text file owns. If the file is compressed or in another
+ * charset, its first range owns them all.
+ */
+public final class RangeReader implements RangeSource<InputChunk> {
+  /** The greatest length of an input line. */
+  public static final int MAX_LINE_BYTES = 80 << 20;
+
+  /** A chunk of this size is still in the L2 cache when the program scans it. */
+  static final LineChunker.Limits DEFAULT_LIMITS =
+      new LineChunker.Limits(128 << 10, MAX_LINE_BYTES);
+
+  private static final int INITIAL_LOOKBEHIND_BYTES = 64 << 10;
+
+  private final InputSplit.Range range;
+  private final PinnedFile file;
+  private final LineChunker.Limits limits;
+  private final boolean hasSparkFileName;
+  private TextLayout layout = TextLayout.LINES;
+  private boolean mayBeCsv;
+  private @Nullable StoredBytes stored;
+  private InputStream content = InputStream.nullInputStream();
+
+  /** Null when the range has no further record. */
+  private @Nullable LineChunker chunker;
+
+  private RangeReader(InputSplit.Range range, PinnedFile file, LineChunker.Limits limits) {
+    this.range = range;
+    this.file = file;
+    this.limits = limits;
+    hasSparkFileName = SparkEscapeCheck.isSparkFileName(range.file().path().getName());
+  }
+
+  public static RangeReader open(Storage storage, InputSplit.Range range, TextOptions options)
+      throws IOException {
+    return open(storage, range, options, DEFAULT_LIMITS);
+  }
+
+  static RangeReader open(
+      Storage storage, InputSplit.Range range, TextOptions options, LineChunker.Limits limits)
+      throws IOException {
+    var reader = new RangeReader(range, storage.openPinnedFile(range.file()), limits);
+    try {
+      reader.openContent(options);
+    } catch (IOException | RuntimeException e) {
+      reader.close();
+      throw e;
+    }
+    return reader;
+  }
+
+  public TextLayout getLayout() {
+    return layout;
+  }
+
+  @Override
+  public @Nullable InputChunk readNext() throws IOException {
+    InputChunk chunk = chunker == null ? null : chunker.readChunk();
+    if (chunk == null) {
+      chunker = null;
+    } else if (layout.isCsv() && hasSparkFileName) {
+      SparkEscapeCheck.checkChunk(chunk);
+    }
+    return chunk;
+  }
+
+  /** Allows the latest chunk's array to be overwritten. */
+  public void recycleChunk(InputChunk chunk) {
+    if (chunker != null) {
+      chunker.recycleChunk(chunk);
+    }
+  }
+
+  @Override
+  public long getProcessedBytes() {
+    return chunker == null || stored == null
+        ? range.length()
+        : Math.clamp(stored.getOffset() - range.offset(), 0, range.length());
+  }
+
+  @Override
+  public void close() throws IOException {
+    content.close();
+  }
+
+  private void openContent(TextOptions options) throws IOException {
+    InputFile input = range.file();
+    mayBeCsv = options.mayBeCsv();
+    if (range.offset() > 0 && PlainLines.isApplicable(options)) {
+      byte[] sample = openStoredBytes(range.offset()).readNBytes(PlainLines.SAMPLE_BYTES);
+      if (PlainLines.matchesSample(sample, options)) {
+        content = FileHead.prependBytes(sample, content);
+        chunker = createChunker(content, range.offset(), getEndOffset());
+        return;
+      }
+    }
+    var head = new FileHead(input, openStoredBytes(0), options);
+    content = head.getContent();
+    layout = head.getLayout();
+    if (range.offset() > 0) {
+      if (!head.isReadWhole()) {
+        openLaterRange(head);
+      }
+      return;
+    }
+    if (PlainLines.isApplicable(options) && (head.isReadWhole() || layout.isCsv())) {
+      checkLaterRanges(head, options);
+    }
+    long startOffset = layout.getDataOffset();
+    content.skipNBytes(LineChunker.getStreamOffset(startOffset));
+    chunker =
+        createChunker(content, startOffset, head.isReadWhole() ? Long.MAX_VALUE : getEndOffset());
+  }
+
+  /** Fails if a later range would take this file for plain lines. All have this one's length. */
+  private void checkLaterRanges(FileHead head, TextOptions options) throws IOException {
+    long fileLength = range.file().length();
+    for (long offset = range.length(); offset < fileLength; offset += range.length()) {
+      long sampleOffset = LineChunker.getStreamOffset(offset);
+      var sampleRange =
+          new FileRange(sampleOffset, Math.min(PlainLines.SAMPLE_BYTES, fileLength - sampleOffset));
+      try (InputStream sample = file.openRanges(List.of(sampleRange))) {
+        if (PlainLines.matchesSample(sample.readAllBytes(), options)) {
+          throw new InvalidInputException(
+              range.file().path().toString(),
+              head.isReadWhole()
+                  ? "it is compressed; add the suffix " + head.getCompression().getFileSuffix()
+                  : "it starts as CSV but has other lines at offset %d; pass --input-format"
+                      .formatted(offset));
+        }
+      }
+    }
+  }
+
+  /** In CSV, starts ever earlier until the lines before the range prove where its records start. */
+  private void openLaterRange(FileHead head) throws IOException {
+    long lookbehindBytes = 0;
+    while (chunker == null && layout.getDataOffset() < getEndOffset()) {
+      long startOffset = Math.max(range.offset() - lookbehindBytes, layout.getDataOffset());
+      InputStream stream = head.convertTerminators(openStoredBytes(startOffset));
+      LineChunker candidate = createChunker(stream, startOffset, getEndOffset());
+      if (!layout.isCsv() || candidate.skipCsvRecords(range.offset())) {
+        chunker = candidate;
+      }
+      lookbehindBytes = Math.max(INITIAL_LOOKBEHIND_BYTES, 4 * lookbehindBytes);
+    }
+  }
+
+  private InputStream openStoredBytes(long startOffset) throws IOException {
+    content.close();
+    boolean isOnlyHead = startOffset == 0 && range.offset() > 0;
+    stored =
+        new StoredBytes(
+            file,
+            range.file().length(),
+            LineChunker.getStreamOffset(startOffset),
+            isOnlyHead ? 0 : getEndOffset());
+    content = stored;
+    return content;
+  }
+
+  private LineChunker createChunker(InputStream stream, long startOffset, long endOffset) {
+    return new LineChunker(
+        stream, range.file().path().toString(), startOffset, endOffset, layout, mayBeCsv, limits);
+  }
+
+  private long getEndOffset() {
+    return range.offset() + range.length();
+  }
+}
