@@ -1,7 +1,9 @@
 package dev.millrace.engine.codec;
 
+import java.lang.annotation.Annotation;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /**
@@ -10,8 +12,14 @@ import java.util.stream.Collectors;
  * @param name the path that messages use, such as {@code key.campaignId}
  * @param components a record's components in declaration order, or the element type of an Optional
  *     or a List; empty for other kinds
+ * @param annotations of the record component that has this type, or an Optional or a List of it
  */
-public record DataType(Kind kind, Class<?> javaClass, String name, List<DataType> components) {
+public record DataType(
+    Kind kind,
+    Class<?> javaClass,
+    String name,
+    List<DataType> components,
+    List<Annotation> annotations) {
   /** The supported types. A primitive and its wrapper are one kind. */
   public enum Kind {
     TEXT,
@@ -35,6 +43,24 @@ public record DataType(Kind kind, Class<?> javaClass, String name, List<DataType
   /** Returns the last part of {@link #name}: for a record's component, its declared name. */
   public String getSimpleName() {
     return name.substring(name.lastIndexOf('.') + 1);
+  }
+
+  public <A extends Annotation> Optional<A> findAnnotation(Class<A> annotationClass) {
+    return annotations.stream()
+        .filter(annotationClass::isInstance)
+        .map(annotationClass::cast)
+        .findFirst();
+  }
+
+  /** Returns this type, and the elements of an Optional or a List, with {@code declared}. */
+  public DataType withAnnotations(List<Annotation> declared) {
+    boolean hasElement = kind == Kind.OPTIONAL || kind == Kind.LIST;
+    return new DataType(
+        kind,
+        javaClass,
+        name,
+        hasElement ? List.of(getElementType().withAnnotations(declared)) : components,
+        declared);
   }
 
   /** Returns a text that is equal for equal types, whatever their names. */

@@ -110,13 +110,17 @@ public final class TypeResolver {
     Class<?> javaClass = type.getRawClass();
     Kind scalarKind = javaClass.isEnum() ? Kind.ENUM : SCALAR_KINDS.get(javaClass);
     if (scalarKind != null) {
-      return new DataType(scalarKind, javaClass, name, List.of());
+      return new DataType(scalarKind, javaClass, name, List.of(), List.of());
     }
     if (javaClass == Optional.class || javaClass == List.class) {
       DataType element =
           resolveType(type.bindMember(javaClass.getTypeParameters()[0]), name, depth);
       return new DataType(
-          javaClass == List.class ? Kind.LIST : Kind.OPTIONAL, javaClass, name, List.of(element));
+          javaClass == List.class ? Kind.LIST : Kind.OPTIONAL,
+          javaClass,
+          name,
+          List.of(element),
+          List.of());
     }
     if (!javaClass.isRecord()) {
       throw new IllegalArgumentException(
@@ -137,8 +141,10 @@ public final class TypeResolver {
     List<DataType> components = new ArrayList<>();
     for (RecordComponent component : javaClass.getRecordComponents()) {
       BoundType componentType = type.bindMember(component.getGenericType());
-      components.add(resolveType(componentType, name + "." + component.getName(), depth + 1));
+      components.add(
+          resolveType(componentType, name + "." + component.getName(), depth + 1)
+              .withAnnotations(List.of(component.getAnnotations())));
     }
-    return new DataType(Kind.RECORD, javaClass, name, List.copyOf(components));
+    return new DataType(Kind.RECORD, javaClass, name, List.copyOf(components), List.of());
   }
 }

@@ -79,7 +79,7 @@ final class ChunkReader {
         header = Util.readPageHeader(input);
       } catch (IOException | RuntimeException e) {
         if (unread.length() == 0 || length >= MAX_HEADER_BYTES) {
-          throw new InvalidParquetException("a page header is corrupt", e);
+          throw MetadataParser.createParseError("a page header", e);
         }
         continue;
       }

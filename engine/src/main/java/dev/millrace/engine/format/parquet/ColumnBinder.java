@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
-import org.apache.parquet.format.LogicalType;
 
 /** Matches a projection's fields with a file's schema, and collects the leaves that they need. */
 final class ColumnBinder {
@@ -59,6 +58,7 @@ final class ColumnBinder {
       return bindList(
           field, firstChild, node.isMap() ? firstChild : node.getListElement(), node.isMap());
     }
+    checkType(node.isPlainGroup(), field, node, node.describeType());
     List<Column> children = new ArrayList<>();
     if (field.kind() == Kind.ANY) {
       for (SchemaNode child : node.children) {
@@ -86,15 +86,16 @@ final class ColumnBinder {
   }
 
   private Column bindLeaf(Field field, SchemaNode node) throws SchemaException {
+    checkType(
+        LeafColumns.isAnnotationSupported(node, field.kind()), field, node, node.describeType());
     LeafReader reader = getReader(node);
     Column column = LeafColumns.createColumn(field.name(), reader);
-    LogicalType logical = node.element.getLogicalType();
-    boolean isAlwaysNull = logical != null && logical.isSetUNKNOWN();
+    boolean isAlwaysNull = node.getAnnotation().equals("UNKNOWN");
     checkType(
         isAlwaysNull || LeafColumns.supportsKind(column, field.kind()),
         field,
         node,
-        LeafColumns.describeType(node.element));
+        node.describeType());
     if (column instanceof TemporalColumn temporal) {
       temporal.applyCalendar(calendar);
     }

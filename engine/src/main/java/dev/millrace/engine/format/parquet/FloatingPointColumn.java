@@ -10,9 +10,13 @@ import org.apache.parquet.format.Type;
 final class FloatingPointColumn extends ValueColumn {
   private final Type type;
 
+  /** From this magnitude on, several integers round to one value of the stored type. */
+  private final double exactIntegerLimit;
+
   FloatingPointColumn(String name, LeafReader reader) {
     super(name, reader);
     type = reader.leaf.element.getType();
+    exactIntegerLimit = type == Type.DOUBLE ? 0x1p53 : type == Type.FLOAT ? 0x1p24 : 0x1p11;
   }
 
   @Override
@@ -40,8 +44,8 @@ final class FloatingPointColumn extends ValueColumn {
 
   @Override
   public long getLong(int row) {
-    double value = getDouble(row);
-    if (value != Math.rint(value) || value < -0x1p63 || value >= 0x1p63) {
+    double value = readUnroundedValue(row);
+    if (value != Math.rint(value) || Double.isInfinite(value)) {
       throw createInexactError(row, "a long");
     }
     return (long) value;
@@ -58,7 +62,22 @@ final class FloatingPointColumn extends ValueColumn {
 
   @Override
   public Text getText(int row) {
-    return Text.of(formatValue(row));
+    return Text.of(
+        Double.isFinite(readUnroundedValue(row))
+            ? formatNumber(getDecimal(row))
+            : formatValue(row));
+  }
+
+  /** pandas stores an integer column with a null as DOUBLE, and thereby rounds long IDs. */
+  private double readUnroundedValue(int row) {
+    double value = getDouble(row);
+    if (Math.abs(value) >= exactIntegerLimit && Double.isFinite(value)) {
+      throw createValueError(
+          formatValue(row)
+              + " is too large for its floating-point column to hold every digit;"
+              + " store it as an integer, or read it as a double");
+    }
+    return value;
   }
 
   private String formatValue(int row) {

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.millrace.api.internal.Bytes;
 import dev.millrace.storage.FileRange;
 import dev.millrace.storage.PinnedFile;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -16,7 +15,6 @@ import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
-import org.apache.parquet.format.Util;
 
 /** Reads a file's metadata, and locates its row groups and column chunks. */
 final class Footer {
@@ -54,14 +52,8 @@ final class Footer {
     if (length + TRAILER_BYTES > tail.length) {
       tail = readTail(file, fileLength, length + TRAILER_BYTES);
     }
-    FileMetaData metadata;
-    try {
-      metadata =
-          Util.readFileMetaData(
-              new ByteArrayInputStream(tail, tail.length - TRAILER_BYTES - length, length), length);
-    } catch (IOException | RuntimeException e) {
-      throw new InvalidParquetException("the footer is corrupt", e);
-    }
+    FileMetaData metadata =
+        MetadataParser.parseFooter(tail, tail.length - TRAILER_BYTES - length, length);
     checkNotConcatenated(file, metadata, fileLength - TRAILER_BYTES - length);
     return metadata;
   }

@@ -9,6 +9,7 @@ import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.TimeUnit;
+import org.apache.parquet.format.Type;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,13 +70,27 @@ final class LeafColumns {
         };
   }
 
-  /** Returns the name of a leaf's type, such as {@code INT64 (TIMESTAMP)}. */
-  static String describeType(SchemaElement element) {
-    Object annotation =
-        element.isSetLogicalType()
-            ? element.getLogicalType().getSetField()
-            : element.getConverted_type();
-    return element.getType() + (annotation == null ? "" : " (" + annotation + ")");
+  /**
+   * Returns whether a leaf's annotation is known and valid for its physical type. Binary values
+   * with another annotation, such as INTERVAL or GEOMETRY, can still be read as bytes.
+   */
+  static boolean isAnnotationSupported(SchemaNode leaf, Kind kind) {
+    Type type = leaf.element.getType();
+    boolean isInteger = type == Type.INT32 || type == Type.INT64;
+    boolean isFixed = type == Type.FIXED_LEN_BYTE_ARRAY;
+    boolean isBinary = isFixed || type == Type.BYTE_ARRAY;
+    return switch (leaf.getAnnotation()) {
+      case "", "UNKNOWN" -> true;
+      case "STRING", "UTF8", "ENUM", "JSON" -> isBinary;
+      case "DECIMAL" -> isInteger || isBinary;
+      case "DATE" -> type == Type.INT32;
+      case "TIMESTAMP", "TIMESTAMP_MILLIS", "TIMESTAMP_MICROS" ->
+          type == Type.INT64 || type == Type.INT96;
+      case "UUID" -> isFixed && leaf.element.getType_length() == 16;
+      case "FLOAT16" -> isFixed && leaf.element.getType_length() == 2;
+      case String name when name.matches("INTEGER|U?INT_.*|TIME.*") -> isInteger;
+      default -> isBinary && kind == Kind.BYTES;
+    };
   }
 
   private static Column createFromInteger(

@@ -73,7 +73,11 @@ public final class ParquetReader implements RangeSource<RowBatch> {
             leaf ->
                 new LeafReader(
                     leaf, new ChunkReader(file, decompressor), !projection.mayRetainViews()));
-    batch = new ParquetBatch(path.toString(), binder.bindFields(projection.fields(), schema));
+    // A writer that had no rows may not have known the columns.
+    boolean hasRows = metadata.getRow_groups().stream().anyMatch(group -> group.getNum_rows() != 0);
+    batch =
+        new ParquetBatch(
+            path.toString(), hasRows ? binder.bindFields(projection.fields(), schema) : List.of());
     leaves = binder.getReaders();
     groupColumns = binder.getGroups();
     rowGroups = selectRowGroups(metadata, schema, range);

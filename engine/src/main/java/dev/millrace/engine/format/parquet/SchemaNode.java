@@ -93,6 +93,31 @@ final class SchemaNode {
     return element.getRepetition_type() == FieldRepetitionType.REPEATED;
   }
 
+  /** Returns the name of the logical type or else of the converted type; empty without either. */
+  String getAnnotation() {
+    if (element.isSetLogicalType() && element.getLogicalType().isSet()) {
+      return element.getLogicalType().getSetField().name();
+    }
+    if (element.isSetConverted_type()) {
+      return element.getConverted_type().name();
+    }
+    return element.isSetLogicalType() ? "an unknown logical type" : "";
+  }
+
+  /** Returns the name of the type, such as {@code INT64 (TIMESTAMP)}. */
+  String describeType() {
+    String annotation = getAnnotation();
+    return (isLeaf() ? element.getType().name() : "a group")
+        + (annotation.isEmpty() ? "" : " (" + annotation + ")");
+  }
+
+  /** Returns whether a group's children are its columns, unlike those of a VARIANT, for example. */
+  boolean isPlainGroup() {
+    return getAnnotation().isEmpty()
+        || (isRepeated() && getAnnotation().startsWith("MAP"))
+        || element.getConverted_type() == ConvertedType.MAP_KEY_VALUE;
+  }
+
   boolean isMap() {
     return hasOneRepeatedChild()
         && (element.getConverted_type() == ConvertedType.MAP

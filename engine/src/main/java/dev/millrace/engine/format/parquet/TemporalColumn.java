@@ -63,6 +63,10 @@ final class TemporalColumn extends ValueColumn {
     } else if (unit == Unit.INT96) {
       int start = ByteRange.getStart(value);
       int julianDay = (int) Bytes.readPaddedWord(reader.bytes, start + Long.BYTES);
+      if (julianDay < 0) {
+        throw createValueError(
+            "the INT96 timestamp has a negative Julian day, as Spark writes when a year overflows");
+      }
       seconds = (julianDay - JULIAN_EPOCH_DAY) * SECONDS_PER_DAY;
       nanos = Bytes.readWord(reader.bytes, start);
     } else {

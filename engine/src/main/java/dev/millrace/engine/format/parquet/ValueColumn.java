@@ -38,11 +38,13 @@ abstract class ValueColumn extends Column {
     return isNull(row) ? null : readValue(row);
   }
 
+  /**
+   * A number's text has no exponent or trailing zeros, so it does not depend on the stored type.
+   */
   @Override
   public Text getText(int row) {
     Object value = readValue(row);
-    return Text.of(
-        value instanceof BigDecimal decimal ? decimal.toPlainString() : value.toString());
+    return Text.of(value instanceof BigDecimal decimal ? formatNumber(decimal) : value.toString());
   }
 
   @Override
@@ -74,8 +76,12 @@ abstract class ValueColumn extends Column {
     return value;
   }
 
+  static String formatNumber(BigDecimal number) {
+    return number.stripTrailingZeros().toPlainString();
+  }
+
   final IllegalArgumentException createInexactError(int row, String type) {
-    return createValueError(getText(row) + " is not exactly " + type);
+    return createValueError(readValue(row) + " is not exactly " + type);
   }
 
   /** Returns whether {@code decimal} is {@code value} or its shortest spelling, as 0.1 is. */

@@ -27,6 +27,7 @@ import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -38,13 +39,23 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
+import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.GeometryType;
 import org.apache.parquet.format.KeyValue;
+import org.apache.parquet.format.ListType;
+import org.apache.parquet.format.LogicalType;
+import org.apache.parquet.format.PageEncodingStats;
+import org.apache.parquet.format.PageType;
+import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Util;
+import org.apache.parquet.format.VariantType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -143,21 +154,10 @@ final class ParquetReaderTest {
     record Recent(LocalDate recentDay) {}
     record Old(LocalDate oldDay) {}
     record OldTime(Instant oldTime) {}
-    InputFile original = copyFixture("pyarrow-old-dates");
-    FileMetaData metadata =
-        Footer.readMetadata(STORAGE.openPinnedFile(original), original.length())
-            .setKey_value_metadata(List.of(new KeyValue(key).setValue(value)));
-    byte[] bytes = ParquetFixture.readResource("pyarrow-old-dates");
-    ByteBuffer trailer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
-    int trailerOffset = bytes.length - 8;
-    int footerOffset = trailerOffset - trailer.getInt(trailerOffset);
-    var content = new ByteArrayOutputStream();
-    content.write(bytes, 0, footerOffset);
-    Util.writeFileMetaData(metadata, content);
-    trailer.putInt(trailerOffset, content.size() - footerOffset);
-    content.write(bytes, trailerOffset, 8);
     InputFile file =
-        ParquetFixture.writeFile(directory.resolve("b.parquet"), content.toByteArray());
+        rewriteFooter(
+            "pyarrow-old-dates",
+            metadata -> metadata.setKey_value_metadata(List.of(new KeyValue(key).setValue(value))));
 
     assertThat(readRecords(file, Recent.class))
         .containsExactly(new Recent(LocalDate.of(1582, 10, 15)));
@@ -230,7 +230,17 @@ final class ParquetReaderTest {
     "nan, DECIMAL, column nan: NaN is not exactly a decimal",
     "half, FLOAT, 1.5",
     "cents, DOUBLE, 12.3",
-    "cents, TEXT, 12.30",
+    "cents, TEXT, 12.3",
+    "whole_double, TEXT, 42",
+    "tenth_double, TEXT, 0.1",
+    "nan, TEXT, NaN",
+    "id_double, TEXT, 23850000123",
+    "id_decimal, TEXT, 23850000120",
+    "small_double, TEXT, 0.00001",
+    "rounded_double, TEXT, column rounded_double: 1.2021000000000013E17 is too large",
+    "rounded_double, LONG, column rounded_double: 1.2021000000000013E17 is too large",
+    "rounded_double, DOUBLE, 1.2021000000000013E17",
+    "rounded_float, LONG, column rounded_float: 1.6777216E7 is too large",
     "cents, LONG, column cents: 12.30 is not exactly a long",
     "millis, INSTANT, 1969-12-31T23:59:59.999Z",
     "nanos, INSTANT, 1969-12-31T23:59:59.999999999Z",
@@ -260,6 +270,84 @@ final class ParquetReaderTest {
     } catch (SchemaException e) {
       assertThat(e).hasMessageStartingWith("Cannot read " + file.path() + ": " + expected);
     }
+  }
+
+  @Test
+  void annotatedGroupIsNotReadAsRecordOfNulls() throws IOException {
+    record Position(Optional<Long> x) {}
+    record Event(Optional<Position> position) {}
+    for (LogicalType type :
+        List.of(LogicalType.VARIANT(new VariantType()), LogicalType.LIST(new ListType()))) {
+      InputFile file =
+          rewriteFooter(
+              "pyarrow-default",
+              metadata -> findElement(metadata, "position").setLogicalType(type));
+
+      assertThatThrownBy(() -> readRecords(file, Event.class))
+          .hasMessageContaining("its column position is a group (" + type.getSetField() + ")");
+      assertThat(readRecords(file, Name.class)).hasSize(FixtureRows.ROW_COUNT);
+    }
+  }
+
+  @Test
+  void unknownOrMisplacedLogicalTypeFailsByName() throws IOException {
+    Consumer<FileMetaData> annotate =
+        metadata ->
+            findElement(metadata, "id").setLogicalType(LogicalType.GEOMETRY(new GeometryType()));
+    InputFile misplaced = rewriteFooter("pyarrow-default", annotate);
+    assertThatThrownBy(() -> readRecords(misplaced, Name.class))
+        .hasMessageContaining("its column id is INT32 (GEOMETRY)");
+
+    // Field 17 of the union becomes field 63.
+    InputFile unknown =
+        rewriteFooter("pyarrow-default", annotate, hex -> hex.replaceFirst("0c220000", "0c7e0000"));
+    assertThatThrownBy(() -> readRecords(unknown, Name.class))
+        .hasMessageContaining("its column id is INT32 (an unknown logical type)");
+  }
+
+  @Test
+  void unknownEncodingFailsOnlyItsOwnColumn() throws IOException {
+    record OnlyName(Optional<Text> name) {}
+    var stats = new PageEncodingStats(PageType.DATA_PAGE, Encoding.BYTE_STREAM_SPLIT, 63);
+    rewriteFooter(
+        "pyarrow-plain",
+        metadata ->
+            metadata
+                .getRow_groups()
+                .getFirst()
+                .getColumns()
+                .getFirst()
+                .getMeta_data()
+                .setEncoding_stats(List.of(stats)),
+        hex -> hex.replaceFirst("1512157e00", "157e157e00"));
+    // The first page's encodings, PLAIN, RLE and RLE, become 63, RLE and RLE.
+    Path path = directory.resolve("edited.parquet");
+    String content = HexFormat.of().formatHex(Files.readAllBytes(path));
+    InputFile file =
+        writeFile(
+            path, HexFormat.of().parseHex(content.replaceFirst("150015061506", "157e15061506")));
+
+    assertThat(readRecords(file, OnlyName.class)).hasSize(FixtureRows.ROW_COUNT);
+    assertThatThrownBy(() -> readRecords(file, Name.class))
+        .hasMessageContaining("column id of row group 0: a page header names an unknown encoding");
+  }
+
+  @Test
+  void overflowedInt96IsBadRecord() throws IOException {
+    record Event(Instant time) {}
+
+    assertThatThrownBy(() -> readRecords(copyFixture("int96-overflow"), Event.class))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("negative Julian day");
+  }
+
+  @Test
+  void fileWithoutRowsNeedsNoColumns() throws IOException {
+    record Other(long total) {}
+    InputFile file =
+        rewriteFooter("codec-none", metadata -> metadata.setRow_groups(List.of()).setNum_rows(0));
+
+    assertThat(readRecords(file, Other.class)).isEmpty();
   }
 
   @Test
@@ -336,6 +424,42 @@ final class ParquetReaderTest {
       case DATE -> column.getDate(0);
       default -> throw new AssertionError(kind);
     };
+  }
+
+  private InputFile rewriteFooter(String fixtureName, Consumer<FileMetaData> editor)
+      throws IOException {
+    return rewriteFooter(fixtureName, editor, UnaryOperator.identity());
+  }
+
+  /** {@code hexEditor} changes the serialized footer, for values that Thrift's classes lack. */
+  private InputFile rewriteFooter(
+      String fixtureName, Consumer<FileMetaData> editor, UnaryOperator<String> hexEditor)
+      throws IOException {
+    InputFile original = copyFixture(fixtureName);
+    FileMetaData metadata =
+        Footer.readMetadata(STORAGE.openPinnedFile(original), original.length());
+    editor.accept(metadata);
+    var serialized = new ByteArrayOutputStream();
+    Util.writeFileMetaData(metadata, serialized);
+    byte[] footer =
+        HexFormat.of()
+            .parseHex(hexEditor.apply(HexFormat.of().formatHex(serialized.toByteArray())));
+    byte[] bytes = readResource(fixtureName);
+    ByteBuffer trailer = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    int trailerOffset = bytes.length - 8;
+    var content = new ByteArrayOutputStream();
+    content.write(bytes, 0, trailerOffset - trailer.getInt(trailerOffset));
+    content.write(footer);
+    trailer.putInt(trailerOffset, footer.length);
+    content.write(bytes, trailerOffset, 8);
+    return writeFile(directory.resolve("edited.parquet"), content.toByteArray());
+  }
+
+  private static SchemaElement findElement(FileMetaData metadata, String name) {
+    return metadata.getSchema().stream()
+        .filter(element -> element.getName().equals(name))
+        .findFirst()
+        .orElseThrow();
   }
 
   private InputFile copyFixture(String name) throws IOException {

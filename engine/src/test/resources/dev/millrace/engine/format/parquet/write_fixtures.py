@@ -9,6 +9,7 @@ import decimal
 import glob
 import os
 import shutil
+import struct
 import subprocess
 import sys
 import tempfile
@@ -107,6 +108,11 @@ def write_types_file():
         "nothing": [None],
         "user_id": [1],
         "userId": [2],
+        "id_double": [23850000123.0],
+        "id_decimal": pa.array([decimal.Decimal(23850000120)], pa.decimal128(38, 18)),
+        "small_double": [1e-5],
+        "rounded_double": [float(120210000000000123)],
+        "rounded_float": pa.array([2.0**24 + 1], pa.float32()),
     }), "types.parquet", store_schema=False, write_statistics=False)
 
 
@@ -116,6 +122,16 @@ def write_old_dates_file():
         "old_day": [datetime.date(1582, 10, 4)],
         "old_time": [datetime.datetime(1899, 12, 31)],
     }), "pyarrow-old-dates.parquet", store_schema=False)
+
+
+def write_int96_overflow_file():
+    """Spark adds the Julian epoch in 64-bit microseconds, which wrap around in the year 287,564."""
+    name = "int96-overflow.parquet"
+    pq.write_table(pa.table({"time": pa.array([0], pa.timestamp("us"))}), name, store_schema=False,
+                   use_deprecated_int96_timestamps=True, compression="none")
+    with open(name, "r+b") as file:
+        file.seek(file.read().index(struct.pack("<qi", 0, 2440588)))
+        file.write(struct.pack("<qi", -32509551616000, -105862232))
 
 
 def write_duckdb_files():
@@ -139,5 +155,6 @@ if __name__ == "__main__":
     write_pyarrow_files(pa.Table.from_pylist([create_row(index) for index in range(ROW_COUNT)], SCHEMA))
     write_types_file()
     write_old_dates_file()
+    write_int96_overflow_file()
     write_duckdb_files()
     write_spark_files(spark_jar_directory)
