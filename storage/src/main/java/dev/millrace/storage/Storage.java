@@ -105,10 +105,18 @@ public interface Storage extends AutoCloseable {
   void publishFile(StoragePath file, byte[] content) throws StorageException;
 
   /**
-   * Says that {@link #publishFile} will soon create a file in {@code directory} that starts with
-   * {@code prefix}, so that storage can open it ahead of time. Does not block.
+   * Like {@link #publishFile}, but does not wait for the disks that hold jobs' data. Storage may
+   * keep {@code content} in the memory of its metadata server, so the caller must bound the total.
+   * Such a file is listed as a directory, and only {@link #readInlineFile} reads it.
    */
-  default void preparePublication(StoragePath directory, byte[] prefix) throws StorageException {}
+  default void publishInlineFile(StoragePath file, byte[] content) throws StorageException {
+    publishFile(file, content);
+  }
+
+  /** Returns the content of an inline file, or of a small ordinary one. */
+  default byte[] readInlineFile(StoragePath file) throws StorageException {
+    return readFile(file);
+  }
 
   /**
    * Atomically and durably moves a file or a non-empty directory to {@code target} if that is

@@ -45,7 +45,7 @@ class EncryptionZoneTest {
       storage.setHostPreferences(new HostPreferences(List.of("127.0.0.1"), List.of("127.0.0.1")));
       StoragePath file = zone.resolve("file");
       byte[] content = "campaign\t42\n".getBytes(UTF_8);
-      storage.publishFile(file, content);
+      storage.publishInlineFile(file, content); // Attributes would be plaintext.
 
       try (InputStream input = storage.openFile(file, 9)) {
         assertThat(input.readAllBytes()).asString(UTF_8).isEqualTo("42\n");

@@ -80,26 +80,6 @@ class HdfsStorageTest extends StorageContract {
   }
 
   @Test
-  void publishesThroughAFileThatWasOpenedAhead() throws Exception {
-    for (String content : List.of("prefix and more", "another start", "pre")) {
-      StoragePath directory = root.resolve(content);
-      storage.createDirectory(directory);
-      // A client of its own has no spare file from an earlier iteration.
-      try (Storage client = new RoutingStorage(Map.of())) {
-        client.preparePublication(directory, "prefix".getBytes(UTF_8));
-        while (storage.listLocated(directory).stream()
-            .allMatch(entry -> entry.blocks().isEmpty())) {
-          Thread.sleep(10);
-        }
-        Thread.sleep(
-            200); // Either path must give the same file, so the outcome does not depend on this.
-        client.publishFile(directory.resolve("file"), content.getBytes(UTF_8));
-        assertThat(storage.readFile(directory.resolve("file"))).asString(UTF_8).isEqualTo(content);
-      }
-    }
-  }
-
-  @Test
   void listsTheTargetOfAViewFsLink(@TempDir Path configuration) throws IOException {
     writeFile("mounted/stale.tsv", "x");
     StoragePath expected = writeFile("current/day/a.tsv", "x");

@@ -11,9 +11,12 @@ import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StorageOutput;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.StorageUnavailableException;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.security.MessageDigest;
 import java.util.HashSet;
@@ -23,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * One leader's view of the jars, scripts and side files in storage, addressed by SHA-256.
@@ -35,6 +39,10 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class ArtifactStore {
   public static final long MAX_ARTIFACT_BYTES = 1L << 30;
 
+  // Bounds on what the NameNode holds in memory; see Storage.publishInlineFile.
+  private static final int MAX_INLINE_BYTES = 4 << 20;
+  private static final long INLINE_BYTES_PER_CLEANUP = 32 << 20;
+
   private final Storage storage;
   private final StoragePath directory;
 
@@ -46,6 +54,7 @@ public final class ArtifactStore {
   /** Hides the moment in which an upload replaces a damaged file. */
   private final Object replacementLock = new Object();
 
+  private final AtomicLong recentInlineBytes = new AtomicLong();
   private volatile boolean directoryCreated;
 
   /** Creates the store of the leader that fenced the log at {@code leaderPosition}. */
@@ -87,13 +96,29 @@ public final class ArtifactStore {
     if (status.isEmpty()) {
       return status;
     }
-    try (InputStream input = storage.openFile(status.get().path(), 0)) {
+    try (InputStream input = openArtifact(status.get(), 0)) {
       return copyAndHash(input, OutputStream.nullOutputStream()).equals(sha256)
           ? status
           : Optional.empty();
     } catch (IOException e) {
       throw StorageException.wrap(status.get().path(), e);
     }
+  }
+
+  /** Opens a file that {@link #findArtifact} has returned. */
+  public InputStream openArtifact(FileStatus file, long offset) throws StorageException {
+    if (!file.isDirectory()) {
+      return storage.openFile(file.path(), offset);
+    }
+    byte[] content = readInlineArtifact(file);
+    return new ByteArrayInputStream(content, Math.clamp(offset, 0, content.length), content.length);
+  }
+
+  /** Like {@link #findArtifact}, but returns whether the artifact has {@code expectedLength}. */
+  boolean hasArtifact(String sha256, long expectedLength) throws StorageException {
+    FileStatus file = findArtifact(sha256).orElse(null);
+    return file != null
+        && (file.isDirectory() ? readInlineArtifact(file).length : file.length()) == expectedLength;
   }
 
   /** Returns false if an upload is needed, also because the stored file cannot be read. */
@@ -118,13 +143,12 @@ public final class ArtifactStore {
     createDirectory();
     StoragePath temporary = directory.resolve(".upload-" + UUID.randomUUID());
     activeUploads.add(temporary.getName());
-    try (StorageOutput output = storage.createFile(temporary)) {
-      String actual = copyAndHash(content, output);
+    try {
+      String actual = writeAndHash(content, temporary);
       if (!actual.equals(sha256)) {
         throw new IllegalArgumentException(
             "Expected an artifact with SHA-256 " + sha256 + ", but received " + actual);
       }
-      output.finish();
       StoragePath file = retainArtifact(sha256);
       boolean isDamaged = storage.exists(file) && !isUsable(sha256);
       synchronized (replacementLock) {
@@ -143,6 +167,7 @@ public final class ArtifactStore {
 
   /** Deletes what no job needs and nobody has used since the previous call. */
   public void deleteUnusedArtifacts(Set<String> liveHashes) throws StorageException {
+    recentInlineBytes.set(0);
     for (StoragePath predecessor : listPredecessors()) {
       for (FileStatus entry : storage.listDirectory(predecessor)) {
         adoptFile(entry.path());
@@ -153,13 +178,40 @@ public final class ArtifactStore {
     for (FileStatus entry : storage.listDirectory(directory)) {
       String name = entry.path().getName();
       unmatchedNames.remove(name);
-      if (liveHashes.contains(name) || activeUploads.contains(name)) {
+      // Storage chooses the names of some temporary files itself.
+      if (liveHashes.contains(name) || (name.startsWith(".") && !activeUploads.isEmpty())) {
         recentNames.put(name, true);
       } else {
         deleteUnlessRecent(entry.path());
       }
     }
     recentNames.keySet().removeAll(unmatchedNames);
+  }
+
+  private String writeAndHash(InputStream content, StoragePath file) throws IOException {
+    byte[] prefix = content.readNBytes(MAX_INLINE_BYTES + 1);
+    if (prefix.length <= MAX_INLINE_BYTES
+        && recentInlineBytes.addAndGet(prefix.length) <= INLINE_BYTES_PER_CLEANUP) {
+      storage.publishInlineFile(file, prefix);
+      return copyAndHash(new ByteArrayInputStream(prefix), OutputStream.nullOutputStream());
+    }
+    try (StorageOutput output = storage.createFile(file)) {
+      String sha256 =
+          copyAndHash(new SequenceInputStream(new ByteArrayInputStream(prefix), content), output);
+      output.finish();
+      return sha256;
+    }
+  }
+
+  /** Returns no bytes for a damaged file, which then fails the check of its hash. */
+  private byte[] readInlineArtifact(FileStatus file) throws StorageException {
+    try {
+      return storage.readInlineFile(file.path());
+    } catch (StorageUnavailableException | PathNotFoundException e) {
+      throw e;
+    } catch (StorageException _) {
+      return new byte[0];
+    }
   }
 
   private void deleteUnlessRecent(StoragePath file) throws StorageException {

@@ -58,10 +58,7 @@ final class SubmissionChecker {
         return new StorageResult.Failed(conflict.get());
       }
       for (Artifact artifact : request.getProgram().getArtifactsList()) {
-        if (artifacts
-            .findArtifact(artifact.getSha256())
-            .filter(file -> file.length() == artifact.getLength())
-            .isEmpty()) {
+        if (!artifacts.hasArtifact(artifact.getSha256(), artifact.getLength())) {
           return new StorageResult.Failed(
               "Artifact "
                   + artifact.getName()

@@ -13,21 +13,17 @@ final class BatchFormat {
 
   private static final int HEADER_BYTES = 3 * Integer.BYTES;
 
-  private BatchFormat() {}
+  /** From here on, one flipped bit can turn a version into another valid one. */
+  private static final int FIRST_CHECKSUMMED_VERSION = 3;
 
-  /** Returns the bytes with which every batch starts. */
-  static byte[] encodePrefix() {
-    return ByteBuffer.allocate(2 * Integer.BYTES)
-        .putInt(MAGIC)
-        .putInt(LogRecords.FORMAT_VERSION)
-        .array();
-  }
+  private BatchFormat() {}
 
   static byte[] encodeBatch(LogBatch batch) {
     byte[] payload = batch.toByteArray();
     return ByteBuffer.allocate(HEADER_BYTES + payload.length)
-        .put(encodePrefix())
-        .putInt(computeChecksum(ByteBuffer.wrap(payload)))
+        .putInt(MAGIC)
+        .putInt(LogRecords.FORMAT_VERSION)
+        .putInt(computeChecksum(LogRecords.FORMAT_VERSION, ByteBuffer.wrap(payload)))
         .put(payload)
         .array();
   }
@@ -46,7 +42,7 @@ final class BatchFormat {
               + ", but this release reads versions 1 to "
               + LogRecords.FORMAT_VERSION);
     }
-    if (buffer.getInt() != computeChecksum(buffer.slice())) {
+    if (buffer.getInt() != computeChecksum(version, buffer.slice())) {
       throw new LogCorruptException(file, "does not match its checksum");
     }
     try {
@@ -56,8 +52,11 @@ final class BatchFormat {
     }
   }
 
-  private static int computeChecksum(ByteBuffer payload) {
+  private static int computeChecksum(int version, ByteBuffer payload) {
     CRC32C checksum = new CRC32C();
+    if (version >= FIRST_CHECKSUMMED_VERSION) {
+      checksum.update(version);
+    }
     checksum.update(payload);
     return (int) checksum.getValue();
   }

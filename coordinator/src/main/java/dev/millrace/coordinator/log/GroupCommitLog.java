@@ -39,6 +39,7 @@ public final class GroupCommitLog {
   // Written by the writer thread.
   private long durableCount;
   private long generationCostBytes;
+  private long cleanupBatchCount = -1;
   private final List<ByteString> tail = new ArrayList<>();
   private volatile boolean generationFull;
 
@@ -107,15 +108,23 @@ public final class GroupCommitLog {
       // Compaction writes no more than the batches that it replaces have cost.
       generationFull =
           generationCostBytes >= Math.max(minGenerationBatches * BATCH_COST_BYTES, snapshotBytes);
-      return;
+    } else {
+      switchGeneration(prepared);
     }
+    if (writer.getBatchCount() == cleanupBatchCount) {
+      background.execute(this::deleteObsoleteGenerations);
+    }
+  }
+
+  private void switchGeneration(LogPosition prepared) throws LeadershipLostException {
     writer.switchGeneration(prepared, tail);
     tail.clear();
     generationCostBytes = 0;
     generationFull = false;
     preparedGeneration = null;
     snapshotRecordCount = -1;
-    background.execute(this::deleteObsoleteGenerations);
+    // A standby that has not read the seal by then must replay the snapshot.
+    cleanupBatchCount = writer.getBatchCount() + minGenerationBatches / 8;
   }
 
   private synchronized List<LogRecord> takeQueuedRecords() {

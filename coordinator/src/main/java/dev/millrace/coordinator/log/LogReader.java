@@ -115,7 +115,7 @@ public final class LogReader {
     StoragePath file = directory.getBatchFile(expected);
     LogBatch batch;
     try {
-      batch = BatchFormat.decodeBatch(file, storage.readFile(file));
+      batch = BatchFormat.decodeBatch(file, storage.readInlineFile(file));
     } catch (PathNotFoundException e) {
       boolean superseded =
           directory

@@ -63,14 +63,10 @@ public final class LogWriter {
     LogPosition current = position;
     int length =
         publishBatch(
-            directory.getBatchFile(current), createBatch(current).addAllRecords(records).build());
+            storage::publishInlineFile,
+            directory.getBatchFile(current),
+            createBatch(current).addAllRecords(records).build());
     position = LogDirectory.advancePosition(current, 1);
-    try {
-      storage.preparePublication(
-          directory.getBatchFile(current).getParent(), BatchFormat.encodePrefix());
-    } catch (StorageException _) {
-      // The next write reports it.
-    }
     return length;
   }
 
@@ -82,7 +78,8 @@ public final class LogWriter {
             .setGenerationNonce(leader.getNonce())
             .build();
     retryStep(() -> directory.createPendingGeneration(start));
-    return writePendingBatches(start, snapshot);
+    // No append waits for a snapshot, and its size is not bounded.
+    return writePendingBatches(storage::publishFile, start, snapshot);
   }
 
   /**
@@ -92,9 +89,13 @@ public final class LogWriter {
    */
   void switchGeneration(LogPosition prepared, List<ByteString> tail)
       throws LeadershipLostException {
-    LogPosition continuation = tail.isEmpty() ? prepared : writePendingBatches(prepared, tail);
+    LogPosition continuation =
+        tail.isEmpty() ? prepared : writePendingBatches(storage::publishInlineFile, prepared, tail);
     StoragePath sealFile = directory.getBatchFile(position);
-    publishBatch(sealFile, createBatch(position).setContinuation(continuation).build());
+    publishBatch(
+        storage::publishInlineFile,
+        sealFile,
+        createBatch(position).setContinuation(continuation).build());
     retryStep(() -> directory.activateGeneration(sealFile, continuation));
     position = continuation;
   }
@@ -103,7 +104,8 @@ public final class LogWriter {
     directory.deleteObsoleteGenerations(position);
   }
 
-  private LogPosition writePendingBatches(LogPosition start, List<ByteString> records)
+  private LogPosition writePendingBatches(
+      Publisher publisher, LogPosition start, List<ByteString> records)
       throws LeadershipLostException {
     LogPosition next = start;
     Iterator<ByteString> remaining = records.iterator();
@@ -114,7 +116,7 @@ public final class LogWriter {
         batch.addRecords(record);
         length += record.size();
       }
-      publishBatch(directory.getPendingBatchFile(next), batch.build());
+      publishBatch(publisher, directory.getPendingBatchFile(next), batch.build());
       next = LogDirectory.advancePosition(next, 1);
     } while (remaining.hasNext());
     return next;
@@ -124,15 +126,16 @@ public final class LogWriter {
     return LogBatch.newBuilder().setPosition(batchPosition).setLeader(leader);
   }
 
-  private int publishBatch(StoragePath file, LogBatch batch) throws LeadershipLostException {
+  private int publishBatch(Publisher publisher, StoragePath file, LogBatch batch)
+      throws LeadershipLostException {
     byte[] content = BatchFormat.encodeBatch(batch);
     retryStep(
         () -> {
           try {
-            storage.publishFile(file, content);
+            publisher.publishFile(file, content);
           } catch (PathExistsException | PathNotFoundException e) {
             // An earlier try may have succeeded and lost its reply.
-            if (!Arrays.equals(storage.readFile(file), content)) {
+            if (!Arrays.equals(storage.readInlineFile(file), content)) {
               throw new PathExistsException(file);
             }
             storage.syncDirectory(file.getParent());
@@ -140,6 +143,10 @@ public final class LogWriter {
           directory.verifyNotRetired(position);
         });
     return content.length;
+  }
+
+  private interface Publisher {
+    void publishFile(StoragePath file, byte[] content) throws StorageException;
   }
 
   private interface Step {

@@ -6,7 +6,6 @@ import dev.millrace.protocol.message.ArtifactChunk;
 import dev.millrace.protocol.message.ArtifactRequest;
 import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.storage.FileStatus;
-import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,7 +21,6 @@ final class ArtifactServer {
   private static final int MAX_CACHED_CHUNKS = 128;
   private static final long CACHE_LIFETIME_MILLIS = 5_000;
 
-  private final Storage storage;
   private final ArtifactStore artifacts;
   private final Executor executor;
   private final Consumer<String> lossListener;
@@ -31,10 +29,9 @@ final class ArtifactServer {
   private long cacheExpiryMillis;
 
   /** Passes the SHA-256 of a missing or corrupt artifact to {@code lossListener}. */
-  ArtifactServer(
-      Storage storage, ArtifactStore artifacts, Executor executor, Consumer<String> lossListener) {
+  ArtifactServer(ArtifactStore artifacts, Executor executor, Consumer<String> lossListener) {
     this.lossListener = lossListener;
-    this.storage = storage;
+
     this.artifacts = artifacts;
     this.executor = executor;
   }
@@ -76,7 +73,7 @@ final class ArtifactServer {
               ? artifacts.findIntactArtifact(sha256)
               : artifacts.findArtifact(sha256);
       if (file.isPresent()) {
-        try (InputStream input = storage.openFile(file.get().path(), request.getOffset())) {
+        try (InputStream input = artifacts.openArtifact(file.get(), request.getOffset())) {
           chunk.setData(ByteString.copyFrom(input.readNBytes(CHUNK_BYTES)));
         }
       }

@@ -99,10 +99,7 @@ final class Leader implements AutoCloseable {
         Thread.ofPlatform().daemon().name("task-log-writer").unstarted(taskLogArchive::mirrorLogs);
     artifactServer =
         new ArtifactServer(
-            storage,
-            artifacts,
-            this::runInBackground,
-            sha256 -> events.add(new Event.ArtifactLost(sha256)));
+            artifacts, this::runInBackground, sha256 -> events.add(new Event.ArtifactLost(sha256)));
     operations =
         new StorageOperationRunner(storage, config.stateDirectory(), artifacts, new SecureRandom());
   }

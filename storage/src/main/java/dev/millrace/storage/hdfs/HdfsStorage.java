@@ -54,6 +54,7 @@ public final class HdfsStorage implements Storage {
   private static final int DEFAULT_DATANODE_PORT = 9866;
 
   private final HedgedFileWriter smallFiles = new HedgedFileWriter(this);
+  private final InlineFiles inlineFiles;
   private final DistributedFileSystem fileSystem;
   private final Configuration site;
   private final HdfsInputFiles inputFiles;
@@ -62,6 +63,7 @@ public final class HdfsStorage implements Storage {
 
   private HdfsStorage(DistributedFileSystem fileSystem, Configuration site) throws IOException {
     this.fileSystem = fileSystem;
+    inlineFiles = new InlineFiles(this, fileSystem.getClient());
     inputFiles = new HdfsInputFiles(this, fileSystem.getClient(), fileSystem.getConf());
     this.site = site;
   }
@@ -241,8 +243,17 @@ public final class HdfsStorage implements Storage {
   }
 
   @Override
-  public void preparePublication(StoragePath directory, byte[] prefix) {
-    smallFiles.openSpareFiles(directory, prefix);
+  public void publishInlineFile(StoragePath file, byte[] content) throws StorageException {
+    if (!inlineFiles.tryPublishFile(file, content)) {
+      publishFile(file, content);
+    }
+  }
+
+  @Override
+  public byte[] readInlineFile(StoragePath file) throws StorageException {
+    return findStatus(file).orElseThrow(() -> new PathNotFoundException(file)).isDirectory()
+        ? inlineFiles.readFile(file)
+        : readFile(file);
   }
 
   @Override

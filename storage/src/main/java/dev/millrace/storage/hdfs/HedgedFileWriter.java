@@ -6,14 +6,9 @@ import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StorageOutput;
 import dev.millrace.storage.StoragePath;
-import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
@@ -21,52 +16,31 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Writes a small temporary file, and starts another copy whenever the earlier ones are slow. Each
- * copy gets its own pipeline, so an unreachable DataNode delays the log by much less than a socket
- * timeout.
- *
- * <p>The first copy may use a spare file, whose block and pipeline already exist.
+ * copy gets its own pipeline, so an unreachable DataNode costs much less than a socket timeout.
+ * Slowness is relative to the previous file, so that busy DataNodes do not get more copies.
  */
 final class HedgedFileWriter {
   private static final Logger LOG = LoggerFactory.getLogger(HedgedFileWriter.class);
-  private static final long HEDGE_DELAY_MILLIS = 150;
+  private static final long MIN_HEDGE_DELAY_MILLIS = 150;
+  private static final long MAX_HEDGE_DELAY_MILLIS = 5_000;
   private static final int MIN_BYTES_PER_MILLI = 10_000;
   private static final int MAX_COPY_COUNT = 6;
 
-  /** Enough for the writes that follow each other faster than a file is opened. */
-  private static final int SPARE_FILE_COUNT = 2;
-
-  private static final long SPARE_LIFETIME_SECONDS = 10;
-
-  /** A file to write. The first copy that is durable completes {@code result}. */
-  private record Request(
-      StoragePath directory, ByteBuffer content, CompletableFuture<StoragePath> result) {}
-
   private final Storage storage;
-  private final Semaphore sparePermits = new Semaphore(SPARE_FILE_COUNT);
-
-  /** The thread of each open spare file waits here. */
-  private final SynchronousQueue<Request> spareHandoff = new SynchronousQueue<>(/* fair= */ true);
+  private volatile long lastCopyMillis;
 
   HedgedFileWriter(Storage storage) {
     this.storage = storage;
   }
 
-  /** Opens spare files in the background, for content that starts with {@code prefix}. */
-  void openSpareFiles(StoragePath directory, byte[] prefix) {
-    while (sparePermits.tryAcquire()) {
-      Thread.startVirtualThread(() -> serveSpareFile(directory, prefix));
-    }
-  }
-
   /** Returns the first durable copy of {@code content} in {@code directory}. */
   StoragePath writeTemporaryFile(StoragePath directory, byte[] content) throws StorageException {
     CompletableFuture<StoragePath> first = new CompletableFuture<>();
-    var request = new Request(directory, ByteBuffer.wrap(content), first);
-    long delayMillis = HEDGE_DELAY_MILLIS + content.length / MIN_BYTES_PER_MILLI;
+    long delayMillis =
+        Math.clamp(2 * lastCopyMillis, MIN_HEDGE_DELAY_MILLIS, MAX_HEDGE_DELAY_MILLIS)
+            + content.length / MIN_BYTES_PER_MILLI;
     for (int count = 1; ; count++) {
-      if (count > 1 || !spareHandoff.offer(request)) {
-        Thread.startVirtualThread(() -> writeCopy(request));
-      }
+      Thread.startVirtualThread(() -> writeCopy(directory, content, first));
       try {
         return count == MAX_COPY_COUNT
             ? first.get()
@@ -82,56 +56,20 @@ final class HedgedFileWriter {
     }
   }
 
-  /** A request that the spare file cannot serve gets an ordinary copy. */
-  private void serveSpareFile(StoragePath directory, byte[] prefix) {
+  private void writeCopy(
+      StoragePath directory, byte[] content, CompletableFuture<StoragePath> first) {
     StoragePath file = directory.resolve(".temporary-" + UUID.randomUUID());
-    Request request = null;
-    boolean chosen = false;
+    long startNanos = System.nanoTime();
     try (StorageOutput output = storage.createFile(file)) {
-      output.write(prefix);
-      output.flush();
-      request = spareHandoff.poll(SPARE_LIFETIME_SECONDS, TimeUnit.SECONDS);
-      if (request != null) {
-        sparePermits.release();
-        byte[] content = request.content().array();
-        if (request.directory().equals(directory)
-            && Arrays.mismatch(prefix, content) == prefix.length) {
-          output.write(content, prefix.length, content.length - prefix.length);
-          output.finish();
-          chosen = request.result().complete(file);
-        }
-      }
-    } catch (IOException | RuntimeException e) {
-      LOG.debug("Cannot use the spare file {}", file, e);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
-    if (request == null) {
-      sparePermits.release();
-    } else if (!request.result().isDone()) {
-      writeCopy(request);
-    }
-    if (!chosen) {
-      deleteQuietly(file);
-    }
-  }
-
-  private void writeCopy(Request request) {
-    StoragePath file = request.directory().resolve(".temporary-" + UUID.randomUUID());
-    boolean chosen = false;
-    try (StorageOutput output = storage.createFile(file)) {
-      output.write(request.content().array());
+      output.write(content);
       output.finish();
-      chosen = request.result().complete(file);
+      if (first.complete(file)) {
+        lastCopyMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+        return;
+      }
     } catch (StorageException | RuntimeException e) {
-      request.result().completeExceptionally(e);
+      first.completeExceptionally(e);
     }
-    if (!chosen) {
-      deleteQuietly(file);
-    }
-  }
-
-  private void deleteQuietly(StoragePath file) {
     try {
       storage.deleteRecursively(file);
     } catch (StorageException e) {

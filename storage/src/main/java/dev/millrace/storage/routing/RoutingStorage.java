@@ -126,8 +126,13 @@ public final class RoutingStorage implements Storage {
   }
 
   @Override
-  public void preparePublication(StoragePath directory, byte[] prefix) throws StorageException {
-    selectStorage(directory).preparePublication(directory, prefix);
+  public void publishInlineFile(StoragePath file, byte[] content) throws StorageException {
+    selectStorage(file).publishInlineFile(file, content);
+  }
+
+  @Override
+  public byte[] readInlineFile(StoragePath file) throws StorageException {
+    return selectStorage(file).readInlineFile(file);
   }
 
   @Override
