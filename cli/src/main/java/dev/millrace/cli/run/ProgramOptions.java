@@ -156,6 +156,7 @@ public final class ProgramOptions {
     JobSettings settings =
         PythonProgram.addColumns(
             PythonProgram.createSettings(name, functions.hasCombine()), functions.columns());
+    settings = PythonProgram.addOutputColumns(settings, functions.outputColumns());
     return createProgram(
         name,
         interpreter == null ? settings : PythonProgram.addInterpreter(settings, command),

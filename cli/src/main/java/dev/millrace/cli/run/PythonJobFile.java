@@ -11,8 +11,8 @@ import java.nio.file.Path;
 import java.util.List;
 
 /** Which optional functions a valid Python job defines, and the columns that it lists. */
-record PythonJobFile(boolean hasCombine, boolean hasReduce, List<String> columns) {
-  private static final String COLUMN_PREFIX = "column ";
+record PythonJobFile(
+    boolean hasCombine, boolean hasReduce, List<String> columns, List<String> outputColumns) {
 
   /**
    * Checks the syntax and the signatures of {@code file} with {@code interpreter} or, if only the
@@ -33,10 +33,8 @@ record PythonJobFile(boolean hasCombine, boolean hasReduce, List<String> columns
       return new PythonJobFile(
           names.contains("combine"),
           names.contains("reduce"),
-          names.stream()
-              .filter(line -> line.startsWith(COLUMN_PREFIX))
-              .map(line -> line.substring(COLUMN_PREFIX.length()))
-              .toList());
+          selectLines(names, "INPUT_COLUMNS "),
+          selectLines(names, "OUTPUT_COLUMNS "));
     } catch (IOException e) {
       if (!interpreter.equals(PythonProgram.DEFAULT_INTERPRETER)) {
         return inspectFile(file, PythonProgram.DEFAULT_INTERPRETER);
@@ -44,5 +42,12 @@ record PythonJobFile(boolean hasCombine, boolean hasReduce, List<String> columns
       throw new CommandException(
           ExitCode.USAGE, file + " needs python3 on the PATH: " + e.getMessage(), e);
     }
+  }
+
+  private static List<String> selectLines(List<String> lines, String prefix) {
+    return lines.stream()
+        .filter(line -> line.startsWith(prefix))
+        .map(line -> line.substring(prefix.length()))
+        .toList();
   }
 }

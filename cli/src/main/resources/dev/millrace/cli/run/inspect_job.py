@@ -1,11 +1,11 @@
-"""Prints the functions and INPUT_COLUMNS of the file sys.argv[1], without running it."""
+"""Prints the functions and the columns of the file sys.argv[1], without running it."""
 
 import ast
+import re
 import symtable
 import sys
 
 PARAMETERS = {"map": ["line"], "combine": ["key", "values"], "reduce": ["key", "values"]}
-COLUMNS_NAME = "INPUT_COLUMNS"
 FIELD_KINDS = {
     "str": "TEXT",
     "bytes": "BYTES",
@@ -17,47 +17,66 @@ FIELD_KINDS = {
     "date": "DATE",
     "object": "ANY",
 }
+TYPE_NAMES = ", ".join(name for name in FIELD_KINDS if name != "object")
+COLUMN_FORMS = {
+    "INPUT_COLUMNS": "a literal list of names or a literal dict from names to the types "
+    f"{TYPE_NAMES}, object or their Optional",
+    "OUTPUT_COLUMNS": f"a literal dict from names to the types {TYPE_NAMES}, "
+    '"decimal(PRECISION, SCALE)" with up to 38 digits, or their Optional',
+}
 
 
 def get_name(node):
     return getattr(node, "id", None) or getattr(node, "attr", None)
 
 
-def describe_type(node):
+def describe_kind(node, is_output):
+    if is_output and isinstance(node, ast.Constant):
+        digits = re.fullmatch(r"decimal\((\d+), *(\d+)\)", str(node.value).lower()).groups()
+        precision, scale = map(int, digits)
+        if not max(1, scale) <= precision <= 38:
+            raise ValueError
+        return f"DECIMAL,{precision},{scale}"
+    return FIELD_KINDS[get_name(node)]
+
+
+def describe_type(node, is_output):
     """Returns the kind of a type, Optional[type] or type | None, and whether it is optional."""
     if isinstance(node, ast.Subscript) and get_name(node.value) == "Optional":
         # Before Python 3.9, an Index node wraps the argument.
-        name = get_name(node.slice) or get_name(node.slice.value)
-        return f"{FIELD_KINDS[name]} optional"
+        argument = node.slice if sys.version_info >= (3, 9) else node.slice.value
+        return f"{describe_kind(argument, is_output)} optional"
     if isinstance(node, ast.BinOp) and ast.literal_eval(node.right) is None:
-        return f"{FIELD_KINDS[get_name(node.left)]} optional"
-    return f"{FIELD_KINDS[get_name(node)]} required"
+        return f"{describe_kind(node.left, is_output)} optional"
+    return f"{describe_kind(node, is_output)} required"
 
 
-def print_columns(path, statements):
+def print_columns(path, statements, variable_name):
+    is_output = variable_name == "OUTPUT_COLUMNS"
     values = [
         statement.value
         for statement in statements
         if isinstance(statement, (ast.Assign, ast.AnnAssign))
         for target in getattr(statement, "targets", None) or [statement.target]
-        if get_name(target) == COLUMNS_NAME
+        if get_name(target) == variable_name
     ]
     try:
         (value,) = values
         if isinstance(value, ast.Dict):
-            names, types = value.keys, [describe_type(node) for node in value.values]
+            names, types = value.keys, [describe_type(node, is_output) for node in value.values]
         else:
             names, types = value.elts, ["ANY required"] * len(value.elts)
         names = [ast.literal_eval(name) for name in names]
         if not names or not all(name.isprintable() for name in names):
             raise ValueError
+        if is_output and any(column_type.startswith("ANY") for column_type in types):
+            raise ValueError
     except (AttributeError, KeyError, ValueError):
-        sys.exit(
-            f"{path}: assign {COLUMNS_NAME} once, as a literal list of names or a literal dict "
-            f"from names to the types {', '.join(FIELD_KINDS)} or their Optional"
-        )
+        sys.exit(f"{path}: assign {variable_name} once, as {COLUMN_FORMS[variable_name]}")
     for name, column_type in zip(names, types):
-        sys.stdout.buffer.write(f"column {column_type} {name}\n".encode())
+        if is_output and (not name or "." in name or names.count(name) > 1):
+            sys.exit(f"{path}: the name {name!r} in {variable_name} is empty, repeated or has a dot")
+        sys.stdout.buffer.write(f"{variable_name} {column_type} {name}\n".encode())
 
 
 def check_signature(path, function):
@@ -89,8 +108,8 @@ def main(path):
     defined = {s.get_name() for s in symbols if s.is_assigned() or s.is_imported()}
     if "map" not in defined:
         sys.exit(f"{path} must define map(line), which yields (key, value) tuples")
-    if COLUMNS_NAME in defined:
-        print_columns(path, statements)
+    for variable_name in sorted(defined & COLUMN_FORMS.keys()):
+        print_columns(path, statements, variable_name)
     print(*sorted(defined & PARAMETERS.keys()), sep="\n")
 
 

@@ -170,7 +170,7 @@ public final class Encoders {
     return position + length;
   }
 
-  static int writeBytes(byte[] source, int start, int end, RecordBatch batch, int position) {
+  public static int writeBytes(byte[] source, int start, int end, RecordBatch batch, int position) {
     int length = end - start;
     if (length <= SHORT_COPY_BYTES && start <= source.length - SHORT_COPY_BYTES) {
       long first = Bytes.readWord(source, start);

@@ -2,6 +2,7 @@ package dev.millrace.engine.codec;
 
 import static java.util.Map.entry;
 
+import dev.millrace.api.Decimal;
 import dev.millrace.api.Text;
 import dev.millrace.engine.codec.DataType.Kind;
 import java.lang.reflect.ParameterizedType;
@@ -144,6 +145,9 @@ public final class TypeResolver {
       components.add(
           resolveType(componentType, name + "." + component.getName(), depth + 1)
               .withAnnotations(List.of(component.getAnnotations())));
+      if (component.isAnnotationPresent(Decimal.class)) {
+        var _ = DecimalDigits.fromType(components.getLast());
+      }
     }
     return new DataType(Kind.RECORD, javaClass, name, List.copyOf(components), List.of());
   }

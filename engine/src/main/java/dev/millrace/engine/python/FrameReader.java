@@ -14,6 +14,7 @@ import dev.millrace.engine.program.TaskFailure;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** Decodes the frames that one task's Python process writes. */
@@ -24,6 +25,7 @@ final class FrameReader implements PipeProtocol.Consumer {
   private final JobParameters parameters;
   private final RecordSink records;
   private final RowSink rows;
+  private final DeclaredRows declaredRows;
   private final RecordBatch batch;
   private final ByteBlock pending = new ByteBlock();
 
@@ -33,19 +35,25 @@ final class FrameReader implements PipeProtocol.Consumer {
   private boolean done;
 
   FrameReader(TaskContext context, JobParameters parameters, RecordSink records) {
-    this(context, parameters, records, (_, _, _, _) -> {});
+    this(context, parameters, records, (_, _, _, _) -> {}, List.of());
   }
 
-  FrameReader(TaskContext context, JobParameters parameters, RowSink rows) {
-    this(context, parameters, _ -> {}, rows);
+  FrameReader(
+      TaskContext context, JobParameters parameters, RowSink rows, List<String> outputColumns) {
+    this(context, parameters, _ -> {}, rows, outputColumns);
   }
 
   private FrameReader(
-      TaskContext context, JobParameters parameters, RecordSink records, RowSink rows) {
+      TaskContext context,
+      JobParameters parameters,
+      RecordSink records,
+      RowSink rows,
+      List<String> outputColumns) {
     this.context = context;
     this.parameters = parameters;
     this.records = records;
     this.rows = rows;
+    declaredRows = new DeclaredRows(outputColumns, rows);
     batch = new RecordBatch(context.getPartitionCount(), 0);
   }
 
@@ -109,6 +117,10 @@ final class FrameReader implements PipeProtocol.Consumer {
       }
       case FrameType.ROWS ->
           rows.writeRows(bytes, partStarts[0], partStarts[partCount] - partStarts[0], partCount);
+      case FrameType.DECLARED_ROWS -> {
+        checkFrame(declaredRows.areWholeRows(partCount));
+        declaredRows.writeRows(bytes, partStarts);
+      }
       case FrameType.BAD_RECORD -> {
         checkFrame(partCount == 4);
         byte[] line = Arrays.copyOfRange(bytes, partStarts[2], partStarts[3]);

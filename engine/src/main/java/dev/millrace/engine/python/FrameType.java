@@ -23,6 +23,9 @@ final class FrameType {
   /** From Python: output rows. */
   static final byte ROWS = 'W';
 
+  /** From Python: the values of output rows, as {@link DeclaredRows} describes. */
+  static final byte DECLARED_ROWS = 'O';
+
   /** From Python: URI, 64-bit offset, line and reason. */
   static final byte BAD_RECORD = 'B';
 

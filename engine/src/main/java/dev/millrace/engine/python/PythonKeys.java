@@ -4,9 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.temporal.ChronoUnit;
 import java.util.StringJoiner;
 
-/** Displays keys that {@code millrace_codec.py} encoded. Large integers are approximated. */
+/** Displays keys that {@code millrace_codec.py} encoded. Long numbers are approximated. */
 final class PythonKeys {
   private static final int NONE = 1;
   private static final int FALSE = 2;
@@ -14,6 +17,10 @@ final class PythonKeys {
   private static final int NUMBER = 4;
   private static final int TEXT = 5;
   private static final int BYTES = 6;
+  private static final int DATE = 7;
+  private static final int NAIVE_TIME = 8;
+  private static final int UTC_TIME = 9;
+  private static final int FRACTION_DIGITS = -1;
   private static final int INTEGER_KIND = 1;
   private static final int FLOAT_KIND = 2;
   private static final int REMAINDER_BYTES = 32;
@@ -30,6 +37,14 @@ final class PythonKeys {
           case TRUE -> components.add("True");
           case NUMBER -> components.add(readNumber(buffer));
           case TEXT, BYTES -> components.add(readText(key, buffer));
+          case DATE ->
+              components.add(LocalDate.of(1, 1, 1).plusDays(buffer.getInt() - 1L).toString());
+          case NAIVE_TIME, UTC_TIME ->
+              components.add(
+                  Instant.EPOCH
+                      .plus(buffer.getLong() ^ Long.MIN_VALUE, ChronoUnit.MICROS)
+                      .toString());
+          case FRACTION_DIGITS -> readText(key, buffer);
           default -> {}
         }
       }

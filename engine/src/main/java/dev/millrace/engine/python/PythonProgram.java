@@ -31,10 +31,16 @@ public final class PythonProgram implements JobProgram {
   private static final String JOB_FILE = "python.file";
   private static final String HAS_COMBINE = "python.combine";
   private static final String COLUMNS = "python.columns";
+  private static final String OUTPUT_COLUMNS = "python.output-columns";
   private static final String INTERPRETER = "python.interpreter";
   private static final String RUNNER_SCRIPT = "millrace_runner.py";
   private static final List<String> RUNTIME_SCRIPTS =
-      List.of(RUNNER_SCRIPT, "millrace_codec.py", "millrace_context.py", "millrace_csv.py");
+      List.of(
+          RUNNER_SCRIPT,
+          "millrace_codec.py",
+          "millrace_context.py",
+          "millrace_csv.py",
+          "millrace_rows.py");
 
   private final JobSettings settings;
   private final JobParameters parameters;
@@ -61,6 +67,22 @@ public final class PythonProgram implements JobProgram {
     return columns.isEmpty() ? settings : settings.withValue(COLUMNS, String.join("\n", columns));
   }
 
+  /** Like {@link #addColumns}, for the output. A kind may be {@code DECIMAL,PRECISION,SCALE}. */
+  public static JobSettings addOutputColumns(JobSettings settings, List<String> columns) {
+    return columns.isEmpty()
+        ? settings
+        : settings.withValue(OUTPUT_COLUMNS, String.join("\n", columns));
+  }
+
+  /** Returns the names in the job's {@code OUTPUT_COLUMNS}; empty if it declares none. */
+  public static List<String> listOutputColumnNames(JobSettings settings) {
+    return listOutputColumns(settings).stream().map(column -> column.split(" ", 3)[2]).toList();
+  }
+
+  private static List<String> listOutputColumns(JobSettings settings) {
+    return settings.getValue(OUTPUT_COLUMNS).orElse("").lines().toList();
+  }
+
   /** Returns {@code settings} with a command or path that replaces {@link #DEFAULT_INTERPRETER}. */
   public static JobSettings addInterpreter(JobSettings settings, String interpreter) {
     return settings.withValue(INTERPRETER, interpreter);
@@ -85,7 +107,7 @@ public final class PythonProgram implements JobProgram {
         context,
         "map-only",
         produceMapInput(context, input),
-        new FrameReader(context, parameters, output));
+        new FrameReader(context, parameters, output, listOutputColumns(settings)));
   }
 
   @Override
@@ -110,7 +132,7 @@ public final class PythonProgram implements JobProgram {
         context,
         "reduce",
         new FrameWriter(parameters.getValues()).produceGroups(input, _ -> {}),
-        new FrameReader(context, parameters, output));
+        new FrameReader(context, parameters, output, listOutputColumns(settings)));
   }
 
   /** Maps a split on this process's terminal, with pdb at an exception. Returns the exit status. */
@@ -196,7 +218,8 @@ public final class PythonProgram implements JobProgram {
         directory.resolve(RUNNER_SCRIPT).toString(),
         getJobFile(),
         phase,
-        Long.toString(context.getBadRecords().getMaxCount()));
+        Long.toString(context.getBadRecords().getMaxCount()),
+        settings.getValue(OUTPUT_COLUMNS).orElse(""));
   }
 
   private String getJobFile() {

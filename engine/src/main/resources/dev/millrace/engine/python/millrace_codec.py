@@ -2,12 +2,14 @@
 
 import datetime
 import json
+import math
 import numbers
 import struct
 import sys
 
 # A key is a sequence of components. Each starts with a tag, which orders the types.
 _NONE, _FALSE, _TRUE, _NUMBER, _TEXT, _BYTES = (bytes([tag]) for tag in range(1, 7))
+_DATE, _NAIVE_TIME, _UTC_TIME = (bytes([tag]) for tag in range(7, 10))
 # A number is its nearest double, then one of these. The outer two precede an exact remainder.
 _BELOW, _INTEGER, _FLOAT, _ABOVE = (bytes([kind]) for kind in range(4))
 _REMAINDER_BYTES = 32
@@ -16,20 +18,34 @@ _ALL_BITS = (1 << 64) - 1
 # Ends a tuple of fewer than two components, which would otherwise decode as a scalar.
 _SHORT_TUPLE = b"\0"
 _DOUBLE = struct.Struct(">d")
+_MICROSECOND = datetime.timedelta(microseconds=1)
+_TIME_ORIGINS = {
+    _NAIVE_TIME: datetime.datetime(1970, 1, 1),
+    _UTC_TIME: datetime.datetime(1970, 1, 1, tzinfo=datetime.timezone.utc),
+}
+
+
+class NormalizedKey(bytes):
+    """The encoding of a key that decode_key cannot restore, such as 1.0, which is encoded as 1."""
 
 
 def encode_key(key):
     if isinstance(key, tuple):
         if len(key) < 2:
-            return b"".join(map(_encode_component, key)) + _SHORT_TUPLE
+            return _join_components([*map(_encode_component, key), _SHORT_TUPLE])
         try:  # The usual case, strings without NUL, takes one join.
             text = "\0\5".join(key)
             if text.count("\0") == len(key) - 1:
                 return f"\5{text}\0".encode()
         except TypeError:
             pass
-        return b"".join(map(_encode_component, key))
+        return _join_components([*map(_encode_component, key)])
     return _encode_component(key)
+
+
+def _join_components(components):
+    joined = b"".join(components)
+    return NormalizedKey(joined) if NormalizedKey in map(type, components) else joined
 
 
 def _encode_component(component):
@@ -43,11 +59,17 @@ def _encode_component(component):
         return _BYTES + component.replace(b"\0", b"\0\xff") + b"\0"
     if component is None:
         return _NONE
-    if _is_numpy_scalar(component):
-        return _encode_component(_convert_numpy_scalar(component))
+    if isinstance(component, datetime.datetime):
+        return _encode_time(component)
+    if isinstance(component, datetime.date):
+        return _DATE + component.toordinal().to_bytes(4, "big")
+    if isinstance(component, getattr(sys.modules.get("decimal"), "Decimal", ())):
+        return NormalizedKey(_encode_decimal(component))
+    if is_numpy_scalar(component):
+        return _encode_component(convert_numpy_scalar(component))
     raise TypeError(
-        "a key must be a str, int, float, bool, bytes, None or a flat tuple of these, "
-        f"not {type(component).__name__}"
+        "a key must be a str, int, float, Decimal, bool, bytes, date, datetime, None "
+        f"or a flat tuple of these, not {type(component).__name__}"
     )
 
 
@@ -58,12 +80,39 @@ def _encode_number(number):
     bits = int.from_bytes(_DOUBLE.pack(nearest), "big")
     prefix = _NUMBER + (bits ^ (_ALL_BITS if nearest < 0 else _SIGN_BIT)).to_bytes(8, "big")
     if isinstance(number, float):
-        return prefix + _FLOAT
+        return NormalizedKey(prefix + _INTEGER) if nearest.is_integer() else prefix + _FLOAT
     remainder = number - int(nearest)
     if remainder == 0:
         return prefix + _INTEGER
     kind = _BELOW if remainder < 0 else _ABOVE
     return prefix + kind + remainder.to_bytes(_REMAINDER_BYTES, "big", signed=True)
+
+
+def _encode_decimal(number):
+    """A fraction that equals no float follows the remainder of its floor, as 0xFF and digits."""
+    nearest = float(number)
+    if nearest == number or not number.is_finite():
+        return _encode_number(nearest)
+    if not 0 < abs(nearest) < math.inf:
+        raise ValueError(f"the key {number} is outside the range of a float")
+    numerator, denominator = number.as_integer_ratio()
+    floor, fraction = divmod(numerator, denominator)
+    if not fraction:
+        return _encode_number(floor)
+    kind = _BELOW if number < number.from_float(nearest) else _ABOVE
+    remainder = (floor - math.floor(nearest)).to_bytes(_REMAINDER_BYTES, "big", signed=True)
+    scale = -number.as_tuple().exponent
+    digits = (b"%0*d" % (scale, fraction * 10**scale // denominator)).rstrip(b"0")
+    return _encode_number(nearest)[:-1] + kind + remainder + b"\xff" + digits + b"\0"
+
+
+def _encode_time(time):
+    if getattr(time, "nanosecond", 0):
+        raise ValueError(f"the key {time} has nanoseconds")
+    tag = _NAIVE_TIME if time.utcoffset() is None else _UTC_TIME
+    encoded = tag + ((time - _TIME_ORIGINS[tag]) // _MICROSECOND + _SIGN_BIT).to_bytes(8, "big")
+    is_restored = type(time) is datetime.datetime and time.tzinfo is _TIME_ORIGINS[tag].tzinfo
+    return encoded if is_restored else NormalizedKey(encoded)
 
 
 def decode_key(data):
@@ -85,6 +134,12 @@ def decode_key(data):
                 end = data.index(0, end + 1)
             raw = data[index:end].replace(b"\0\xff", b"\0")
             component, index = raw.decode() if tag == _TEXT else raw, end + 1
+        elif tag == _DATE:
+            ordinal = int.from_bytes(data[index : index + 4], "big")
+            component, index = datetime.date.fromordinal(ordinal), index + 4
+        elif tag in _TIME_ORIGINS:
+            epoch_micros = int.from_bytes(data[index : index + 8], "big") - _SIGN_BIT
+            component, index = _TIME_ORIGINS[tag] + epoch_micros * _MICROSECOND, index + 8
         else:
             component = None if tag == _NONE else tag == _TRUE
         components.append(component)
@@ -143,22 +198,22 @@ def _format_column(item):
         return item.decode("utf-8", "surrogateescape")
     if isinstance(item, (datetime.date, datetime.time)):
         return item.isoformat()
-    if _is_numpy_scalar(item):
-        return _format_column(_convert_numpy_scalar(item))
+    if is_numpy_scalar(item):
+        return _format_column(convert_numpy_scalar(item))
     raise TypeError(f"cannot write a {type(item).__name__}; convert it to a str")
 
 
-def _is_numpy_scalar(item):
+def is_numpy_scalar(item):
     return isinstance(item, getattr(sys.modules.get("numpy"), "generic", ()))
 
 
-def _convert_numpy_scalar(scalar):
+def convert_numpy_scalar(scalar):
     """Returns the equal built-in value. item() alone would turn a time in nanoseconds into an int."""
     kind = scalar.dtype.kind
     value = scalar.item()
     if kind == "M" and isinstance(value, int) and scalar == scalar.astype("datetime64[us]"):
         value = scalar.astype("datetime64[us]").item()
-    if (kind in "Mm" and isinstance(value, int)) or _is_numpy_scalar(value):
+    if (kind in "Mm" and isinstance(value, int)) or is_numpy_scalar(value):
         raise TypeError(f"{scalar!r} has no equal built-in value; convert it to a str")
     return value
 
@@ -177,7 +232,7 @@ class _JsonEncoder(json.JSONEncoder):
             return dict(map(self._convert_scalars, item.items()))
         if isinstance(item, (list, tuple)):
             return list(map(self._convert_scalars, item))
-        return _convert_numpy_scalar(item) if _is_numpy_scalar(item) else item
+        return convert_numpy_scalar(item) if is_numpy_scalar(item) else item
 
 
 _JSON_ENCODER = _JsonEncoder(ensure_ascii=False, separators=(",", ":"))

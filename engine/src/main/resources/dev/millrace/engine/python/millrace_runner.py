@@ -1,4 +1,6 @@
-"""Runs one task of a Python job: millrace_runner.py JOB_FILE PHASE MAX_BAD_RECORDS [FRAME_FILE].
+"""Runs one task of a Python job.
+
+Usage: millrace_runner.py JOB_FILE PHASE MAX_BAD_RECORDS OUTPUT_COLUMNS [FRAME_FILE]
 
 Both directions carry frames: a type byte, a part count, each part's length and the parts, with
 32-bit little-endian integers. FrameType.java lists the types. With FRAME_FILE, the input comes from
@@ -25,6 +27,7 @@ FRAME_HEADER = struct.Struct("<cI")
 RECORD_BOUNDS = struct.Struct("<II")
 PARTS_PER_FRAME = 512
 PICKLE_PROTOCOL = 3  # Fixed, so that the shuffled bytes do not depend on the interpreter's default.
+KEY_SUFFIX_END = b"K"  # A pickle ends with a period.
 RUNTIME_DIRECTORY = os.path.dirname(os.path.abspath(__file__))
 
 
@@ -47,6 +50,7 @@ class Task:
         self.failure_details = ""
         self.uri = b""
         self.key_tab_count = None
+        self.encode_row = None
 
     def read_frames(self):
         read = self.source.read
@@ -63,7 +67,7 @@ class Task:
         self.write_frame(self.output_type, self.output)
         self.output.clear()
 
-    def format_row(self, key, value):
+    def encode_text_row(self, key, value):
         """Also reports the tabs of a scalar key, which must be the same in all rows of the job."""
         row = format_row(key, value)
         if value is not None and isinstance(key, (str, bytes)):
@@ -71,9 +75,9 @@ class Task:
             if tab_count != self.key_tab_count:
                 self.key_tab_count = tab_count
                 self.write_frame(b"K", [struct.pack("<q", tab_count), repr(key[:200]).encode()])
-        return row
+        return (row,)
 
-    def run_phase(self, job_file, phase):
+    def run_phase(self, job_file, phase, output_columns):
         function_name = "map" if phase == "map-only" else phase
         try:
             module = load_module(job_file)
@@ -81,7 +85,12 @@ class Task:
         except Exception as error:
             raise TaskFailure(f"Cannot load {job_file}") from error
         self.commit_counts()
-        self.output_type = b"R" if phase in ("map", "combine") else b"W"
+        if phase in ("map-only", "reduce"):
+            self.output_type, self.encode_row = b"W", self.encode_text_row
+            if output_columns:
+                from millrace_rows import DeclaredColumns  # Deferred: it imports decimal.
+
+                self.output_type, self.encode_row = b"O", DeclaredColumns(output_columns).encode_row
         if function_name == "map":
             for frame in self.frames:
                 (self.map_rows if len(frame) == 3 else self.map_lines)(function, *frame)
@@ -170,7 +179,7 @@ class Task:
         """Each record is an offset, its text, and None, a dict of columns or an error message."""
         context, output = self.context, self.output
         append, dumps = output.append, pickle.dumps
-        writes_rows = self.output_type == b"W"
+        encode_row = self.encode_row
         for offset, line, row in records:
             committed_length = len(output)
             try:
@@ -182,11 +191,13 @@ class Task:
                 for pair in pairs:
                     if not isinstance(pair, tuple) or len(pair) != 2:
                         raise TypeError(f"map must yield (key, value) tuples, not {pair!r:.200}")
-                    if writes_rows:
-                        append(self.format_row(*pair))
+                    if encode_row:
+                        output += encode_row(*pair)
                     else:
-                        append(encode_key(pair[0]))
+                        append(key := encode_key(pair[0]))
                         append(dumps(pair[1], PICKLE_PROTOCOL))
+                        if type(key) is not bytes:
+                            output[-1] += create_key_suffix(pair[0])
                     if len(output) >= PARTS_PER_FRAME and not self.remaining_bad_records:
                         self.flush_output()
             except Exception as error:
@@ -209,18 +220,36 @@ class Task:
     def reduce_groups(self, function, phase):
         get_values = operator.itemgetter(slice(1, None))
         for encoded_key, frames in itertools.groupby(self.frames, operator.itemgetter(0)):
-            key = decode_key(encoded_key)
+            first_frame = next(frames)
+            key, key_suffix = restore_key(*first_frame[:2])
+            frames = itertools.chain((first_frame,), frames)
             values = map(pickle.loads, itertools.chain.from_iterable(map(get_values, frames)))
             try:
                 for result in to_results(function(key, Values(values))):
                     if phase == "combine":
-                        self.output += encoded_key, pickle.dumps(result, PICKLE_PROTOCOL)
+                        value = pickle.dumps(result, PICKLE_PROTOCOL)
+                        self.output += encoded_key, value + key_suffix
                     else:
-                        self.output.append(self.format_row(key, result))
+                        self.output += self.encode_row(key, result)
                     if len(self.output) >= PARTS_PER_FRAME:
                         self.flush_output()
             except Exception as error:
                 raise TaskFailure(f"{phase} failed for key {key!r:.200}") from error
+
+
+def create_key_suffix(key):
+    """A NormalizedKey's original follows each value, where pickle.loads ignores it."""
+    return pickle.dumps(key, PICKLE_PROTOCOL) + KEY_SUFFIX_END
+
+
+def restore_key(encoded_key, first_value):
+    """Returns the first of the equal keys that were emitted, as a dict keeps it, and its suffix."""
+    if not first_value.endswith(KEY_SUFFIX_END):
+        return decode_key(encoded_key), b""
+    pickles = io.BytesIO(first_value)
+    pickle.load(pickles)
+    suffix = pickles.read()
+    return pickle.loads(suffix), suffix
 
 
 def load_module(job_file):
@@ -262,7 +291,7 @@ def open_pipes():
     return source, sink
 
 
-def main(job_file, phase, max_bad_records, frame_file=None):
+def main(job_file, phase, max_bad_records, output_columns, frame_file=None):
     csv.field_size_limit(sys.maxsize)
     sys.path.append(os.getcwd())
     source, sink = (open(frame_file, "rb"), open(os.devnull, "wb")) if frame_file else open_pipes()
@@ -270,7 +299,7 @@ def main(job_file, phase, max_bad_records, frame_file=None):
         task = Task(source, sink)
         task.remaining_bad_records = int(max_bad_records)
         try:
-            task.run_phase(job_file, phase)
+            task.run_phase(job_file, phase, output_columns)
             task.write_frame(b"D", [])
         except TaskFailure as failure:
             cause = failure.__cause__

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.millrace.api.Decimal;
 import dev.millrace.api.Emitter;
 import dev.millrace.api.Job;
 import dev.millrace.api.Line;
@@ -13,6 +14,7 @@ import dev.millrace.api.Output;
 import dev.millrace.api.Sum;
 import dev.millrace.api.Text;
 import dev.millrace.engine.codec.TableSink;
+import dev.millrace.engine.codec.TypeResolver;
 import dev.millrace.engine.format.SplitInput;
 import dev.millrace.engine.format.parquet.FixtureRows.Row;
 import dev.millrace.engine.format.parquet.ParquetFixture;
@@ -122,6 +124,21 @@ final class TaskOutputTest {
     }
   }
 
+  record Prices(
+      @Decimal(precision = 2, scale = 2) BigDecimal rate,
+      @Decimal(precision = 18, scale = 4) Optional<BigDecimal> cost,
+      @Decimal(precision = 38, scale = 0) List<BigDecimal> totals) {}
+
+  static final class WritePrices implements Mapper<Line, Text, Prices> {
+    @Override
+    public void map(Line line, Emitter<Text, Prices> output) {
+      BigDecimal rate = line.getField(0).parseBigDecimal();
+      output.emit(
+          line.getField(0),
+          new Prices(rate, Optional.of(rate.movePointRight(14)), List.of(rate.movePointRight(38))));
+    }
+  }
+
   @TempDir Path directory;
 
   private final Storage storage = new RoutingStorage();
@@ -165,6 +182,33 @@ final class TaskOutputTest {
             runJob(GenerateEvents.class, 0, createOptions(OutputFormat.PARQUET), "a\t1100000")
                 .resolve("part-00000.parquet"))
         .hasSameBinaryContentAs(file);
+  }
+
+  @Test
+  void decimalHasItsDeclaredPrecisionAndScale() throws Exception {
+    Path output = runJob(WritePrices.class, 0, createOptions(OutputFormat.PARQUET), "0\n-0.990");
+
+    assertThat(
+            queryRows(
+                "SELECT rate, cost, totals[1], typeof(rate), typeof(cost), typeof(totals) FROM '"
+                    + output
+                    + "/*.parquet'"))
+        .containsExactly(
+            "0.00|0.0000|0|DECIMAL(2,2)|DECIMAL(18,4)|DECIMAL(38,0)[]",
+            "-0.99|-99000000000000.0000|-99"
+                + "0".repeat(36)
+                + "|DECIMAL(2,2)|DECIMAL(18,4)|DECIMAL(38,0)[]");
+  }
+
+  @Test
+  void invalidDecimalDeclarationIsRefused() {
+    record WrongType(@Decimal(precision = 9, scale = 2) double cost) {}
+    record WrongScale(@Decimal(precision = 2, scale = 3) BigDecimal cost) {}
+
+    assertThatThrownBy(() -> TypeResolver.resolveClass(WrongType.class, "value"))
+        .hasMessage("value.cost has @Decimal, but is not a BigDecimal");
+    assertThatThrownBy(() -> TypeResolver.resolveClass(WrongScale.class, "value"))
+        .hasMessageStartingWith("value.cost is DECIMAL(2, 3), but needs");
   }
 
   @Test

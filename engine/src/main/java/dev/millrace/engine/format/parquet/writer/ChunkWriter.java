@@ -12,6 +12,7 @@ import org.apache.parquet.format.DictionaryPageHeader;
 import org.apache.parquet.format.Encoding;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
+import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.Type;
 
@@ -24,6 +25,7 @@ final class ChunkWriter {
   private static final int MAX_PAGE_ENTRY_COUNT = 32 << 10;
   private static final int MAX_DICTIONARY_BYTES = 1 << 20;
 
+  final SchemaElement element;
   private final Type type;
   private final List<String> path;
   private final int maxRepetitionLevel;
@@ -53,12 +55,13 @@ final class ChunkWriter {
   private long maxInteger = Long.MIN_VALUE;
 
   ChunkWriter(
-      Type type,
+      SchemaElement element,
       List<String> path,
       int maxRepetitionLevel,
       int maxDefinitionLevel,
       PageEncoder encoder) {
-    this.type = type;
+    this.element = element;
+    this.type = element.getType();
     this.path = path;
     this.maxRepetitionLevel = maxRepetitionLevel;
     this.maxDefinitionLevel = maxDefinitionLevel;

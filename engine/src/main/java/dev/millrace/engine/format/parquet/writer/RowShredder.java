@@ -22,7 +22,7 @@ final class RowShredder {
   private record Node(
       DataType type, List<Node> children, List<ChunkWriter> leaves, int repetitionLevel) {}
 
-  /** The path and the greatest levels of a place in the schema. */
+  /** The path and the greatest levels of a node of the schema. */
   private record Parent(List<String> path, int repetitionLevel, int definitionLevel) {}
 
   final List<SchemaElement> elements = new ArrayList<>();
@@ -80,11 +80,7 @@ final class RowShredder {
       ScalarTypes.describeType(type, element);
       leaves.add(
           new ChunkWriter(
-              element.getType(),
-              self.path(),
-              self.repetitionLevel(),
-              self.definitionLevel(),
-              encoder));
+              element, self.path(), self.repetitionLevel(), self.definitionLevel(), encoder));
     }
     return new Node(
         type,

@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.millrace.api.internal.Utf8;
 import dev.millrace.engine.codec.ColumnFormatter;
 import dev.millrace.engine.codec.DataType;
+import dev.millrace.engine.codec.DecimalDigits;
 import dev.millrace.engine.codec.Decoder;
 import dev.millrace.engine.codec.Encoding;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.util.Arrays;
@@ -24,9 +26,8 @@ import org.apache.parquet.format.Type;
 
 /** The Parquet type and the stored form of each scalar type. Every value is exact or refused. */
 final class ScalarTypes {
-  // A BigDecimal's class has no scale, yet all files need one schema. Spark chooses the same.
-  private static final int DECIMAL_PRECISION = 38;
-  private static final int DECIMAL_SCALE = 18;
+  private static final int MAX_INT32_PRECISION = 9;
+  private static final int MAX_INT64_PRECISION = 18;
   private static final int DECIMAL_BYTES = 16;
 
   private ScalarTypes() {}
@@ -56,21 +57,26 @@ final class ScalarTypes {
               .setLogicalType(
                   LogicalType.TIMESTAMP(
                       new TimestampType(true, TimeUnit.MICROS(new MicroSeconds()))));
-      case DECIMAL ->
-          element
-              .setType(Type.FIXED_LEN_BYTE_ARRAY)
-              .setType_length(DECIMAL_BYTES)
-              .setConverted_type(ConvertedType.DECIMAL)
-              .setPrecision(DECIMAL_PRECISION)
-              .setScale(DECIMAL_SCALE)
-              .setLogicalType(
-                  LogicalType.DECIMAL(new DecimalType(DECIMAL_SCALE, DECIMAL_PRECISION)));
+      case DECIMAL -> describeDecimal(DecimalDigits.fromType(type), element);
       case OPTIONAL, LIST, RECORD, VOID ->
           throw new IllegalArgumentException(
               "Parquet cannot hold "
                   + type.name()
                   + ": an Optional of an Optional, Void or an empty record");
     }
+  }
+
+  private static void describeDecimal(DecimalDigits digits, SchemaElement element) {
+    if (digits.precision() > MAX_INT64_PRECISION) {
+      element.setType(Type.FIXED_LEN_BYTE_ARRAY).setType_length(DECIMAL_BYTES);
+    } else {
+      element.setType(digits.precision() > MAX_INT32_PRECISION ? Type.INT64 : Type.INT32);
+    }
+    element
+        .setConverted_type(ConvertedType.DECIMAL)
+        .setPrecision(digits.precision())
+        .setScale(digits.scale())
+        .setLogicalType(LogicalType.DECIMAL(new DecimalType(digits.scale(), digits.precision())));
   }
 
   /** Moves the value at the decoder's position to {@code chunk}. */
@@ -90,7 +96,7 @@ final class ScalarTypes {
       case DECIMAL -> {
         BigDecimal decimal =
             encoding == Encoding.KEY ? value.readDecimalKey() : value.readDecimal();
-        chunk.addBinary(toUnscaledBytes(type, decimal), 0, DECIMAL_BYTES);
+        copyDecimal(type, decimal, chunk);
       }
       case OPTIONAL, LIST, RECORD, VOID -> throw new AssertionError(type);
     }
@@ -130,21 +136,26 @@ final class ScalarTypes {
     return instant.getEpochSecond() * 1_000_000 + instant.getNano() / 1000;
   }
 
-  private static byte[] toUnscaledBytes(DataType type, BigDecimal decimal) {
+  private static void copyDecimal(DataType type, BigDecimal decimal, ChunkWriter chunk) {
+    int precision = chunk.element.getPrecision();
+    int scale = chunk.element.getScale();
     BigDecimal shortest =
-        decimal.scale() > DECIMAL_SCALE || decimal.signum() == 0
-            ? decimal.stripTrailingZeros()
-            : decimal;
-    if (shortest.scale() > DECIMAL_SCALE
-        || (long) shortest.precision() - shortest.scale() > DECIMAL_PRECISION - DECIMAL_SCALE) {
-      throw createRangeError(
-          type, decimal, "DECIMAL(" + DECIMAL_PRECISION + ", " + DECIMAL_SCALE + ")");
+        decimal.scale() > scale || decimal.signum() == 0 ? decimal.stripTrailingZeros() : decimal;
+    if (shortest.scale() > scale
+        || (decimal.signum() != 0
+            && (long) shortest.precision() - shortest.scale() > precision - scale)) {
+      throw createRangeError(type, decimal, "DECIMAL(" + precision + ", " + scale + ")");
     }
-    byte[] significant = shortest.setScale(DECIMAL_SCALE).unscaledValue().toByteArray();
+    BigInteger unscaled = shortest.setScale(scale).unscaledValue();
+    if (precision <= MAX_INT64_PRECISION) {
+      chunk.addNumber(unscaled.longValue());
+      return;
+    }
+    byte[] significant = unscaled.toByteArray();
     var bytes = new byte[DECIMAL_BYTES];
     Arrays.fill(bytes, (byte) (significant[0] >> 7));
     System.arraycopy(significant, 0, bytes, DECIMAL_BYTES - significant.length, significant.length);
-    return bytes;
+    chunk.addBinary(bytes, 0, DECIMAL_BYTES);
   }
 
   private static IllegalArgumentException createRangeError(

@@ -1,0 +1,131 @@
+package dev.millrace.engine.python;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import dev.millrace.api.Text;
+import dev.millrace.engine.codec.DataType;
+import dev.millrace.engine.codec.DecimalDigits;
+import dev.millrace.engine.codec.EncodedColumn;
+import dev.millrace.engine.codec.EncodedRow;
+import dev.millrace.engine.codec.Encoders;
+import dev.millrace.engine.codec.Encoding;
+import dev.millrace.engine.codec.RowBuffer;
+import dev.millrace.engine.codec.TableSink;
+import dev.millrace.engine.codec.TypeResolver;
+import dev.millrace.engine.program.RecordBatch;
+import dev.millrace.engine.program.RowSink;
+import dev.millrace.engine.program.TaskFailure;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Writes the rows of a job that has {@code OUTPUT_COLUMNS}. {@code millrace_rows.py} sends each
+ * value as one part of a frame: empty for None, or else a marker byte and the value's text.
+ */
+final class DeclaredRows {
+  private static final int MICROS_PER_SECOND = 1_000_000;
+
+  private final List<EncodedColumn> columns;
+  private final RowSink sink;
+  private final RecordBatch encoded = new RecordBatch(1, 0);
+  private final EncodedRow row = new EncodedRow();
+  private final RowBuffer textRows = new RowBuffer();
+
+  /** Takes {@code declarations} in the form of {@link PythonProgram#addColumns}. */
+  DeclaredRows(List<String> declarations, RowSink sink) {
+    this.sink = sink;
+    columns = declarations.stream().map(DeclaredRows::parseColumn).toList();
+    if (sink instanceof TableSink table && !columns.isEmpty()) {
+      table.declareColumns(List.of(), columns);
+    }
+  }
+
+  /** Writes whole rows, whose value i is {@code bytes[partStarts[i], partStarts[i + 1])}. */
+  void writeRows(byte[] bytes, int[] partStarts) {
+    try {
+      for (int partIndex = 0; partIndex < partStarts.length - 1; row.clear()) {
+        for (EncodedColumn column : columns) {
+          int length =
+              encodeValue(
+                  column.type(), bytes, partStarts[partIndex] + 1, partStarts[++partIndex], 0);
+          row.addColumn(column, encoded.getBytes(), 0, length);
+        }
+        writeRow();
+      }
+    } catch (IllegalArgumentException e) {
+      throw new TaskFailure(TaskFailure.Kind.USER_CODE, "Cannot write a row: " + e.getMessage(), e);
+    }
+    textRows.flushTo(sink);
+  }
+
+  boolean areWholeRows(int partCount) {
+    return !columns.isEmpty() && partCount % columns.size() == 0;
+  }
+
+  private void writeRow() {
+    if (sink instanceof TableSink table) {
+      table.writeRow(row);
+      return;
+    }
+    for (int index = 0; index < columns.size(); index++) {
+      row.appendTsv(index, false, textRows);
+    }
+    textRows.endRow();
+  }
+
+  /** Writes the value's encoding at {@code position}, and returns its end. */
+  private int encodeValue(DataType type, byte[] bytes, int start, int end, int position) {
+    if (type.kind() == DataType.Kind.OPTIONAL) {
+      position = Encoders.writeLong(start > end ? 0 : 1, encoded, position);
+      return start > end
+          ? position
+          : encodeValue(type.getElementType(), bytes, start, end, position);
+    }
+    if (type.kind() == DataType.Kind.TEXT || type.kind() == DataType.Kind.BYTES) {
+      return Encoders.writeBytes(bytes, start, end, encoded, position);
+    }
+    var text = new String(bytes, start, end - start, US_ASCII);
+    return switch (type.kind()) {
+      case DOUBLE -> Encoders.writeDouble(Double.parseDouble(text), encoded, position);
+      case DECIMAL -> Encoders.writeDecimal(new BigDecimal(text), encoded, position);
+      case INSTANT -> {
+        long epochMicros = Long.parseLong(text);
+        position =
+            Encoders.writeLong(Math.floorDiv(epochMicros, MICROS_PER_SECOND), encoded, position);
+        yield Encoders.writeLong(
+            1000L * Math.floorMod(epochMicros, MICROS_PER_SECOND), encoded, position);
+      }
+      default -> Encoders.writeLong(Long.parseLong(text), encoded, position);
+    };
+  }
+
+  private static EncodedColumn parseColumn(String declaration) {
+    String[] parts = declaration.split(" ", 3);
+    String[] kind = parts[0].split(",", -1);
+    Class<?> javaClass =
+        switch (kind[0]) {
+          case "BYTES" -> byte[].class;
+          case "LONG" -> Long.class;
+          case "DOUBLE" -> Double.class;
+          case "BOOLEAN" -> Boolean.class;
+          case "DECIMAL" -> BigDecimal.class;
+          case "INSTANT" -> Instant.class;
+          case "DATE" -> LocalDate.class;
+          default -> Text.class;
+        };
+    DataType type = TypeResolver.resolveClass(javaClass, parts[2]);
+    if (kind.length > 1) {
+      type =
+          type.withAnnotations(
+              List.of(new DecimalDigits(Integer.parseInt(kind[1]), Integer.parseInt(kind[2]))));
+    }
+    if (parts[1].equals("optional")) {
+      type =
+          new DataType(DataType.Kind.OPTIONAL, Optional.class, parts[2], List.of(type), List.of());
+    }
+    return new EncodedColumn(type, Encoding.VALUE, false);
+  }
+}

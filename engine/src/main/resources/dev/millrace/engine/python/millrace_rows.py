@@ -1,0 +1,98 @@
+"""Checks rows against OUTPUT_COLUMNS, and encodes their values for DeclaredRows.java."""
+
+import json
+from datetime import date, datetime, timedelta, timezone
+from decimal import Decimal
+
+from millrace_codec import convert_numpy_scalar, is_numpy_scalar
+
+_EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
+
+
+def _format_integer(value):
+    if not -(2**63) <= value < 2**63 or value != int(value):
+        raise ValueError("it is not a signed 64-bit integer")
+    return str(int(value))
+
+
+def _format_float(value):
+    if isinstance(value, int) and float(value) != value:
+        raise ValueError("it is not exactly a float")
+    return json.dumps(float(value))
+
+
+def _format_decimal(value):
+    if not Decimal(value).is_finite():
+        raise ValueError("it is not finite")
+    return str(Decimal(value))
+
+
+def _format_instant(value):
+    if getattr(value, "nanosecond", 0):
+        raise ValueError("it has nanoseconds")
+    aware = value.replace(tzinfo=timezone.utc) if value.utcoffset() is None else value
+    return str((aware - _EPOCH) // timedelta(microseconds=1))
+
+
+def _format_date(value):
+    if isinstance(value, datetime):
+        raise ValueError("it has a time of day")
+    return str(value.toordinal() - _EPOCH.toordinal())
+
+
+# For each kind: the accepted types, and the function that gives a value's text.
+_KINDS = {
+    "TEXT": ((str,), lambda value: value),
+    "BYTES": ((bytes, bytearray), bytes),
+    "LONG": ((int, float, Decimal), _format_integer),
+    "DOUBLE": ((float, int), _format_float),
+    "BOOLEAN": ((bool,), _format_integer),
+    "DECIMAL": ((Decimal, int), _format_decimal),
+    "INSTANT": ((datetime,), _format_instant),
+    "DATE": ((date,), _format_date),
+}
+
+
+class _Column:
+    def __init__(self, declaration):
+        kind, optionality, self.name = declaration.split(" ", 2)
+        self.is_optional = optionality == "optional"
+        self.types, self.format_value = _KINDS[kind.split(",")[0]]
+
+    def encode_value(self, value):
+        try:
+            if isinstance(value, self.types):
+                text = self.format_value(value)
+                return b"=" + (text if type(text) is bytes else text.encode())
+            if value is None and self.is_optional:
+                return b""
+            if not is_numpy_scalar(value):
+                raise ValueError(f"the column's type is {self.types[0].__name__}")
+        except ValueError as error:
+            raise ValueError(f"column {self.name} cannot hold {value!r:.200}: {error}") from None
+        return self.encode_value(convert_numpy_scalar(value))
+
+
+class DeclaredColumns:
+    def __init__(self, declarations):
+        self.columns = [_Column(declaration) for declaration in declarations.split("\n")]
+        self.names = [column.name for column in self.columns]
+
+    def encode_row(self, key, value):
+        """A key or a value that is None has a column only if the row is otherwise too short."""
+        keys = key if isinstance(key, tuple) else (key,)
+        if isinstance(value, dict):
+            names = self.names[max(0, len(self.names) - len(value)) :]
+            if value.keys() != set(names):
+                raise ValueError(f"the keys {list(value)} are not the last columns of {self.names}")
+            values = tuple(value[name] for name in names)
+        else:
+            values = value if isinstance(value, tuple) else (value,)
+        if key is None and len(values) == len(self.columns):
+            keys = ()
+        elif value is None and len(keys) == len(self.columns):
+            values = ()
+        row = keys + values
+        if len(row) != len(self.columns):
+            raise ValueError(f"the row {row!r:.200} does not have the columns {self.names}")
+        return list(map(_Column.encode_value, self.columns, row))
