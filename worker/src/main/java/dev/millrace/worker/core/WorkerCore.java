@@ -132,7 +132,7 @@ public final class WorkerCore {
         JobCredentials reply = message.getJobCredentials();
         ifJobIsDefined(reply.getJob(), job -> credentials.acceptReply(job, reply));
       }
-      case REGISTERED, REFUSED, BODY_NOT_SET -> {}
+      case CHANGE_REPLICA_HOSTS, REGISTERED, REFUSED, BODY_NOT_SET -> {}
     }
     return true;
   }

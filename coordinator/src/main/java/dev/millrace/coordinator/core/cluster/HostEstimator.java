@@ -78,7 +78,9 @@ public final class HostEstimator {
   /** Records what {@code receiver} has transferred since its previous heartbeat. */
   public void recordTransfer(Worker receiver, TransferTotal increment) {
     if (increment.getKind() == TransferKind.BLOCK_WRITE) {
-      recordWrite(increment);
+      for (String host : increment.getPeerHost().split(",", -1)) {
+        recordWrite(increment.toBuilder().setPeerHost(host).build());
+      }
       return;
     }
     Flow flow =
