@@ -35,14 +35,19 @@ final class SimulatedAttempt {
   private static final Map<Integer, Long> FINGERPRINTS_BY_MAP_COUNT = new ConcurrentHashMap<>();
 
   final AttemptId id;
+
+  /** Identifies its partition group. */
+  final AttemptId firstMemberId;
+
   final DefineJob job;
   final long workMillis;
   private final long splitBytes;
   private boolean working;
   private long workStartNanos;
 
-  SimulatedAttempt(StartAttempt start, DefineJob job, long workMillis) {
-    id = start.getAttempt();
+  SimulatedAttempt(AttemptId id, StartAttempt start, DefineJob job, long workMillis) {
+    this.id = id;
+    firstMemberId = start.getAttempt();
     this.job = job;
     this.workMillis = workMillis;
     splitBytes = start.getSplitList().stream().mapToLong(InputRange::getLength).sum();

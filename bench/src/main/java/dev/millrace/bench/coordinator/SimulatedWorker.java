@@ -2,12 +2,16 @@ package dev.millrace.bench.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.millrace.protocol.PartitionGroups;
 import dev.millrace.protocol.config.HostPort;
 import dev.millrace.protocol.message.AttemptEnded;
+import dev.millrace.protocol.message.AttemptGroup;
 import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.AttemptPhase;
 import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.FailureCause;
+import dev.millrace.protocol.message.GroupMember;
 import dev.millrace.protocol.message.Heartbeat;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.LocationDelta;
@@ -21,6 +25,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
@@ -89,8 +94,22 @@ final class SimulatedWorker {
                     .setShufflePort(7402)
                     .setSlotCount(1)
                     .addAllRunning(attempts.stream().map(attempt -> attempt.id).toList())
+                    .addAllGroups(listGroups())
                     .addAllFinished(finished)
                     .addAllJobs(jobs.keySet())));
+  }
+
+  private List<AttemptGroup> listGroups() {
+    Map<AttemptId, AttemptGroup.Builder> groups = new LinkedHashMap<>();
+    for (SimulatedAttempt attempt : attempts) {
+      groups
+          .computeIfAbsent(attempt.firstMemberId, _ -> AttemptGroup.newBuilder())
+          .addMembers(attempt.id);
+    }
+    return groups.values().stream()
+        .filter(group -> group.getMembersCount() > 1)
+        .map(AttemptGroup.Builder::build)
+        .toList();
   }
 
   private synchronized void handleMessage(CoordinatorMessage message) {
@@ -100,13 +119,14 @@ final class SimulatedWorker {
       case DEFINE_JOB -> jobs.put(message.getDefineJob().getJob(), message.getDefineJob());
       case START_ATTEMPT -> {
         StartAttempt start = message.getStartAttempt();
-        fleet.recorder.recordStart(
-            start.getAttempt(), attempts.isEmpty() ? idleNanos : Long.valueOf(System.nanoTime()));
-        attempts.add(
-            new SimulatedAttempt(
-                start,
-                requireNonNull(jobs.get(start.getAttempt().getJob())),
-                fleet.drawTaskMillis()));
+        DefineJob job = requireNonNull(jobs.get(start.getAttempt().getJob()));
+        for (GroupMember member : PartitionGroups.listMembers(start)) {
+          fleet.recorder.recordStart(
+              member.getAttempt(),
+              attempts.isEmpty() ? idleNanos : Long.valueOf(System.nanoTime()));
+          attempts.add(
+              new SimulatedAttempt(member.getAttempt(), start, job, fleet.drawTaskMillis()));
+        }
       }
       case CANCEL_ATTEMPT -> cancelAttempts(message.getCancelAttempt().getAttempt()::equals);
       case LOCATION_DELTA -> {
@@ -166,6 +186,14 @@ final class SimulatedWorker {
     SimulatedAttempt attempt = attempts.peek();
     if (attempt != null) {
       heartbeat.addAttempts(attempt.buildProgress(getLocationCount(attempt)));
+      for (SimulatedAttempt member : attempts) {
+        if (!member.equals(attempt) && member.firstMemberId.equals(attempt.firstMemberId)) {
+          heartbeat
+              .addAttemptsBuilder()
+              .setAttempt(member.id)
+              .setPhase(AttemptPhase.WAITING_IN_GROUP);
+        }
+      }
     }
     sendMessage(WorkerMessage.newBuilder().setHeartbeat(heartbeat));
     fleet.scheduleAction(heartbeatIntervalMillis, this::sendHeartbeat);

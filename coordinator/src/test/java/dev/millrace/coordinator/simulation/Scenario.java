@@ -6,6 +6,8 @@ package dev.millrace.coordinator.simulation;
  * @param randomFaults whether faults are drawn from the seed
  * @param stepFault strikes the coordinator that performs storage step number {@code stepIndex}
  * @param largeJobs whether jobs have many waves of long maps with large outputs
+ * @param contended whether jobs have many more partitions than the cluster has slots, and tasks
+ *     that take several slots
  * @param pipelines whether each job is a pipeline of two published stages
  */
 record Scenario(
@@ -16,6 +18,7 @@ record Scenario(
     StepFault stepFault,
     int stepIndex,
     boolean largeJobs,
+    boolean contended,
     boolean pipelines) {
   Scenario(
       long seed,
@@ -25,7 +28,7 @@ record Scenario(
       StepFault stepFault,
       int stepIndex,
       boolean largeJobs) {
-    this(seed, workerCount, hostCount, randomFaults, stepFault, stepIndex, largeJobs, false);
+    this(seed, workerCount, hostCount, randomFaults, stepFault, stepIndex, largeJobs, false, false);
   }
 
   enum StepFault {
@@ -37,7 +40,28 @@ record Scenario(
 
   Scenario withPipelines() {
     return new Scenario(
-        seed, workerCount, hostCount, randomFaults, stepFault, stepIndex, largeJobs, true);
+        seed,
+        workerCount,
+        hostCount,
+        randomFaults,
+        stepFault,
+        stepIndex,
+        largeJobs,
+        contended,
+        true);
+  }
+
+  Scenario withContention() {
+    return new Scenario(
+        seed,
+        workerCount,
+        hostCount,
+        randomFaults,
+        stepFault,
+        stepIndex,
+        largeJobs,
+        true,
+        pipelines);
   }
 
   /** Multiplies the number of maps, and so the time that one slow worker needs for them. */

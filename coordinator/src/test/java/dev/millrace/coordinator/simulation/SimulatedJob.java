@@ -54,7 +54,7 @@ final class SimulatedJob {
     stagePrefixes = scenario.pipelines() ? List.of("first/", "second/") : List.of("");
     loop = simulation.loop;
     mapCount = 1 + loop.random.nextInt(4 + 2 * scenario.getMapFactor() * workerCount);
-    reducerCount = loop.random.nextInt(5 + workerCount / 10);
+    reducerCount = loop.random.nextInt((scenario.contended() ? 40 : 5) + workerCount / 10);
     taskMillis = loop.drawMillis(scenario.largeJobs() ? 1_000 : 20, 1_500);
     extraOutputBytes = scenario.largeJobs() ? 1 << 20 : 0;
     nondeterministic = loop.drawBoolean(0.25);

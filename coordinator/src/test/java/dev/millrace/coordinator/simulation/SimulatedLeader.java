@@ -12,10 +12,12 @@ import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.coordinator.log.GroupCommitLog;
 import dev.millrace.coordinator.log.LeadershipLostException;
 import dev.millrace.coordinator.log.LogWriter;
+import dev.millrace.protocol.PartitionGroups;
 import dev.millrace.protocol.log.JobSubmitted;
 import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.CoordinatorMessage;
+import dev.millrace.protocol.message.GroupMember;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StoragePath;
 import java.util.ArrayList;
@@ -180,8 +182,12 @@ final class SimulatedLeader {
     switch (command) {
       case Command.Send(long id, CoordinatorMessage message) -> {
         if (message.hasStartAttempt()) {
-          AttemptId attempt = message.getStartAttempt().getAttempt();
-          simulation.getJob(attempt.getJob()).checker.onAttemptStarted(attempt);
+          for (GroupMember member : PartitionGroups.listMembers(message.getStartAttempt())) {
+            simulation
+                .getJob(member.getAttempt().getJob())
+                .checker
+                .onAttemptStarted(member.getAttempt());
+          }
         }
         Optional.ofNullable(connections.get(id))
             .ifPresent(connection -> connection.sendToWorker(message));

@@ -1,29 +1,35 @@
 package dev.millrace.coordinator.simulation;
 
+import dev.millrace.protocol.PartitionGroups;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptFailure;
+import dev.millrace.protocol.message.AttemptGroup;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.AttemptResult;
 import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.CopyEnded;
 import dev.millrace.protocol.message.CopyOutput;
 import dev.millrace.protocol.message.FailureCause;
+import dev.millrace.protocol.message.GroupMember;
 import dev.millrace.protocol.message.Heartbeat;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.MapResult;
 import dev.millrace.protocol.message.OutputLost;
 import dev.millrace.protocol.message.Register;
+import dev.millrace.protocol.message.StartAttempt;
 import dev.millrace.protocol.message.TransferKind;
 import dev.millrace.protocol.message.TransferTotal;
 import dev.millrace.protocol.message.WorkerMessage;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /** A worker that follows the control protocol, with a disk that outlives its process. */
 final class SimulatedWorker {
+  static final long SLOT_MEMORY_BYTES = 1L << 30;
   private static final int MAX_REPORTED_PEERS = 8;
   private static final long LEADER_TIMEOUT_MILLIS = 2_500;
 
@@ -49,7 +55,7 @@ final class SimulatedWorker {
   private final Simulation simulation;
   private final EventLoop loop;
   private final String host;
-  private final Map<AttemptId, SimulatedAttempt> attempts = new LinkedHashMap<>();
+  private final Map<AttemptId, SimulatedAssignment> assignmentsByAttempt = new LinkedHashMap<>();
   private final Map<JobKey, LocationTable> locations = new HashMap<>();
   private final Map<AttemptId, CopyOutput> copies = new HashMap<>();
   private Connection connection;
@@ -78,7 +84,7 @@ final class SimulatedWorker {
 
   void killProcess() {
     process.kill();
-    attempts.clear();
+    assignmentsByAttempt.clear();
     copies.clear();
     if (loop.drawBoolean(0.3)) {
       connection = null; // The machine is gone, and nothing closes its socket.
@@ -94,7 +100,7 @@ final class SimulatedWorker {
   }
 
   boolean isClean() {
-    return attempts.isEmpty() && disk.finished().isEmpty() && disk.jobs().isEmpty();
+    return assignmentsByAttempt.isEmpty() && disk.finished().isEmpty() && disk.jobs().isEmpty();
   }
 
   boolean canReach(SimulatedWorker source) {
@@ -127,7 +133,7 @@ final class SimulatedWorker {
   }
 
   void endAttempt(AttemptEnded ended) {
-    attempts.remove(ended.getAttempt()).stop();
+    assignmentsByAttempt.remove(ended.getAttempt()).removeMember(ended.getAttempt());
     if (ended.hasResult()) {
       disk.finished().put(ended.getAttempt(), ended);
     }
@@ -158,13 +164,7 @@ final class SimulatedWorker {
       case REFUSED -> disconnect();
       case PING -> heartbeatIntervalMillis = message.getPing().getHeartbeatIntervalMillis();
       case DEFINE_JOB -> disk.jobs().add(message.getDefineJob().getJob());
-      case START_ATTEMPT -> {
-        startedAttemptCount++;
-        attempts.computeIfAbsent(
-            message.getStartAttempt().getAttempt(),
-            attempt -> new SimulatedAttempt(simulation, this, attempt));
-        startQueuedAttempts();
-      }
+      case START_ATTEMPT -> startAssignment(message.getStartAttempt());
       case CANCEL_ATTEMPT -> cancelAttempt(message.getCancelAttempt().getAttempt());
       case COPY_OUTPUT -> startCopy(message.getCopyOutput());
       case LOCATION_HINT -> requestLocations(message.getLocationHint().getJob());
@@ -179,13 +179,28 @@ final class SimulatedWorker {
         disk.jobs().remove(job);
         copies.keySet().removeIf(attempt -> attempt.getJob().equals(job));
         disk.finished().keySet().removeIf(attempt -> attempt.getJob().equals(job));
-        attempts.keySet().stream()
+        assignmentsByAttempt.keySet().stream()
             .filter(attempt -> attempt.getJob().equals(job))
             .toList()
             .forEach(this::cancelAttempt);
       }
       default -> throw new IllegalStateException("Unexpected message " + message);
     }
+  }
+
+  private void startAssignment(StartAttempt start) {
+    startedAttemptCount++;
+    List<AttemptId> ids =
+        PartitionGroups.listMembers(start).stream().map(GroupMember::getAttempt).toList();
+    SimulatedAssignment assignment = new SimulatedAssignment(simulation, this, ids);
+    for (int index = 0; index < ids.size(); index++) {
+      // A real worker derives each member's partition from its position in the fetched range.
+      Invariant.P1_OUTPUT_EQUALS_SEQUENTIAL_RUN.check(
+          ids.get(index).getTaskIndex() == ids.getFirst().getTaskIndex() + index,
+          () -> "the partitions of a group are not consecutive: " + ids);
+      assignmentsByAttempt.put(ids.get(index), assignment);
+    }
+    startQueuedAttempts();
   }
 
   private void startCopy(CopyOutput copy) {
@@ -223,17 +238,35 @@ final class SimulatedWorker {
   private void cancelAttempt(AttemptId attempt) {
     disk.finished().remove(attempt);
     copies.remove(attempt);
-    if (attempts.containsKey(attempt)) {
-      endAttempt(
-          AttemptEnded.newBuilder()
-              .setAttempt(attempt)
-              .setFailure(AttemptFailure.newBuilder().setCause(FailureCause.CANCELLED))
-              .build());
+    if (assignmentsByAttempt.containsKey(attempt)) {
+      if (assignmentsByAttempt.get(attempt).members.size() > 1) {
+        simulation.countEvent("cancelled group members");
+      }
+      failAttempt(attempt, FailureCause.CANCELLED);
     }
   }
 
+  void failAttempt(AttemptId attempt, FailureCause cause) {
+    endAttempt(
+        AttemptEnded.newBuilder()
+            .setAttempt(attempt)
+            .setFailure(AttemptFailure.newBuilder().setCause(cause))
+            .build());
+  }
+
+  private List<SimulatedAssignment> listAssignments() {
+    return assignmentsByAttempt.values().stream().distinct().toList();
+  }
+
   private void startQueuedAttempts() {
-    attempts.values().stream().limit(slotCount).forEach(SimulatedAttempt::startIfQueued);
+    int busyCount = 0;
+    for (SimulatedAssignment assignment : listAssignments()) {
+      if (busyCount > 0 && busyCount + assignment.countSlots() > slotCount) {
+        return;
+      }
+      busyCount += assignment.countSlots();
+      assignment.startIfQueued();
+    }
   }
 
   private void sendHeartbeat() {
@@ -244,8 +277,8 @@ final class SimulatedWorker {
       disconnect();
     } else {
       Heartbeat.Builder heartbeat = Heartbeat.newBuilder().setFreeDiskBytes(1L << 40);
-      attempts.values().forEach(attempt -> heartbeat.addAttempts(attempt.reportProgress()));
-      if (!attempts.isEmpty()) {
+      listAssignments().forEach(assignment -> assignment.addProgress(heartbeat));
+      if (!assignmentsByAttempt.isEmpty()) {
         simulation.workers.stream()
             .limit(MAX_REPORTED_PEERS)
             .forEach(peer -> heartbeat.addTransfers(describeTransfer(peer)));
@@ -269,6 +302,13 @@ final class SimulatedWorker {
     SimulatedLeader leader = simulation.drawLeader();
     if (leader != null) {
       connection = new Connection(simulation, this, leader);
+      List<AttemptGroup> groups =
+          listAssignments().stream()
+              .filter(assignment -> assignment.members.size() > 1)
+              .map(
+                  assignment -> AttemptGroup.newBuilder().addAllMembers(assignment.members).build())
+              .toList();
+      groups.forEach(_ -> simulation.countEvent("registered groups"));
       lastMessageMillis = loop.getMillis();
       sendMessage(
           WorkerMessage.newBuilder()
@@ -279,7 +319,9 @@ final class SimulatedWorker {
                       .setHost(host)
                       .setStartedAttemptCount(startedAttemptCount)
                       .setSlotCount(slotCount)
-                      .addAllRunning(attempts.keySet())
+                      .setTaskMemoryBytes(SLOT_MEMORY_BYTES)
+                      .addAllGroups(groups)
+                      .addAllRunning(assignmentsByAttempt.keySet())
                       .addAllFinished(disk.finished().values())
                       .addAllJobs(disk.jobs())));
     }

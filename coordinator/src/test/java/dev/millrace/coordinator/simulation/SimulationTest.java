@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -57,7 +59,8 @@ class SimulationTest {
       long seed, boolean isPipeline, String expectedEvents) {
     Simulation faultFree =
         new Simulation(
-            new Scenario(seed, 2, 2, false, Scenario.StepFault.NONE, -1, false, isPipeline), null);
+            new Scenario(seed, 2, 2, false, Scenario.StepFault.NONE, -1, false, false, isPipeline),
+            null);
     faultFree.run();
     assertThat(faultFree.eventCounts).containsKeys(expectedEvents.split(";", -1));
     for (Scenario.StepFault fault :
@@ -68,7 +71,7 @@ class SimulationTest {
           .forEach(
               stepIndex ->
                   runScenario(
-                      new Scenario(seed, 2, 2, false, fault, stepIndex, false, isPipeline)));
+                      new Scenario(seed, 2, 2, false, fault, stepIndex, false, false, isPipeline)));
     }
   }
 
@@ -87,6 +90,17 @@ class SimulationTest {
   }
 
   @Test
+  void invariantsHoldForPartitionGroupsAndTasksOfSeveralSlots() {
+    Set<String> events =
+        LongStream.rangeClosed(1, Long.getLong("simulation.seedCount", 900))
+            .parallel()
+            .mapToObj(seed -> runScenario(Scenario.fromSeed(seed).withContention()))
+            .flatMap(simulation -> simulation.eventCounts.keySet().stream())
+            .collect(Collectors.toSet());
+    assertThat(events).contains("jobs COMMITTED");
+  }
+
+  @Test
   void invariantsHoldWithLargeMapOutputs() {
     LongStream.range(0, Long.getLong("simulation.seedCount", 200))
         .parallel()
@@ -100,9 +114,11 @@ class SimulationTest {
     }
   }
 
-  private static void runScenario(Scenario scenario) {
+  private static Simulation runScenario(Scenario scenario) {
     try {
-      new Simulation(scenario, null).run();
+      Simulation simulation = new Simulation(scenario, null);
+      simulation.run();
+      return simulation;
     } catch (RuntimeException | AssertionError e) {
       throw new AssertionError(scenario + " failed", e);
     }

@@ -11,6 +11,7 @@ import dev.millrace.coordinator.core.view.AttemptState;
 import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.coordinator.core.view.UnfinishedPartition;
 import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.AttemptPhase;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -34,8 +35,11 @@ public final class Attempt {
   /** Its executor has not run a task of this stage, so it pays for JIT compilation. */
   private boolean isCold;
 
-  /** It waits at its worker for a map that is about to end. */
-  private boolean isSentAhead;
+  /** Exists until its worker reports its end. */
+  private @Nullable Assignment assignment;
+
+  /** An earlier member of its partition group is still being fetched or reduced. */
+  private boolean isWaitingInGroup;
 
   /** A new attempt is expected to finish sooner. */
   private boolean isStraggling;
@@ -96,8 +100,23 @@ public final class Attempt {
     return isCold;
   }
 
-  public boolean isSentAhead() {
-    return isSentAhead;
+  /** Requires an attempt whose end its worker has not reported. */
+  public Assignment getAssignment() {
+    return requireNonNull(assignment);
+  }
+
+  /** Lists the running attempts of its {@link Assignment}, in task order. */
+  public List<Attempt> getGroupMembers() {
+    return getAssignment().listRunningMembers();
+  }
+
+  /** Returns whether it waits at its worker for a slot. */
+  public boolean isQueued() {
+    return getAssignment().isQueued();
+  }
+
+  public boolean isWaitingInGroup() {
+    return isWaitingInGroup;
   }
 
   public boolean isStraggling() {
@@ -118,10 +137,6 @@ public final class Attempt {
 
   public Worker getWorker() {
     return jobWorker.getWorker();
-  }
-
-  public int getSlotCount() {
-    return jobWorker.getSlotsPerAttempt();
   }
 
   /** Requires a running attempt. */
@@ -188,6 +203,7 @@ public final class Attempt {
   }
 
   public AttemptView toView() {
+    AttemptPhase phase = progress == null ? null : progress.getPhase();
     return new AttemptView(
         id.getKind(),
         task.getIndex(),
@@ -198,17 +214,27 @@ public final class Attempt {
         state,
         startEpochMillis,
         isRunning() ? null : endEpochMillis,
-        progress == null ? null : progress.getPhase(),
+        isWaitingInGroup ? AttemptPhase.WAITING_IN_GROUP : phase,
         progress == null ? 0 : progress.getFetchedMapCount(),
         progress == null ? failedPartition : describePartition(),
         message,
         null);
   }
 
-  void start(long nowMillis, boolean sentAhead) {
+  /** Makes it a waiting member. */
+  void joinAssignment(Assignment joined, long nowMillis) {
+    assignment = joined;
+    isWaitingInGroup = true;
     startMillis = nowMillis;
     progress = new ProgressMeter(nowMillis);
-    isSentAhead = sentAhead;
+  }
+
+  void leaveAssignment() {
+    assignment = null;
+  }
+
+  void markCurrent() {
+    isWaitingInGroup = false;
     isCold = isAdopted || jobWorker.countFinishedAttempts(getStage()) < getWorker().getSlotCount();
   }
 
@@ -226,11 +252,10 @@ public final class Attempt {
   }
 
   /** It has waited at its worker until now. */
-  void takeSlot(LogicalClock clock) {
+  void restartTimers(LogicalClock clock) {
     startMillis = clock.getActiveMillis();
     startEpochMillis = clock.getEpochMillis();
     progress = new ProgressMeter(startMillis);
-    isSentAhead = false;
   }
 
   void end(AttemptState endState, @Nullable String text, long epochMillis) {

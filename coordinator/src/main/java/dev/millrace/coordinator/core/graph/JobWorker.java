@@ -10,8 +10,8 @@ public final class JobWorker {
 
   private final Job job;
   private final Worker worker;
-  private int runningMapCount;
-  private int runningReducerCount;
+  private int mapAssignmentCount;
+  private int reduceAssignmentCount;
   private int fetchingReducerCount;
   private int finishedMapCount;
   private int finishedReduceCount;
@@ -37,8 +37,8 @@ public final class JobWorker {
     return worker;
   }
 
-  public int countRunningAttempts(Stage stage) {
-    return stage.isMap() ? runningMapCount : runningReducerCount;
+  public int countAssignments(Stage stage) {
+    return stage.isMap() ? mapAssignmentCount : reduceAssignmentCount;
   }
 
   /** Returns the slots that one attempt takes. */
@@ -87,9 +87,10 @@ public final class JobWorker {
     }
   }
 
-  void addRunningAttempts(Stage stage, int count) {
-    runningMapCount += stage.isMap() ? count : 0;
-    runningReducerCount += stage.isMap() ? 0 : count;
+  void addAssignments(Stage stage, int count) {
+    mapAssignmentCount += stage.isMap() ? count : 0;
+    reduceAssignmentCount += stage.isMap() ? 0 : count;
+    stage.addAssignments(count);
     job.addHeldSlots(count * getSlotsPerAttempt());
   }
 

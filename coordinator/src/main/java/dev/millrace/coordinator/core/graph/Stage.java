@@ -29,11 +29,14 @@ public final class Stage {
   private final SequencedSet<Attempt> running = new LinkedHashSet<>();
   private final boolean feedsReducers;
   private int durableWinnerCount;
+  private int assignmentCount;
+  private boolean allowsGroups;
 
   Stage(Job job, JobLedger ledger, InputLayout input, TaskKind kind) {
     this.job = job;
     this.kind = kind;
     winners = ledger.getWinners(kind);
+    allowsGroups = false; // Workers do not run groups yet.
     feedsReducers = kind != ledger.getOutputKind();
     durableWinnerCount = winners.getWinnerCount();
     tasks =
@@ -88,17 +91,30 @@ public final class Stage {
     return feedsReducers;
   }
 
+  public boolean allowsGroups() {
+    return allowsGroups;
+  }
+
+  public void disableGroups() {
+    allowsGroups = false;
+  }
+
   public int getTaskCount() {
     return tasks.size();
   }
 
-  /** Returns the running attempts in start order. */
+  /** Returns the running attempts in start order, except those that wait in a group. */
   public SequencedSet<Attempt> getRunning() {
     return Collections.unmodifiableSequencedSet(running);
   }
 
   public int getRunningCount() {
     return running.size();
+  }
+
+  /** Returns the number of its running {@link Assignment}s. */
+  public int getAssignmentCount() {
+    return assignmentCount;
   }
 
   /** Returns whether only a small part of its last wave is unfinished. */
@@ -119,5 +135,9 @@ public final class Stage {
 
   void removeRunning(Attempt attempt) {
     running.remove(attempt);
+  }
+
+  void addAssignments(int count) {
+    assignmentCount += count;
   }
 }

@@ -1,5 +1,7 @@
 package dev.millrace.coordinator.core.graph;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.Host;
 import dev.millrace.coordinator.core.cluster.Worker;
@@ -25,14 +27,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Adds and removes jobs, starts and ends attempts, and keeps the indexes over them consistent. */
 public final class TaskGraph {
   /** What the graph has on one worker. */
   private static final class WorkerLoad {
-    /** Attempts whose end is unreported. The worker gives them its slots in this order. */
-    private final List<Attempt> attempts = new ArrayList<>();
+    /** Those with a member whose end is unreported. The worker gives them slots in this order. */
+    private final List<Assignment> assignments = new ArrayList<>();
 
     private final Set<JobWorker> jobWorkers = new LinkedHashSet<>();
   }
@@ -49,6 +52,7 @@ public final class TaskGraph {
   private final AttemptTally tally = new AttemptTally();
 
   private long addedJobCount;
+  private long nextAssignmentSequence;
 
   public TaskGraph(int epoch, Outbox outbox, LogicalClock clock, Cluster cluster) {
     this.epoch = epoch;
@@ -80,20 +84,21 @@ public final class TaskGraph {
     return job == null ? null : job.findTask(id);
   }
 
-  /** Lists the attempts that hold or await a slot of the worker, cancelled ones included. */
-  public List<Attempt> listAttempts(Worker worker) {
-    return List.copyOf(getLoad(worker).attempts);
+  public long getNextAssignmentSequence() {
+    return nextAssignmentSequence;
   }
 
-  /** Returns how many of {@link #listAttempts}, from the first, hold slots. The rest wait. */
-  public int countSlotHolders(Worker worker) {
-    int freeCount = worker.getSlotCount();
-    int holderCount = 0;
-    for (Attempt attempt : getLoad(worker).attempts) {
-      freeCount -= attempt.getSlotCount();
-      holderCount += freeCount >= 0 ? 1 : 0;
-    }
-    return holderCount;
+  /** Lists what holds the worker's slots and then what awaits them, cancelled work included. */
+  public List<Assignment> listAssignments(Worker worker) {
+    return List.copyOf(getLoad(worker).assignments);
+  }
+
+  /** Lists the members of {@link #listAssignments}, except those that wait in a group. */
+  public List<Attempt> listAttempts(Worker worker) {
+    List<Attempt> attempts = new ArrayList<>();
+    getLoad(worker).assignments.forEach(assignment -> attempts.addAll(assignment.getMembers()));
+    attempts.removeIf(Attempt::isWaitingInGroup);
+    return attempts;
   }
 
   public List<JobWorker> listJobWorkers(Worker worker) {
@@ -101,9 +106,11 @@ public final class TaskGraph {
   }
 
   public @Nullable Attempt findAttempt(Worker worker, AttemptId id) {
-    for (Attempt attempt : getLoad(worker).attempts) {
-      if (attempt.getTask().getIndex() == id.getTaskIndex() && attempt.getId().equals(id)) {
-        return attempt;
+    for (Assignment assignment : getLoad(worker).assignments) {
+      for (Attempt attempt : assignment.getMembers()) {
+        if (attempt.getTask().getIndex() == id.getTaskIndex() && attempt.getId().equals(id)) {
+          return attempt;
+        }
       }
     }
     return null;
@@ -129,8 +136,7 @@ public final class TaskGraph {
   public void removeJob(Job job) {
     jobs.remove(job.getLedger().getKey());
     job.markRemoved();
-    cancelAttempts(job.getMaps().getRunning(), "The job ended");
-    cancelAttempts(job.getReduces().getRunning(), "The job ended");
+    cancelAllAttempts(job, "The job ended");
     job.getJobWorkers()
         .forEach(jobWorker -> getLoad(jobWorker.getWorker()).jobWorkers.remove(jobWorker));
     outbox.broadcastMessage(
@@ -171,8 +177,8 @@ public final class TaskGraph {
   /** Marks the attempts of a disconnected worker as lost. */
   public void removeWorker(Worker worker, String message) {
     WorkerLoad load = getLoad(worker);
-    for (Attempt attempt : load.attempts) {
-      if (attempt.isRunning()) {
+    for (Assignment assignment : load.assignments) {
+      for (Attempt attempt : assignment.listRunningMembers().reversed()) {
         endAttempt(attempt, AttemptState.LOST, message);
       }
     }
@@ -185,66 +191,84 @@ public final class TaskGraph {
   }
 
   /**
-   * Sends an attempt to a worker.
+   * Sends one attempt of each of {@code tasks} to a worker, as one {@link Assignment}.
    *
-   * @param start holds the hints for storage
-   * @param isSentAhead whether it is to wait there for a map that is about to end
+   * @param tasks one map, or reduces of consecutive partitions
+   * @param storageHints gives a task's replica hosts and avoided hosts
    */
-  public Attempt startAttempt(
-      Task task,
-      Worker worker,
-      AttemptReason reason,
-      StartAttempt.Builder start,
-      boolean isSentAhead) {
-    JobLedger ledger = task.getJob().getLedger();
-    AttemptId id =
-        AttemptId.newBuilder()
-            .setJob(ledger.getKey())
-            .setKind(task.getStage().getKind())
-            .setTaskIndex(task.getIndex())
-            .setEpoch(epoch)
-            .setNumber(task.takeAttemptNumber())
-            .build();
-    Attempt attempt = createAttempt(id, task, joinJob(task.getJob(), worker), reason);
-    if (task.getStage().isMap()) {
-      start.addAllSplit(ledger.getPlan().getSplits(task.getIndex()).getRangesList());
+  public void startAssignment(
+      List<Task> tasks, Worker worker, Function<Task, StartAttempt.Builder> storageHints) {
+    Task first = tasks.getFirst();
+    JobLedger ledger = first.getJob().getLedger();
+    JobWorker jobWorker = joinJob(first.getJob(), worker);
+    StartAttempt.Builder start = storageHints.apply(first);
+    List<Attempt> members = new ArrayList<>();
+    for (Task task : tasks) {
+      AttemptId id =
+          AttemptId.newBuilder()
+              .setJob(ledger.getKey())
+              .setKind(task.getStage().getKind())
+              .setTaskIndex(task.getIndex())
+              .setEpoch(epoch)
+              .setNumber(task.takeAttemptNumber())
+              .build();
+      List<String> hosts =
+          (members.isEmpty() ? start : storageHints.apply(task)).getReplicaHostsList();
+      if (!members.isEmpty()) {
+        start.addFurtherMembersBuilder().setAttempt(id).addAllReplicaHosts(hosts);
+      }
+      Attempt attempt = createAttempt(id, task, jobWorker);
+      if (!hosts.isEmpty()) {
+        attempt.setOutputHosts(
+            hosts.stream().map(cluster::findHost).filter(Objects::nonNull).toList());
+      }
+      members.add(attempt);
     }
-    start.setAttempt(id).setNeedsOtherExecutor(task.needsConfirmation());
-    if (start.getReplicaHostsCount() > 0) {
-      attempt.setOutputHosts(
-          start.getReplicaHostsList().stream()
-              .map(cluster::findHost)
-              .filter(Objects::nonNull)
-              .toList());
+    if (first.getStage().isMap()) {
+      start.addAllSplit(ledger.getPlan().getSplits(first.getIndex()).getRangesList());
     }
-    addRunningAttempt(attempt, isSentAhead);
+    start.setAttempt(members.getFirst().getId()).setNeedsOtherExecutor(first.needsConfirmation());
+    addAssignment(members);
     outbox.sendMessage(
         worker.getConnectionId(), CoordinatorMessage.newBuilder().setStartAttempt(start));
-    return attempt;
   }
 
-  /** Tracks an attempt that a registration lists, as running. */
-  public Attempt adoptAttempt(AttemptId id, Task task, Worker worker) {
-    JobWorker jobWorker = joinJob(task.getJob(), worker);
-    Attempt attempt = task.findAttempt(id);
-    if (attempt == null || attempt.isRunning() || attempt.getWorker().isConnected()) {
-      attempt = createAttempt(id, task, jobWorker, task.getNextReason());
+  /** Tracks attempts of {@code job} that a registration lists, as one running assignment. */
+  public List<Attempt> adoptAssignment(Job job, List<AttemptId> ids, Worker worker) {
+    JobWorker jobWorker = joinJob(job, worker);
+    List<Attempt> members = new ArrayList<>();
+    for (AttemptId id : ids) {
+      Task task = requireNonNull(job.findTask(id));
+      Attempt attempt = task.findAttempt(id);
+      if (attempt == null || attempt.isRunning() || attempt.getWorker().isConnected()) {
+        attempt = createAttempt(id, task, jobWorker);
+      }
+      attempt.adopt(jobWorker);
+      members.add(attempt);
     }
-    attempt.adopt(jobWorker);
-    addRunningAttempt(attempt, false);
-    return attempt;
+    addAssignment(members);
+    return members;
   }
 
   /**
-   * Ends a running attempt. Its slot stays taken until {@link #releaseSlot}. After a success, the
+   * Ends a running attempt. It stays a member until {@link #releaseAttempt}. After a success, the
    * caller records the result and then calls {@link #refreshTask}.
    */
   public void endAttempt(Attempt attempt, AttemptState state, @Nullable String message) {
+    Assignment assignment = attempt.getAssignment();
+    if (attempt.isWaitingInGroup()) {
+      activateMember(attempt); // Its duration is 0.
+    } else if (assignment.getInitialMemberCount() > 1) {
+      activateSuccessor(attempt);
+    }
     setFetching(attempt, false);
     attempt.end(state, message, clock.getEpochMillis());
     attempt.getTask().removeRunning(attempt);
     attempt.getStage().removeRunning(attempt);
-    attempt.getJobWorker().addRunningAttempts(attempt.getStage(), -1);
+    assignment.countEndedMember();
+    if (!assignment.isRunning()) {
+      attempt.getJobWorker().addAssignments(attempt.getStage(), -1);
+    }
     attempt.getJob().getTally().countEnd(attempt);
     tally.countEnd(attempt);
     if (state == AttemptState.FAILED) {
@@ -259,6 +283,22 @@ public final class TaskGraph {
   public void cancelAttempt(Attempt attempt, AttemptState state, String message) {
     endAttempt(attempt, state, message);
     sendCancel(attempt.getWorker(), attempt.getId());
+  }
+
+  /** Cancels the last member first, so that the worker starts no waiting one. */
+  public void cancelAssignment(Assignment assignment, AttemptState state, String message) {
+    for (Attempt attempt : assignment.listRunningMembers().reversed()) {
+      cancelAttempt(attempt, state, message);
+    }
+  }
+
+  public void cancelAllAttempts(Job job, String message) {
+    for (Stage stage : List.of(job.getMaps(), job.getReduces())) {
+      while (stage.getRunningCount() > 0) {
+        cancelAssignment(
+            stage.getRunning().getLast().getAssignment(), AttemptState.CANCELLED, message);
+      }
+    }
   }
 
   public void cancelAttempts(Collection<Attempt> attempts, String message) {
@@ -277,19 +317,33 @@ public final class TaskGraph {
     }
   }
 
-  /** Frees an ended attempt's slot, in which the worker starts its next queued attempt. */
-  public void releaseSlot(Attempt attempt) {
-    Worker worker = attempt.getWorker();
-    List<Attempt> attempts = getLoad(worker).attempts;
-    int holderCount = countSlotHolders(worker);
-    holderCount -= attempts.indexOf(attempt) < holderCount ? 1 : 0;
-    attempts.remove(attempt);
-    cluster.addAssignedSlots(worker, -attempt.getSlotCount());
-    for (Attempt next : attempts.subList(holderCount, countSlotHolders(worker))) {
-      if (next.isRunning()) {
-        next.takeSlot(clock);
-      }
+  /**
+   * Removes an ended attempt whose end its worker has reported. The last member of an assignment
+   * frees its slots, in which the worker starts what it has queued.
+   */
+  public void releaseAttempt(Attempt attempt) {
+    Assignment assignment = attempt.getAssignment();
+    attempt.leaveAssignment();
+    assignment.getMembers().remove(attempt);
+    if (assignment.getMembers().isEmpty()) {
+      getLoad(attempt.getWorker()).assignments.remove(assignment);
+      cluster.addAssignedSlots(attempt.getWorker(), -assignment.getSlotCount());
+      dequeueAssignments(attempt.getWorker());
     }
+  }
+
+  /** Notes that the worker has reached a running member of a group, unless that is known. */
+  public void activateMember(Attempt attempt) {
+    if (attempt.isWaitingInGroup()) {
+      attempt.markCurrent();
+      attempt.restartTimers(clock);
+      attempt.getStage().addRunning(attempt);
+    }
+  }
+
+  /** Makes the next attempt of {@code task} a verification. */
+  public void requestVerification(Task task) {
+    task.setNextReason(AttemptReason.VERIFICATION);
   }
 
   public void requestBackup(Task task) {
@@ -336,9 +390,9 @@ public final class TaskGraph {
     }
   }
 
-  private Attempt createAttempt(
-      AttemptId id, Task task, JobWorker jobWorker, AttemptReason reason) {
-    Attempt attempt = new Attempt(id, task, jobWorker, reason, clock.getEpochMillis());
+  private Attempt createAttempt(AttemptId id, Task task, JobWorker jobWorker) {
+    Attempt attempt =
+        new Attempt(id, task, jobWorker, task.getNextReason(), clock.getEpochMillis());
     task.addAttempt(attempt);
     task.getJob().getTimeline().addAttempt(attempt);
     task.getJob().getTally().countStart(attempt);
@@ -346,15 +400,46 @@ public final class TaskGraph {
     return attempt;
   }
 
-  private void addRunningAttempt(Attempt attempt, boolean isSentAhead) {
-    attempt.start(clock.getActiveMillis(), isSentAhead);
-    attempt.getTask().addRunning(attempt);
-    attempt.getStage().addRunning(attempt);
-    attempt.getJobWorker().addRunningAttempts(attempt.getStage(), 1);
-    getLoad(attempt.getWorker()).attempts.add(attempt);
-    cluster.addAssignedSlots(attempt.getWorker(), attempt.getSlotCount());
-    setFetching(attempt, true);
-    refreshTask(attempt.getTask());
+  private void addAssignment(List<Attempt> members) {
+    Assignment assignment =
+        new Assignment(members, nextAssignmentSequence++, clock.getActiveMillis());
+    for (Attempt attempt : members) {
+      attempt.joinAssignment(assignment, clock.getActiveMillis());
+      attempt.getTask().addRunning(attempt);
+      refreshTask(attempt.getTask());
+    }
+    Attempt first = members.getFirst();
+    Worker worker = first.getWorker();
+    first.markCurrent();
+    first.getStage().addRunning(first);
+    first.getJobWorker().addAssignments(first.getStage(), 1);
+    getLoad(worker).assignments.add(assignment);
+    cluster.addAssignedSlots(worker, assignment.getSlotCount());
+    if (worker.getAssignedSlotCount() <= worker.getSlotCount()) {
+      assignment.markDequeued();
+    }
+    setFetching(first, true);
+  }
+
+  private void dequeueAssignments(Worker worker) {
+    int freeCount = worker.getSlotCount();
+    for (Assignment assignment : getLoad(worker).assignments) {
+      freeCount -= assignment.getSlotCount();
+      if (freeCount >= 0 && assignment.isQueued()) {
+        assignment.markDequeued();
+        assignment.listRunningMembers().forEach(member -> member.restartTimers(clock));
+      }
+    }
+  }
+
+  /** The next member of a group continues in place of {@code attempt}, and continues its fetch. */
+  private void activateSuccessor(Attempt attempt) {
+    List<Attempt> members = attempt.getGroupMembers();
+    int nextIndex = members.indexOf(attempt) + 1;
+    if (nextIndex < members.size() && members.get(nextIndex).isWaitingInGroup()) {
+      activateMember(members.get(nextIndex));
+      setFetching(members.get(nextIndex), attempt.isFetching());
+    }
   }
 
   private void updatePending(Task task) {

@@ -79,10 +79,18 @@ public final class BackupPolicy {
         && task.getRunning().stream().allMatch(Attempt::isStraggling)
         && costs.trySpend(attempt.getJob(), backupMillis)) {
       if (needsRestart(attempt)) {
-        graph.cancelAttempt(
-            attempt, AttemptState.PREEMPTED, "A host that stores its output is slow");
+        graph.cancelAssignment(
+            attempt.getAssignment(),
+            AttemptState.PREEMPTED,
+            "A host that stores its output is slow");
       } else {
-        graph.requestBackup(task);
+        for (Attempt member : attempt.getGroupMembers()) {
+          if (member.equals(attempt)
+              || (member.isWaitingInGroup() && member.getTask().getRunning().size() == 1)) {
+            member.markStraggling();
+            graph.requestBackup(member.getTask());
+          }
+        }
       }
     }
   }

@@ -187,7 +187,7 @@ public final class FetchFailurePolicy {
       replaceOutputs(holder, false, message);
     } else if (holder.getWorker().equals(common) && holder.getWorker().isUsable()) {
       colocation.addTask(task, clock.getActiveMillis());
-      graph.cancelAttempt(reducer, AttemptState.PREEMPTED, message);
+      graph.cancelAssignment(reducer.getAssignment(), AttemptState.PREEMPTED, message);
     } else if (!task.isColocated()
         && failures.getEscalationCount(task)
             < Math.min(MAX_REDUCER_MOVES, cluster.getWorkerCount() - 1)) {
@@ -199,7 +199,7 @@ public final class FetchFailurePolicy {
         // If it fails again, the source is at fault.
         failures.escalationCounts.put(task, MAX_REDUCER_MOVES);
       }
-      graph.cancelAttempt(reducer, AttemptState.PREEMPTED, message);
+      graph.cancelAssignment(reducer.getAssignment(), AttemptState.PREEMPTED, message);
     } else {
       // The first time, the maps rerun in parallel on any other worker.
       boolean colocates =

@@ -3,6 +3,7 @@ package dev.millrace.coordinator.core.recovery;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.graph.Job;
+import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.shuffle.MapOutputReplica;
@@ -16,7 +17,11 @@ import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.Register;
 import dev.millrace.protocol.message.RemoveJob;
 import dev.millrace.protocol.message.TaskKind;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /** Adopts the attempts and outputs that a registration lists, as far as they are still of use. */
 public final class InventoryAdopter {
@@ -56,21 +61,17 @@ public final class InventoryAdopter {
         }
       }
     }
-    for (AttemptId id : register.getRunningList()) {
-      Task task = graph.findTask(id);
-      if (task == null) {
-        graph.sendCancel(worker, id);
-      } else {
-        task.getJob().runIsolated(() -> adoptRunningAttempt(worker, task, id));
-      }
-    }
+    // An attempt that was adopted with its group is skipped in the second loop.
+    register.getGroupsList().forEach(group -> adoptRunningAttempts(worker, group.getMembersList()));
+    register.getRunningList().forEach(id -> adoptRunningAttempts(worker, List.of(id)));
   }
 
   private void adoptFinishedAttempt(Worker worker, Task task, AttemptEnded ended) {
     if (!task.hasWinner() && !ended.getIsCopy()) {
-      Attempt attempt = graph.adoptAttempt(ended.getAttempt(), task, worker);
-      graph.releaseSlot(attempt);
-      winners.onSuccess(attempt, ended.getResult());
+      Attempt attempt =
+          graph.adoptAssignment(task.getJob(), List.of(ended.getAttempt()), worker).getFirst();
+      task.getJob().runIsolated(() -> winners.onSuccess(attempt, ended.getResult()));
+      graph.releaseAttempt(attempt);
     } else if (task.getStage().feedsReducers()) {
       // A superseded version never becomes the winner again.
       if (task.hasWinner()
@@ -83,24 +84,49 @@ public final class InventoryAdopter {
     }
   }
 
-  private void adoptRunningAttempt(Worker worker, Task task, AttemptId id) {
-    MapOutputReplica output = catalog.findOutput(task);
-    boolean isFinished =
-        (output != null && output.id().equals(id))
-            || (task.hasWinner() && task.getWinner().getAttempt().equals(id));
-    if (isFinished || graph.findAttempt(worker, id) != null) {
-      return;
+  /** Adopts the members of one assignment. */
+  private void adoptRunningAttempts(Worker worker, List<AttemptId> ids) {
+    List<AttemptId> adoptedIds = new ArrayList<>();
+    Set<AttemptId> cancelledIds = new HashSet<>();
+    Stage stage = null;
+    for (AttemptId id : new LinkedHashSet<>(ids)) {
+      Task task = graph.findTask(id);
+      if (task == null) {
+        graph.sendCancel(worker, id);
+      } else if ((stage == null || stage.equals(task.getStage()))
+          && !isFinished(task, id)
+          && graph.findAttempt(worker, id) == null) {
+        stage = task.getStage();
+        adoptedIds.add(id);
+        Attempt previous = task.findAttempt(id);
+        if (previous != null && previous.getState() != AttemptState.LOST) {
+          cancelledIds.add(id);
+        }
+      }
     }
-    Attempt previous = task.findAttempt(id);
-    boolean wasCancelled = previous != null && previous.getState() != AttemptState.LOST;
-    Attempt attempt = graph.adoptAttempt(id, task, worker);
-    if (wasCancelled) {
-      graph.cancelAttempt(
-          attempt,
-          AttemptState.CANCELLED,
-          "The attempt was cancelled before its worker reconnected");
-    } else if (!task.needsResult() || task.getJob().getLedger().isComplete()) {
-      graph.cancelAttempt(attempt, AttemptState.CANCELLED, "Another attempt finished first");
+    if (stage != null) {
+      Job job = stage.getJob();
+      job.runIsolated(
+          () -> cancelUnneeded(graph.adoptAssignment(job, adoptedIds, worker), cancelledIds));
+    }
+  }
+
+  private boolean isFinished(Task task, AttemptId id) {
+    MapOutputReplica output = catalog.findOutput(task);
+    return (output != null && output.id().equals(id))
+        || (task.hasWinner() && task.getWinner().getAttempt().equals(id));
+  }
+
+  private void cancelUnneeded(List<Attempt> members, Set<AttemptId> cancelledIds) {
+    for (Attempt attempt : members.reversed()) {
+      if (cancelledIds.contains(attempt.getId())) {
+        graph.cancelAttempt(
+            attempt,
+            AttemptState.CANCELLED,
+            "The attempt was cancelled before its worker reconnected");
+      } else if (!attempt.getTask().needsResult() || attempt.getJob().getLedger().isComplete()) {
+        graph.cancelAttempt(attempt, AttemptState.CANCELLED, "Another attempt finished first");
+      }
     }
   }
 }

@@ -13,6 +13,7 @@ import dev.millrace.coordinator.core.view.AttemptState;
 import dev.millrace.protocol.log.AttemptSpent;
 import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.message.AttemptFailure;
+import dev.millrace.protocol.message.FailureCause;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -77,10 +78,20 @@ public final class RetryPolicy {
   public void onFailure(Attempt attempt, AttemptFailure failure) {
     Job job = attempt.getJob();
     String message = failure.getMessage();
+    if (failure.getCause() == FailureCause.GROUP_ABORTED) {
+      graph.endAttempt(attempt, AttemptState.CANCELLED, message);
+      return;
+    }
     graph.endAttempt(attempt, AttemptState.FAILED, failure.getCause() + ": " + message);
     attempt.getJobWorker().recordFailure(clock.getActiveMillis());
     if (!attempt.getTask().needsResult()) {
       return; // It only verified a winner.
+    }
+    if (attempt.getAssignment().getInitialMemberCount() > 1
+        && (failure.getCause() == FailureCause.MEMORY_LIMIT
+            || failure.getCause() == FailureCause.SCRATCH_LIMIT)) {
+      attempt.getStage().disableGroups(); // The other members' input may have caused it.
+      return;
     }
     switch (failure.getCause()) {
       case MEMORY_LIMIT -> {

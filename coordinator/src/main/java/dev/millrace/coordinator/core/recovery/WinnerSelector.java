@@ -93,8 +93,7 @@ public final class WinnerSelector {
     }
     completionMillisByJob.remove(job);
     if (job.getLedger().isComplete()) {
-      graph.cancelAttempts(job.getMaps().getRunning(), "The job needs no more results");
-      graph.cancelAttempts(job.getReduces().getRunning(), "The job needs no more results");
+      graph.cancelAllAttempts(job, "The job needs no more results");
       job.getListener().onTasksComplete();
     }
   }
@@ -214,8 +213,11 @@ public final class WinnerSelector {
     List<Integer> finishedConsumers =
         reduces.getTasks().stream().filter(Task::hasWinner).map(Task::getIndex).toList();
     List<Attempt> runningConsumers =
-        reduces.getRunning().stream()
-            .filter(reducer -> reducer.isAdopted() || reducer.getStartMillis() <= lossMillis)
+        reduces.getTasks().reversed().stream()
+            .flatMap(task -> task.getRunning().stream())
+            .filter(
+                reducer ->
+                    reducer.isAdopted() || reducer.getAssignment().getStartMillis() <= lossMillis)
             .toList();
     // The revocation comes first, so no prefix of the log pairs a reduce with a version it lacks.
     if (!finishedConsumers.isEmpty()) {

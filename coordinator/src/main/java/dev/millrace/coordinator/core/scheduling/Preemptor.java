@@ -149,7 +149,7 @@ final class Preemptor {
 
   private static @Nullable Preemption matchVictim(
       Attempt victim, Placement placement, boolean forFairShare) {
-    Placement.Match match = victim.isSentAhead() ? null : placement.matchWorker(victim.getWorker());
+    Placement.Match match = victim.isQueued() ? null : placement.matchWorker(victim.getWorker());
     return match == null ? null : new Preemption(victim, match, forFairShare);
   }
 }

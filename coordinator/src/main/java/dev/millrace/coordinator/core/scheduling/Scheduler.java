@@ -30,6 +30,7 @@ import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.coordinator.core.view.WorkerView;
 import dev.millrace.protocol.message.AttemptEnded;
+import dev.millrace.protocol.message.AttemptPhase;
 import dev.millrace.protocol.message.AttemptProgress;
 import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.CopyEnded;
@@ -307,7 +308,10 @@ public final class Scheduler {
     heartbeat.getTransfersList().forEach(increment -> estimator.recordTransfer(worker, increment));
     for (AttemptProgress report : heartbeat.getAttemptsList()) {
       Attempt attempt = graph.findAttempt(worker, report.getAttempt());
-      if (attempt != null && attempt.isRunning()) {
+      if (attempt != null
+          && attempt.isRunning()
+          && report.getPhase() != AttemptPhase.WAITING_IN_GROUP) {
+        graph.activateMember(attempt);
         attempt
             .getJob()
             .runIsolated(
@@ -334,14 +338,18 @@ public final class Scheduler {
     if (attempt == null) {
       return;
     }
-    graph.releaseSlot(attempt);
     progress.countReads(attempt, ended);
     fetchFailures.removeAttempt(attempt);
-    if (!attempt.isRunning()) {
-      return;
+    if (attempt.isRunning()) {
+      attempt.getJob().runIsolated(() -> applyOutcome(attempt, ended));
     }
+    graph.releaseAttempt(attempt);
+  }
+
+  private void applyOutcome(Attempt attempt, AttemptEnded ended) {
     if (ended.hasResult()) {
-      cluster.clearFault(worker, Worker.Fault.LOCAL_FAILURE);
+      graph.activateMember(attempt);
+      cluster.clearFault(attempt.getWorker(), Worker.Fault.LOCAL_FAILURE);
       assigner.onSuccess(attempt);
       progress.onSuccess(attempt, ended);
       winners.onSuccess(attempt, ended.getResult());

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.HostEstimator;
 import dev.millrace.coordinator.core.cluster.Worker;
+import dev.millrace.coordinator.core.graph.Assignment;
 import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.Stage;
@@ -14,7 +15,6 @@ import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.coordinator.core.view.AttemptState;
-import dev.millrace.protocol.message.StartAttempt;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -88,12 +88,14 @@ public final class TaskAssigner {
     }
     sendAheadCandidates.add(worker);
     List<Attempt> reducers = attempts.stream().filter(Attempt::isFetching).toList();
-    boolean areMapsQueued = attempts.indexOf(maps.getFirst()) >= graph.countSlotHolders(worker);
+    boolean areMapsQueued = maps.getFirst().isQueued();
     if (areMapsQueued
         && !reducers.isEmpty()
-        && reducers.stream().mapToInt(Attempt::getSlotCount).sum() + maps.getFirst().getSlotCount()
+        && reducers.stream().map(Attempt::getAssignment).mapToInt(Assignment::getSlotCount).sum()
+                + maps.getFirst().getAssignment().getSlotCount()
             > worker.getSlotCount()) {
-      graph.cancelAttempt(reducers.getLast(), AttemptState.PREEMPTED, "A map was queued behind it");
+      graph.cancelAssignment(
+          reducers.getLast().getAssignment(), AttemptState.PREEMPTED, "A map was queued behind it");
     }
   }
 
@@ -218,7 +220,7 @@ public final class TaskAssigner {
               ? scans.findCachedMap(job, worker.getHost(), map -> filter.allowsTask(map, worker))
               : null;
       if (task != null) {
-        startAttempt(task, worker, task.getNextReason(), false);
+        startAssignment(List.of(task), worker);
         other.state().restartBlockedTimer(clock.getActiveMillis());
         return task;
       }
@@ -239,11 +241,14 @@ public final class TaskAssigner {
       String message = "The slot went to job " + entry.job().getLedger().getId();
       for (Attempt attempt : graph.listAttempts(match.worker())) {
         // Otherwise the worker would give the slot to the map that waits there.
-        if (attempt.isRunning() && attempt.isSentAhead() && !attempt.getJob().equals(entry.job())) {
+        if (attempt.isRunning()
+            && attempt.isQueued()
+            && attempt.getStage().isMap()
+            && !attempt.getJob().equals(entry.job())) {
           graph.cancelAttempt(attempt, AttemptState.PREEMPTED, message);
         }
       }
-      graph.cancelAttempt(preemption.victim(), AttemptState.PREEMPTED, message);
+      graph.cancelAssignment(preemption.victim().getAssignment(), AttemptState.PREEMPTED, message);
     }
     startMatch(entry, placement, match, false);
     // A job that has to preempt for its fair share, or to use suspect or cold workers, is still
@@ -267,7 +272,11 @@ public final class TaskAssigner {
       return;
     }
     Task task = match.task();
-    startAttempt(task, worker, task.getNextReason(), isSentAhead);
+    int groupSize = PartitionGrouper.computeGroupSize(stage, worker, cluster);
+    startAssignment(
+        PartitionGrouper.formGroup(
+            task, groupSize, other -> placement.getFilter().allowsTask(other, worker)),
+        worker);
     sampleCandidates.add(entry.job());
     if (cluster.hasComparableHosts()) {
       tailGuard.onAttemptStarted(
@@ -284,13 +293,11 @@ public final class TaskAssigner {
     }
   }
 
-  private void startAttempt(Task task, Worker worker, AttemptReason reason, boolean isSentAhead) {
-    StartAttempt.Builder hints =
-        queue
-            .getState(task.getJob())
-            .getReplicas()
-            .buildHints(task, worker, cluster, clock.getActiveMillis());
-    scans.onAttemptStarted(graph.startAttempt(task, worker, reason, hints, isSentAhead));
+  private void startAssignment(List<Task> tasks, Worker worker) {
+    ReplicaAdvisor replicas = queue.getState(tasks.getFirst().getJob()).getReplicas();
+    graph.startAssignment(
+        tasks, worker, task -> replicas.buildHints(task, worker, cluster, clock.getActiveMillis()));
+    scans.onAttemptStarted(tasks.getFirst().getRunning().getLast());
   }
 
   private void startSampleIfIdle(Stage stage) {
@@ -318,7 +325,8 @@ public final class TaskAssigner {
     Task task = VerificationSample.chooseTask(stage, graph.listAttempts(worker));
     if (task != null) {
       queue.getState(stage.getJob()).getSample().countSample(stage);
-      startAttempt(task, worker, AttemptReason.VERIFICATION, false);
+      graph.requestVerification(task);
+      startAssignment(List.of(task), worker);
     }
     return task != null;
   }
@@ -349,8 +357,8 @@ public final class TaskAssigner {
     }
     long typicalMillis = stage.getDurations().getTypicalMillis();
     int capacity = worker.getSlotCount();
-    for (Attempt attempt : graph.listAttempts(worker).subList(0, graph.countSlotHolders(worker))) {
-      if (attempt.isRunning() && attempt.getStage().equals(stage)) {
+    for (Attempt attempt : graph.listAttempts(worker)) {
+      if (attempt.isRunning() && !attempt.isQueued() && attempt.getStage().equals(stage)) {
         long ageMillis = clock.getActiveMillis() - attempt.getStartMillis();
         double remainingMillis =
             (1 - attempt.getProgress().getFraction()) * (double) Math.max(typicalMillis, ageMillis);

@@ -170,7 +170,7 @@ final class WorkerFilter {
     return (stage.getWinners().getWinnerCount() == 0
             && stage.getRunningCount() >= mapsPerSlot * cluster.getHealthySlotCount())
         || (jobWorker != null
-            && jobWorker.countRunningAttempts(stage) >= mapsPerSlot * worker.getSlotCount());
+            && jobWorker.countAssignments(stage) >= mapsPerSlot * worker.getSlotCount());
   }
 
   /** An attempt that needs several slots may wait at a worker for other work, but not for peers. */
@@ -178,22 +178,27 @@ final class WorkerFilter {
     JobWorker jobWorker = job.findJobWorker(worker);
     return jobWorker != null
         && jobWorker.getSlotsPerAttempt() > 1
-        && (jobWorker.countRunningAttempts(stage) + 1L) * jobWorker.getSlotsPerAttempt()
+        && (jobWorker.countAssignments(stage) + 1L) * jobWorker.getSlotsPerAttempt()
             > worker.getSlotCount();
   }
 
   /** Reducers share their host's link, so the host with the most would end last. */
   private boolean hasShareOfReducers(Worker worker) {
     JobWorker jobWorker = stage.isMap() ? null : job.findJobWorker(worker);
-    long reducerCount = (long) stage.getPending().size() + stage.getRunningCount();
     return jobWorker != null
-        && (long) jobWorker.countRunningAttempts(stage) * cluster.getHealthySlotCount()
-            >= reducerCount * worker.getSlotCount();
+        && (long) jobWorker.countAssignments(stage) * cluster.getHealthySlotCount()
+            >= countRemainingAssignments(worker) * worker.getSlotCount();
+  }
+
+  /** Returns the assignments that are running, plus those that the pending tasks will form. */
+  private long countRemainingAssignments(Worker worker) {
+    int groupSize = PartitionGrouper.computeGroupSize(stage, worker, cluster);
+    return (long) Math.ceilDiv(stage.getPending().size(), groupSize) + stage.getAssignmentCount();
   }
 
   /** Returns whether a suspect worker would end a task before the healthy ones get to it. */
   private boolean wouldFinishEarlier(Worker worker) {
-    if (stage.getPending().size() + stage.getRunningCount() <= cluster.getHealthySlotCount()) {
+    if (countRemainingAssignments(worker) <= cluster.getHealthySlotCount()) {
       return false;
     }
     double taskMillis = (double) stage.getDurations().getTypicalMillis();

@@ -1,6 +1,7 @@
 package dev.millrace.coordinator.core.model;
 
 import dev.millrace.protocol.MapFingerprint;
+import dev.millrace.protocol.PartitionGroups;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.AttemptPhase;
@@ -40,6 +41,10 @@ final class ModelAttempt {
   }
 
   final AttemptId id;
+
+  /** The members of its partition group that have not ended. Only the first one advances. */
+  final List<ModelAttempt> group;
+
   private final ModelCluster cluster;
   private final ModelWorker worker;
   private final ModelJob job;
@@ -51,6 +56,10 @@ final class ModelAttempt {
   private double writtenBytes;
   private double reportedWrittenBytes;
   private final double cpuMillis;
+
+  /** What the whole group fetches of each map. */
+  private long rangeSegmentBytes;
+
   private AttemptPhase phase;
   private double phaseWorkMillis;
   private int seenEntryCount;
@@ -60,7 +69,13 @@ final class ModelAttempt {
   private double blockedMillis;
   private long frozenMillis = -1;
 
-  ModelAttempt(ModelCluster cluster, ModelWorker worker, StartAttempt start, boolean cold) {
+  ModelAttempt(
+      ModelCluster cluster,
+      ModelWorker worker,
+      StartAttempt start,
+      boolean cold,
+      List<ModelAttempt> group) {
+    this.group = group;
     this.cluster = cluster;
     this.worker = worker;
     id = start.getAttempt();
@@ -68,6 +83,10 @@ final class ModelAttempt {
     pipeline = start.getReplicaHostsList().stream().map(cluster::getStorageWorker).toList();
     reader = new ModelReader(cluster, worker, job, start);
     phase = isMap() ? AttemptPhase.MAPPING : AttemptPhase.FETCHING;
+    rangeSegmentBytes =
+        PartitionGroups.listMembers(start).stream()
+            .mapToLong(member -> job.getSegmentBytes(member.getAttempt().getTaskIndex()))
+            .sum();
     double baseMillis =
         isMap()
             ? job.mapCpuMillis + (cold ? job.warmUpMillis : 0)
@@ -110,6 +129,18 @@ final class ModelAttempt {
         && phaseWorkMillis >= (isMap() ? job.mapDiskMillis : job.reduceDiskMillis);
   }
 
+  /** Continues the group's fetch after its previous member has ended. */
+  void continueAfter(ModelAttempt previous) {
+    rangeSegmentBytes = previous.rangeSegmentBytes;
+    fetchedMaps.or(previous.fetchedMaps);
+    fetches.putAll(previous.fetches);
+    queuedFetches.putAll(previous.queuedFetches);
+    seenEntryCount = previous.seenEntryCount;
+    fingerprint = previous.fingerprint;
+    frozenMillis = previous.frozenMillis;
+    phase = previous.phase == AttemptPhase.FETCHING ? AttemptPhase.FETCHING : AttemptPhase.REDUCING;
+  }
+
   void freeze() {
     frozenMillis = 0;
   }
@@ -126,6 +157,12 @@ final class ModelAttempt {
   }
 
   AttemptProgress buildProgress() {
+    if (!group.getFirst().equals(this)) {
+      return AttemptProgress.newBuilder()
+          .setAttempt(id)
+          .setPhase(AttemptPhase.WAITING_IN_GROUP)
+          .build();
+    }
     long totalBytes =
         isMap()
             ? job.splitBytes
@@ -138,7 +175,7 @@ final class ModelAttempt {
             .setSilentMillis((int) Math.max(0, frozenMillis))
             .setFetchedMapCount(fetchedMaps.cardinality());
     if (phase == AttemptPhase.FETCHING) {
-      progress.setProcessedBytes(totalBytes);
+      progress.setProcessedBytes(fetchedMaps.cardinality() * rangeSegmentBytes);
     } else {
       progress
           .setTotalBytes(totalBytes)
@@ -261,9 +298,7 @@ final class ModelAttempt {
       }
     } else {
       double remainingBytes =
-          (double) (fetch.maps.size() * job.getSegmentBytes(id.getTaskIndex()))
-              - fetch.segmentOffsetBytes
-              + 1;
+          (double) (fetch.maps.size() * rangeSegmentBytes) - fetch.segmentOffsetBytes + 1;
       double bytes =
           source.equals(worker)
               ? remainingBytes
@@ -272,10 +307,10 @@ final class ModelAttempt {
       fetch.receivedBytes += bytes;
       fetch.segmentOffsetBytes += bytes;
       while (!fetch.maps.isEmpty()
-          && fetch.segmentOffsetBytes >= job.getSegmentBytes(id.getTaskIndex())
+          && fetch.segmentOffsetBytes >= rangeSegmentBytes
           && source.findOutput(fetch.maps.getFirst()) != null) {
         AttemptId map = fetch.maps.removeFirst();
-        fetch.segmentOffsetBytes -= (double) job.getSegmentBytes(id.getTaskIndex());
+        fetch.segmentOffsetBytes -= (double) rangeSegmentBytes;
         if (!fetchedMaps.get(map.getTaskIndex())) {
           fetchedMaps.set(map.getTaskIndex());
           fingerprint +=

@@ -16,6 +16,7 @@ import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.coordinator.core.view.JobState;
 import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.protocol.LogRecords;
+import dev.millrace.protocol.PartitionGroups;
 import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.CoordinatorMessage;
@@ -303,7 +304,8 @@ public final class ModelCluster {
     switch (command) {
       case Command.Send(long connectionId, CoordinatorMessage message) -> {
         if (message.hasStartAttempt()) {
-          startedAttempts.add(message.getStartAttempt().getAttempt());
+          PartitionGroups.listMembers(message.getStartAttempt())
+              .forEach(member -> startedAttempts.add(member.getAttempt()));
         }
         Optional.ofNullable(connections.get(connectionId))
             .ifPresent(worker -> worker.deliverMessage(message));

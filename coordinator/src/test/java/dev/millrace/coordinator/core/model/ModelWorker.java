@@ -6,11 +6,13 @@ import dev.millrace.coordinator.core.event.Event;
 import dev.millrace.protocol.TaskSlots;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptFailure;
+import dev.millrace.protocol.message.AttemptGroup;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.CopyEnded;
 import dev.millrace.protocol.message.CopyOutput;
 import dev.millrace.protocol.message.FailureCause;
+import dev.millrace.protocol.message.GroupMember;
 import dev.millrace.protocol.message.Heartbeat;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.LocationDelta;
@@ -263,6 +265,7 @@ public final class ModelWorker {
                           transfers.values().stream().map(TransferTotal.Builder::build).toList())
                       .addAllAttempts(
                           listRunningAttempts().stream()
+                              .flatMap(attempt -> attempt.group.stream())
                               .map(ModelAttempt::buildProgress)
                               .toList())));
       transfers.clear();
@@ -310,6 +313,9 @@ public final class ModelWorker {
     List<ModelAttempt> running = new ArrayList<>();
     int freeCount = slotCount;
     for (ModelAttempt attempt : attempts) {
+      if (!attempt.group.getFirst().equals(attempt)) {
+        continue;
+      }
       freeCount -=
           TaskSlots.countSlots(
               cluster.getJob(attempt.id.getJob()).request.getTaskMemoryBytes(), SLOT_MEMORY_BYTES);
@@ -318,6 +324,30 @@ public final class ModelWorker {
       }
     }
     return running;
+  }
+
+  private List<AttemptGroup> listGroups() {
+    return attempts.stream()
+        .map(attempt -> attempt.group.stream().map(member -> member.id).toList())
+        .filter(ids -> ids.size() > 1)
+        .distinct()
+        .map(ids -> AttemptGroup.newBuilder().addAllMembers(ids).build())
+        .toList();
+  }
+
+  private void startGroup(StartAttempt start) {
+    List<ModelAttempt> group = new ArrayList<>();
+    group.add(
+        new ModelAttempt(cluster, this, start, warmJobs.add(start.getAttempt().getJob()), group));
+    for (GroupMember member : start.getFurtherMembersList()) {
+      StartAttempt memberStart =
+          StartAttempt.newBuilder()
+              .setAttempt(member.getAttempt())
+              .addAllReplicaHosts(member.getReplicaHostsList())
+              .build();
+      group.add(new ModelAttempt(cluster, this, memberStart, false, group));
+    }
+    attempts.addAll(group);
   }
 
   private void openConnection() {
@@ -336,6 +366,7 @@ public final class ModelWorker {
                     .setTaskMemoryBytes(SLOT_MEMORY_BYTES)
                     .setStartedAttemptCount(startedAttemptCount)
                     .addAllRunning(attempts.stream().map(attempt -> attempt.id).toList())
+                    .addAllGroups(listGroups())
                     .addAllFinished(finished.values())
                     .addAllJobs(jobs)));
   }
@@ -349,9 +380,7 @@ public final class ModelWorker {
         assertThat(jobs).contains(attempt.getJob());
         startedAttemptCount++;
         receivedStarts.add(message.getStartAttempt());
-        attempts.add(
-            new ModelAttempt(
-                cluster, this, message.getStartAttempt(), warmJobs.add(attempt.getJob())));
+        startGroup(message.getStartAttempt());
       }
       case CANCEL_ATTEMPT -> cancelAttempts(message.getCancelAttempt().getAttempt()::equals);
       case COPY_OUTPUT -> startCopy(message.getCopyOutput());
@@ -426,6 +455,10 @@ public final class ModelWorker {
 
   private void endAttempt(ModelAttempt attempt, AttemptEnded ended) {
     attempts.remove(attempt);
+    if (attempt.group.size() > 1 && attempt.group.getFirst().equals(attempt)) {
+      attempt.group.get(1).continueAfter(attempt);
+    }
+    attempt.group.remove(attempt);
     if (ended.hasResult()) {
       finished.put(attempt.id, ended);
     }

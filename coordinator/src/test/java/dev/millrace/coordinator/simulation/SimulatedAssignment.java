@@ -1,6 +1,7 @@
 package dev.millrace.coordinator.simulation;
 
 import dev.millrace.protocol.MapFingerprint;
+import dev.millrace.protocol.TaskSlots;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.AttemptPhase;
@@ -8,6 +9,7 @@ import dev.millrace.protocol.message.AttemptProgress;
 import dev.millrace.protocol.message.AttemptResult;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.FetchFailed;
+import dev.millrace.protocol.message.Heartbeat;
 import dev.millrace.protocol.message.MapResult;
 import dev.millrace.protocol.message.StagedFile;
 import dev.millrace.protocol.message.TaskKind;
@@ -16,18 +18,22 @@ import dev.millrace.storage.StagingLayout;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.StorageUnavailableException;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
-/** A running attempt. A reducer keeps the first version of each map that it fetches. */
-final class SimulatedAttempt {
+/** A map, or a partition group. A group keeps the first version of each map that it fetches. */
+final class SimulatedAssignment {
   private static final long FETCH_TIMEOUT_MILLIS = 1_000;
   private static final long SEGMENT_BYTES = 1_000;
 
-  final AttemptId id;
+  /** The attempts that have not ended. The first is the current one. */
+  final List<AttemptId> members;
+
   private final Simulation simulation;
   private final EventLoop loop;
   private final SimulatedWorker worker;
@@ -39,14 +45,16 @@ final class SimulatedAttempt {
   private long computeStartMillis;
   private long computeMillis = 1;
   private long nextReportMillis;
-  private boolean stopped;
 
-  SimulatedAttempt(Simulation simulation, SimulatedWorker worker, AttemptId id) {
+  /** Invalidates the scheduled step when it is incremented. */
+  private int stepVersion;
+
+  SimulatedAssignment(Simulation simulation, SimulatedWorker worker, List<AttemptId> members) {
     this.simulation = simulation;
     this.worker = worker;
-    this.id = id;
+    this.members = new ArrayList<>(members);
     loop = simulation.loop;
-    job = simulation.getJob(id.getJob());
+    job = simulation.getJob(members.getFirst().getJob());
   }
 
   void startIfQueued() {
@@ -54,7 +62,7 @@ final class SimulatedAttempt {
       return;
     }
     simulation.countEvent("attempts");
-    if (id.getKind() == TaskKind.MAP) {
+    if (members.getFirst().getKind() == TaskKind.MAP) {
       startComputing(AttemptPhase.MAPPING);
     } else {
       phase = AttemptPhase.FETCHING;
@@ -62,14 +70,33 @@ final class SimulatedAttempt {
     }
   }
 
-  void stop() {
-    stopped = true;
+  int countSlots() {
+    return TaskSlots.countSlots(
+        job.request.getTaskMemoryBytes(), SimulatedWorker.SLOT_MEMORY_BYTES);
   }
 
-  AttemptProgress reportProgress() {
+  /** If {@code id} is the current member, the next one continues the fetch or starts to reduce. */
+  void removeMember(AttemptId id) {
+    boolean wasReducing = phase == AttemptPhase.REDUCING && members.getFirst().equals(id);
+    members.remove(id);
+    if (members.isEmpty()) {
+      stepVersion++;
+    } else if (wasReducing) {
+      startComputing(AttemptPhase.REDUCING);
+    }
+  }
+
+  void addProgress(Heartbeat.Builder heartbeat) {
+    heartbeat.addAttempts(buildCurrentProgress());
+    for (AttemptId id : members.subList(1, members.size())) {
+      heartbeat.addAttemptsBuilder().setAttempt(id).setPhase(AttemptPhase.WAITING_IN_GROUP);
+    }
+  }
+
+  private AttemptProgress buildCurrentProgress() {
     AttemptProgress.Builder progress =
         AttemptProgress.newBuilder()
-            .setAttempt(id)
+            .setAttempt(members.getFirst())
             .setPhase(phase)
             .setFetchedMapCount(fetchedMaps.cardinality());
     if (phase == AttemptPhase.FETCHING) {
@@ -88,7 +115,7 @@ final class SimulatedAttempt {
 
   private void fetchSegments() {
     Set<String> failingSources = new TreeSet<>();
-    LocationTable locations = worker.getLocations(id.getJob());
+    LocationTable locations = worker.getLocations(members.getFirst().getJob());
     for (int index = fetchedMaps.nextClearBit(0);
         index < job.mapCount;
         index = fetchedMaps.nextClearBit(index + 1)) {
@@ -127,7 +154,9 @@ final class SimulatedAttempt {
         worker.sendMessage(
             WorkerMessage.newBuilder()
                 .setFetchFailed(
-                    FetchFailed.newBuilder().setReporter(id).setSourceWorkerId(sourceId)));
+                    FetchFailed.newBuilder()
+                        .setReporter(members.getFirst())
+                        .setSourceWorkerId(sourceId)));
       }
     }
   }
@@ -140,6 +169,8 @@ final class SimulatedAttempt {
   }
 
   private void finish() {
+    // A member's files can become durable after those of the next member.
+    AttemptId id = members.get(members.size() > 1 && loop.drawBoolean(0.1) ? 1 : 0);
     AttemptEnded.Builder ended =
         AttemptEnded.newBuilder().setAttempt(id).setElapsedMillis(computeMillis);
     try {
@@ -148,7 +179,7 @@ final class SimulatedAttempt {
       } else if (simulation.faults.drawWorkerFault()) {
         ended.getFailureBuilder().setCause(FailureCause.WORKER_FAULT);
       } else {
-        ended.setResult(computeResult());
+        ended.setResult(computeResult(id));
       }
     } catch (StorageException e) {
       ended
@@ -157,10 +188,20 @@ final class SimulatedAttempt {
           .setMessage(e.getMessage());
     }
     worker.endAttempt(ended.build());
+    if (members.isEmpty()) {
+      return;
+    }
+    if (ended.hasFailure() && loop.drawBoolean(0.7)) {
+      simulation.countEvent("aborted groups");
+      List.copyOf(members)
+          .forEach(member -> worker.failAttempt(member, FailureCause.GROUP_ABORTED));
+    } else {
+      startComputing(AttemptPhase.REDUCING);
+    }
   }
 
   /** All versions of a map have equal totals, so only their digests tell them apart. */
-  private AttemptResult computeResult() throws StorageException {
+  private AttemptResult computeResult(AttemptId id) throws StorageException {
     AttemptResult.Builder result = AttemptResult.newBuilder().putCounters("tasks", 1);
     long data = fingerprint;
     if (id.getKind() == TaskKind.MAP) {
@@ -173,7 +214,7 @@ final class SimulatedAttempt {
           .getProducedBuilder()
           .setRecordCount(job.reducerCount);
       if (job.skipsRecords) {
-        result.getMapBuilder().setBadRecords(stageFile("bad", new byte[1]));
+        result.getMapBuilder().setBadRecords(stageFile(id, "bad", new byte[1]));
       }
     } else {
       result
@@ -188,12 +229,13 @@ final class SimulatedAttempt {
       byte[] content = new JobChecker.Part(job.getOutputTaskNumber(id), data, stamp).encode();
       if (!job.isInLastStage(id) && id.getTaskIndex() == 0) {
         result.addOutputs(
-            stageFile("records", new byte[job.mapCount]).toBuilder().setPath("records/part-00000"));
+            stageFile(id, "records", new byte[job.mapCount]).toBuilder()
+                .setPath("records/part-00000"));
       }
       String rowDirectory = job.isPipeline() ? "rows/" : "";
       for (String prefix : job.outputPrefixes) {
         result.addOutputs(
-            stageFile("part" + result.getOutputsCount(), content).toBuilder()
+            stageFile(id, "part" + result.getOutputsCount(), content).toBuilder()
                 .setPath(rowDirectory + prefix + StagingLayout.formatPartName(id.getTaskIndex())));
       }
       simulation.faults.onOutputStaged(
@@ -206,7 +248,8 @@ final class SimulatedAttempt {
     return result.build();
   }
 
-  private StagedFile stageFile(String prefix, byte[] content) throws StorageException {
+  private StagedFile stageFile(AttemptId id, String prefix, byte[] content)
+      throws StorageException {
     if (simulation.faults.isStorageDown()) {
       throw new StorageUnavailableException("Storage is unreachable", null);
     }
@@ -225,10 +268,11 @@ final class SimulatedAttempt {
   }
 
   private void scheduleStep(long delayMillis, Runnable step) {
+    int version = ++stepVersion;
     worker.process.scheduleAction(
         delayMillis,
         () -> {
-          if (!stopped) {
+          if (version == stepVersion) {
             step.run();
           }
         });

@@ -1,0 +1,93 @@
+package dev.millrace.coordinator.core.scheduling;
+
+import dev.millrace.coordinator.core.cluster.Cluster;
+import dev.millrace.coordinator.core.cluster.Worker;
+import dev.millrace.coordinator.core.graph.Job;
+import dev.millrace.coordinator.core.graph.Stage;
+import dev.millrace.coordinator.core.graph.Task;
+import dev.millrace.protocol.PartitionGroups;
+import dev.millrace.protocol.message.JobRequest;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Chooses the consecutive partitions that one slot fetches together and reduces in turn. See {@code
+ * journal/partition-group-size.md}.
+ */
+final class PartitionGrouper {
+  /** The part of a task's heap that holds fetched segments. */
+  private static final double SEGMENT_HEAP_FRACTION = 0.3;
+
+  /** Reading less than this of each map's output costs more disk time than spilling the group. */
+  private static final long MIN_READ_BYTES = 512 << 10;
+
+  private PartitionGrouper() {}
+
+  /** Extends {@code task} to a range of up to {@code size} pending tasks that pass the filter. */
+  static List<Task> formGroup(Task task, int size, Predicate<Task> filter) {
+    if (size == 1 || mustRunAlone(task)) {
+      return List.of(task);
+    }
+    List<Task> tasks = task.getStage().getTasks();
+    Predicate<Task> canJoin =
+        other -> other.isPending() && !mustRunAlone(other) && filter.test(other);
+    int firstIndex = task.getIndex();
+    int endIndex = firstIndex + 1;
+    while (endIndex - firstIndex < size
+        && firstIndex > 0
+        && canJoin.test(tasks.get(firstIndex - 1))) {
+      firstIndex--;
+    }
+    while (endIndex - firstIndex < size
+        && endIndex < tasks.size()
+        && canJoin.test(tasks.get(endIndex))) {
+      endIndex++;
+    }
+    return tasks.subList(firstIndex, endIndex);
+  }
+
+  /**
+   * Divides the unfinished partitions over all healthy slots, in the fewest equal waves. Groups
+   * therefore shrink as a stage ends, which divides retries and backups among the idle slots.
+   */
+  static int computeGroupSize(Stage stage, Worker worker, Cluster cluster) {
+    if (!stage.allowsGroups()) {
+      return 1;
+    }
+    JobRequest request = stage.getJob().getLedger().getRequest();
+    long groupsPerWorker = worker.getSlotCount() / worker.countSlots(request);
+    long groupsPerWave =
+        Math.max(1, cluster.getHealthySlotCount() * groupsPerWorker / worker.getSlotCount());
+    int unfinishedCount = stage.getTaskCount() - stage.getWinners().getWinnerCount();
+    if (unfinishedCount < 2 * groupsPerWave) {
+      return 1; // Groups of two would leave up to half of the slots idle.
+    }
+    long heapBytes =
+        request.getTaskMemoryBytes() > 0
+            ? request.getTaskMemoryBytes()
+            : worker.getTaskMemoryBytes();
+    long waveCount =
+        Math.ceilDiv(unfinishedCount, groupsPerWave * computeMaxSize(stage.getJob(), heapBytes));
+    return (int) Math.ceilDiv(unfinishedCount, groupsPerWave * waveCount);
+  }
+
+  /** Until a map has finished, the shuffle is assumed to be as large as the input. */
+  private static int computeMaxSize(Job job, long heapBytes) {
+    int mapCount = job.getMaps().getTaskCount();
+    int finishedCount = job.getMaps().getWinners().getWinnerCount();
+    long shuffleBytes =
+        finishedCount == 0
+            ? job.getLedger().getPlannedInputBytes()
+            : job.getLedger().getStoredShuffleBytes() / finishedCount * mapCount;
+    long partitionBytes = Math.max(1, shuffleBytes / job.getReduces().getTaskCount());
+    long maxBytes =
+        Math.max((long) (SEGMENT_HEAP_FRACTION * (double) heapBytes), MIN_READ_BYTES * mapCount);
+    return Math.clamp(maxBytes / partitionBytes, 1, PartitionGroups.MAX_MEMBER_COUNT);
+  }
+
+  /** A task that has failed would abort the other members again. */
+  private static boolean mustRunAlone(Task task) {
+    return task.needsConfirmation()
+        || task.getStage().getWinners().getSpentAttempts(task.getIndex()).getSpentCount() > 0;
+  }
+}
