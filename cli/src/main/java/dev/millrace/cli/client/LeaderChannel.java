@@ -71,15 +71,18 @@ final class LeaderChannel {
       } catch (IOException failure) {
         refuseUntrustedCertificate(failure);
         leaderUrl = null;
+        Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
         if (failure instanceof SocketTimeoutException
             && url != null
+            && (call.body() != null || elapsed.compareTo(retryTimeout) < 0)
             && responseTimeoutMillis < MAX_RESPONSE_TIMEOUT_MILLIS
             && findLeader().equals(Optional.of(url))) {
-          // The leader is alive and the request is slow, such as a submission with many inputs.
-          responseTimeoutMillis *= 4;
+          // The leader's event loop runs, and the request is slow. Only one with a body, such as a
+          // submission with many inputs, may take longer than retryTimeout.
+          long limitMillis = call.body() != null ? Long.MAX_VALUE : retryTimeout.minus(elapsed).toMillis() + 1;
+          responseTimeoutMillis = (int) Math.min(4L * responseTimeoutMillis, limitMillis);
           continue;
         }
-        Duration elapsed = Duration.ofNanos(System.nanoTime() - startNanos);
         if (elapsed.compareTo(retryTimeout) >= 0) {
           throw new CommandException(
               ExitCode.UNKNOWN_OUTCOME,
@@ -103,7 +106,7 @@ final class LeaderChannel {
 
   private URI probeCoordinators(int timeoutMillis) throws IOException {
     List<URI> candidates = new ArrayList<>(address.urls());
-    IOException lastFailure = new IOException("every coordinator is a standby");
+    IOException lastFailure = new IOException("every coordinator is a standby or is stalled");
     for (int index = 0; index < candidates.size(); index++) {
       try {
         Response response = transport.sendRequest(candidates.get(index), PROBE, timeoutMillis);

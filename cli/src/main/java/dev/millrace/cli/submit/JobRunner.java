@@ -38,12 +38,13 @@ public final class JobRunner {
 
   /** Runs {@code job} to its end, and returns the exit code. */
   public int runJob(JobDefinition job, SchedulingOptions scheduling) throws IOException {
-    return waitForJob(submitJob(job, scheduling).summary().id());
+    return followJob(submitJob(job, scheduling));
   }
 
   /** Like {@link #runJob}, but says that the job continues if this process is interrupted. */
   int runJobOnSharedCluster(JobDefinition job, SchedulingOptions scheduling) throws IOException {
-    String jobId = submitJob(job, scheduling).summary().id();
+    JobStatus submitted = submitJob(job, scheduling);
+    String jobId = submitted.summary().id();
     var waiting = new AtomicBoolean(true);
     Runnable printNotice =
         () -> {
@@ -53,7 +54,7 @@ public final class JobRunner {
         };
     Runtime.getRuntime().addShutdownHook(new Thread(printNotice));
     try {
-      return waitForJob(jobId);
+      return followJob(submitted);
     } finally {
       waiting.set(false);
     }
@@ -72,19 +73,43 @@ public final class JobRunner {
     return ExitCode.SUCCESS.getValue();
   }
 
-  /** Follows a submitted job to its end, and returns the exit code. */
+  /** Follows the job that has {@code jobId} now to its end, and returns the exit code. */
   public int waitForJob(String jobId) {
     JobStatus status;
+    try {
+      status = client.getJob(jobId);
+    } catch (CommandException e) {
+      throw createUnknownOutcomeException(jobId, e);
+    }
+    return followJob(status);
+  }
+
+  private int followJob(JobStatus first) {
+    String jobId = first.summary().id();
+    JobStatus status = first;
     try (var display = ProgressDisplay.createForStandardError()) {
-      status = client.awaitJob(jobId, display.getRefreshMillis());
       while (!status.summary().state().isTerminal()) {
-        display.showProgress(status.summary());
         status = client.awaitJob(jobId, display.getRefreshMillis());
+        requireSameJob(first, status);
+        if (!status.summary().state().isTerminal()) {
+          display.showProgress(status.summary());
+        }
       }
     } catch (CommandException e) {
       throw createUnknownOutcomeException(jobId, e);
     }
     return printOutcome(status);
+  }
+
+  /** The ID of a job that has ended can be used again, and the later job replaces its status. */
+  private static void requireSameJob(JobStatus expected, JobStatus actual) {
+    if (actual.summary().submitEpochMillis() != expected.summary().submitEpochMillis()
+        || !Objects.equals(actual.requestId(), expected.requestId())) {
+      throw new CommandException(
+          ExitCode.UNKNOWN_OUTCOME,
+          "it has ended, and its ID now belongs to a job that " + actual.summary().user()
+              + " submitted at " + Formats.formatTime(actual.summary().submitEpochMillis()));
+    }
   }
 
   private JobStatus submitJob(JobDefinition job, SchedulingOptions scheduling) throws IOException {

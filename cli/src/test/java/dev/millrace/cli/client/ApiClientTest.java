@@ -1,4 +1,6 @@
 package dev.millrace.cli.client;
+import dev.millrace.coordinator.core.view.JobState;
+import dev.millrace.cli.submit.JobRunner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -141,6 +143,34 @@ class ApiClientTest {
             e -> assertThat(e.getExitCode()).isEqualTo(ExitCode.UNKNOWN_OUTCOME));
   }
 
+  @Test
+  @Timeout(20)
+  void honorsRetryTimeoutWhenLeaderAnswersOnlyProbes() throws IOException {
+    URI url = startServer(exchange -> {
+              if (exchange.getRequestURI().getPath().startsWith("/health")) {
+                sendJson(exchange, 200, List.of());
+              }
+            });
+
+    assertThatThrownBy(() -> createClient(Duration.ofSeconds(1), url).listJobs())
+        .hasMessageContaining("answered within 1");
+  }
+
+  @Test
+  void doesNotFollowJobIdThatAnotherJobHasReused() throws IOException {
+    var requestCount = new AtomicInteger();
+    URI url = startServer(exchange -> sendJson(exchange, 200,
+        requestCount.incrementAndGet() == 1 ? createStatus("first", JobState.RUNNING) : createStatus("second", JobState.COMMITTED)));
+
+    assertThatThrownBy(() -> new JobRunner(createClient(LONG_TIMEOUT, url), true).waitForJob("day"))
+        .isInstanceOf(CommandException.class)
+        .hasMessageContaining("its ID now belongs to");
+  }
+
+  private static Map<String, Object> createStatus(String requestId, JobState state) {
+    return Map.of("id", "day", "state", state, "requestId", requestId);
+  }
+
   private URI startServer(HttpHandler handler) throws IOException {
     var server =
         HttpServer.create(
@@ -160,4 +190,6 @@ class ApiClientTest {
       exchange.getResponseBody().write(Json.formatBytes(body));
     }
   }
+
+
 }

@@ -1,4 +1,6 @@
 package dev.millrace.coordinator.core;
+import dev.millrace.protocol.message.JobKey;
+import dev.millrace.coordinator.core.state.JobMarker;
 
 import dev.millrace.coordinator.core.event.Effects;
 import dev.millrace.coordinator.core.event.Event;
@@ -34,7 +36,7 @@ final class EventRouter {
   private final JobRegistry registry;
   private final ResourceMonitor resources;
 
-  EventRouter(CoreConfig config, DurableState state, RandomGenerator random, long nowMillis) {
+  EventRouter(CoreConfig config, DurableState state, RandomGenerator random, JobMarker marker, long nowMillis, List<JobKey> blamedJobs) {
     clock = new LogicalClock(nowMillis);
     outbox = new Outbox(state, clock);
     LeaderElected.Builder elected =
@@ -46,13 +48,13 @@ final class EventRouter {
 
     storage = new StorageDispatcher(outbox);
     scheduler = new Scheduler(config, state, outbox, clock);
-    registry = new JobRegistry(config, state, outbox, clock, random, storage, scheduler);
+    registry = new JobRegistry(config, state, outbox, clock, random, storage, scheduler, marker);
     JobQueries queries = new JobQueries(state, outbox, clock, registry);
     JobAdmission admission =
         new JobAdmission(config, state, clock, random, storage, registry, queries);
     requests = new RequestHandler(state, outbox, clock, scheduler, registry, queries, admission);
     resources = new ResourceMonitor(config, clock, registry);
-    registry.recoverJobs();
+    registry.recoverJobs(blamedJobs);
   }
 
   void applyEvent(Event event, long nowMillis) {

@@ -1,4 +1,6 @@
 package dev.millrace.coordinator.core;
+import dev.millrace.protocol.message.JobKey;
+import dev.millrace.coordinator.core.state.JobMarker;
 
 import static java.util.Objects.requireNonNull;
 
@@ -20,6 +22,7 @@ public final class StateMachine {
   private final CoreConfig config;
   private final RandomGenerator random;
   private final DurableState state = new DurableState();
+  private final JobMarker marker = new JobMarker();
   private @Nullable EventRouter router;
 
   /** Creates an empty standby. In production {@code random} must be a {@code SecureRandom}. */
@@ -36,8 +39,17 @@ public final class StateMachine {
 
   /** Starts the next epoch. The caller has fenced the log and replayed all of it. */
   public void becomeLeader(long nowMillis) {
+    becomeLeader(nowMillis, List.of());
+  }
+
+  /** Also fails each job that occurs twice in {@code blamedJobs}, the jobs of leaders' hangs. */
+  public void becomeLeader(long nowMillis, List<JobKey> blamedJobs) {
     checkStandby();
-    router = new EventRouter(config, state, random, nowMillis);
+    router = new EventRouter(config, state, random, marker, nowMillis, blamedJobs);
+  }
+
+  public JobMarker getJobMarker() {
+    return marker;
   }
 
   /** Applies one event. {@code nowMillis} approximates Unix time and never decreases. */

@@ -1,4 +1,5 @@
 package dev.millrace.coordinator.http;
+import dev.millrace.coordinator.server.LogLatency;
 
 import dev.millrace.coordinator.core.event.Request;
 import dev.millrace.coordinator.core.view.AttemptCounts;
@@ -35,7 +36,7 @@ final class PrometheusMetrics {
 
   String scrapeText() {
     try {
-      return new ClusterSample().formatText(service.call(new Request.GetMetrics()))
+      return new ClusterSample().formatText(service.call(new Request.GetMetrics()), service.getLogLatency())
           + processRegistry.scrape();
     } catch (NotLeaderException e) {
       return processRegistry.scrape();
@@ -47,7 +48,7 @@ final class PrometheusMetrics {
     private final PrometheusMeterRegistry registry =
         new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
 
-    String formatText(ClusterMetrics cluster) {
+    String formatText(ClusterMetrics cluster, LogLatency log) {
       addGauge("epoch", "Increases with each change of leader", cluster.epoch());
       addGauge("workers.live", "Connected workers", cluster.liveWorkers());
       addGauge("workers.suspect", "Slow, silent or failing workers", cluster.suspectWorkers());
@@ -61,6 +62,9 @@ final class PrometheusMetrics {
           "log.stall.seconds",
           "Age of the oldest unwritten log record",
           cluster.logStallMillis() / 1000.0);
+      addGauge("log.commit.max.seconds", "Longest write of the last 60 log batches", log.recentMaxNanos() / 1e9);
+      addCounter("log.commits", "Written log batches", log.batchCount());
+      addCounter("log.commit.seconds", "Time spent writing log batches", log.totalNanos() / 1e9);
       addCounter("jobs.submitted", "Accepted jobs", cluster.submittedJobs());
       addCounter("jobs.committed", "Committed jobs", cluster.committedJobs());
       addCounter("jobs.failed", "Failed and cancelled jobs", cluster.failedJobs());

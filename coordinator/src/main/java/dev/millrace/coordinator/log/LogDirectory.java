@@ -93,6 +93,13 @@ public final class LogDirectory {
     }
   }
 
+  /** Writes and deletes a file in the way in which a leader writes a batch. */
+  public void writeProbeFile(long nonce) throws StorageException {
+    StoragePath file = root.resolve(".probe-" + HexFormat.of().toHexDigits(nonce));
+    storage.publishInlineFile(file, new byte[1]);
+    storage.deleteRecursively(file);
+  }
+
   static LogPosition advancePosition(LogPosition position, int batchCount) {
     return position.toBuilder().setIndex(position.getIndex() + batchCount).build();
   }

@@ -79,7 +79,9 @@ public final class LogReader {
       return Optional.empty();
     }
     directory.syncGenerationNames();
-    LogWriter writer = new LogWriter(directory, position, candidate, backoff);
+    LeaderInfo.Builder successor = candidate.toBuilder();
+    getLeader().ifPresent(previous -> successor.addAllBlamedJobs(previous.getBlamedJobsList()));
+    LogWriter writer = new LogWriter(directory, position, successor.build(), backoff);
     try {
       writer.appendBatch(List.of());
     } catch (LeadershipLostException e) {

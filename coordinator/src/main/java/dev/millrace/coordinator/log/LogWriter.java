@@ -1,4 +1,5 @@
 package dev.millrace.coordinator.log;
+import dev.millrace.protocol.message.JobKey;
 
 import com.google.protobuf.ByteString;
 import dev.millrace.protocol.log.LeaderInfo;
@@ -19,6 +20,7 @@ import java.util.List;
  */
 public final class LogWriter {
   private static final int SNAPSHOT_BATCH_BYTES = 4 << 20;
+  private static final int MAX_BLAMED_JOBS = 32;
 
   /** Delays the next try of a failed write. */
   @FunctionalInterface
@@ -49,8 +51,19 @@ public final class LogWriter {
   }
 
   /** Sets {@link LeaderInfo#getIsolated} in later batches. */
-  public void setIsolated(boolean isolated) {
+  public synchronized void setIsolated(boolean isolated) {
     leader = leader.toBuilder().setIsolated(isolated).build();
+  }
+
+  public List<JobKey> getBlamedJobs() {
+    return leader.getBlamedJobsList();
+  }
+
+  /** Adds {@code job} to {@link LeaderInfo#getBlamedJobsList} in later batches. */
+  public synchronized void blameJob(JobKey job) {
+    List<JobKey> earlier = getBlamedJobs();
+    int firstIndex = Math.max(0, earlier.size() + 1 - MAX_BLAMED_JOBS);
+    leader = leader.toBuilder().clearBlamedJobs().addAllBlamedJobs(earlier.subList(firstIndex, earlier.size())).addBlamedJobs(job).build();
   }
 
   /** Returns the number of batches in the current generation. */

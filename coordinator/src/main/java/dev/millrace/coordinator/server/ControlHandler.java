@@ -18,7 +18,7 @@ import java.util.List;
 /**
  * Serves one connection to the control port. A worker starts with {@code Register}, or with parts
  * of its inventory. A standby's probe starts with {@code Heartbeat}, which only a working leader
- * answers with {@code Ping}.
+ * answers with {@code Ping}. A leader that cannot write the log refuses without {@code not_leader}.
  */
 final class ControlHandler implements MessageServer.Handler<WorkerMessage, CoordinatorMessage> {
   /** Closes the connections of peers that vanished before the state machine knew of them. */
@@ -50,10 +50,10 @@ final class ControlHandler implements MessageServer.Handler<WorkerMessage, Coord
                 .setReason(
                     "The coordinator has %s=%s, and every worker needs the same value"
                         .formatted(ConfigKeys.ISOLATE_USERS.name(), isolatesUsers)));
-      } else if (role.awaitLeader().isMakingProgress()) {
+      } else if (!role.awaitLeader().isLogStalled()) {
         reply.setPing(Ping.getDefaultInstance());
       } else {
-        reply.setRefused(Refused.newBuilder().setReason("The leader is stalled"));
+        reply.setRefused(Refused.newBuilder().setReason("The leader's log is stalled"));
       }
     } catch (NotLeaderException e) {
       reply.setRefused(

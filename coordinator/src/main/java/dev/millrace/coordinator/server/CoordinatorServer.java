@@ -1,4 +1,10 @@
 package dev.millrace.coordinator.server;
+import dev.millrace.coordinator.core.state.CoreConfig;
+import dev.millrace.coordinator.core.StateMachine;
+import java.security.SecureRandom;
+import java.util.function.Function;
+import java.util.ArrayList;
+import java.util.List;
 
 import dev.millrace.coordinator.log.LeadershipLostException;
 import dev.millrace.coordinator.log.LogDirectory;
@@ -23,6 +29,9 @@ public final class CoordinatorServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorServer.class);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(2);
 
+  /** A hung thread cannot be stopped, and may hold a processor and a copy of the state. */
+  private static final int MAX_HUNG_THREADS = 3;
+
   private final ServerConfig config;
   private final Storage storage = new RoutingStorage();
   private final JobStorages jobStorages;
@@ -31,16 +40,15 @@ public final class CoordinatorServer implements AutoCloseable {
   private final MessageServer controlServer;
   private final LeaderInfo identity;
   private final Thread thread;
-  private final CompletableFuture<StorageException> startFailure = new CompletableFuture<>();
+  private final CompletableFuture<IOException> fatalFailure = new CompletableFuture<>();
 
-  private CoordinatorServer(NodeConfig nodeConfig, ClusterKeys keys, String httpUrl)
-      throws IOException {
-    config = ServerConfig.from(nodeConfig);
+  private CoordinatorServer(NodeConfig nodeConfig, ClusterKeys keys, String httpUrl, Function<CoreConfig, StateMachine> machineFactory) throws IOException {
+ config = ServerConfig.from(nodeConfig);
     jobStorages = new JobStorages(nodeConfig, storage);
     role = new Role(config);
     standby =
         new Standby(
-            config, keys, new LogDirectory(storage, config.stateDirectory().resolve("log")), role);
+            config, keys, new LogDirectory(storage, config.stateDirectory().resolve("log")), role, () -> machineFactory.apply(config.core()));
     String advertisedHost = nodeConfig.getAdvertisedHost();
     HostPort bindAddress =
         new HostPort(nodeConfig.get(ConfigKeys.BIND_HOST), nodeConfig.get(ConfigKeys.CONTROL_PORT));
@@ -67,7 +75,11 @@ public final class CoordinatorServer implements AutoCloseable {
    */
   public static CoordinatorServer start(NodeConfig config, ClusterKeys keys, String httpUrl)
       throws IOException {
-    CoordinatorServer server = new CoordinatorServer(config, keys, httpUrl);
+    return start(config, keys, httpUrl, core -> new StateMachine(core, new SecureRandom()));
+  }
+
+  static CoordinatorServer start(NodeConfig config, ClusterKeys keys, String httpUrl, Function<CoreConfig, StateMachine> machineFactory) throws IOException {
+    CoordinatorServer server = new CoordinatorServer(config, keys, httpUrl, machineFactory);
     server.thread.start();
     return server;
   }
@@ -81,11 +93,11 @@ public final class CoordinatorServer implements AutoCloseable {
   }
 
   /**
-   * Blocks forever, unless the log turns out to be corrupt or permanently inaccessible at start-up.
-   * Every later failure is retried.
+   * Blocks forever, unless the log turns out to be corrupt or permanently inaccessible at start-up,
+   * or too many event loops are hung. Every other failure is retried.
    */
-  public void awaitFailure() throws StorageException {
-    throw startFailure.join();
+  public void awaitFailure() throws IOException {
+    throw fatalFailure.join();
   }
 
   /** Stops the coordinator. Nothing needs saving: a successor recovers as it would from a crash. */
@@ -103,7 +115,13 @@ public final class CoordinatorServer implements AutoCloseable {
   }
 
   private void alternateRoles() {
+    List<Thread> eventLoops = new ArrayList<>();
     for (boolean starting = true; ; starting = false) {
+      eventLoops.removeIf(eventLoop -> !eventLoop.isAlive());
+      if (eventLoops.size() > MAX_HUNG_THREADS) {
+        fatalFailure.complete(new IOException(eventLoops.size() + " event loops are hung; restart the coordinator"));
+        return;
+      }
       RetryBackoff backoff = new RetryBackoff();
       try {
         backoff.sleepUnlessCancelled(starting ? 0 : config.getLogHeartbeatMillis() / 2);
@@ -112,12 +130,13 @@ public final class CoordinatorServer implements AutoCloseable {
                 config, storage, jobStorages, standby.awaitElection(identity, starting, backoff))) {
           LOG.info("Coordinator {} is the leader", identity.getCoordinatorId());
           role.becomeLeader(leader, identity.getHttpUrl());
-          leader.runEventLoop(role::isIsolated);
+          eventLoops.add(leader.getEventLoopThread());
+          leader.leadCluster(role::isIsolated);
         }
       } catch (InterruptedException | LeadershipLostException e) {
         return;
       } catch (StorageException e) {
-        startFailure.complete(e);
+        fatalFailure.complete(e);
         return;
       } catch (RuntimeException | Error e) {
         LOG.error("The coordinator failed, and recovers its state from the log", e);

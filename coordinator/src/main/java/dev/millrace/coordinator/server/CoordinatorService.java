@@ -26,5 +26,7 @@ public interface CoordinatorService {
    */
   List<AttemptLog> readLogs(Caller caller, String jobId);
 
+  LogLatency getLogLatency();
+
   Leadership getLeadership();
 }

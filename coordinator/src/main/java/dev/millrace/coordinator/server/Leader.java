@@ -1,4 +1,5 @@
 package dev.millrace.coordinator.server;
+import dev.millrace.coordinator.core.state.JobMarker;
 
 import static java.util.Objects.requireNonNull;
 
@@ -74,7 +75,8 @@ final class Leader implements AutoCloseable {
   private final AtomicLong lastId = new AtomicLong();
   private final WorkerConnections connections = new WorkerConnections();
   private final Map<Long, CompletableFuture<Object>> replies = new ConcurrentHashMap<>();
-  private volatile long lastStepMillis = MonotonicClock.getMillis();
+  private final EventLoopWatchdog watchdog;
+  private final Thread eventLoopThread;
   private volatile boolean ended;
 
   Leader(ServerConfig config, Storage storage, JobStorages jobStorages, Standby.Election election) {
@@ -82,6 +84,9 @@ final class Leader implements AutoCloseable {
     this.config = config;
     this.storage = storage;
     machine = election.machine();
+    watchdog = new EventLoopWatchdog(machine.getJobMarker(), config.getHangTimeoutMillis());
+    List<JobKey> blamedJobs = election.writer().getBlamedJobs();
+    eventLoopThread = Thread.ofPlatform().daemon().name("event-loop").unstarted(() -> runEventLoop(blamedJobs));
     log =
         new LogFlusher(
             config,
@@ -104,12 +109,41 @@ final class Leader implements AutoCloseable {
         new StorageOperationRunner(storage, config.stateDirectory(), artifacts, new SecureRandom());
   }
 
-  /** Runs the event loop until leadership is lost. */
-  void runEventLoop(BooleanSupplier isolated) throws InterruptedException {
-    machine.becomeLeader(MonotonicClock.getMillis());
-    executeEffects();
+  /** Starts the leader's threads, and returns when leadership is lost or the event loop hangs. */
+  void leadCluster(BooleanSupplier isolated) throws InterruptedException {
     Thread.ofPlatform().daemon().name("log-writer").start(() -> writeLog(isolated));
     taskLogThread.start();
+    eventLoopThread.start();
+    if (watchdog.awaitHang(eventLoopThread)) {
+      Throwable hang = new Throwable("The stack of the event loop");
+      hang.setStackTrace(eventLoopThread.getStackTrace());
+      Optional<JobKey> job = watchdog.findBlamedJob();
+      if (job.isPresent()) {
+        log.blameJob(job.get());
+      }
+      ended = true; // Before the message, because the logger may be what blocks the event loop.
+      LOG.error("Resigning, because the event loop has hung for {} ms", config.getHangTimeoutMillis(), hang);
+    }
+  }
+
+  /** Returns the thread, which outlives this leader if it hangs. */
+  Thread getEventLoopThread() {
+    return eventLoopThread;
+  }
+
+  private void runEventLoop(List<JobKey> blamedJobs) {
+    try {
+      machine.becomeLeader(MonotonicClock.getMillis(), blamedJobs);
+      executeEffects();
+      processEvents();
+    } catch (InterruptedException | JobMarker.AbortedError _) {
+      // Leadership has ended.
+    } catch (RuntimeException | Error e) {
+      LOG.error("The event loop failed, and the coordinator recovers its state from the log", e);
+    }
+  }
+
+  private void processEvents() throws InterruptedException {
     long nextTickMillis = 0;
     long nextReplicaChoiceMillis = 0;
     long nextCleanupMillis = MonotonicClock.getMillis() + ARTIFACT_CLEANUP_INTERVAL_MILLIS;
@@ -121,10 +155,12 @@ final class Leader implements AutoCloseable {
           messagePermits.release();
         }
         machine.apply(event, nowMillis);
+        watchdog.recordStep();
         event = count < MAX_EVENTS_PER_STEP ? events.poll() : null;
       }
       if (nowMillis >= nextTickMillis) {
         machine.apply(new Event.Tick(), nowMillis);
+        log.renewLeadership();
         nextTickMillis = nowMillis + StateMachine.TICK_INTERVAL_MILLIS;
       }
       if (nowMillis >= nextReplicaChoiceMillis) {
@@ -137,7 +173,7 @@ final class Leader implements AutoCloseable {
         nextCleanupMillis = nowMillis + ARTIFACT_CLEANUP_INTERVAL_MILLIS;
       }
       executeEffects();
-      lastStepMillis = nowMillis;
+      watchdog.recordStep();
     }
   }
 
@@ -200,10 +236,23 @@ final class Leader implements AutoCloseable {
     events.add(new Event.ConnectionClosed(connectionId));
   }
 
-  boolean isMakingProgress() {
-    return !ended
-        && Math.max(MonotonicClock.getMillis() - lastStepMillis, log.getUnconfirmedMillis())
-            < config.getMaxStallMillis();
+  /** Returns false if a request would wait for a step of the event loop that may never end. */
+  boolean isResponsive() {
+    return watchdog.getStallMillis() < config.getHangTimeoutMillis() / 3;
+  }
+
+  /**
+   * Returns whether a standby that can write the log should take over.
+   *
+   * @throws NotLeaderException if any standby should
+   */
+  boolean isLogStalled() {
+    requireLeading();
+    return log.getUnconfirmedMillis() >= config.getMaxLogStallMillis();
+  }
+
+  LogLatency getLogLatency() {
+    return log.getLatency();
   }
 
   ArtifactStore getArtifacts() {
@@ -226,6 +275,8 @@ final class Leader implements AutoCloseable {
   @Override
   public void close() {
     ended = true;
+    machine.getJobMarker().abortComputation();
+    eventLoopThread.interrupt();
     log.stop();
     taskLogThread.interrupt();
     storageThreads.shutdown();
@@ -315,7 +366,7 @@ final class Leader implements AutoCloseable {
     try {
       Set<String> liveHashes = call(new Request.ListLiveArtifacts());
       // While the log is stalled, a job that has ended here may resume under a successor.
-      if (isMakingProgress()) {
+      if (!isLogStalled()) {
         artifacts.deleteUnusedArtifacts(liveHashes);
       }
     } catch (StorageException | NotLeaderException e) {

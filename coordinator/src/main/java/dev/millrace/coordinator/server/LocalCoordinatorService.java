@@ -58,6 +58,11 @@ final class LocalCoordinatorService implements CoordinatorService {
   }
 
   @Override
+  public LogLatency getLogLatency() {
+    return role.awaitLeader().getLogLatency();
+  }
+
+  @Override
   public Leadership getLeadership() {
     return role.getLeadership(coordinatorId);
   }

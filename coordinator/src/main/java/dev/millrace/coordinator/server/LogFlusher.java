@@ -1,4 +1,6 @@
 package dev.millrace.coordinator.server;
+import java.util.Arrays;
+import dev.millrace.protocol.message.JobKey;
 
 import com.google.protobuf.ByteString;
 import dev.millrace.coordinator.log.GroupCommitLog;
@@ -16,14 +18,19 @@ import java.util.function.Supplier;
  */
 final class LogFlusher {
   /** Nothing waits for a map's winner, so those records are collected into fewer batches. */
-  private static final long MAP_WINNER_DELAY_MILLIS = 50;
+  private static final long MAP_WINNER_DELAY_MILLIS = 200;
+
+  private static final int RECENT_BATCH_COUNT = 60;
 
   private final ServerConfig config;
   private final LogWriter writer;
   private final GroupCommitLog log;
 
   // Guarded by this.
-  private long nextBatchMillis;
+  private long nextBatchMillis = Long.MAX_VALUE;
+  private long batchCount;
+  private long totalBatchNanos;
+  private final long[] recentBatchNanos = new long[RECENT_BATCH_COUNT];
   private long stallDeadlineMillis;
   private boolean stopped;
 
@@ -54,13 +61,37 @@ final class LogFlusher {
     }
   }
 
+  /** Makes sure that a batch follows soon. Without the event loop's calls, the log falls silent. */
+  void renewLeadership() {
+    scheduleBatch(MonotonicClock.getMillis() + config.getLogHeartbeatMillis());
+  }
+
+  /** Tells successors that this leader hung for {@code job}, unless the log takes too long. */
+  synchronized void blameJob(JobKey job) throws InterruptedException {
+    writer.blameJob(job);
+    long blameMillis = MonotonicClock.getMillis();
+    long deadlineMillis = blameMillis + config.takeoverTimeoutMillis();
+    while (confirmedMillis <= blameMillis && MonotonicClock.getMillis() < deadlineMillis) {
+      scheduleBatch(blameMillis + 1);
+      wait(Math.max(1, deadlineMillis - MonotonicClock.getMillis()));
+    }
+  }
+
+  synchronized LogLatency getLatency() {
+    return new LogLatency(batchCount, totalBatchNanos, Arrays.stream(recentBatchNanos).max().orElseThrow());
+  }
+
   /** Writes batches until {@link #stop} is called. */
   void writeBatches(BooleanSupplier isolated) throws LeadershipLostException, InterruptedException {
     while (awaitNextBatch()) {
       long startMillis = MonotonicClock.getMillis();
       writer.setIsolated(isolated.getAsBoolean());
+      long startNanos = System.nanoTime();
       log.writeBatch();
+      long batchNanos = System.nanoTime() - startNanos;
       synchronized (this) {
+        recentBatchNanos[(int) (batchCount++ % RECENT_BATCH_COUNT)] = batchNanos;
+        totalBatchNanos += batchNanos;
         confirmedMillis = startMillis;
         stallDeadlineMillis = 0;
         notifyAll();

@@ -39,9 +39,8 @@ final class Role {
   }
 
   synchronized Leadership getLeadership(String coordinatorId) {
-    return new Leadership(
-        coordinatorId,
-        leader != null,
+    Leader current = leader;
+    return new Leadership(coordinatorId, current != null && current.isResponsive(),
         leaderUrl,
         List.copyOf(coordinatorUrls),
         takeoverEpochMillis);

@@ -11,6 +11,8 @@ record ServerConfig(StoragePath stateDirectory, int takeoverTimeoutMillis, CoreC
   /** A finished task takes about half of this; the rest is for connections and the collector. */
   private static final long HEAP_BYTES_PER_TASK = 2_048;
 
+  private static final long MIN_HANG_TIMEOUT_MILLIS = 3_000;
+
   static ServerConfig from(NodeConfig config) {
     StoragePath stateDirectory;
     try {
@@ -44,8 +46,13 @@ record ServerConfig(StoragePath stateDirectory, int takeoverTimeoutMillis, CoreC
     return takeoverTimeoutMillis / 2;
   }
 
-  /** Returns the stall of its log or event loop after which a leader lets a standby take over. */
-  long getMaxStallMillis() {
+  /** Returns the duration of one step of its event loop after which a leader resigns. */
+  long getHangTimeoutMillis() {
+    return Math.max(MIN_HANG_TIMEOUT_MILLIS, takeoverTimeoutMillis * 3L);
+  }
+
+  /** Returns the stall of its log after which a leader yields to a standby that can write. */
+  long getMaxLogStallMillis() {
     return takeoverTimeoutMillis * 10L;
   }
 }

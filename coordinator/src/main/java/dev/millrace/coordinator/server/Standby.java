@@ -1,4 +1,6 @@
 package dev.millrace.coordinator.server;
+import java.util.List;
+import java.util.function.Supplier;
 
 import dev.millrace.coordinator.core.StateMachine;
 import dev.millrace.coordinator.log.LeadershipLostException;
@@ -25,8 +27,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Follows the log and decides when to take over. A wrong decision costs time but is safe.
  *
- * <p>A leader is replaced when its log is silent and it also fails a probe over the network, so
- * slow storage alone causes no takeover. It is also replaced when workers reach only this standby.
+ * <p>A leader is replaced when its log is silent and it also fails a probe over the network. One that
+ * answers is replaced only if this standby would do better: it can write the log and the leader
+ * cannot, or workers reach only this standby. Slow storage alone therefore causes no takeover.
  */
 final class Standby {
   private static final Logger LOG = LoggerFactory.getLogger(Standby.class);
@@ -38,14 +41,18 @@ final class Standby {
   /** A fenced log and the state that it holds. */
   record Election(StateMachine machine, LogWriter writer) {}
 
+  private enum LeaderHealth { HEALTHY, LOG_STALLED, ABSENT }
+
   private final ServerConfig config;
   private final ClusterKeys keys;
   private final LogDirectory directory;
   private final Role role;
+  private final Supplier<StateMachine> machineFactory;
   private final SecureRandom random = new SecureRandom();
   private long informedLeaderNonce;
 
-  Standby(ServerConfig config, ClusterKeys keys, LogDirectory directory, Role role) {
+  Standby(ServerConfig config, ClusterKeys keys, LogDirectory directory, Role role, Supplier<StateMachine> machineFactory) {
+    this.machineFactory = machineFactory;
     this.config = config;
     this.keys = keys;
     this.directory = directory;
@@ -69,7 +76,7 @@ final class Standby {
       try {
         directory.createIfAbsent(random.nextLong());
         directory.restrictStateDirectory();
-        StateMachine machine = new StateMachine(config.core(), random);
+        StateMachine machine = machineFactory.get();
         LogReader reader = new LogReader(directory, machine::replay);
         reader.readAvailable();
         boolean probeAtOnce = firstReplay;
@@ -113,7 +120,11 @@ final class Standby {
           // A leader at this process's own address was an earlier run of it.
           takeOver |=
               leader.getControlAddress().equals(identity.getControlAddress())
-                  || !probeLeader(leader, identity);
+                  || switch (probeLeader(leader, identity)) {
+                    case HEALTHY -> false;
+                    case LOG_STALLED -> isLogWritable(backoff);
+                    case ABSENT -> true;
+                  };
           lastActivityMillis = MonotonicClock.getMillis();
         }
         if (takeOver) {
@@ -143,8 +154,24 @@ final class Standby {
     }
   }
 
-  /** Returns whether {@code leader} answers that it leads; see {@link ControlHandler}. */
-  private boolean probeLeader(LeaderInfo leader, LeaderInfo identity) {
+  /**
+   * Returns whether this process can write quickly, twice and some time apart. If storage has just
+   * recovered for everyone, the leader writes a batch in between, which defeats the takeover.
+   */
+  private boolean isLogWritable(RetryBackoff backoff) throws StorageException, LeadershipLostException {
+    for (long delayMillis : List.of(0L, config.getSuspicionMillis())) {
+      backoff.sleepUnlessCancelled(delayMillis);
+      long startMillis = MonotonicClock.getMillis();
+      directory.writeProbeFile(random.nextLong());
+      if (MonotonicClock.getMillis() - startMillis > config.takeoverTimeoutMillis()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** See {@link ControlHandler}. */
+  private LeaderHealth probeLeader(LeaderInfo leader, LeaderInfo identity) {
     Duration timeout = Duration.ofMillis(config.getSuspicionMillis());
     try (MessageConnection<CoordinatorMessage, WorkerMessage> connection =
         MessageConnection.connect(
@@ -157,14 +184,18 @@ final class Standby {
           WorkerMessage.newBuilder()
               .setHeartbeat(Heartbeat.newBuilder().setStandbyUrl(identity.getHttpUrl()))
               .build());
-      return connection.receive().hasPing();
+      CoordinatorMessage reply = connection.receive();
+      if (reply.hasPing()) {
+        return LeaderHealth.HEALTHY;
+      }
+      return reply.getRefused().getNotLeader() ? LeaderHealth.ABSENT : LeaderHealth.LOG_STALLED;
     } catch (IOException e) {
       LOG.info(
           "Leader {} at {} does not answer: {}",
           leader.getCoordinatorId(),
           leader.getControlAddress(),
           e.getMessage());
-      return false;
+      return LeaderHealth.ABSENT;
     }
   }
 }

@@ -1,8 +1,8 @@
 /**
  * The coordinator process: the threads, clocks and sockets around the state machine and its log.
  *
- * <p>The {@code coordinator} thread follows the log as a standby and runs the event loop as a
- * leader; only it touches the state machine. {@code log-writer} appends batches, {@code storage-N}
+ * <p>The {@code coordinator} thread follows the log as a standby. As a leader it hands the state machine to
+ * {@code event-loop}, and becomes that thread's watchdog. {@code log-writer} appends batches, {@code storage-N}
  * threads run storage operations, {@code message-dispatcher} wakes the connections' senders, and
  * {@code task-log-writer} saves task logs. Each connection and client request has a thread that
  * only queues events.

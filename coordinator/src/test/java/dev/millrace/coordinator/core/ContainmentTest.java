@@ -1,4 +1,5 @@
 package dev.millrace.coordinator.core;
+import dev.millrace.coordinator.core.view.JobSummary;
 
 import static dev.millrace.coordinator.core.model.ModelCluster.ADMINISTRATOR;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -96,6 +97,19 @@ class ContainmentTest {
     cluster.runFor(10_000);
     assertThat(cluster.storageOperations)
         .hasAtLeastOneElementOfType(StorageOperation.DeleteAttemptFiles.class);
+  }
+
+  @Test
+  void runsAndCountsMapsWhileTheLogIsStalled() {
+    ModelCluster cluster = ModelCluster.withWorkers(4);
+    cluster.submitJob(other);
+    cluster.logStalled = true;
+    cluster.runFor(60_000);
+
+    JobSummary summary = cluster.getStatus(other).summary();
+    assertThat(summary.maps().finished()).isEqualTo(20);
+    assertThat(summary.reduces().finished()).isZero();
+    assertThat(summary.state().isTerminal()).isFalse();
   }
 
   @Test

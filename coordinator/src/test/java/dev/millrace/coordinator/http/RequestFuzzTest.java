@@ -1,4 +1,5 @@
 package dev.millrace.coordinator.http;
+import dev.millrace.coordinator.server.LogLatency;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -96,7 +97,12 @@ class RequestFuzzTest {
     }
 
     @Override
-    public Leadership getLeadership() {
+    public LogLatency getLogLatency() {
+    return new LogLatency(0, 0, 0);
+  }
+
+  @Override
+  public Leadership getLeadership() {
       return new Leadership("fake", true, null, List.of(), null);
     }
   }

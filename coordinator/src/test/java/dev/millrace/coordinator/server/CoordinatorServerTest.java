@@ -1,4 +1,17 @@
 package dev.millrace.coordinator.server;
+import dev.millrace.coordinator.core.state.CoreConfig;
+import dev.millrace.coordinator.core.StateMachine;
+import dev.millrace.protocol.message.Refused;
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import dev.millrace.coordinator.core.state.JobMarker;
+import dev.millrace.protocol.message.JobKey;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -52,6 +65,7 @@ class CoordinatorServerTest {
 
   @TempDir Path directory;
   private final List<CoordinatorServer> servers = new ArrayList<>();
+  private final AtomicReference<@Nullable Consumer<JobMarker>> nextHang = new AtomicReference<>();
   private ClusterKeys keys;
 
   @BeforeEach
@@ -111,24 +125,51 @@ class CoordinatorServerTest {
             probes.countDown();
           }
         };
-    try (MessageServer stalled =
-        MessageServer.start(new HostPort("127.0.0.1", 0), keys, WorkerMessage.parser(), handler)) {
-      LogDirectory log =
-          new LogDirectory(new FileStorage(), StoragePath.of(directory.resolve("state/log")));
-      log.createIfAbsent(1);
-      LogReader reader = new LogReader(log, _ -> {});
-      reader.readAvailable();
-      assertThat(
-              reader.tryTakeOver(
-                  LeaderInfo.newBuilder()
-                      .setControlAddress("127.0.0.1:" + stalled.getPort())
-                      .setHttpUrl("stalled")
-                      .build(),
-                  _ -> {}))
-          .isPresent();
+    try (MessageServer _ = startSilentLeader(handler)) {
       CoordinatorServer standby = startServer("standby");
       probes.await();
       assertThat(standby.getService().getLeadership().leaderUrl()).isEqualTo("stalled");
+    }
+  }
+
+  @Test
+  void replacesHungLeadersAndFailsTheJobThatTwoOfThemComputedFor() throws Exception {
+    List<CoordinatorServer> pair =
+        List.of(awaitLeader(startHangableServer("first"), "first"), startHangableServer("second"));
+    JobKey job = submitJob(pair.getFirst(), "culprit");
+    submitJob(pair.getFirst(), "other");
+
+    for (int hangCount = 0; hangCount < 2; hangCount++) {
+      assertThat(callLeader(new Request.GetJob("culprit")).summary().failure()).isNull();
+      hangLeader(job, Thread::onSpinWait);
+    }
+
+    assertThat(callLeader(new Request.AwaitJob("culprit", 60_000)).summary().failure()).contains("hung twice");
+    assertThat(callLeader(new Request.GetJob("other")).summary().failure()).isNull();
+  }
+
+  @Test
+  void soleLeaderRecoversFromBeingBlockedAndBlamesNoJob() throws Exception {
+    JobKey job = submitJob(awaitLeader(startHangableServer("first"), "first"), "job");
+
+    hangLeader(job, LockSupport::park);
+
+    assertThat(callLeader(new Request.GetMetrics()).epoch()).isEqualTo(2);
+    LogReader reader = new LogReader(openLog(), _ -> {});
+    reader.readAvailable();
+    assertThat(reader.getLeader().orElseThrow().getBlamedJobsList()).isEmpty();
+  }
+
+  @Test
+  void standbyThatCanWriteReplacesALeaderThatCannot() throws Exception {
+    MessageServer.Handler<WorkerMessage, CoordinatorMessage> handler =
+        connection -> {
+          while (connection.receive().hasHeartbeat()) {
+            connection.send(CoordinatorMessage.newBuilder().setRefused(Refused.getDefaultInstance()).build());
+          }
+        };
+    try (MessageServer _ = startSilentLeader(handler)) {
+      assertThat(awaitLeader(startServer("standby"), "standby").getService().call(new Request.ListJobs())).isEmpty();
     }
   }
 
@@ -218,6 +259,74 @@ class CoordinatorServerTest {
                 "0"));
     servers.add(CoordinatorServer.start(config, keys, httpUrl));
     return servers.getLast();
+  }
+
+  /** Fences the log as the leader "stalled", which writes no further batch. */
+  private MessageServer startSilentLeader(MessageServer.Handler<WorkerMessage, CoordinatorMessage> handler) throws IOException {
+    MessageServer server = MessageServer.start(new HostPort("127.0.0.1", 0), keys, WorkerMessage.parser(), handler);
+    LogDirectory log = openLog();
+    log.createIfAbsent(1);
+    LogReader reader = new LogReader(log, _ -> {});
+    reader.readAvailable();
+    LeaderInfo identity = LeaderInfo.newBuilder().setControlAddress("127.0.0.1:" + server.getPort()).setHttpUrl("stalled").build();
+    assertThat(reader.tryTakeOver(identity, _ -> {})).isPresent();
+    return server;
+  }
+
+  private LogDirectory openLog() {
+    return new LogDirectory(new FileStorage(), StoragePath.of(directory.resolve("state/log")));
+  }
+
+  /** Starts a server whose state machine runs {@link #nextHang} when it draws a random number. */
+  private CoordinatorServer startHangableServer(String httpUrl) throws IOException {
+    NodeConfig config =
+        NodeConfig.of(
+            Map.of(
+                ConfigKeys.STATE_URI.name(), directory.resolve("state").toString(),
+                ConfigKeys.CONTROL_PORT.name(), "0",
+                ConfigKeys.TAKEOVER_TIMEOUT_MILLIS.name(), "1500"));
+    servers.add(CoordinatorServer.start(config, keys, httpUrl, this::createHangableMachine));
+    return servers.getLast();
+  }
+
+  private StateMachine createHangableMachine(CoreConfig config) {
+    var marker = new CompletableFuture<JobMarker>();
+    var machine = new StateMachine(config, () -> {
+              Optional.ofNullable(nextHang.getAndSet(null)).ifPresent(hang -> hang.accept(marker.join()));
+              return ThreadLocalRandom.current().nextLong();
+            });
+    marker.complete(machine.getJobMarker());
+    return machine;
+  }
+
+  /** Makes the event loop repeat {@code iteration} for {@code job} until the leader resigns. */
+  private void hangLeader(JobKey job, Runnable iteration) throws IOException {
+    CoordinatorService leader = awaitAnyLeader();
+    BooleanSupplier loop = () -> {
+          while (!Thread.currentThread().isInterrupted()) {
+            iteration.run();
+          }
+          return true;
+        };
+    nextHang.set(marker -> marker.runMarked(job, loop));
+    JobRequest trigger = createRequest(directory.resolve("trigger")).setJobId("trigger").build();
+    assertThatThrownBy(() -> leader.call(new Request.SubmitJob(CALLER, trigger))).isInstanceOf(NotLeaderException.class);
+  }
+
+  private JobKey submitJob(CoordinatorServer server, String jobId) throws IOException {
+    JobRequest job = createRequest(directory.resolve(jobId)).setJobId(jobId).build();
+    server.getService().call(new Request.SubmitJob(CALLER, job));
+    return server.getService().call(new Request.ListJobKeys(CALLER, jobId)).getFirst();
+  }
+
+  private <T> T callLeader(Request<T> request) {
+    return awaitAnyLeader().call(request);
+  }
+
+  private CoordinatorService awaitAnyLeader() {
+    return await().forever().until(
+            () -> servers.stream().map(CoordinatorServer::getService).filter(service -> service.getLeadership().leading()).findAny(),
+            Optional::isPresent).orElseThrow();
   }
 
   /** Waits until {@code server} names {@code leaderUrl} as the leader. */

@@ -27,6 +27,10 @@ public final class FinalTimeline {
     convertGradually(clock);
   }
 
+  public static FinalTimeline createEmpty(LogicalClock clock) {
+    return new FinalTimeline(List.of(), List.of(), clock);
+  }
+
   public int getAttemptCount() {
     return attemptCount;
   }

@@ -234,12 +234,8 @@ public final class Job {
 
   /** Runs {@code action} unless the job has ended. An exception in it fails only this job. */
   public void runIsolated(Runnable action) {
-    try {
-      if (!isRemoved) {
-        action.run();
-      }
-    } catch (RuntimeException e) {
-      listener.onInternalError(e);
+    if (!isRemoved) {
+      listener.runIsolated(() -> { action.run(); return true; });
     }
   }
 

@@ -1,4 +1,5 @@
 package dev.millrace.coordinator.core.graph;
+import java.util.function.BooleanSupplier;
 
 /** Receives what the scheduler learns about one job. A method may remove the job. */
 public interface JobListener {
@@ -8,8 +9,11 @@ public interface JobListener {
   /** The job cannot succeed. */
   void onFailure(String message);
 
-  /** Scheduling this job threw {@code cause}, which fails this job and no other. */
-  void onInternalError(RuntimeException cause);
+  /**
+   * Runs a computation for this job and returns its result. An exception fails this job and no other,
+   * and gives false. A hang is blamed on this job.
+   */
+  boolean runIsolated(BooleanSupplier action);
 
   /** A worker found a map's {@code file:} input changed, or does not share the file system. */
   void onInputMismatch(int mapIndex);

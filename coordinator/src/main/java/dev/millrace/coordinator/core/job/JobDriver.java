@@ -1,4 +1,6 @@
 package dev.millrace.coordinator.core.job;
+import java.util.function.BooleanSupplier;
+import dev.millrace.coordinator.core.state.JobMarker;
 
 import dev.millrace.coordinator.core.event.RejectionReason;
 import dev.millrace.coordinator.core.event.RequestRejectedException;
@@ -56,6 +58,7 @@ final class JobDriver implements JobListener {
   private final Scheduler scheduler;
   private final Outbox outbox;
   private final LogicalClock clock;
+  private final JobMarker marker;
   private final EndListener endListener;
   private final Map<String, Long> milestoneMillis = new LinkedHashMap<>();
   private boolean ended;
@@ -78,6 +81,7 @@ final class JobDriver implements JobListener {
       Scheduler scheduler,
       Outbox outbox,
       LogicalClock clock,
+      JobMarker marker,
       EndListener endListener) {
     this.ledger = ledger;
     this.storage = storage;
@@ -85,6 +89,7 @@ final class JobDriver implements JobListener {
     this.scheduler = scheduler;
     this.outbox = outbox;
     this.clock = clock;
+    this.marker = marker;
     this.endListener = endListener;
   }
 
@@ -100,6 +105,17 @@ final class JobDriver implements JobListener {
       publishOutput();
     } else if (ledger.isComplete()) {
       onTasksComplete();
+    }
+  }
+
+  /** Fails a recovered job without scheduling it, unless its commit was decided already. */
+  void abandonJob(String message) {
+    if (ledger.isCommitDecided()) {
+      publishOutput();
+    } else {
+      mayHaveCommitted = true;
+      onFailure(message);
+      verifyStaging();
     }
   }
 
@@ -150,7 +166,16 @@ final class JobDriver implements JobListener {
   }
 
   @Override
-  public void onInternalError(RuntimeException cause) {
+  public boolean runIsolated(BooleanSupplier action) {
+    try {
+      return marker.runMarked(ledger.getKey(), action);
+    } catch (RuntimeException e) {
+      onInternalError(e);
+      return false;
+    }
+  }
+
+  void onInternalError(RuntimeException cause) {
     outbox.logWarning(
         "Job "
             + ledger.getId()

@@ -1,4 +1,6 @@
 package dev.millrace.coordinator.core.job;
+import java.util.Collections;
+import dev.millrace.coordinator.core.state.JobMarker;
 
 import static java.util.Objects.requireNonNull;
 
@@ -31,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts and ends jobs. */
 public final class JobRegistry implements JobDriver.EndListener {
+  private static final int MAX_HANGS_PER_JOB = 2;
+
   final StagingCleaner staging;
   private final HistoryRetention history;
   private final CoreConfig config;
@@ -40,6 +44,7 @@ public final class JobRegistry implements JobDriver.EndListener {
   private final LogicalClock clock;
   private final StorageDispatcher dispatcher;
   private final Scheduler scheduler;
+  private final JobMarker marker;
   private final Map<String, JobDriver> drivers = new LinkedHashMap<>();
   private final Map<String, Set<Runnable>> endCallbacks = new HashMap<>();
   private long submittedCount;
@@ -53,7 +58,9 @@ public final class JobRegistry implements JobDriver.EndListener {
       LogicalClock clock,
       RandomGenerator random,
       StorageDispatcher dispatcher,
-      Scheduler scheduler) {
+      Scheduler scheduler,
+      JobMarker marker) {
+    this.marker = marker;
     this.config = config;
     this.random = random;
     this.state = state;
@@ -65,12 +72,26 @@ public final class JobRegistry implements JobDriver.EndListener {
     staging = new StagingCleaner(state, outbox, clock, dispatcher, history::evictJobs);
   }
 
-  /** Resumes the jobs and the clean-up that a predecessor left unfinished. */
-  public void recoverJobs() {
+  /**
+   * Resumes the jobs and the clean-up that a predecessor left unfinished.
+   *
+   * @param blamedJobs has a job once for each predecessor that hung while computing for it
+   */
+  public void recoverJobs(List<JobKey> blamedJobs) {
     staging.resumeDeletions();
     history.evictJobs();
     List.copyOf(state.getActiveJobs())
-        .forEach(ledger -> runForJob(ledger.getKey(), () -> createDriver(ledger).startJob(true)));
+        .forEach(ledger -> runForJob(ledger.getKey(), () -> recoverJob(ledger, blamedJobs)));
+  }
+
+  private void recoverJob(JobLedger ledger, List<JobKey> blamedJobs) {
+    JobDriver driver = createDriver(ledger);
+    if (Collections.frequency(blamedJobs, ledger.getKey()) < MAX_HANGS_PER_JOB) {
+      driver.startJob(true);
+    } else {
+      driver.abandonJob(
+          "The coordinator hung twice while scheduling the job, and its log has the stack trace");
+    }
   }
 
   /** Logs a new job, which starts and becomes visible to clients once the record is durable. */
@@ -108,7 +129,7 @@ public final class JobRegistry implements JobDriver.EndListener {
   /** Runs {@code action}. If it throws, {@code job} fails and all other jobs go on. */
   public void runForJob(JobKey job, Runnable action) {
     try {
-      action.run();
+      marker.runMarked(job, () -> { action.run(); return true; });
     } catch (RuntimeException e) {
       JobDriver driver = findRunningDriver(job);
       if (driver == null) {
@@ -189,6 +210,7 @@ public final class JobRegistry implements JobDriver.EndListener {
             scheduler,
             outbox,
             clock,
+            marker,
             this);
     drivers.put(ledger.getId(), driver);
     return driver;

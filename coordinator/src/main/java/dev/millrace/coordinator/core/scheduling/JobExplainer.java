@@ -68,8 +68,9 @@ final class JobExplainer {
   }
 
   private static TaskCounts countTasks(Stage stage) {
-    return new TaskCounts(
-        stage.getTaskCount(), stage.getRunningCount(), stage.getDurableWinnerCount());
+    // An output task that counts as finished never runs again (P4). A map promises nothing.
+    int finishedCount = stage.feedsReducers() ? stage.getWinners().getWinnerCount() : stage.getDurableWinnerCount();
+    return new TaskCounts(stage.getTaskCount(), stage.getRunningCount(), finishedCount);
   }
 
   private static double computeFinishedFraction(Stage stage) {

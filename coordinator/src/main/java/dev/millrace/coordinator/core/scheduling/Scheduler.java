@@ -1,4 +1,5 @@
 package dev.millrace.coordinator.core.scheduling;
+import java.util.Optional;
 
 import static java.util.Objects.requireNonNull;
 
@@ -118,7 +119,10 @@ public final class Scheduler {
 
   /** Stops a job's attempts and deletes its files on all connected workers. */
   public RemovedJob removeJob(JobKey key) {
-    Job job = getJob(key);
+    Job job = graph.findJob(key);
+    if (job == null) { // It was never added, because it made leaders hang.
+      return new RemovedJob(JobActivity.NONE, FinalTimeline.createEmpty(clock));
+    }
     graph.removeJob(job);
     catalog.removeJob(job);
     retries.removeJob(job);
@@ -139,7 +143,7 @@ public final class Scheduler {
   }
 
   public void onPriorityChanged(JobKey key) {
-    queue.onJobChanged(getJob(key));
+    findJob(key).ifPresent(queue::onJobChanged);
     passDue = true;
   }
 
@@ -218,11 +222,11 @@ public final class Scheduler {
   }
 
   public JobActivity describeJob(JobKey key) {
-    return explainer.describeJob(getJob(key));
+    return findJob(key).map(explainer::describeJob).orElse(JobActivity.NONE);
   }
 
   public List<AttemptView> buildTimeline(JobKey key) {
-    return getJob(key).getTimeline().listAttempts();
+    return findJob(key).map(job -> job.getTimeline().listAttempts()).orElse(List.of());
   }
 
   public List<WorkerView> listWorkers() {
@@ -262,6 +266,10 @@ public final class Scheduler {
         membership.getLostCount(),
         fetchFailures.getReportCount(),
         graph.getTally().toView());
+  }
+
+  private Optional<Job> findJob(JobKey key) {
+    return Optional.ofNullable(graph.findJob(key));
   }
 
   private Job getJob(JobKey key) {

@@ -127,12 +127,7 @@ public final class TaskAssigner {
   }
 
   private boolean tryStartIsolated(JobQueue.Entry entry, boolean isFirstInLine) {
-    try {
-      return tryStartAttempt(entry, isFirstInLine);
-    } catch (RuntimeException e) {
-      entry.job().getListener().onInternalError(e);
-      return false;
-    }
+    return entry.job().getListener().runIsolated(() -> tryStartAttempt(entry, isFirstInLine));
   }
 
   private boolean tryStartAttempt(JobQueue.Entry entry, boolean isFirstInLine) {

@@ -1,0 +1,8 @@
+package dev.millrace.coordinator.server;
+
+/**
+ * How long this leader's batches have taken to become durable, retries included.
+ *
+ * @param recentMaxNanos the maximum of the latest batches, which span up to a minute
+ */
+public record LogLatency(long batchCount, long totalNanos, long recentMaxNanos) {}
