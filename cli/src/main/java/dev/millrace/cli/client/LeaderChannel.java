@@ -79,7 +79,8 @@ final class LeaderChannel {
             && findLeader().equals(Optional.of(url))) {
           // The leader's event loop runs, and the request is slow. Only one with a body, such as a
           // submission with many inputs, may take longer than retryTimeout.
-          long limitMillis = call.body() != null ? Long.MAX_VALUE : retryTimeout.minus(elapsed).toMillis() + 1;
+          long limitMillis =
+              call.body() != null ? Long.MAX_VALUE : retryTimeout.minus(elapsed).toMillis() + 1;
           responseTimeoutMillis = (int) Math.min(4L * responseTimeoutMillis, limitMillis);
           continue;
         }

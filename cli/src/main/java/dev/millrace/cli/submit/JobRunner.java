@@ -107,8 +107,10 @@ public final class JobRunner {
         || !Objects.equals(actual.requestId(), expected.requestId())) {
       throw new CommandException(
           ExitCode.UNKNOWN_OUTCOME,
-          "it has ended, and its ID now belongs to a job that " + actual.summary().user()
-              + " submitted at " + Formats.formatTime(actual.summary().submitEpochMillis()));
+          "it has ended, and its ID now belongs to a job that "
+              + actual.summary().user()
+              + " submitted at "
+              + Formats.formatTime(actual.summary().submitEpochMillis()));
     }
   }
 

@@ -1,6 +1,4 @@
 package dev.millrace.cli.client;
-import dev.millrace.coordinator.core.view.JobState;
-import dev.millrace.cli.submit.JobRunner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import dev.millrace.cli.submit.JobRunner;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
+import dev.millrace.coordinator.core.view.JobState;
 import dev.millrace.coordinator.http.api.ApiError;
 import dev.millrace.coordinator.http.api.ErrorCode;
 import dev.millrace.coordinator.http.api.Json;
@@ -146,7 +146,9 @@ class ApiClientTest {
   @Test
   @Timeout(20)
   void honorsRetryTimeoutWhenLeaderAnswersOnlyProbes() throws IOException {
-    URI url = startServer(exchange -> {
+    URI url =
+        startServer(
+            exchange -> {
               if (exchange.getRequestURI().getPath().startsWith("/health")) {
                 sendJson(exchange, 200, List.of());
               }
@@ -159,8 +161,15 @@ class ApiClientTest {
   @Test
   void doesNotFollowJobIdThatAnotherJobHasReused() throws IOException {
     var requestCount = new AtomicInteger();
-    URI url = startServer(exchange -> sendJson(exchange, 200,
-        requestCount.incrementAndGet() == 1 ? createStatus("first", JobState.RUNNING) : createStatus("second", JobState.COMMITTED)));
+    URI url =
+        startServer(
+            exchange ->
+                sendJson(
+                    exchange,
+                    200,
+                    requestCount.incrementAndGet() == 1
+                        ? createStatus("first", JobState.RUNNING)
+                        : createStatus("second", JobState.COMMITTED)));
 
     assertThatThrownBy(() -> new JobRunner(createClient(LONG_TIMEOUT, url), true).waitForJob("day"))
         .isInstanceOf(CommandException.class)
@@ -190,6 +199,4 @@ class ApiClientTest {
       exchange.getResponseBody().write(Json.formatBytes(body));
     }
   }
-
-
 }

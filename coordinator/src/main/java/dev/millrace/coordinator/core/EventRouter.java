@@ -1,6 +1,4 @@
 package dev.millrace.coordinator.core;
-import dev.millrace.protocol.message.JobKey;
-import dev.millrace.coordinator.core.state.JobMarker;
 
 import dev.millrace.coordinator.core.event.Effects;
 import dev.millrace.coordinator.core.event.Event;
@@ -15,12 +13,14 @@ import dev.millrace.coordinator.core.job.StorageDispatcher;
 import dev.millrace.coordinator.core.scheduling.Scheduler;
 import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.core.state.DurableState;
+import dev.millrace.coordinator.core.state.JobMarker;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.protocol.log.LeaderElected;
 import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.WorkerMessage;
 import java.util.List;
 import java.util.UUID;
@@ -36,7 +36,13 @@ final class EventRouter {
   private final JobRegistry registry;
   private final ResourceMonitor resources;
 
-  EventRouter(CoreConfig config, DurableState state, RandomGenerator random, JobMarker marker, long nowMillis, List<JobKey> blamedJobs) {
+  EventRouter(
+      CoreConfig config,
+      DurableState state,
+      RandomGenerator random,
+      JobMarker marker,
+      long nowMillis,
+      List<JobKey> blamedJobs) {
     clock = new LogicalClock(nowMillis);
     outbox = new Outbox(state, clock);
     LeaderElected.Builder elected =

@@ -1,6 +1,4 @@
 package dev.millrace.coordinator.core;
-import dev.millrace.protocol.message.JobKey;
-import dev.millrace.coordinator.core.state.JobMarker;
 
 import static java.util.Objects.requireNonNull;
 
@@ -9,7 +7,9 @@ import dev.millrace.coordinator.core.event.Effects;
 import dev.millrace.coordinator.core.event.Event;
 import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.core.state.DurableState;
+import dev.millrace.coordinator.core.state.JobMarker;
 import dev.millrace.protocol.log.LogRecord;
+import dev.millrace.protocol.message.JobKey;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;

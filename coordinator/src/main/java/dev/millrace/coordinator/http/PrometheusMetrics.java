@@ -1,10 +1,10 @@
 package dev.millrace.coordinator.http;
-import dev.millrace.coordinator.server.LogLatency;
 
 import dev.millrace.coordinator.core.event.Request;
 import dev.millrace.coordinator.core.view.AttemptCounts;
 import dev.millrace.coordinator.core.view.ClusterMetrics;
 import dev.millrace.coordinator.server.CoordinatorService;
+import dev.millrace.coordinator.server.LogLatency;
 import dev.millrace.coordinator.server.NotLeaderException;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
@@ -36,7 +36,8 @@ final class PrometheusMetrics {
 
   String scrapeText() {
     try {
-      return new ClusterSample().formatText(service.call(new Request.GetMetrics()), service.getLogLatency())
+      return new ClusterSample()
+              .formatText(service.call(new Request.GetMetrics()), service.getLogLatency())
           + processRegistry.scrape();
     } catch (NotLeaderException e) {
       return processRegistry.scrape();
@@ -62,7 +63,10 @@ final class PrometheusMetrics {
           "log.stall.seconds",
           "Age of the oldest unwritten log record",
           cluster.logStallMillis() / 1000.0);
-      addGauge("log.commit.max.seconds", "Longest write of the last 60 log batches", log.recentMaxNanos() / 1e9);
+      addGauge(
+          "log.commit.max.seconds",
+          "Longest write of the last 60 log batches",
+          log.recentMaxNanos() / 1e9);
       addCounter("log.commits", "Written log batches", log.batchCount());
       addCounter("log.commit.seconds", "Time spent writing log batches", log.totalNanos() / 1e9);
       addCounter("jobs.submitted", "Accepted jobs", cluster.submittedJobs());

@@ -1,10 +1,10 @@
 package dev.millrace.coordinator.log;
-import dev.millrace.protocol.message.JobKey;
 
 import com.google.protobuf.ByteString;
 import dev.millrace.protocol.log.LeaderInfo;
 import dev.millrace.protocol.log.LogBatch;
 import dev.millrace.protocol.log.LogPosition;
+import dev.millrace.protocol.message.JobKey;
 import dev.millrace.storage.PathExistsException;
 import dev.millrace.storage.PathNotFoundException;
 import dev.millrace.storage.Storage;
@@ -63,7 +63,12 @@ public final class LogWriter {
   public synchronized void blameJob(JobKey job) {
     List<JobKey> earlier = getBlamedJobs();
     int firstIndex = Math.max(0, earlier.size() + 1 - MAX_BLAMED_JOBS);
-    leader = leader.toBuilder().clearBlamedJobs().addAllBlamedJobs(earlier.subList(firstIndex, earlier.size())).addBlamedJobs(job).build();
+    leader =
+        leader.toBuilder()
+            .clearBlamedJobs()
+            .addAllBlamedJobs(earlier.subList(firstIndex, earlier.size()))
+            .addBlamedJobs(job)
+            .build();
   }
 
   /** Returns the number of batches in the current generation. */

@@ -1,11 +1,7 @@
 package dev.millrace.coordinator.server;
-import dev.millrace.coordinator.core.state.CoreConfig;
-import dev.millrace.coordinator.core.StateMachine;
-import java.security.SecureRandom;
-import java.util.function.Function;
-import java.util.ArrayList;
-import java.util.List;
 
+import dev.millrace.coordinator.core.StateMachine;
+import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.log.LeadershipLostException;
 import dev.millrace.coordinator.log.LogDirectory;
 import dev.millrace.protocol.config.ConfigKeys;
@@ -19,8 +15,12 @@ import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.routing.RoutingStorage;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,13 +42,22 @@ public final class CoordinatorServer implements AutoCloseable {
   private final Thread thread;
   private final CompletableFuture<IOException> fatalFailure = new CompletableFuture<>();
 
-  private CoordinatorServer(NodeConfig nodeConfig, ClusterKeys keys, String httpUrl, Function<CoreConfig, StateMachine> machineFactory) throws IOException {
- config = ServerConfig.from(nodeConfig);
+  private CoordinatorServer(
+      NodeConfig nodeConfig,
+      ClusterKeys keys,
+      String httpUrl,
+      Function<CoreConfig, StateMachine> machineFactory)
+      throws IOException {
+    config = ServerConfig.from(nodeConfig);
     jobStorages = new JobStorages(nodeConfig, storage);
     role = new Role(config);
     standby =
         new Standby(
-            config, keys, new LogDirectory(storage, config.stateDirectory().resolve("log")), role, () -> machineFactory.apply(config.core()));
+            config,
+            keys,
+            new LogDirectory(storage, config.stateDirectory().resolve("log")),
+            role,
+            () -> machineFactory.apply(config.core()));
     String advertisedHost = nodeConfig.getAdvertisedHost();
     HostPort bindAddress =
         new HostPort(nodeConfig.get(ConfigKeys.BIND_HOST), nodeConfig.get(ConfigKeys.CONTROL_PORT));
@@ -78,7 +87,12 @@ public final class CoordinatorServer implements AutoCloseable {
     return start(config, keys, httpUrl, core -> new StateMachine(core, new SecureRandom()));
   }
 
-  static CoordinatorServer start(NodeConfig config, ClusterKeys keys, String httpUrl, Function<CoreConfig, StateMachine> machineFactory) throws IOException {
+  static CoordinatorServer start(
+      NodeConfig config,
+      ClusterKeys keys,
+      String httpUrl,
+      Function<CoreConfig, StateMachine> machineFactory)
+      throws IOException {
     CoordinatorServer server = new CoordinatorServer(config, keys, httpUrl, machineFactory);
     server.thread.start();
     return server;
@@ -119,7 +133,8 @@ public final class CoordinatorServer implements AutoCloseable {
     for (boolean starting = true; ; starting = false) {
       eventLoops.removeIf(eventLoop -> !eventLoop.isAlive());
       if (eventLoops.size() > MAX_HUNG_THREADS) {
-        fatalFailure.complete(new IOException(eventLoops.size() + " event loops are hung; restart the coordinator"));
+        fatalFailure.complete(
+            new IOException(eventLoops.size() + " event loops are hung; restart the coordinator"));
         return;
       }
       RetryBackoff backoff = new RetryBackoff();

@@ -1,5 +1,4 @@
 package dev.millrace.coordinator.server;
-import dev.millrace.coordinator.core.state.JobMarker;
 
 import static java.util.Objects.requireNonNull;
 
@@ -14,6 +13,7 @@ import dev.millrace.coordinator.core.event.Request;
 import dev.millrace.coordinator.core.event.RequestRejectedException;
 import dev.millrace.coordinator.core.event.StorageOperation;
 import dev.millrace.coordinator.core.event.StorageResult;
+import dev.millrace.coordinator.core.state.JobMarker;
 import dev.millrace.coordinator.log.LeadershipLostException;
 import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.CredentialRequest;
@@ -86,7 +86,8 @@ final class Leader implements AutoCloseable {
     machine = election.machine();
     watchdog = new EventLoopWatchdog(machine.getJobMarker(), config.getHangTimeoutMillis());
     List<JobKey> blamedJobs = election.writer().getBlamedJobs();
-    eventLoopThread = Thread.ofPlatform().daemon().name("event-loop").unstarted(() -> runEventLoop(blamedJobs));
+    eventLoopThread =
+        Thread.ofPlatform().daemon().name("event-loop").unstarted(() -> runEventLoop(blamedJobs));
     log =
         new LogFlusher(
             config,
@@ -122,7 +123,10 @@ final class Leader implements AutoCloseable {
         log.blameJob(job.get());
       }
       ended = true; // Before the message, because the logger may be what blocks the event loop.
-      LOG.error("Resigning, because the event loop has hung for {} ms", config.getHangTimeoutMillis(), hang);
+      LOG.error(
+          "Resigning, because the event loop has hung for {} ms",
+          config.getHangTimeoutMillis(),
+          hang);
     }
   }
 

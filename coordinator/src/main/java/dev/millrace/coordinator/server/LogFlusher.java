@@ -1,12 +1,12 @@
 package dev.millrace.coordinator.server;
-import java.util.Arrays;
-import dev.millrace.protocol.message.JobKey;
 
 import com.google.protobuf.ByteString;
 import dev.millrace.coordinator.log.GroupCommitLog;
 import dev.millrace.coordinator.log.LeadershipLostException;
 import dev.millrace.coordinator.log.LogWriter;
 import dev.millrace.protocol.log.LogRecord;
+import dev.millrace.protocol.message.JobKey;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -78,7 +78,8 @@ final class LogFlusher {
   }
 
   synchronized LogLatency getLatency() {
-    return new LogLatency(batchCount, totalBatchNanos, Arrays.stream(recentBatchNanos).max().orElseThrow());
+    return new LogLatency(
+        batchCount, totalBatchNanos, Arrays.stream(recentBatchNanos).max().orElseThrow());
   }
 
   /** Writes batches until {@link #stop} is called. */

@@ -40,7 +40,9 @@ final class Role {
 
   synchronized Leadership getLeadership(String coordinatorId) {
     Leader current = leader;
-    return new Leadership(coordinatorId, current != null && current.isResponsive(),
+    return new Leadership(
+        coordinatorId,
+        current != null && current.isResponsive(),
         leaderUrl,
         List.copyOf(coordinatorUrls),
         takeoverEpochMillis);

@@ -1,6 +1,4 @@
 package dev.millrace.coordinator.server;
-import java.util.List;
-import java.util.function.Supplier;
 
 import dev.millrace.coordinator.core.StateMachine;
 import dev.millrace.coordinator.log.LeadershipLostException;
@@ -20,16 +18,19 @@ import dev.millrace.storage.StorageUnavailableException;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Follows the log and decides when to take over. A wrong decision costs time but is safe.
  *
- * <p>A leader is replaced when its log is silent and it also fails a probe over the network. One that
- * answers is replaced only if this standby would do better: it can write the log and the leader
- * cannot, or workers reach only this standby. Slow storage alone therefore causes no takeover.
+ * <p>A leader is replaced when its log is silent and it also fails a probe over the network. One
+ * that answers is replaced only if this standby would do better: it can write the log and the
+ * leader cannot, or workers reach only this standby. Slow storage alone therefore causes no
+ * takeover.
  */
 final class Standby {
   private static final Logger LOG = LoggerFactory.getLogger(Standby.class);
@@ -41,7 +42,11 @@ final class Standby {
   /** A fenced log and the state that it holds. */
   record Election(StateMachine machine, LogWriter writer) {}
 
-  private enum LeaderHealth { HEALTHY, LOG_STALLED, ABSENT }
+  private enum LeaderHealth {
+    HEALTHY,
+    LOG_STALLED,
+    ABSENT
+  }
 
   private final ServerConfig config;
   private final ClusterKeys keys;
@@ -51,7 +56,12 @@ final class Standby {
   private final SecureRandom random = new SecureRandom();
   private long informedLeaderNonce;
 
-  Standby(ServerConfig config, ClusterKeys keys, LogDirectory directory, Role role, Supplier<StateMachine> machineFactory) {
+  Standby(
+      ServerConfig config,
+      ClusterKeys keys,
+      LogDirectory directory,
+      Role role,
+      Supplier<StateMachine> machineFactory) {
     this.machineFactory = machineFactory;
     this.config = config;
     this.keys = keys;
@@ -158,7 +168,8 @@ final class Standby {
    * Returns whether this process can write quickly, twice and some time apart. If storage has just
    * recovered for everyone, the leader writes a batch in between, which defeats the takeover.
    */
-  private boolean isLogWritable(RetryBackoff backoff) throws StorageException, LeadershipLostException {
+  private boolean isLogWritable(RetryBackoff backoff)
+      throws StorageException, LeadershipLostException {
     for (long delayMillis : List.of(0L, config.getSuspicionMillis())) {
       backoff.sleepUnlessCancelled(delayMillis);
       long startMillis = MonotonicClock.getMillis();

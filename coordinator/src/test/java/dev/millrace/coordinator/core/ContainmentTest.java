@@ -1,5 +1,4 @@
 package dev.millrace.coordinator.core;
-import dev.millrace.coordinator.core.view.JobSummary;
 
 import static dev.millrace.coordinator.core.model.ModelCluster.ADMINISTRATOR;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import dev.millrace.coordinator.core.model.ModelCluster;
 import dev.millrace.coordinator.core.model.ModelJob;
 import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.core.view.JobReport;
+import dev.millrace.coordinator.core.view.JobSummary;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.TaskKind;
 import java.util.List;

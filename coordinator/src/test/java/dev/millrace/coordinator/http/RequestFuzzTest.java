@@ -1,5 +1,4 @@
 package dev.millrace.coordinator.http;
-import dev.millrace.coordinator.server.LogLatency;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -12,6 +11,7 @@ import dev.millrace.coordinator.core.event.RequestRejectedException;
 import dev.millrace.coordinator.server.AttemptLog;
 import dev.millrace.coordinator.server.CoordinatorService;
 import dev.millrace.coordinator.server.Leadership;
+import dev.millrace.coordinator.server.LogLatency;
 import dev.millrace.protocol.config.ConfigKeys;
 import dev.millrace.protocol.config.NodeConfig;
 import dev.millrace.protocol.security.ClusterKeys;
@@ -98,11 +98,11 @@ class RequestFuzzTest {
 
     @Override
     public LogLatency getLogLatency() {
-    return new LogLatency(0, 0, 0);
-  }
+      return new LogLatency(0, 0, 0);
+    }
 
-  @Override
-  public Leadership getLeadership() {
+    @Override
+    public Leadership getLeadership() {
       return new Leadership("fake", true, null, List.of(), null);
     }
   }

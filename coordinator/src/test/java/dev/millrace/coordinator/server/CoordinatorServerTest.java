@@ -1,25 +1,15 @@
 package dev.millrace.coordinator.server;
-import dev.millrace.coordinator.core.state.CoreConfig;
-import dev.millrace.coordinator.core.StateMachine;
-import dev.millrace.protocol.message.Refused;
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.Optional;
-import java.util.function.BooleanSupplier;
-import dev.millrace.coordinator.core.state.JobMarker;
-import dev.millrace.protocol.message.JobKey;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
+import dev.millrace.coordinator.core.StateMachine;
 import dev.millrace.coordinator.core.event.Caller;
 import dev.millrace.coordinator.core.event.Request;
+import dev.millrace.coordinator.core.state.CoreConfig;
+import dev.millrace.coordinator.core.state.JobMarker;
 import dev.millrace.coordinator.core.view.JobSummary;
 import dev.millrace.coordinator.log.LogDirectory;
 import dev.millrace.coordinator.log.LogReader;
@@ -30,8 +20,10 @@ import dev.millrace.protocol.log.LeaderInfo;
 import dev.millrace.protocol.message.ArtifactChunk;
 import dev.millrace.protocol.message.ArtifactRequest;
 import dev.millrace.protocol.message.CoordinatorMessage;
+import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.protocol.message.Ping;
+import dev.millrace.protocol.message.Refused;
 import dev.millrace.protocol.message.Register;
 import dev.millrace.protocol.message.WorkerMessage;
 import dev.millrace.protocol.security.ClusterKeys;
@@ -50,9 +42,17 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -144,7 +144,8 @@ class CoordinatorServerTest {
       hangLeader(job, Thread::onSpinWait);
     }
 
-    assertThat(callLeader(new Request.AwaitJob("culprit", 60_000)).summary().failure()).contains("hung twice");
+    assertThat(callLeader(new Request.AwaitJob("culprit", 60_000)).summary().failure())
+        .contains("hung twice");
     assertThat(callLeader(new Request.GetJob("other")).summary().failure()).isNull();
   }
 
@@ -165,11 +166,16 @@ class CoordinatorServerTest {
     MessageServer.Handler<WorkerMessage, CoordinatorMessage> handler =
         connection -> {
           while (connection.receive().hasHeartbeat()) {
-            connection.send(CoordinatorMessage.newBuilder().setRefused(Refused.getDefaultInstance()).build());
+            connection.send(
+                CoordinatorMessage.newBuilder().setRefused(Refused.getDefaultInstance()).build());
           }
         };
     try (MessageServer _ = startSilentLeader(handler)) {
-      assertThat(awaitLeader(startServer("standby"), "standby").getService().call(new Request.ListJobs())).isEmpty();
+      assertThat(
+              awaitLeader(startServer("standby"), "standby")
+                  .getService()
+                  .call(new Request.ListJobs()))
+          .isEmpty();
     }
   }
 
@@ -262,13 +268,19 @@ class CoordinatorServerTest {
   }
 
   /** Fences the log as the leader "stalled", which writes no further batch. */
-  private MessageServer startSilentLeader(MessageServer.Handler<WorkerMessage, CoordinatorMessage> handler) throws IOException {
-    MessageServer server = MessageServer.start(new HostPort("127.0.0.1", 0), keys, WorkerMessage.parser(), handler);
+  private MessageServer startSilentLeader(
+      MessageServer.Handler<WorkerMessage, CoordinatorMessage> handler) throws IOException {
+    MessageServer server =
+        MessageServer.start(new HostPort("127.0.0.1", 0), keys, WorkerMessage.parser(), handler);
     LogDirectory log = openLog();
     log.createIfAbsent(1);
     LogReader reader = new LogReader(log, _ -> {});
     reader.readAvailable();
-    LeaderInfo identity = LeaderInfo.newBuilder().setControlAddress("127.0.0.1:" + server.getPort()).setHttpUrl("stalled").build();
+    LeaderInfo identity =
+        LeaderInfo.newBuilder()
+            .setControlAddress("127.0.0.1:" + server.getPort())
+            .setHttpUrl("stalled")
+            .build();
     assertThat(reader.tryTakeOver(identity, _ -> {})).isPresent();
     return server;
   }
@@ -291,8 +303,12 @@ class CoordinatorServerTest {
 
   private StateMachine createHangableMachine(CoreConfig config) {
     var marker = new CompletableFuture<JobMarker>();
-    var machine = new StateMachine(config, () -> {
-              Optional.ofNullable(nextHang.getAndSet(null)).ifPresent(hang -> hang.accept(marker.join()));
+    var machine =
+        new StateMachine(
+            config,
+            () -> {
+              Optional.ofNullable(nextHang.getAndSet(null))
+                  .ifPresent(hang -> hang.accept(marker.join()));
               return ThreadLocalRandom.current().nextLong();
             });
     marker.complete(machine.getJobMarker());
@@ -302,7 +318,8 @@ class CoordinatorServerTest {
   /** Makes the event loop repeat {@code iteration} for {@code job} until the leader resigns. */
   private void hangLeader(JobKey job, Runnable iteration) throws IOException {
     CoordinatorService leader = awaitAnyLeader();
-    BooleanSupplier loop = () -> {
+    BooleanSupplier loop =
+        () -> {
           while (!Thread.currentThread().isInterrupted()) {
             iteration.run();
           }
@@ -310,7 +327,8 @@ class CoordinatorServerTest {
         };
     nextHang.set(marker -> marker.runMarked(job, loop));
     JobRequest trigger = createRequest(directory.resolve("trigger")).setJobId("trigger").build();
-    assertThatThrownBy(() -> leader.call(new Request.SubmitJob(CALLER, trigger))).isInstanceOf(NotLeaderException.class);
+    assertThatThrownBy(() -> leader.call(new Request.SubmitJob(CALLER, trigger)))
+        .isInstanceOf(NotLeaderException.class);
   }
 
   private JobKey submitJob(CoordinatorServer server, String jobId) throws IOException {
@@ -324,9 +342,16 @@ class CoordinatorServerTest {
   }
 
   private CoordinatorService awaitAnyLeader() {
-    return await().forever().until(
-            () -> servers.stream().map(CoordinatorServer::getService).filter(service -> service.getLeadership().leading()).findAny(),
-            Optional::isPresent).orElseThrow();
+    return await()
+        .forever()
+        .until(
+            () ->
+                servers.stream()
+                    .map(CoordinatorServer::getService)
+                    .filter(service -> service.getLeadership().leading())
+                    .findAny(),
+            Optional::isPresent)
+        .orElseThrow();
   }
 
   /** Waits until {@code server} names {@code leaderUrl} as the leader. */

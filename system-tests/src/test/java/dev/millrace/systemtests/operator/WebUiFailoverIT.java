@@ -17,6 +17,8 @@ import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.openqa.selenium.By;
+import org.openqa.selenium.WebDriverException;
+import org.openqa.selenium.WindowType;
 
 /** The page follows a new leader, over HTTPS, in a browser that trusts only cluster.crt. */
 class WebUiFailoverIT extends WebUiTestBase {
@@ -65,6 +67,35 @@ class WebUiFailoverIT extends WebUiTestBase {
       browser.findElement(By.linkText("Workers")).click();
       waitForText("Workers that have been down since before then are not listed");
       assertThat(Cli.runCommand("status", "ended", connection).stdout()).contains("New leader");
+
+      first.start();
+      assertSignOutLeavesNoToken(urls);
+    }
+  }
+
+  private void assertSignOutLeavesNoToken(List<String> urls) {
+    String firstTab = browser.getWindowHandle();
+    browser.switchTo().newWindow(WindowType.TAB).get(urls.get(1) + "/#/jobs/ended");
+    waitForText("its timeline was not kept");
+    browser.findElement(By.id("sign-out")).click();
+    browser.switchTo().window(firstTab);
+    waitForText("Paste your token");
+
+    for (String url : urls) {
+      Polling.waitUntil(url + " serves the page", () -> tryOpenPage(url));
+      waitForText("Paste your token");
+      assertThat(browser.getCurrentUrl()).startsWith(url);
+      assertThat(browser.executeScript("return localStorage.length + sessionStorage.length"))
+          .isEqualTo(0L);
+    }
+  }
+
+  private boolean tryOpenPage(String url) {
+    try {
+      browser.get(url);
+      return true;
+    } catch (WebDriverException e) {
+      return false;
     }
   }
 

@@ -235,7 +235,11 @@ public final class Job {
   /** Runs {@code action} unless the job has ended. An exception in it fails only this job. */
   public void runIsolated(Runnable action) {
     if (!isRemoved) {
-      listener.runIsolated(() -> { action.run(); return true; });
+      listener.runIsolated(
+          () -> {
+            action.run();
+            return true;
+          });
     }
   }
 

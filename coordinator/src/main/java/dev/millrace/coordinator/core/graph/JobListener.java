@@ -1,4 +1,5 @@
 package dev.millrace.coordinator.core.graph;
+
 import java.util.function.BooleanSupplier;
 
 /** Receives what the scheduler learns about one job. A method may remove the job. */
@@ -10,8 +11,8 @@ public interface JobListener {
   void onFailure(String message);
 
   /**
-   * Runs a computation for this job and returns its result. An exception fails this job and no other,
-   * and gives false. A hang is blamed on this job.
+   * Runs a computation for this job and returns its result. An exception fails this job and no
+   * other, and gives false. A hang is blamed on this job.
    */
   boolean runIsolated(BooleanSupplier action);
 

@@ -1,6 +1,4 @@
 package dev.millrace.coordinator.core.job;
-import java.util.function.BooleanSupplier;
-import dev.millrace.coordinator.core.state.JobMarker;
 
 import dev.millrace.coordinator.core.event.RejectionReason;
 import dev.millrace.coordinator.core.event.RequestRejectedException;
@@ -9,6 +7,7 @@ import dev.millrace.coordinator.core.event.StorageResult;
 import dev.millrace.coordinator.core.graph.JobListener;
 import dev.millrace.coordinator.core.scheduling.Scheduler;
 import dev.millrace.coordinator.core.state.JobLedger;
+import dev.millrace.coordinator.core.state.JobMarker;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.protocol.log.CommitDecided;
@@ -22,6 +21,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 

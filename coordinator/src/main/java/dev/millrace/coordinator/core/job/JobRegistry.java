@@ -1,6 +1,4 @@
 package dev.millrace.coordinator.core.job;
-import java.util.Collections;
-import dev.millrace.coordinator.core.state.JobMarker;
 
 import static java.util.Objects.requireNonNull;
 
@@ -11,6 +9,7 @@ import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.core.state.DurableState;
 import dev.millrace.coordinator.core.state.HeapEstimates;
 import dev.millrace.coordinator.core.state.JobLedger;
+import dev.millrace.coordinator.core.state.JobMarker;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.coordinator.core.view.AttemptView;
@@ -22,6 +21,7 @@ import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.JobRequest;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -129,7 +129,12 @@ public final class JobRegistry implements JobDriver.EndListener {
   /** Runs {@code action}. If it throws, {@code job} fails and all other jobs go on. */
   public void runForJob(JobKey job, Runnable action) {
     try {
-      marker.runMarked(job, () -> { action.run(); return true; });
+      marker.runMarked(
+          job,
+          () -> {
+            action.run();
+            return true;
+          });
     } catch (RuntimeException e) {
       JobDriver driver = findRunningDriver(job);
       if (driver == null) {

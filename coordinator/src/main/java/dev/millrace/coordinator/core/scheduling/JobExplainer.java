@@ -69,7 +69,8 @@ final class JobExplainer {
 
   private static TaskCounts countTasks(Stage stage) {
     // An output task that counts as finished never runs again (P4). A map promises nothing.
-    int finishedCount = stage.feedsReducers() ? stage.getWinners().getWinnerCount() : stage.getDurableWinnerCount();
+    int finishedCount =
+        stage.feedsReducers() ? stage.getWinners().getWinnerCount() : stage.getDurableWinnerCount();
     return new TaskCounts(stage.getTaskCount(), stage.getRunningCount(), finishedCount);
   }
 

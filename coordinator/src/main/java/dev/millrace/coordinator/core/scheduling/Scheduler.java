@@ -1,5 +1,4 @@
 package dev.millrace.coordinator.core.scheduling;
-import java.util.Optional;
 
 import static java.util.Objects.requireNonNull;
 
@@ -43,6 +42,7 @@ import dev.millrace.protocol.message.OutputLost;
 import dev.millrace.protocol.message.Ping;
 import dev.millrace.protocol.message.WorkerMessage;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The entry point of scheduling: it routes worker messages and ticks to the policies. */

@@ -6,8 +6,8 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shows another thread for which job the state machine is computing. It is the only part of the core
- * that other threads use, and no decision depends on it.
+ * Shows another thread for which job the state machine is computing. It is the only part of the
+ * core that other threads use, and no decision depends on it.
  */
 public final class JobMarker {
   /** Unwinds the state machine. It is an error, so that it does not fail a job. */

@@ -10,9 +10,35 @@ export class ApiError extends Error {
   }
 }
 
-export const getToken = () => localStorage.getItem(TOKEN_KEY);
-export const setToken = (token) => localStorage.setItem(TOKEN_KEY, token);
-export const clearToken = () => localStorage.removeItem(TOKEN_KEY);
+// Each coordinator is an origin, and no page can clear another's storage. So only open tabs hold
+// the token, and they take it along when they follow the leader.
+export const getToken = () => sessionStorage.getItem(TOKEN_KEY);
+export const setToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
+export const clearToken = () => sessionStorage.removeItem(TOKEN_KEY);
+localStorage.removeItem(TOKEN_KEY); // Release 0.2.0 kept it there.
+
+const otherTabs = new BroadcastChannel(TOKEN_KEY);
+
+/** Gets the token from another tab, if necessary, and calls `onChange` when one changes it. */
+export function shareTokenWithTabs(onChange) {
+  otherTabs.onmessage = ({ data }) => {
+    if (data.type === "request" && getToken()) {
+      otherTabs.postMessage({ type: "reply", token: getToken() });
+    } else if (data.type === "reply" && !getToken()) {
+      setToken(data.token);
+      onChange();
+    } else if (data.type === "sign-out") {
+      clearToken();
+      onChange();
+    }
+  };
+  if (!getToken()) otherTabs.postMessage({ type: "request" });
+}
+
+export function signOutAllTabs() {
+  clearToken();
+  otherTabs.postMessage({ type: "sign-out" });
+}
 
 export async function callApi(path, method = "GET", body = undefined) {
   const response = await fetch(`/api/v1${path}`, {

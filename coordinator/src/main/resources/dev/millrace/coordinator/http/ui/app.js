@@ -1,6 +1,13 @@
 // Sign-in, routing and polling. A page is {title, elements, refreshData}; refreshData takes
 // the time at which the leader took over, and resolves to false once the page can no longer change.
-import { callApi, clearToken, getToken, setToken } from "./api.js";
+import {
+  callApi,
+  clearToken,
+  getToken,
+  setToken,
+  shareTokenWithTabs,
+  signOutAllTabs,
+} from "./api.js";
 import { createButton, createElement, createNotice, updateChildren } from "./components.js";
 import {
   findLeader,
@@ -106,6 +113,7 @@ async function showCurrentPage() {
   if (!getToken()) return showSignIn();
 
   let page;
+  let canChange = true;
   while (navigation === navigationCount) {
     let startMillis = performance.now();
     try {
@@ -117,10 +125,13 @@ async function showCurrentPage() {
         document.title = `${page.title} · Millrace`;
         main.replaceChildren(...page.elements);
       }
-      const canChange = document.hidden || (await page.refreshData(await refreshLeadership()));
-      lastRefreshMillis = document.hidden ? lastRefreshMillis : Date.now();
+      // Every tab follows the leader, also one that is hidden or shows an ended job.
+      const takeoverEpochMillis = await refreshLeadership();
+      if (canChange && !document.hidden) {
+        canChange = await page.refreshData(takeoverEpochMillis);
+        lastRefreshMillis = Date.now();
+      }
       hideConnectionError();
-      if (!canChange) return;
     } catch (error) {
       if (navigation !== navigationCount) return;
       if (error.code === "UNAUTHENTICATED") return showSignIn(error.message);
@@ -143,8 +154,9 @@ async function showCurrentPage() {
 }
 
 signOutButton.onclick = () => {
-  clearToken();
+  signOutAllTabs();
   showCurrentPage();
 };
 addEventListener("hashchange", showCurrentPage);
 showCurrentPage();
+shareTokenWithTabs(showCurrentPage);

@@ -1,5 +1,5 @@
 // Finds the new leader. Each coordinator is an origin of its own, so the token moves in the link.
-import { callApi, getToken } from "./api.js";
+import { ApiError, callApi, clearToken, getToken } from "./api.js";
 
 const PROBE_TIMEOUT_MILLIS = 2000;
 
@@ -9,6 +9,7 @@ let coordinatorUrls = [];
 export async function refreshLeadership() {
   const leadership = await callApi("/leadership");
   coordinatorUrls = leadership.coordinatorUrls;
+  if (!leadership.leading) throw new ApiError({ ...leadership, code: "NOT_LEADER" });
   return leadership.takeoverEpochMillis;
 }
 
@@ -30,6 +31,8 @@ export function findLeader(urls) {
 
 /** Opens the current page on another coordinator. A browser never sends the fragment. */
 export function moveToCoordinator(url) {
+  if (!getToken()) return; // The tab has signed out, or is moving already.
   const fragment = new URLSearchParams({ token: getToken(), page: location.hash.slice(1) });
+  clearToken();
   location.replace(`${url}/#${fragment}`);
 }
