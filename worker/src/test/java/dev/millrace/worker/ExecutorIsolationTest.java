@@ -110,6 +110,25 @@ final class ExecutorIsolationTest {
 
     assertCancellable(startBlockedMap(4, "spin"));
     assertThat(getExecutorPid(worker.runMap(job, 5, "a"))).isNotEqualTo(pid);
+    ProcessHandle.of(pid).ifPresent(process -> process.onExit().join());
+  }
+
+  @Test
+  void executorThatIsSlowToStopGivesUpItsSlotAndIsUsedAgainLater() throws Exception {
+    long pid = getExecutorPid(worker.runMap(job, 0, "a"));
+    AttemptId blocked = startBlockedMap(1, "sleep");
+    long temporaryPid;
+    assertThat(new ProcessBuilder("sh", "-c", "kill -STOP " + pid).start().waitFor()).isZero();
+    try {
+      assertCancellable(blocked);
+      temporaryPid = getExecutorPid(worker.runMap(job, 2, "a"));
+    } finally {
+      new ProcessBuilder("sh", "-c", "kill -CONT " + pid).start().waitFor();
+    }
+
+    assertThat(temporaryPid).isNotEqualTo(pid);
+    ProcessHandle.of(temporaryPid).ifPresent(process -> process.onExit().join());
+    assertThat(getExecutorPid(worker.runMap(job, 3, "a"))).isEqualTo(pid);
   }
 
   @Test

@@ -114,7 +114,15 @@ final class TestWorker implements AutoCloseable {
           output.emit(line.toString(), 1L);
         }
 
-        public void reduce(String key, Iterable<Long> values, Output output) {
+        public void reduce(String key, Iterable<Long> values, Output output) throws Exception {
+          switch (key.replaceFirst(" in reduce.*", "!")) {
+            case "exit!" -> Runtime.getRuntime().halt(7);
+            case "fail!" -> throw new Exception("scripted");
+            case "sleep!" -> Thread.sleep(600_000);
+            case "retain!" -> Objects.requireNonNull(Table.ROWS);
+            case "retain more!" -> Objects.equals(Table.ROWS, SecondTable.ROWS);
+            default -> {}
+          }
           long total = 0;
           for (long value : values) total += value;
           output.write(total);

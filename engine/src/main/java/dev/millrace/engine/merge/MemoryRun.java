@@ -24,6 +24,9 @@ record MemoryRun(
     int pooledPageCount,
     @Nullable BlockReader openedReader)
     implements SortedRun {
+  /** The objects that describe a run. */
+  private static final int OBJECT_BYTES = 192;
+
   static MemoryRun ofArray(SegmentIdentity identity, SegmentSummary summary, byte[] padded) {
     return new MemoryRun(identity, summary, List.of(padded), 0, null);
   }
@@ -32,9 +35,9 @@ record MemoryRun(
     return new MemoryRun(identity, summary, pages, pooledPageCount, reader);
   }
 
-  /** Returns the memory that the run and its cursor take outside pooled pages. */
+  /** Returns the memory that the run takes outside pooled pages while it has no cursor. */
   long getHeapBytes() {
-    return getCursorBytes() + (pooledPageCount == pages.size() ? 0 : pages.getLast().length);
+    return OBJECT_BYTES + (pooledPageCount == pages.size() ? 0L : pages.getLast().length);
   }
 
   void releasePages(TaskMemory memory) {

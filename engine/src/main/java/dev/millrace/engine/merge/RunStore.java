@@ -14,13 +14,13 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * A reducer's verified segments: in memory while they fit, and merged into a spill when it is full.
- * Not thread-safe; {@link SharedRunStore} serializes access.
+ * One partition's verified segments, in memory and in spills. Not thread-safe; {@link
+ * SharedRunStore} serializes access, and decides which partition spills.
  *
  * <p>A merge of thousands of cursors misses the cache at every step. So tiny segments are merged in
- * groups as they arrive, and memory also counts as full when it holds too many runs.
+ * groups as they arrive, and too many runs in memory are spilled.
  */
-final class RunStore implements AutoCloseable {
+public final class RunStore implements AutoCloseable {
   private static final int MAX_TINY_RUN_BYTES = 4 << 10;
   private static final int TINY_GROUP_RUN_COUNT = 128;
   private static final int MAX_MEMORY_RUN_COUNT = 8192;
@@ -31,35 +31,35 @@ final class RunStore implements AutoCloseable {
 
   private final List<MemoryRun> tinyRuns = new ArrayList<>();
   private final List<MemoryRun> memoryRuns = new ArrayList<>();
-  private final ByteArrayOutputStream groupOutput = new ByteArrayOutputStream();
+  private final long maxTinyBytes;
 
   /** The heap memory of {@link #tinyRuns}, which is covered by the merge budget. */
   private long tinyBytes;
 
-  /** The heap memory of {@link #memoryRuns} and their cursors, which is reserved. */
+  /** The memory of {@link #memoryRuns} outside pooled pages, which is reserved. */
   private long heapBytes;
+
+  private long storedBytes;
+  private long cursorBytes;
 
   /** How many of the first {@link #memoryRuns} have been decoded ahead. */
   private int decodedRunCount;
 
-  /** A duplicate segment may arrive during the final merge, and must not spill its runs. */
-  private boolean isMerging;
-
-  RunStore(TaskMemory memory, ScratchSpace scratch, SegmentEncoding encoding) {
+  RunStore(TaskMemory memory, ScratchSpace scratch, SegmentEncoding encoding, long maxTinyBytes) {
     this.memory = memory;
-
+    this.maxTinyBytes = maxTinyBytes;
     decodedBlocks = new BlockArena(memory);
-    this.spills = new SpillSet(memory, scratch, encoding);
+    spills = new SpillSet(memory, scratch, encoding);
   }
 
-  /** Returns pages for {@code length} bytes, which the caller then owns, or an empty list. */
-  List<byte[]> acquirePages(long length, boolean maySpill) {
-    List<byte[]> acquired = memory.tryAcquirePages(length);
-    if (acquired.isEmpty() && maySpill && !isMerging && !memoryRuns.isEmpty()) {
-      spillMemoryRuns();
-      return memory.tryAcquirePages(length);
-    }
-    return acquired;
+  /** Returns the length of the runs that {@link #spillMemoryRuns} would write. */
+  long getSpillableBytes() {
+    return storedBytes;
+  }
+
+  /** Returns the memory that merging the runs in memory will take. */
+  long getCursorBytes() {
+    return cursorBytes;
   }
 
   /** Takes ownership of a run and of its pages or file, even if a resulting spill fails. */
@@ -68,7 +68,8 @@ final class RunStore implements AutoCloseable {
       case FileRun fileRun -> spills.addRun(fileRun);
 
       case MemoryRun tinyRun
-          when tinyRun.pooledPageCount() == 0 && tinyRun.getHeapBytes() <= MAX_TINY_RUN_BYTES ->
+          when tinyRun.pooledPageCount() == 0
+              && tinyRun.getHeapBytes() + tinyRun.getCursorBytes() <= MAX_TINY_RUN_BYTES ->
           addTinyRun(tinyRun);
       case MemoryRun memoryRun -> addMemoryRun(memoryRun);
     }
@@ -85,8 +86,8 @@ final class RunStore implements AutoCloseable {
     return true;
   }
 
-  MergedRecords mergeAll() {
-    isMerging = true;
+  /** Returns the merge of all runs, which is valid until {@link #close}. Call it once. */
+  public MergedRecords mergeAll() {
 
     List<MemoryRun> runs = new ArrayList<>(memoryRuns);
     runs.addAll(tinyRuns);
@@ -105,7 +106,7 @@ final class RunStore implements AutoCloseable {
     }
     tinyRuns.add(run);
     tinyBytes += run.getHeapBytes();
-    if (tinyRuns.size() == TINY_GROUP_RUN_COUNT || tinyBytes > memory.getMergeBudgetBytes() / 4) {
+    if (tinyRuns.size() == TINY_GROUP_RUN_COUNT || tinyBytes > maxTinyBytes) {
       writeRun(spills.openMerge(tinyRuns)::copyRecords);
       tinyRuns.clear();
       tinyBytes = 0;
@@ -113,7 +114,7 @@ final class RunStore implements AutoCloseable {
   }
 
   private void writeRun(Consumer<RecordWriter> producer) {
-    groupOutput.reset();
+    var groupOutput = new ByteArrayOutputStream((int) tinyBytes);
     try (var codec = new SegmentCodec(SegmentEncoding.LOOPBACK)) {
       var writer = new RecordWriter(codec, groupOutput::write, SegmentIdentity.SPILL);
       producer.accept(writer);
@@ -126,17 +127,15 @@ final class RunStore implements AutoCloseable {
   private void addMemoryRun(MemoryRun run) {
     memoryRuns.add(run);
     heapBytes += run.getHeapBytes();
+    storedBytes += run.summary().length();
+    cursorBytes += run.getCursorBytes();
     memory.reserveBytes(run.getHeapBytes());
-    // A little excess is tolerated, or the cursor of the last page would force a spill.
-    boolean isFull =
-        memory.getReservedBytes() > memory.getRecordBudgetBytes()
-            && heapBytes > memory.getMergeBudgetBytes() / 4;
-    if (isFull || memoryRuns.size() == MAX_MEMORY_RUN_COUNT) {
+    if (memoryRuns.size() == MAX_MEMORY_RUN_COUNT) {
       spillMemoryRuns();
     }
   }
 
-  private void spillMemoryRuns() {
+  void spillMemoryRuns() {
     spills.spillRuns(memoryRuns);
     releaseMemoryRuns();
   }
@@ -148,5 +147,7 @@ final class RunStore implements AutoCloseable {
     decodedRunCount = 0;
     memory.releaseBytes(heapBytes);
     heapBytes = 0;
+    storedBytes = 0;
+    cursorBytes = 0;
   }
 }

@@ -1,12 +1,14 @@
 package dev.millrace.engine.merge;
 
 import dev.millrace.engine.memory.TaskMemory;
+import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.scratch.ScratchOutput;
 import dev.millrace.engine.scratch.ScratchSpace;
 import dev.millrace.engine.segment.BlockReader;
 import dev.millrace.engine.segment.CorruptSegmentException;
 import dev.millrace.engine.segment.FingerprintFunction;
+import dev.millrace.engine.segment.PartitionRange;
 import dev.millrace.engine.segment.SegmentCodec;
 import dev.millrace.engine.segment.SegmentCompression;
 import dev.millrace.engine.segment.SegmentEncoding;
@@ -18,6 +20,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
@@ -31,33 +34,30 @@ import java.util.concurrent.TimeoutException;
 import org.apache.commons.io.IOUtils;
 
 /**
- * Receives, verifies and keeps the segments of one partition, in which each map must occur once.
- * Transfers run outside the lock, into memory or a file of their own, so a stalled source delays no
- * other.
+ * Receives, verifies and keeps the segments of a range of partitions, in each of which each map
+ * must occur once. Transfers run outside the lock, into memory or a file of their own, so a stalled
+ * source delays no other. Thread-safe.
  */
 public final class SegmentStore implements SegmentSink, AutoCloseable {
   /**
-   * Totals over the accepted segments.
+   * Totals over the accepted segments of one partition.
    *
    * @param fingerprint the sum of the terms of their maps
    * @param correction the totals of the records that the maps produced, minus those of the segments
    */
   public record Totals(
-      int mapCount,
-      long storedBytes,
-      long recordCount,
-      long fingerprint,
-      ShuffleTotals correction) {}
+      long storedBytes, long recordCount, long fingerprint, ShuffleTotals correction) {}
 
   /** A generous estimate of the memory for reading one file. */
   private static final int FILE_CURSOR_BYTES = 80 << 10;
 
-  private static final int DECODE_POLL_MILLIS = 20;
+  private static final int POLL_MILLIS = 20;
 
   private final TaskMemory memory;
   private final ScratchSpace scratch;
   private final SegmentEncoding encoding;
-  private final int partition;
+  private final TaskContext context;
+  private final PartitionRange range;
   private final int mapCount;
   private final FingerprintFunction fingerprint;
   private final SharedRunStore runs;
@@ -68,61 +68,63 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
   /** Verification decompresses nothing, so these hold no native memory and are not closed. */
   private final Queue<SegmentCodec> idleCodecs = new ConcurrentLinkedQueue<>();
 
-  private final CompletableFuture<Totals> completion = new CompletableFuture<>();
-  private volatile Totals totals = new Totals(0, 0, 0, 0, ShuffleTotals.ZERO);
+  private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
 
   // Guarded by this.
   private final BitSet acceptedMaps;
+  private final Totals[] totals;
+  private int acceptedMapCount;
 
-  private boolean closed;
-
+  /** Creates a store whose files in {@code directory} take at most {@code scratchLimitBytes}. */
   public SegmentStore(
       TaskMemory memory,
-      ScratchSpace scratch,
+      Path directory,
+      long scratchLimitBytes,
       SegmentEncoding encoding,
-      int partition,
+      PartitionRange range,
       int mapCount,
       FingerprintFunction fingerprint) {
     this.fingerprint = fingerprint;
     this.memory = memory;
-    this.scratch = scratch;
     this.encoding = encoding;
-    this.partition = partition;
+    this.range = range;
     this.mapCount = mapCount;
+    context = new TaskContext(range.first(), range.getEnd(), directory);
+    scratch = new ScratchSpace(context, scratchLimitBytes);
     isSinglePass =
         mapCount
             <= Math.min(SpillSet.MAX_OPEN_FILES, memory.getMergeBudgetBytes() / FILE_CURSOR_BYTES);
-    runs = new SharedRunStore(new RunStore(memory, scratch, encoding), memory, scratch);
+    runs = new SharedRunStore(memory, scratch, encoding, range);
     acceptedMaps = new BitSet(mapCount);
-
+    totals = new Totals[range.count()];
+    Arrays.fill(totals, new Totals(0, 0, 0, ShuffleTotals.ZERO));
     if (mapCount == 0) {
-      completion.complete(totals);
+      completion.complete(true);
     }
   }
 
   @Override
-  public boolean acceptSegment(int[] mapIndexes, long length, InputStream input)
-      throws IOException {
+  public boolean acceptSegments(
+      int[] mapIndexes, int firstPartition, long[] lengths, InputStream input) throws IOException {
     for (int mapIndex : mapIndexes) {
       Objects.checkIndex(mapIndex, mapCount);
     }
-    SegmentIdentity identity = SegmentIdentity.ofMaps(mapIndexes, partition);
-    if (length <= 0) {
-      throw new CorruptSegmentException("The " + identity + " has length " + length);
-    }
-    SegmentCodec idleCodec = idleCodecs.poll();
-    SegmentCodec codec = idleCodec != null ? idleCodec : new SegmentCodec(encoding);
+    Objects.checkFromIndexSize(firstPartition - range.first(), lengths.length, range.count());
+    List<SortedRun> received = new ArrayList<>(lengths.length);
     try {
-      SortedRun run =
-          length <= getMaxUnpooledBytes()
-              ? receiveSmallSegment(codec, identity, (int) length, input)
-              : receiveLargeSegment(codec, identity, length, input);
-      return commitRun(mapIndexes, length, run);
+      receiveSegments(SegmentIdentity.ofMaps(mapIndexes, firstPartition), lengths, input, received);
+      if (!tryAcceptRuns(mapIndexes, lengths, received)) {
+        checkRunning();
+        return false;
+      }
+      received.clear();
+      runs.addFullBatch();
+      return true;
     } catch (RuntimeException | Error e) {
       abort(e);
       throw e;
     } finally {
-      idleCodecs.add(codec);
+      received.forEach(runs::discardRun);
     }
   }
 
@@ -131,13 +133,22 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
     completion.completeExceptionally(cause);
   }
 
+  /** Discards the segments of {@code partition}, unless it has been taken. Never blocks. */
+  public void dropPartition(int partition) {
+    runs.dropPartition(partition);
+  }
+
   /**
-   * Waits until every map's segment has been accepted, and meanwhile decompresses those that have
-   * arrived. That starts with half of the maps, when the memory that the rest need is known.
+   * Waits until every map's segments have been accepted or {@code waiter} is cancelled, and
+   * meanwhile decompresses those of the first partition. That starts with half of the maps, when
+   * the memory that the rest need is known.
    */
-  public void awaitSegments() {
-    while (encoding.compression() != SegmentCompression.NONE && !completion.isDone()) {
-      if (totals.mapCount() < mapCount / 2 || !runs.tryDecodeRun()) {
+  public void awaitSegments(TaskContext waiter) {
+    while (!completion.isDone()) {
+      waiter.checkCancelled();
+      if (encoding.compression() == SegmentCompression.NONE
+          || getAcceptedFraction() < 0.5
+          || !runs.tryDecodeRun()) {
         waitForCompletion();
       }
     }
@@ -152,33 +163,84 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
     }
   }
 
-  /** Never blocks. */
-  public Totals getTotals() {
-    return totals;
+  public synchronized boolean isComplete() {
+    return acceptedMapCount == mapCount;
   }
 
-  /** Returns the merge of all segments. Call it once, after {@link #awaitSegments}. */
-  public MergedRecords mergeSegments() {
-    return runs.mergeAll();
+  public synchronized double getAcceptedFraction() {
+    return (double) acceptedMapCount / Math.max(1, mapCount);
   }
 
-  /** Frees all memory and files. A transfer in progress frees its own when it ends. */
+  /** Returns the length of the accepted segments of all partitions. */
+  public synchronized long getAcceptedBytes() {
+    return Arrays.stream(totals).mapToLong(Totals::storedBytes).sum();
+  }
+
+  /** Returns a number that grows whenever the store accepts or spills anything. */
+  public synchronized long getActivityCount() {
+    return acceptedMapCount + context.getProgressCount();
+  }
+
+  public synchronized Totals getTotals(int partition) {
+    return totals[partition - range.first()];
+  }
+
+  /** Passes the segments of {@code partition} to the caller, after {@link #awaitSegments}. */
+  public RunStore takePartition(int partition) {
+    return runs.takePartition(partition);
+  }
+
+  /** Frees all that has not been taken. A transfer in progress frees its own when it ends. */
   @Override
   public void close() {
     synchronized (this) {
-      closed = true;
+      context.cancel(); // It also ends a running spill.
     }
     runs.close();
   }
 
   private void waitForCompletion() {
     try {
-      completion.get(DECODE_POLL_MILLIS, TimeUnit.MILLISECONDS);
+      completion.get(POLL_MILLIS, TimeUnit.MILLISECONDS);
     } catch (TimeoutException | ExecutionException _) {
       // The caller checks the outcome.
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
-      abort(new TaskFailure(TaskFailure.Kind.CANCELLED, "The attempt was interrupted"));
+      throw new TaskFailure(TaskFailure.Kind.CANCELLED, "The attempt was interrupted");
+    }
+  }
+
+  private void receiveSegments(
+      SegmentIdentity first, long[] lengths, InputStream input, List<SortedRun> received)
+      throws IOException {
+    long unpooledBytes = 0;
+    for (long length : lengths) {
+      if (length <= 0) {
+        throw new CorruptSegmentException("The " + first + " or a later one has length " + length);
+      }
+      unpooledBytes += getUnpooledBytes(length);
+    }
+    // The merge budget covers one page for each transfer.
+    long reservedBytes = Math.max(0, unpooledBytes - memory.getPageBytes());
+    boolean fitsInMemory = reservedBytes == 0 || runs.tryReserveBytes(reservedBytes);
+    SegmentCodec idleCodec = idleCodecs.poll();
+    SegmentCodec codec = idleCodec != null ? idleCodec : new SegmentCodec(encoding);
+    try {
+      for (long length : lengths) {
+        SegmentIdentity identity = first.withPartition(first.partition() + received.size());
+        if (!fitsInMemory) {
+          received.add(receiveIntoFile(codec, identity, length, input));
+        } else if (length == getUnpooledBytes(length)) {
+          received.add(receiveSmallSegment(codec, identity, (int) length, input));
+        } else {
+          received.add(receiveLargeSegment(codec, identity, length, input));
+        }
+      }
+    } finally {
+      idleCodecs.add(codec);
+      if (fitsInMemory && reservedBytes > 0) {
+        memory.releaseBytes(reservedBytes);
+      }
     }
   }
 
@@ -194,8 +256,7 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
   private SortedRun receiveLargeSegment(
       SegmentCodec codec, SegmentIdentity identity, long length, InputStream input)
       throws IOException {
-    int lastPageLength = (int) (length % memory.getPageBytes());
-    int unpooledBytes = lastPageLength <= getMaxUnpooledBytes() ? lastPageLength : 0;
+    int unpooledBytes = getUnpooledBytes(length);
     List<byte[]> pooledPages = acquirePages(length - unpooledBytes);
     if (pooledPages.isEmpty()) {
       return receiveIntoFile(codec, identity, length, input);
@@ -217,9 +278,13 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
     return new MemoryRun(identity, summary, pages, pooledPages.size(), null);
   }
 
-  /** A page that holds less would waste memory, which a reducer pays for with a spill. */
-  private int getMaxUnpooledBytes() {
-    return memory.getPageBytes() / 4 * 3;
+  /**
+   * Returns how many of a segment's last bytes get an array of their own. A page that is mostly
+   * empty would waste memory, which a reducer pays for with a spill.
+   */
+  private int getUnpooledBytes(long length) {
+    int lastPageLength = (int) (length % memory.getPageBytes());
+    return lastPageLength <= memory.getPageBytes() / 4 * 3 ? lastPageLength : 0;
   }
 
   /** Returns pages for a large segment, or an empty list if it should be stored in a file. */
@@ -246,19 +311,8 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
     }
   }
 
-  /** Adds a run to the store, or discards it if it is a duplicate or comes too late. */
-  private boolean commitRun(int[] mapIndexes, long receivedBytes, SortedRun run) {
-    if (!tryAcceptRun(mapIndexes, receivedBytes, run)) {
-      runs.discardRun(run);
-      checkRunning();
-      return false;
-    }
-    runs.addFullBatch();
-    return true;
-  }
-
-  private synchronized boolean hasEnded() {
-    return closed || completion.isCompletedExceptionally();
+  private boolean hasEnded() {
+    return context.isCancelled() || completion.isCompletedExceptionally();
   }
 
   private void checkRunning() {
@@ -267,7 +321,9 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
     }
   }
 
-  private synchronized boolean tryAcceptRun(int[] mapIndexes, long receivedBytes, SortedRun run) {
+  /** Takes ownership of {@code received}, unless it is a duplicate or comes too late. */
+  private synchronized boolean tryAcceptRuns(
+      int[] mapIndexes, long[] lengths, List<SortedRun> received) {
     if (hasEnded()) {
       return false;
     }
@@ -276,22 +332,23 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
         return false;
       }
     }
-    runs.enqueueRun(run);
+    for (int index = 0; index < lengths.length; index++) {
+      SortedRun run = received.get(index);
+      Totals previous = getTotals(run.identity().partition());
+      totals[run.identity().partition() - range.first()] =
+          new Totals(
+              previous.storedBytes() + lengths[index],
+              previous.recordCount() + run.summary().recordCount(),
+              previous.fingerprint() + fingerprint.computeSum(run.identity(), run.summary()),
+              previous.correction().add(run.summary().correction()));
+      runs.enqueueRun(run);
+    }
     for (int mapIndex : mapIndexes) {
       acceptedMaps.set(mapIndex);
     }
-    SegmentSummary summary = run.summary();
-    Totals previous = totals;
-    var updated =
-        new Totals(
-            previous.mapCount() + mapIndexes.length,
-            previous.storedBytes() + receivedBytes,
-            previous.recordCount() + summary.recordCount(),
-            previous.fingerprint() + fingerprint.computeSum(run.identity(), summary),
-            previous.correction().add(summary.correction()));
-    totals = updated;
-    if (updated.mapCount() == mapCount) {
-      completion.complete(updated);
+    acceptedMapCount += mapIndexes.length;
+    if (isComplete()) {
+      completion.complete(true);
     }
     return true;
   }

@@ -94,6 +94,11 @@ public final class MapOutputFile implements Closeable {
     return readOffsets(firstPartition, segmentCount + 1);
   }
 
+  /** Returns where the index says that {@code partition} starts, which may be outside the file. */
+  public long readUncheckedOffset(int partition) throws IOException {
+    return readBytes(HEADER_BYTES + (long) partition * Long.BYTES, Long.BYTES).getLong();
+  }
+
   /**
    * Verifies one segment as a reducer would.
    *

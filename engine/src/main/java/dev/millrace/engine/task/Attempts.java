@@ -14,6 +14,7 @@ import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The steps that map attempts and reduce attempts share. */
@@ -21,8 +22,11 @@ final class Attempts {
   private Attempts() {}
 
   /** Runs {@code body} if this machine shares the job's storage. */
-  static TaskResult runAttempt(
-      TaskDefinition definition, Storage storage, TaskContext context, Supplier<TaskResult> body) {
+  static PendingResult runAttempt(
+      TaskDefinition definition,
+      Storage storage,
+      TaskContext context,
+      Supplier<PendingResult> body) {
     try {
       context.setStage(new StageSettings(definition.settings()), storage);
       context.checkCancelled();
@@ -39,7 +43,24 @@ final class Attempts {
     return path.withPath(path.path() + suffix);
   }
 
-  static TaskOutput createOutput(
+  /** Runs {@code body} with a new output, which is closed unless {@code body} returns. */
+  static PendingResult writeOutput(
+      TaskDefinition definition,
+      TaskResources resources,
+      TaskContext context,
+      Function<TaskOutput, PendingResult> body) {
+    var scratch = new ScratchSpace(context, resources.scratchLimitBytes());
+    TaskOutput output = createOutput(definition, resources, context, scratch);
+    try {
+      return body.apply(output);
+    } catch (RuntimeException | Error e) {
+      try (output) {
+        throw e;
+      }
+    }
+  }
+
+  private static TaskOutput createOutput(
       TaskDefinition definition,
       TaskResources resources,
       TaskContext context,

@@ -81,7 +81,7 @@ public final class DataPathJitOptions {
           "dev.millrace.engine.merge.LoserTree::buildSubtree",
           "dev.millrace.engine.merge.LoserTree::playTiedMatch",
           "dev.millrace.engine.merge.RunStore::*",
-          "dev.millrace.engine.merge.SegmentStore::*Segment",
+          "dev.millrace.engine.merge.SegmentStore::*Segment*",
           "dev.millrace.engine.segment.BlockReader::*Segment",
           "dev.millrace.engine.segment.ContentHash::hashStripes",
           "dev.millrace.engine.segment.RecordCursor::nextKey",

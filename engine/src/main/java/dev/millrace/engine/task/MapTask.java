@@ -19,7 +19,6 @@ import dev.millrace.engine.task.TaskResult.StagedFile;
 import dev.millrace.storage.InputSplit;
 import dev.millrace.storage.StoragePath;
 import java.nio.file.Path;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Maps one split into a map output file or, in a map-only job, into a staged file of rows. */
@@ -58,7 +57,7 @@ public final class MapTask implements Task {
   }
 
   @Override
-  public TaskResult run() {
+  public PendingResult compute() {
     try (badRecords;
         input) {
       return Attempts.runAttempt(
@@ -84,22 +83,24 @@ public final class MapTask implements Task {
         processedBytes + context.getInputRecordCount() + context.getProgressCount());
   }
 
-  private TaskResult mapToRows() {
+  private PendingResult mapToRows() {
     var timer = new PhaseTimer();
-    var scratch = new ScratchSpace(context, resources.scratchLimitBytes());
-    try (TaskOutput output = Attempts.createOutput(definition, resources, context, scratch)) {
-      definition.program().mapToRows(context, input, output.getSink());
-      StagedFile skipped = finishBadRecords();
-      inputCheck.awaitSuccess();
-      timer.endPhase("map");
-      List<StagedFile> rows = Attempts.finishOutput(output);
-      timer.endPhase("sync");
-      return createResult(
-          new MapOutputWriter.Summary(0, ShuffleTotals.ZERO, 0), rows, skipped, timer);
-    }
+    return Attempts.writeOutput(
+        definition,
+        resources,
+        context,
+        output -> {
+          definition.program().mapToRows(context, input, output.getSink());
+          StagedFile skipped = finishBadRecords();
+          inputCheck.awaitSuccess();
+          output.writeRemainingRows();
+          timer.endPhase("map");
+          return createResult(
+              new MapOutputWriter.Summary(0, ShuffleTotals.ZERO, 0), output, skipped, timer);
+        });
   }
 
-  private TaskResult mapToSegments() {
+  private PendingResult mapToSegments() {
     var timer = new PhaseTimer();
     JobProgram program = definition.program();
     var scratch = new ScratchSpace(context, resources.scratchLimitBytes());
@@ -114,7 +115,7 @@ public final class MapTask implements Task {
       timer.endPhase("sort");
       MapOutputWriter.Summary summary = writeSegments(records, scratch);
       timer.endPhase(program.hasCombiner() ? "combine" : "write");
-      return createResult(summary, List.of(), skipped, timer);
+      return createResult(summary, null, skipped, timer);
     }
   }
 
@@ -140,9 +141,9 @@ public final class MapTask implements Task {
         .orElse(null);
   }
 
-  private TaskResult createResult(
+  private PendingResult createResult(
       MapOutputWriter.Summary segments,
-      List<StagedFile> rows,
+      @Nullable TaskOutput rows,
       @Nullable StagedFile skipped,
       PhaseTimer timer) {
     var summary =
@@ -153,11 +154,6 @@ public final class MapTask implements Task {
             context.getInputRecordCount(),
             segments.length(),
             skipped);
-    return new TaskResult(
-        summary,
-        rows,
-        context.getKeyShape(),
-        context.getCounters().getTotals(),
-        timer.getPhaseNanos());
+    return new PendingResult(summary, rows, context, timer);
   }
 }

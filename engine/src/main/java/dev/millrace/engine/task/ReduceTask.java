@@ -1,24 +1,18 @@
 package dev.millrace.engine.task;
 
 import dev.millrace.engine.format.output.TaskOutput;
+import dev.millrace.engine.merge.RunStore;
 import dev.millrace.engine.merge.SegmentStore;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
-import dev.millrace.engine.scratch.ScratchSpace;
-import dev.millrace.engine.segment.FingerprintFunction;
-import dev.millrace.engine.segment.SegmentSink;
 import dev.millrace.engine.stage.IdleProcessors;
 import dev.millrace.engine.task.TaskResult.ReduceSummary;
-import dev.millrace.engine.task.TaskResult.StagedFile;
-import java.io.IOException;
-import java.io.InputStream;
-import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongPredicate;
 
-/** Reduces one partition. {@link #run} waits until every map's segment has been accepted. */
-public final class ReduceTask implements Task, SegmentSink {
+/** Reduces one partition. {@link #compute} waits until its store has every map's segments. */
+public final class ReduceTask implements Task {
 
   /** After each such number of records, merging may move to another thread. */
   private static final int IDLE_CHECK_RECORD_COUNT = 1 << 17;
@@ -26,23 +20,17 @@ public final class ReduceTask implements Task, SegmentSink {
   private final TaskDefinition definition;
   private final LongPredicate shouldPrefetch;
   private final TaskResources resources;
-  private final ScratchSpace scratch;
-  private final int mapCount;
+
   private final TaskContext context;
   private final SegmentStore segments;
   private final AtomicLong consumedRecordCount = new AtomicLong();
 
-  /** Creates an attempt. Once it has accepted a segment, only {@link #run} frees its memory. */
-  public ReduceTask(
-      TaskDefinition definition,
-      TaskResources resources,
-      int mapCount,
-      FingerprintFunction fingerprint) {
+  /** Creates an attempt. The caller fills and closes {@code segments}, which others may share. */
+  public ReduceTask(TaskDefinition definition, TaskResources resources, SegmentStore segments) {
     this(
         definition,
         resources,
-        mapCount,
-        fingerprint,
+        segments,
         recordCount ->
             (recordCount + 1) % IDLE_CHECK_RECORD_COUNT == 0 && IdleProcessors.areAvailable());
   }
@@ -50,48 +38,45 @@ public final class ReduceTask implements Task, SegmentSink {
   ReduceTask(
       TaskDefinition definition,
       TaskResources resources,
-      int mapCount,
-      FingerprintFunction fingerprint,
+      SegmentStore segments,
       LongPredicate shouldPrefetch) {
     this.shouldPrefetch = shouldPrefetch;
     this.definition = definition;
     this.resources = resources;
-    this.mapCount = mapCount;
+    this.segments = segments;
 
     int partition = definition.taskIndex();
     context = new TaskContext(partition, definition.partitionCount(), resources.scratchDirectory());
-    scratch = new ScratchSpace(context, resources.scratchLimitBytes());
-
-    segments =
-        new SegmentStore(
-            resources.memory(), scratch, definition.encoding(), partition, mapCount, fingerprint);
   }
 
   @Override
-  public boolean acceptSegment(int[] mapIndexes, long length, InputStream input)
-      throws IOException {
-    return segments.acceptSegment(mapIndexes, length, input);
-  }
-
-  @Override
-  public TaskResult run() {
-    try (segments) {
-      return Attempts.runAttempt(definition, resources.storage(), context, this::reducePartition);
+  public PendingResult compute() {
+    var timer = new PhaseTimer();
+    try {
+      // Other threads are fetching while storage creates the file.
+      return Attempts.runAttempt(
+          definition,
+          resources.storage(),
+          context,
+          () ->
+              Attempts.writeOutput(
+                  definition, resources, context, output -> reducePartition(output, timer)));
+    } finally {
+      segments.dropPartition(definition.taskIndex());
     }
   }
 
   @Override
   public void cancel() {
     context.cancel();
-    segments.abort(new TaskFailure(TaskFailure.Kind.CANCELLED, "The attempt was cancelled"));
   }
 
   @Override
   public String describeData() {
-    SegmentStore.Totals fetched = segments.getTotals();
-    if (fetched.mapCount() < mapCount) {
+    if (!segments.isComplete()) {
       return "";
     }
+    SegmentStore.Totals fetched = getTotals();
     return String.format(
         Locale.ROOT,
         "It was reducing %spartition %d, which has %,d record(s) in %,d stored bytes.",
@@ -103,46 +88,40 @@ public final class ReduceTask implements Task, SegmentSink {
 
   @Override
   public TaskProgress getProgress() {
-    SegmentStore.Totals fetched = segments.getTotals();
     long consumedCount = consumedRecordCount.get();
-    boolean isFetching = fetched.mapCount() < mapCount;
-    return new TaskProgress(
-        isFetching,
-        isFetching
-            ? (double) fetched.mapCount() / mapCount
-            : (double) consumedCount / Math.max(1, fetched.recordCount()),
-        fetched.storedBytes(),
-        fetched.mapCount() + consumedCount + context.getProgressCount());
+    long activityCount = segments.getActivityCount() + consumedCount + context.getProgressCount();
+    if (!segments.isComplete()) {
+      return new TaskProgress(
+          true, segments.getAcceptedFraction(), segments.getAcceptedBytes(), activityCount);
+    }
+    SegmentStore.Totals fetched = getTotals();
+    double fraction = (double) consumedCount / Math.max(1, fetched.recordCount());
+    return new TaskProgress(false, fraction, fetched.storedBytes(), activityCount);
   }
 
-  private TaskResult reducePartition() {
-    var timer = new PhaseTimer();
-    // Other threads are fetching while storage creates the file.
-    try (TaskOutput output = Attempts.createOutput(definition, resources, context, scratch)) {
-      segments.awaitSegments();
-      timer.endPhase("fetch");
-      ReduceSummary summary;
-      try (var input =
-          new ReduceInput(segments.mergeSegments(), shouldPrefetch, context, consumedRecordCount)) {
-        timer.endPhase("merge");
-        definition.program().reduce(context, input, output.getSink());
-        summary = input.createSummary(segments.getTotals(), definition.program());
-      }
-      checkAllConsumed(consumedRecordCount.get());
-      timer.endPhase("reduce");
-      List<StagedFile> rows = Attempts.finishOutput(output);
-      timer.endPhase("sync");
-      return new TaskResult(
-          summary,
-          rows,
-          context.getKeyShape(),
-          context.getCounters().getTotals(),
-          timer.getPhaseNanos());
+  private SegmentStore.Totals getTotals() {
+    return segments.getTotals(definition.taskIndex());
+  }
+
+  private PendingResult reducePartition(TaskOutput output, PhaseTimer timer) {
+    segments.awaitSegments(context);
+    timer.endPhase("fetch");
+    ReduceSummary summary;
+    try (RunStore runs = segments.takePartition(definition.taskIndex());
+        var input =
+            new ReduceInput(runs.mergeAll(), shouldPrefetch, context, consumedRecordCount)) {
+      timer.endPhase("merge");
+      definition.program().reduce(context, input, output.getSink());
+      summary = input.createSummary(getTotals(), definition.program());
     }
+    checkAllConsumed(consumedRecordCount.get());
+    output.writeRemainingRows();
+    timer.endPhase("reduce");
+    return new PendingResult(summary, output, context, timer);
   }
 
   private void checkAllConsumed(long consumedCount) {
-    long fetchedCount = segments.getTotals().recordCount();
+    long fetchedCount = getTotals().recordCount();
     if (consumedCount != fetchedCount) {
       throw new TaskFailure(
           TaskFailure.Kind.USER_CODE,

@@ -5,13 +5,20 @@ import dev.millrace.engine.program.TaskFailure;
 /** One attempt of a map or reduce task. */
 public sealed interface Task permits MapTask, ReduceTask {
   /**
-   * Runs the attempt, once, on the calling thread.
+   * Runs the attempt, once, on the calling thread, up to the sync of its last files.
    *
    * @throws TaskFailure for every expected failure, cancellation included
    */
-  TaskResult run();
+  PendingResult compute();
 
-  /** Makes {@link #run} fail soon, unless user code hangs. Any thread may call this at any time. */
+  /** Computes the result, and makes its files durable. */
+  default TaskResult run() {
+    return compute().finish();
+  }
+
+  /**
+   * Makes {@link #compute} fail soon, unless user code hangs. Any thread may call this at any time.
+   */
   void cancel();
 
   /** Returns a snapshot. Any thread may call this at any time. */

@@ -61,7 +61,7 @@ class SegmentIntegrityTest {
     for (int recordCount : new int[] {0, 40}) {
       ScriptedProgram program = createProgram(recordCount, "value");
       byte[] segment = worker.runMap(program, 0).readSegment(0);
-      ReduceTask task = worker.createReduce(program, 0, 1);
+      TaskFixture.SingleReduce task = worker.createReduce(program, 0, 1);
       for (int bitIndex = 0; bitIndex < 8 * segment.length; bitIndex++) {
         assertRejected(task, 0, flipBit(segment, bitIndex));
       }
@@ -83,7 +83,7 @@ class SegmentIntegrityTest {
     worker.partitionCount = 2;
     ScriptedProgram program = createProgram(0, "");
     MapOutput output = worker.runMap(program, 0);
-    ReduceTask task = worker.createReduce(program, 0, 2);
+    TaskFixture.SingleReduce task = worker.createReduce(program, 0, 2);
 
     assertRejected(task, 1, output.readSegment(0));
     assertRejected(task, 0, output.readSegment(1));
@@ -98,7 +98,7 @@ class SegmentIntegrityTest {
       MapOutput output = worker.runMap(program, 0);
       byte[] segment = output.readSegment(0);
       byte[] other = worker.runMap(createProgram(recordCount, "other"), 0).readSegment(0);
-      ReduceTask task = worker.createReduce(program, 0, 1);
+      TaskFixture.SingleReduce task = worker.createReduce(program, 0, 1);
 
       var partial = new ByteArrayInputStream(other, 0, other.length - 1);
       assertThatThrownBy(() -> task.acceptSegment(new int[] {0}, other.length, partial))
@@ -137,7 +137,7 @@ class SegmentIntegrityTest {
             file,
             () -> false);
     byte[] merged = TaskFixture.readSegment(file, 0);
-    ReduceTask task = worker.createReduce(program, 0, 3);
+    TaskFixture.SingleReduce task = worker.createReduce(program, 0, 3);
 
     for (int[] otherMaps : new int[][] {{0}, {0, 1}, {1, 2}, {0, 1, 2}}) {
       assertRejected(task, otherMaps, merged);
@@ -226,7 +226,7 @@ class SegmentIntegrityTest {
     List<MapOutput> outputs = worker.runMaps(program);
     for (int trial = 0; trial < 5; trial++) {
       worker.recordsBeforePrefetching = trial % 2 == 0 ? Long.MAX_VALUE : 0;
-      ReduceTask task = worker.createReduce(program, 0, outputs.size());
+      TaskFixture.SingleReduce task = worker.createReduce(program, 0, outputs.size());
       for (int mapIndex = 0; mapIndex < outputs.size(); mapIndex++) {
         deliverSegment(task, mapIndex, outputs.get(mapIndex).readSegment(0));
       }
@@ -248,7 +248,7 @@ class SegmentIntegrityTest {
         new ScriptedProgram(
             Collections.nCopies(3, createProgram(10_000, "v".repeat(100)).splits.getFirst()));
     List<MapOutput> outputs = reducer.runMaps(program);
-    ReduceTask task = reducer.createReduce(program, 0, 3);
+    TaskFixture.SingleReduce task = reducer.createReduce(program, 0, 3);
     deliverSegment(task, 2, outputs.get(2).readSegment(0));
     deliverSegment(task, 0, outputs.get(0).readSegment(0));
     assertThat(reducer.memory.getReservedBytes()).isLessThan(1 << 20);
@@ -348,11 +348,12 @@ class SegmentIntegrityTest {
                 .toList()));
   }
 
-  private static void assertRejected(ReduceTask task, int mapIndex, byte[] segment) {
+  private static void assertRejected(TaskFixture.SingleReduce task, int mapIndex, byte[] segment) {
     assertRejected(task, new int[] {mapIndex}, segment);
   }
 
-  private static void assertRejected(ReduceTask task, int[] mapIndexes, byte[] segment) {
+  private static void assertRejected(
+      TaskFixture.SingleReduce task, int[] mapIndexes, byte[] segment) {
     assertThatThrownBy(() -> deliverSegment(task, mapIndexes, segment))
         .isInstanceOf(CorruptSegmentException.class);
   }

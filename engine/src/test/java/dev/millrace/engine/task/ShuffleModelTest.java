@@ -3,9 +3,11 @@ package dev.millrace.engine.task;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.engine.merge.OutputMerger;
+import dev.millrace.engine.merge.SegmentStore;
 import dev.millrace.engine.program.Aggregates;
 import dev.millrace.engine.program.PartitionHash;
 import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.engine.segment.PartitionRange;
 import dev.millrace.engine.segment.SegmentEncoding;
 import dev.millrace.engine.segment.ShuffleTotals;
 import dev.millrace.engine.task.ScriptedProgram.Emitted;
@@ -124,8 +126,18 @@ class ShuffleModelTest {
     List<OutputMerger.Input> files =
         mergeAtRandom(worker, program.getAggregates(), outputs, random);
     ShuffleTotals consumed = ShuffleTotals.ZERO;
-    for (int partition = 0; partition < worker.partitionCount; partition++) {
-      consumed = consumed.add(checkReduce(worker, program, partition, outputs, files).consumed());
+    for (int first = 0; first < worker.partitionCount; ) {
+      var range = new PartitionRange(first, 1 + random.nextInt(worker.partitionCount - first));
+      try (SegmentStore segments = worker.createStore(range, mapCount)) {
+        for (OutputMerger.Input file : files) {
+          assertThat(TaskFixture.deliverSegments(segments, range, file.file(), file.mapIndexes()))
+              .isTrue();
+        }
+        for (; first < range.getEnd(); first++) {
+          consumed =
+              consumed.add(checkReduce(worker, program, first, outputs, segments).consumed());
+        }
+      }
     }
     assertThat(consumed).isEqualTo(produced);
     assertThat(worker.memory.getReservedBytes()).isZero();
@@ -168,13 +180,9 @@ class ShuffleModelTest {
       ScriptedProgram program,
       int partition,
       List<MapOutput> outputs,
-      List<OutputMerger.Input> files)
+      SegmentStore segments)
       throws IOException {
-    ReduceTask task = worker.createReduce(program, partition, outputs.size());
-    for (OutputMerger.Input file : files) {
-      byte[] segment = TaskFixture.readSegment(file.file(), partition);
-      assertThat(TaskFixture.deliverSegment(task, file.mapIndexes(), segment)).isTrue();
-    }
+    ReduceTask task = worker.createReduce(program, partition, segments);
     long digestSum = outputs.stream().mapToLong(output -> output.summary().digest()).sum();
     program.reducedGroups.clear();
 

@@ -1,9 +1,11 @@
 package dev.millrace.engine.task;
 
 import dev.millrace.engine.memory.TaskMemory;
+import dev.millrace.engine.merge.SegmentStore;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.segment.MapOutputFile;
+import dev.millrace.engine.segment.PartitionRange;
 import dev.millrace.engine.segment.SegmentCompression;
 import dev.millrace.engine.segment.SegmentEncoding;
 import dev.millrace.engine.task.TaskResult.MapSummary;
@@ -13,6 +15,7 @@ import dev.millrace.storage.Storage;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.routing.RoutingStorage;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -28,6 +31,27 @@ final class TaskFixture {
   record MapOutput(Path file, MapSummary summary) {
     byte[] readSegment(int partition) throws IOException {
       return TaskFixture.readSegment(file, partition);
+    }
+  }
+
+  /** A reduce attempt with a store of its own. */
+  record SingleReduce(ReduceTask task, SegmentStore segments, int partition) {
+    boolean acceptSegment(int[] mapIndexes, long length, InputStream input) throws IOException {
+      return segments.acceptSegments(mapIndexes, partition, new long[] {length}, input);
+    }
+
+    TaskResult run() {
+      try (segments) {
+        return task.run();
+      }
+    }
+
+    TaskProgress getProgress() {
+      return task.getProgress();
+    }
+
+    void cancel() {
+      task.cancel();
     }
   }
 
@@ -67,13 +91,28 @@ final class TaskFixture {
     }
   }
 
-  static boolean deliverSegment(ReduceTask task, int mapIndex, byte[] segment) throws IOException {
+  static boolean deliverSegment(SingleReduce task, int mapIndex, byte[] segment)
+      throws IOException {
     return deliverSegment(task, new int[] {mapIndex}, segment);
   }
 
-  static boolean deliverSegment(ReduceTask task, int[] mapIndexes, byte[] segment)
+  static boolean deliverSegment(SingleReduce task, int[] mapIndexes, byte[] segment)
       throws IOException {
     return task.acceptSegment(mapIndexes, segment.length, new ByteArrayInputStream(segment));
+  }
+
+  static boolean deliverSegments(
+      SegmentStore segments, PartitionRange range, Path file, int... mapIndexes)
+      throws IOException {
+    var bytes = new ByteArrayOutputStream();
+    long[] lengths = new long[range.count()];
+    for (int index = 0; index < lengths.length; index++) {
+      byte[] segment = readSegment(file, range.first() + index);
+      bytes.writeBytes(segment);
+      lengths[index] = segment.length;
+    }
+    return segments.acceptSegments(
+        mapIndexes, range.first(), lengths, new ByteArrayInputStream(bytes.toByteArray()));
   }
 
   MapTask createMap(JobProgram program, int mapIndex, Path outputFile) {
@@ -93,19 +132,34 @@ final class TaskFixture {
     return outputs;
   }
 
-  ReduceTask createReduce(JobProgram program, int partition, int mapCount) {
+  SegmentStore createStore(PartitionRange range, int mapCount) {
+    return new SegmentStore(
+        memory,
+        directory.resolve("scratch"),
+        scratchLimitBytes,
+        encoding,
+        range,
+        mapCount,
+        (_, digest) -> digest);
+  }
+
+  ReduceTask createReduce(JobProgram program, int partition, SegmentStore segments) {
     return new ReduceTask(
         defineTask(program, partition),
         getResources(),
-        mapCount,
-        (_, digest) -> digest,
+        segments,
         recordCount -> recordCount >= recordsBeforePrefetching);
+  }
+
+  SingleReduce createReduce(JobProgram program, int partition, int mapCount) {
+    SegmentStore segments = createStore(new PartitionRange(partition, 1), mapCount);
+    return new SingleReduce(createReduce(program, partition, segments), segments, partition);
   }
 
   /** Runs a reduce that receives the segments in descending order of map index. */
   ReduceSummary runReduce(JobProgram program, int partition, List<MapOutput> outputs)
       throws IOException {
-    ReduceTask task = createReduce(program, partition, outputs.size());
+    SingleReduce task = createReduce(program, partition, outputs.size());
     for (int mapIndex = outputs.size() - 1; mapIndex >= 0; mapIndex--) {
       deliverSegment(task, mapIndex, outputs.get(mapIndex).readSegment(partition));
     }

@@ -61,7 +61,7 @@ class TaskLimitsTest {
     var worker = new TaskFixture(directory, 2 << 20);
     ScriptedProgram program = createNumberingProgram(20_000, 2, 7);
     List<MapOutput> outputs = worker.runMaps(program);
-    ReduceTask task = worker.createReduce(program, 0, outputs.size());
+    TaskFixture.SingleReduce task = worker.createReduce(program, 0, outputs.size());
     List<Future<Boolean>> fetches = new ArrayList<>();
 
     try (var fetchers = Executors.newFixedThreadPool(8)) {
@@ -99,7 +99,7 @@ class TaskLimitsTest {
     }
 
     for (int round = 0; round < 20; round++) {
-      ReduceTask task = worker.createReduce(program, 0, segments.size());
+      TaskFixture.SingleReduce task = worker.createReduce(program, 0, segments.size());
       try (var fetchers = Executors.newFixedThreadPool(8)) {
         for (int index = 0; index < 2 * segments.size(); index++) {
           int mapIndex = index / 2;
@@ -163,7 +163,7 @@ class TaskLimitsTest {
     var worker = new TaskFixture(directory, 256 << 10);
     ScriptedProgram program = createNumberingProgram(30, 3000, 5);
     List<MapOutput> outputs = worker.runMaps(program);
-    ReduceTask task = worker.createReduce(program, 0, outputs.size());
+    TaskFixture.SingleReduce task = worker.createReduce(program, 0, outputs.size());
     byte[] segment = outputs.getFirst().readSegment(0);
 
     try (var fetchers = Executors.newSingleThreadExecutor();
@@ -193,7 +193,7 @@ class TaskLimitsTest {
     Path file = directory.resolve("output");
     assertThatThrownBy(worker.createMap(program, 0, file)::run)
         .hasFieldOrPropertyWithValue("kind", Kind.SCRATCH_LIMIT);
-    ReduceTask task = worker.createReduce(program, 0, 1);
+    TaskFixture.SingleReduce task = worker.createReduce(program, 0, 1);
     assertThatThrownBy(() -> deliverSegment(task, 0, segment))
         .hasFieldOrPropertyWithValue("kind", Kind.SCRATCH_LIMIT);
     assertThatThrownBy(task::run).hasFieldOrPropertyWithValue("kind", Kind.SCRATCH_LIMIT);
@@ -208,7 +208,7 @@ class TaskLimitsTest {
     var worker = new TaskFixture(directory, 1 << 20);
     ScriptedProgram program = createNumberingProgram(2, 10, 1);
     List<MapOutput> outputs = worker.runMaps(program);
-    ReduceTask task = worker.createReduce(program, 0, 2);
+    TaskFixture.SingleReduce task = worker.createReduce(program, 0, 2);
     deliverSegment(task, 0, outputs.get(0).readSegment(0));
     assertThat(task.getProgress().isFetching()).isTrue();
     assertThat(task.getProgress().fraction()).isEqualTo(0.5);

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.net.ProtocolException;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -22,6 +23,7 @@ public final class MessageSender<O extends MessageLite> implements AutoCloseable
   private final DataOutputStream output;
   private final Closeable socket;
   private final Queue<O> queue = new ConcurrentLinkedQueue<>();
+  private final Queue<CompletableFuture<Boolean>> waiters = new ConcurrentLinkedQueue<>();
   private final AtomicLong queuedBytes = new AtomicLong();
   private final Thread thread;
   private volatile boolean closing;
@@ -50,6 +52,17 @@ public final class MessageSender<O extends MessageLite> implements AutoCloseable
   public void send(O message) {
     queueMessage(message);
     flush();
+  }
+
+  /** Like {@link #send}, but returns only once the socket has {@code message} or is closed. */
+  public void sendAndWait(O message) {
+    queueMessage(message);
+    var written = new CompletableFuture<Boolean>();
+    waiters.add(written);
+    LockSupport.unpark(thread);
+    if (!closing) {
+      written.join();
+    }
   }
 
   /** Queues {@code message} without waking the sending thread. */
@@ -93,15 +106,19 @@ public final class MessageSender<O extends MessageLite> implements AutoCloseable
     try (socket) {
       while (true) {
         boolean isLastBatch = closing;
+        boolean hasWaiter = !waiters.isEmpty();
         for (O message = queue.poll(); message != null; message = queue.poll()) {
           Frames.writeFrame(output, message);
           queuedBytes.addAndGet(-message.getSerializedSize());
         }
         output.flush();
+        if (hasWaiter) {
+          waiters.remove().complete(true);
+        }
         if (isLastBatch) {
           return;
         }
-        while (queue.isEmpty() && !closing) {
+        while (queue.isEmpty() && waiters.isEmpty() && !closing) {
           LockSupport.park(this);
         }
       }
@@ -112,6 +129,7 @@ public final class MessageSender<O extends MessageLite> implements AutoCloseable
     } finally {
       closing = true;
       queue.clear();
+      waiters.forEach(waiter -> waiter.complete(false));
     }
   }
 }

@@ -11,16 +11,15 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.BiPredicate;
 
-/** Assigns attempts to slots in arrival order. */
+/** Assigns groups of attempts to slots in arrival order. */
 final class AttemptQueue implements Slot.Listener {
   private final JobTable jobs;
   private final SlotPool pool;
   private final List<Slot> slots;
   private final TransferMeter transfers;
-  private final Deque<LocalAttempt> queuedAttempts = new ArrayDeque<>();
+  private final Deque<LocalGroup> queuedGroups = new ArrayDeque<>();
 
   AttemptQueue(
       Register identity,
@@ -47,31 +46,38 @@ final class AttemptQueue implements Slot.Listener {
     return slots;
   }
 
-  /** Returns the queued attempts, and then those that occupy slots. */
-  List<LocalAttempt> listAttempts() {
-    List<LocalAttempt> attempts = new ArrayList<>(queuedAttempts);
+  /** Returns the queued groups, and then those that occupy slots. */
+  List<LocalGroup> listGroups() {
+    List<LocalGroup> groups = new ArrayList<>(queuedGroups);
     for (Slot slot : slots) {
-      LocalAttempt attempt = slot.getAttempt();
-      if (attempt != null) {
-        attempts.add(attempt);
+      LocalGroup group = slot.getGroup();
+      if (group != null) {
+        groups.add(group);
       }
     }
-    return attempts;
+    return groups;
   }
 
   void startAttempt(LocalJob job, StartAttempt start) {
     if (!job.finishedAttempts.containsKey(start.getAttempt())
-        && findAttempt(start.getAttempt()) == null) {
-      job.activeAttemptCount++;
-      queuedAttempts.add(new LocalAttempt(job, start));
+        && listGroups().stream().noneMatch(group -> group.getId().equals(start.getAttempt()))) {
+      job.activeGroupCount++;
+      queuedGroups.add(new LocalGroup(job, start));
       prepareJob(job);
-      assignAttempts();
+      assignGroups();
     }
+  }
+
+  void advanceTime(long elapsedMillis) {
+    slots.forEach(slot -> slot.advanceTime(elapsedMillis));
+    assignGroups(); // A slot may have been detached.
   }
 
   /** Adds what the running attempts have transferred since the previous call to the meter. */
   void measureTransfers() {
-    listAttempts().forEach(this::measureTransfers);
+    for (LocalGroup group : listGroups()) {
+      group.members.forEach(member -> group.measureTransfers(member, transfers));
+    }
   }
 
   /**
@@ -80,53 +86,48 @@ final class AttemptQueue implements Slot.Listener {
   void restartOnNewDisk() {
     jobs.invalidateInstallations();
     slots.forEach(slot -> slot.abandonExecutor(Failures.DISK_FAILED));
-    listAttempts().stream()
-        .filter(attempt -> !attempt.job.isRemoved)
-        .forEach(attempt -> prepareJob(attempt.job));
+    listGroups().stream()
+        .filter(group -> !group.job.isRemoved)
+        .forEach(group -> prepareJob(group.job));
   }
 
   void cancelAttempt(AttemptId id) {
-    LocalAttempt attempt = findAttempt(id);
-    if (attempt == null) {
-      jobs.discardFinishedAttempt(id);
-    } else {
-      stopAttempt(attempt, Failures.CANCELLED, Slot::cancelAttempt);
-      assignAttempts(); // It may have been first in the queue, and needed more slots than the next.
-    }
+    jobs.discardFinishedAttempt(id);
+    stopMembers((_, member) -> member.getId().equals(id), Failures.CANCELLED);
   }
 
   void removeJob(LocalJob job) {
-    for (LocalAttempt attempt : listAttempts()) {
-      if (attempt.job.equals(job)) {
-        stopAttempt(attempt, Failures.CANCELLED, Slot::cancelAttempt);
-      }
-    }
+    stopMembers((group, _) -> group.job.equals(job), Failures.CANCELLED);
     slots.forEach(slot -> slot.removeJob(job));
     jobs.removeJob(job);
-    assignAttempts();
   }
 
-  private @Nullable LocalAttempt findAttempt(AttemptId id) {
-    for (LocalAttempt attempt : listAttempts()) {
-      if (attempt.getId().equals(id)) {
-        return attempt;
+  /** Ends the selected members with {@code failure}, the queued ones first. */
+  private void stopMembers(BiPredicate<LocalGroup, LocalAttempt> filter, AttemptFailure failure) {
+    for (LocalGroup group : listGroups()) {
+      for (LocalAttempt member : group.listRunningMembers()) {
+        if (filter.test(group, member)) {
+          stopMember(group, member, failure);
+        }
       }
     }
-    return null;
+    assignGroups(); // The first queued group may have needed more slots than the next.
   }
 
-  /** Ends {@code attempt} with {@code failure} if it is queued, and otherwise through its slot. */
-  private void stopAttempt(
-      LocalAttempt attempt, AttemptFailure failure, Consumer<Slot> slotAction) {
-    if (queuedAttempts.remove(attempt)) {
-      jobs.recordEndedAttempt(
-          attempt.job,
-          AttemptEnded.newBuilder().setAttempt(attempt.getId()).setFailure(failure).build());
-    } else {
-      slots.stream()
-          .filter(slot -> attempt.equals(slot.getAttempt()))
-          .findAny()
-          .ifPresent(slotAction);
+  private void stopMember(LocalGroup group, LocalAttempt member, AttemptFailure failure) {
+    for (Slot slot : slots) {
+      if (group.equals(slot.getGroup())) {
+        slot.stopMember(member, failure);
+        return;
+      }
+    }
+    group.members.remove(member);
+    jobs.recordEndedAttempt(
+        group.job,
+        AttemptEnded.newBuilder().setAttempt(member.getId()).setFailure(failure).build());
+    if (group.members.isEmpty()) {
+      queuedGroups.remove(group);
+      jobs.deleteGroupFiles(group);
     }
   }
 
@@ -140,12 +141,7 @@ final class AttemptQueue implements Slot.Listener {
   }
 
   void failUnsentAttempts(LocalJob job, AttemptFailure failure) {
-    for (LocalAttempt attempt : listAttempts()) {
-      if (attempt.job.equals(job) && !attempt.isSent) {
-        stopAttempt(attempt, failure, slot -> slot.failAttempt(failure));
-      }
-    }
-    assignAttempts();
+    stopMembers((group, _) -> group.job.equals(job) && !group.isSent, failure);
   }
 
   @Override
@@ -154,31 +150,33 @@ final class AttemptQueue implements Slot.Listener {
   }
 
   @Override
-  public void onAttemptEnded(LocalAttempt attempt, AttemptEnded ended) {
-    assignAttempts(); // First, because the executor is idle until it gets the next attempt.
-    measureTransfers(attempt);
-    // The status needs only the reads, and a reducer has a total for each worker.
+  public void onAttemptEnded(LocalGroup group, LocalAttempt member, AttemptEnded ended) {
+    assignGroups(); // First, because the executor is idle until it gets the next attempt.
+    group.measureTransfers(member, transfers);
+    // The status needs only the reads.
     List<TransferTotal> reads =
         ended.getTransfersList().stream()
             .filter(total -> total.getKind() == TransferKind.BLOCK_READ)
             .toList();
     jobs.recordEndedAttempt(
-        attempt.job, ended.toBuilder().clearTransfers().addAllTransfers(reads).build());
+        group.job, ended.toBuilder().clearTransfers().addAllTransfers(reads).build());
   }
 
-  private void measureTransfers(LocalAttempt attempt) {
-    transfers.addGrowth(attempt.measuredTransfers, attempt.progress.getTransfersList());
-    attempt.measuredTransfers = attempt.progress.getTransfersList();
+  @Override
+  public void onGroupEnded(LocalGroup group) {
+    assignGroups();
+    jobs.deleteGroupFiles(group);
   }
 
-  private void assignAttempts() {
-    while (!queuedAttempts.isEmpty()) {
-      LocalJob job = queuedAttempts.element().job;
-      Slot best = pool.selectSlot(queuedAttempts.element());
+  private void assignGroups() {
+    pool.closeSurplusSlots(queuedGroups::addFirst);
+    while (!queuedGroups.isEmpty()) {
+      LocalJob job = queuedGroups.element().job;
+      Slot best = pool.selectSlot(queuedGroups.element());
       if (best == null) {
         return;
       }
-      best.assignAttempt(queuedAttempts.remove());
+      best.assignGroup(queuedGroups.remove());
       pool.prepareIdleSlots(job);
     }
   }

@@ -63,9 +63,9 @@ final class ExecutorSession {
             : account.equals(job.account));
   }
 
-  /** Sends an attempt, after whatever the executor lacks to run it. */
-  void sendAttempt(LocalAttempt attempt) {
-    LocalJob job = attempt.job;
+  /** Sends a group, after whatever the executor lacks to run it. */
+  void sendGroup(LocalGroup group) {
+    LocalJob job = group.job;
     if (job.account != null && account == null) {
       account = job.account;
       process.send(ExecutorCommand.newBuilder().setBecomeUser(describeAccount(job.account)));
@@ -76,29 +76,30 @@ final class ExecutorSession {
       }
       process.send(ExecutorCommand.newBuilder().setDefineJob(job.definition));
     }
-    latestTask = attempt.getTaskId();
-    if (attempt.start.getNeedsOtherExecutor()) {
-      verifiedTasks.add(attempt.getTaskId());
+    latestTask = group.getTaskId();
+    if (group.start.getNeedsOtherExecutor()) {
+      verifiedTasks.add(group.getTaskId());
     }
     holdsMemory = true;
-    forwardLocations(attempt);
+    forwardLocations(group);
     process.send(
         ExecutorCommand.newBuilder()
             .setRunAttempt(
                 RunAttempt.newBuilder()
-                    .setStart(attempt.start)
-                    .setRepeated(attempt.isRepeated)
-                    .setJobDirectory(job.disks.assignPaths(attempt.getId()).directory().toString())
+                    .setStart(group.start)
+                    .addAllMembers(group.members.stream().map(member -> member.definition).toList())
+                    .setRepeated(group.isRepeated)
+                    .setJobDirectory(job.disks.assignPaths(group.getId()).directory().toString())
                     .setStorageTokens(
                         Objects.requireNonNullElse(job.storageTokens, ByteString.empty()))));
   }
 
   /** Brings a reducer's location list up to date. */
-  void forwardLocations(LocalAttempt attempt) {
-    if (!attempt.isCancelled && attempt.getId().getKind() == TaskKind.REDUCE) {
-      LocationList list = attempt.job.locations;
+  void forwardLocations(LocalGroup group) {
+    if (!group.isCancelled() && group.getId().getKind() == TaskKind.REDUCE) {
+      LocationList list = group.job.locations;
       LocationList.Position end = list.getEnd();
-      LocationList.Position sent = sentLocations.replace(attempt.job, end);
+      LocationList.Position sent = sentLocations.replace(group.job, end);
       if (sent != null && !sent.equals(end)) {
         process.send(ExecutorCommand.newBuilder().setLocationDelta(list.createDelta(sent)));
       }

@@ -11,8 +11,10 @@ import java.util.regex.Pattern;
 public final class Failures {
   static final AttemptFailure DISK_FAILED =
       create(FailureCause.WORKER_FAULT, "the disk with the job's files has failed");
-  static final AttemptFailure CANCELLED =
+  public static final AttemptFailure CANCELLED =
       create(FailureCause.CANCELLED, "the attempt was cancelled");
+  public static final AttemptFailure GROUP_ABORTED =
+      create(FailureCause.GROUP_ABORTED, "another partition of its group failed");
 
   // What -XX:+ExitOnOutOfMemoryError prints before the JVM exits.
   private static final Pattern OUT_OF_MEMORY =

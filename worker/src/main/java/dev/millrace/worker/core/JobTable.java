@@ -37,6 +37,8 @@ final class JobTable {
   /** What short attempts left until the next heartbeat, so that each does not wake a thread. */
   private final List<DiskAction> deferredDiskWork = new ArrayList<>();
 
+  private boolean isDiskWorkUrgent;
+
   JobTable(Environment environment, LeaderLink link) {
     this.environment = environment;
     this.link = link;
@@ -140,29 +142,39 @@ final class JobTable {
     }
   }
 
-  /**
-   * Keeps a successful attempt's output, deletes all other files of the attempt, and reports it.
-   */
+  /** Reports an attempt, and keeps its output if it succeeded. */
   void recordEndedAttempt(LocalJob job, AttemptEnded ended) {
     AttemptId attempt = ended.getAttempt();
-    JobPaths paths = job.disks.releasePaths(attempt);
-    ByteString record = ended.hasResult() ? addFinishedAttempt(job, ended, paths) : null;
+    if (ended.hasResult() && job.hasMapOutput(attempt)) {
+      JobPaths paths = job.disks.assignPaths(attempt);
+      deferredDiskWork.add(
+          new DiskAction.AppendToInventory(paths, addFinishedAttempt(job, ended, paths)));
+    } else if (ended.hasResult()) {
+      job.finishedAttempts.put(attempt, ended.toByteString());
+    }
     link.send(WorkerMessage.newBuilder().setAttemptEnded(ended));
-    if (record == null) {
-      deferredDiskWork.add(new DiskAction.Delete(paths.getUnfinishedOutputFile(attempt)));
-      deferredDiskWork.add(new DiskAction.Delete(paths.getMapOutputFile(attempt)));
-    } else if (job.hasMapOutput(attempt)) {
-      deferredDiskWork.add(new DiskAction.AppendToInventory(paths, record));
-    }
-    deferredDiskWork.add(new DiskAction.DeleteScratch(paths.getScratchDirectory(attempt)));
-    if (record == null || ended.getElapsedMillis() >= SHORT_ATTEMPT_MILLIS) {
-      startDeferredDiskWork();
-    }
+    isDiskWorkUrgent |= !ended.hasResult() || ended.getElapsedMillis() >= SHORT_ATTEMPT_MILLIS;
     FailureCause cause = ended.getFailure().getCause();
     if (cause == FailureCause.WORKER_FAULT || cause == FailureCause.ARTIFACT_MODIFIED) {
       job.isPrepared = false; // The fault may have damaged the job's files.
     }
-    job.activeAttemptCount--;
+  }
+
+  /** Deletes the local files of a group that has ended, except a successful map's output. */
+  void deleteGroupFiles(LocalGroup group) {
+    LocalJob job = group.job;
+    AttemptId id = group.getId();
+    boolean keepsOutput = job.hasMapOutput(id) && job.finishedAttempts.containsKey(id);
+    JobPaths paths = keepsOutput ? job.disks.assignPaths(id) : job.disks.releasePaths(id);
+    if (job.hasMapOutput(id) && !keepsOutput) {
+      deferredDiskWork.add(new DiskAction.Delete(paths.getUnfinishedOutputFile(id)));
+      deferredDiskWork.add(new DiskAction.Delete(paths.getMapOutputFile(id)));
+    }
+    deferredDiskWork.add(new DiskAction.DeleteScratch(paths.getScratchDirectory(id)));
+    if (isDiskWorkUrgent) {
+      startDeferredDiskWork();
+    }
+    job.activeGroupCount--;
     deleteIfUnused(job);
   }
 
@@ -173,6 +185,7 @@ final class JobTable {
   }
 
   void startDeferredDiskWork() {
+    isDiskWorkUrgent = false;
     if (!deferredDiskWork.isEmpty()) {
       disks.submitActions(List.copyOf(deferredDiskWork));
       deferredDiskWork.clear();
@@ -216,7 +229,7 @@ final class JobTable {
 
   void deleteIfUnused(LocalJob job) {
     if (job.isRemoved
-        && job.activeAttemptCount == 0
+        && job.activeGroupCount == 0
         && job.unfinishedCopyCount == 0
         && job.preparation == null) {
       startDeferredDiskWork();

@@ -2,51 +2,47 @@ package dev.millrace.worker.core;
 
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.AttemptPhase;
 import dev.millrace.protocol.message.AttemptProgress;
-import dev.millrace.protocol.message.StartAttempt;
+import dev.millrace.protocol.message.GroupMember;
 import dev.millrace.protocol.message.TransferTotal;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
-/** An attempt that is queued on this worker or occupies a slot. */
+/** One member of a {@link LocalGroup}. */
 final class LocalAttempt {
-  final LocalJob job;
-  final StartAttempt start;
+  final GroupMember definition;
   AttemptProgress progress;
 
-  /** The totals that the {@link TransferMeter} has counted. */
+  /** The totals, without fetches, that the {@link TransferMeter} has counted. */
   List<TransferTotal> measuredTransfers = List.of();
 
-  /** When it got a slot. */
-  long assignedNanos;
+  /** When it became the current member of a group with a slot. */
+  OptionalLong startNanos = OptionalLong.empty();
 
-  /** When it was sent to an executor. */
-  long sentNanos;
+  /** For how long it was the current member before its group was sent to an executor. */
+  long startupNanos;
 
-  boolean isSent;
+  /** Whether it has been reported as cancelled, although its executor has yet to stop it. */
   boolean isCancelled;
 
-  /** How long it has kept running since it was cancelled. */
+  /** How long it has been the current member since it was cancelled. */
   long cancelledMillis;
-
-  /** Whether it is being run a second time, because other jobs may have exhausted the heap. */
-  boolean isRepeated;
 
   /** The outcome to report once its executor, which is being killed, has exited. */
   @Nullable AttemptFailure pendingFailure;
 
-  LocalAttempt(LocalJob job, StartAttempt start) {
-    this.job = job;
-    this.start = start;
-    progress = AttemptProgress.newBuilder().setAttempt(start.getAttempt()).build();
-  }
-
-  /** Returns the part of its ID that all attempts of its task share. */
-  AttemptId getTaskId() {
-    return getId().toBuilder().clearEpoch().clearNumber().build();
+  LocalAttempt(GroupMember definition) {
+    this.definition = definition;
+    progress =
+        AttemptProgress.newBuilder()
+            .setAttempt(definition.getAttempt())
+            .setPhase(AttemptPhase.WAITING_IN_GROUP)
+            .build();
   }
 
   AttemptId getId() {
-    return start.getAttempt();
+    return definition.getAttempt();
   }
 }

@@ -39,7 +39,7 @@ final class LocalJob {
   boolean isRemoved;
 
   /** The number of attempts that are queued or in a slot. */
-  int activeAttemptCount;
+  int activeGroupCount;
 
   /** The copies of map outputs that are being downloaded. */
   final Map<AttemptId, CopyTable.Copy> copies = new LinkedHashMap<>();

@@ -13,10 +13,12 @@ import dev.millrace.protocol.message.WorkerMessage;
 import dev.millrace.worker.disk.JobPaths;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one attempt at a time in an executor, and replaces the executor whenever it exits.
+ * Runs one group of attempts at a time in an executor, and replaces the executor whenever it exits.
  *
  * <pre>
  * STARTING --ready--> READY --kill--> KILLED;   any state --exit--> STARTING
@@ -41,12 +43,18 @@ final class Slot implements ExecutorStarter.Listener {
   }
 
   interface Listener {
-    /** The slot is free again when this is called. */
-    void onAttemptEnded(LocalAttempt attempt, AttemptEnded ended);
+    /** If {@code member} was the group's last, the slot is free again when this is called. */
+    void onAttemptEnded(LocalGroup group, LocalAttempt member, AttemptEnded ended);
+
+    /** All members have ended, and no executor writes the group's files any more. */
+    void onGroupEnded(LocalGroup group);
 
     /** The slot's attempt waits for the installation of {@code job}. */
     void onJobNeeded(LocalJob job);
   }
+
+  /** A cancelled group keeps its slot this long, so that the next one gets a warm executor. */
+  private static final long DETACH_DELAY_MILLIS = 300;
 
   private final Environment environment;
   private final long defaultHeapBytes;
@@ -57,7 +65,7 @@ final class Slot implements ExecutorStarter.Listener {
   private ExecutorSession executor;
   private long lastUseNanos;
   private State state = State.STARTING;
-  private @Nullable LocalAttempt attempt;
+  private @Nullable LocalGroup group;
   private boolean closed;
 
   /**
@@ -76,8 +84,13 @@ final class Slot implements ExecutorStarter.Listener {
     executor = startExecutor(job);
   }
 
-  @Nullable LocalAttempt getAttempt() {
-    return attempt;
+  @Nullable LocalGroup getGroup() {
+    return group;
+  }
+
+  /** Returns whether the executor is so slow to stop a cancelled group that it takes no slot. */
+  boolean isDetached() {
+    return group != null && group.cancelledMillis >= DETACH_DELAY_MILLIS;
   }
 
   Readiness rateReadiness(LocalJob job) {
@@ -99,7 +112,7 @@ final class Slot implements ExecutorStarter.Listener {
   }
 
   /** Returns whether the executor is known to have run another attempt of the same task. */
-  boolean hasRunTask(LocalAttempt other) {
+  boolean hasRunTask(LocalGroup other) {
     return executor.hasRunTask(other.getTaskId());
   }
 
@@ -126,30 +139,30 @@ final class Slot implements ExecutorStarter.Listener {
     }
   }
 
-  /** Kills the executor in any state, and fails the attempt that it runs. */
+  /** Kills the executor in any state, and fails the attempts that it runs. */
   void abandonExecutor(AttemptFailure failure) {
-    if (attempt != null && attempt.isSent && attempt.pendingFailure == null) {
-      attempt.pendingFailure = failure;
+    if (group != null && group.isSent && group.current.pendingFailure == null) {
+      group.current.pendingFailure = failure;
     }
     killExecutor();
   }
 
-  /** Returns for how long the executor has not reported on its attempt. */
+  /** Returns for how long the executor has not reported on its group. */
   int getSilentMillis() {
-    return attempt != null && attempt.isSent
+    return group != null && group.isSent
         ? (int) Math.min(timeouts.getSilentMillis(), Integer.MAX_VALUE)
         : 0;
   }
 
-  void assignAttempt(LocalAttempt assigned) {
-    attempt = assigned;
-    assigned.assignedNanos = environment.time().getNanos();
+  void assignGroup(LocalGroup assigned) {
+    group = assigned;
+    assigned.startMember(assigned.members.getFirst(), environment.time().getNanos());
     runAttemptIfReady();
   }
 
-  /** Sends the slot's attempt to the executor, once that and the job's files are ready. */
+  /** Sends the slot's group to the executor, once that and the job's files are ready. */
   void runAttemptIfReady() {
-    LocalAttempt current = attempt;
+    LocalGroup current = group;
     if (current == null || current.isSent || state != State.READY) {
       return;
     }
@@ -166,16 +179,16 @@ final class Slot implements ExecutorStarter.Listener {
       return;
     }
     current.isSent = true;
-    current.sentNanos = environment.time().getNanos();
-    lastUseNanos = current.sentNanos;
+    current.current.startupNanos = getElapsedNanos(current.current);
+    lastUseNanos = environment.time().getNanos();
     timeouts.resetSilence();
-    executor.sendAttempt(current);
+    executor.sendGroup(current);
   }
 
   /** Brings a running reducer's location list up to date. */
   void forwardLocations() {
-    if (attempt != null && attempt.isSent) {
-      executor.forwardLocations(attempt);
+    if (group != null && group.isSent) {
+      executor.forwardLocations(group);
     }
   }
 
@@ -187,25 +200,26 @@ final class Slot implements ExecutorStarter.Listener {
     executor.removeJob(job);
   }
 
-  void cancelAttempt() {
-    LocalAttempt current = Objects.requireNonNull(attempt);
-    current.isCancelled = true;
-    if (current.isSent) {
-      executor.process.send(ExecutorCommand.newBuilder().setCancelAttempt(current.getId()));
-    } else {
-      failAttempt(Failures.CANCELLED);
+  /** Reports {@code member} as ended with {@code failure}, and makes the executor stop it. */
+  void stopMember(LocalAttempt member, AttemptFailure failure) {
+    LocalGroup current = Objects.requireNonNull(group);
+    if (!current.isSent) {
+      failMember(member, failure);
+      return;
     }
-  }
-
-  void failAttempt(AttemptFailure failure) {
-    endAttempt(AttemptEnded.newBuilder().setFailure(failure));
+    member.isCancelled = true;
+    executor.process.send(ExecutorCommand.newBuilder().setCancelAttempt(member.getId()));
+    reportEnd(current, member, AttemptEnded.newBuilder().setFailure(failure));
   }
 
   /**
    * Advances the timeouts. They count heartbeats, so a pause of the whole worker does not count.
    */
   void advanceTime(long elapsedMillis) {
-    LocalAttempt current = attempt;
+    LocalGroup current = group;
+    if (current != null && current.isCancelled()) {
+      current.cancelledMillis += elapsedMillis;
+    }
     if (state == State.STARTING) {
       timeouts.addSilence(elapsedMillis);
       if (timeouts.hasStartTimedOut()) {
@@ -213,10 +227,13 @@ final class Slot implements ExecutorStarter.Listener {
       }
     } else if (state == State.READY && current != null && current.isSent) {
       timeouts.addSilence(elapsedMillis);
-      current.cancelledMillis += current.isCancelled ? elapsedMillis : 0;
-      current.pendingFailure = timeouts.findTimeout(current, executor.process);
-      if (current.pendingFailure != null) {
-        killExecutor();
+
+      if (current.current.isCancelled && current.members.contains(current.current)) {
+        current.current.cancelledMillis += elapsedMillis;
+      }
+      AttemptFailure timeout = timeouts.findTimeout(current, executor.process);
+      if (timeout != null) {
+        abandonExecutor(timeout);
       }
     }
   }
@@ -245,14 +262,14 @@ final class Slot implements ExecutorStarter.Listener {
     executor.process.kill();
   }
 
-  /** Only the executor's own events end an attempt that it has, so the plan stays valid. */
+  /** Only the executor's own events end a group that it has, so the plan stays valid. */
   @Override
   public ExecutorStarter.@Nullable OutputMove planOutputMove() {
-    if (attempt == null || !attempt.isSent || !attempt.job.hasMapOutput(attempt.getId())) {
+    if (group == null || !group.isSent || !group.job.hasMapOutput(group.getId())) {
       return null;
     }
-    AttemptId id = attempt.getId();
-    JobPaths paths = attempt.job.disks.assignPaths(id);
+    AttemptId id = group.getId();
+    JobPaths paths = group.job.disks.assignPaths(id);
     return new ExecutorStarter.OutputMove(
         paths.getUnfinishedOutputFile(id), paths.getMapOutputFile(id), executor.getAccount());
   }
@@ -266,57 +283,60 @@ final class Slot implements ExecutorStarter.Listener {
     if (!report.getReplacementReason().isEmpty()) {
       killExecutor();
     }
-    LocalAttempt current = attempt;
+    LocalGroup current = group;
     if (report.hasReady()) {
       state = State.READY;
       runAttemptIfReady();
     } else if (current != null && current.isSent) {
-      handleAttemptReport(current, report);
+      LocalAttempt member = current.findMember(report.getTaskIndex());
+      if (report.getBodyCase() == ExecutorReport.BodyCase.BODY_NOT_SET) {
+        // An executor that asks to be replaced between groups has not started this one.
+        current.isSent = false;
+        failMembers(current, other -> other.isCancelled, _ -> Failures.CANCELLED);
+      } else if (member != null) {
+        handleMemberReport(current, member, report);
+      }
     }
   }
 
-  private void handleAttemptReport(LocalAttempt current, ExecutorReport report) {
+  private void handleMemberReport(LocalGroup current, LocalAttempt member, ExecutorReport report) {
     if (report.getTransfersCount() > 0) {
-      current.progress =
-          current.progress.toBuilder()
-              .clearTransfers()
-              .addAllTransfers(report.getTransfersList())
-              .build();
+      current.setProgress(member, member.progress, report.getTransfersList());
+    }
+    if (state == State.KILLED) {
+      current.current = member; // It caused the replacement.
     }
     switch (report.getBodyCase()) {
-      // User code can write reports too, and must not speak for another job's attempt.
-      case PROGRESS ->
-          current.progress = report.getProgress().toBuilder().setAttempt(current.getId()).build();
+      case PROGRESS -> {
+        current.startMember(member, environment.time().getNanos());
+        current.setProgress(member, report.getProgress(), report.getProgress().getTransfersList());
+      }
       case FETCH_FAILED -> {
-        if (!current.isCancelled) {
+        if (!member.isCancelled) {
           link.send(
               WorkerMessage.newBuilder()
-                  .setFetchFailed(
-                      report.getFetchFailed().toBuilder().setReporter(current.getId())));
+                  .setFetchFailed(report.getFetchFailed().toBuilder().setReporter(member.getId())));
         }
       }
-      case TASK_OUTPUT -> sendTaskLog(current, report.getTaskOutput());
+      case TASK_OUTPUT -> sendTaskLog(member, report.getTaskOutput());
       case RESULT -> {
         AttemptResult.Builder result = report.getResult().toBuilder();
         long loadNanos = result.getPhaseNanosOrDefault("startup", 0);
-        result.putPhaseNanos("startup", loadNanos + current.sentNanos - current.assignedNanos);
-        endAttempt(
+        result.putPhaseNanos("startup", loadNanos + member.startupNanos);
+        endMember(
+            member,
             AttemptEnded.newBuilder().setResult(result).setBlockedNanos(report.getBlockedNanos()));
       }
       case FAILURE -> {
-        if (state == State.KILLED) {
-          current.pendingFailure = report.getFailure(); // Until the exit it can still write files.
+        if (state == State.KILLED || isCausedByGroup(current, report.getFailure())) {
+          member.pendingFailure = report.getFailure(); // Until the exit it can still write files.
+          current.current = member;
+          killExecutor();
         } else {
-          failAttempt(report.getFailure());
+          failMember(member, report.getFailure());
         }
       }
-      // An executor that asks to be replaced between attempts has not started this one.
-      case READY, BODY_NOT_SET -> {
-        current.isSent = false;
-        if (current.isCancelled) {
-          failAttempt(Failures.CANCELLED);
-        }
-      }
+      case READY, BODY_NOT_SET -> {}
     }
   }
 
@@ -328,46 +348,90 @@ final class Slot implements ExecutorStarter.Listener {
     boolean hasStarted = state != State.STARTING;
     boolean hasRunOtherJobs = executor.getDefinedJobCount() > 1;
     long heapBytes = executor.heapBytes;
-    LocalAttempt current = attempt;
+    LocalGroup current = group;
     state = State.STARTING;
     timeouts.resetSilence();
     executor = startExecutor(current == null ? null : current.job);
-
-    if (current != null && !hasStarted) {
-      failAttempt(
-          Failures.create(
-              FailureCause.WORKER_FAULT, "cannot start an executor: " + output.strip()));
-    } else if (current != null && current.isSent) {
-      AttemptFailure failure =
-          Objects.requireNonNullElseGet(
-              current.pendingFailure, () -> Failures.describeExit(exitCode, output, heapBytes));
-      if (failure.getCause() == FailureCause.MEMORY_LIMIT
-          && hasRunOtherJobs
-          && !current.isCancelled) {
-        current.isSent = false;
-        current.isRepeated = true;
-        current.pendingFailure = null;
-      } else {
-        failAttempt(Failures.addDataDescription(failure, current.progress.getDataDescription()));
-      }
+    if (current == null || (hasStarted && !current.isSent)) {
+      return;
+    }
+    LocalAttempt cause = current.current;
+    AttemptFailure failure =
+        hasStarted
+            ? Failures.addDataDescription(
+                Objects.requireNonNullElseGet(
+                    cause.pendingFailure, () -> Failures.describeExit(exitCode, output, heapBytes)),
+                cause.progress.getDataDescription())
+            : Failures.create(
+                FailureCause.WORKER_FAULT, "cannot start an executor: " + output.strip());
+    boolean isRepeated =
+        (isCausedByGroup(current, failure)
+                || (failure.getCause() == FailureCause.MEMORY_LIMIT && hasRunOtherJobs))
+            && current.listRunningMembers().contains(cause);
+    failMembers(
+        current,
+        member -> !(isRepeated && member.equals(cause)),
+        member -> member.equals(cause) ? failure : Failures.GROUP_ABORTED);
+    if (isRepeated) {
+      current.isSent = false;
+      current.isRepeated = true;
+      cause.pendingFailure = null;
     }
   }
 
-  private void endAttempt(AttemptEnded.Builder ended) {
-    LocalAttempt current = Objects.requireNonNull(attempt);
-    attempt = null;
-    if (current.isCancelled) {
-      ended.setFailure(Failures.CANCELLED);
+  /** Returns whether a member may pass alone, because the others' segments count toward a limit. */
+  private static boolean isCausedByGroup(LocalGroup current, AttemptFailure failure) {
+    return current.start.getFurtherMembersCount() > 0
+        && !current.isRepeated
+        && (failure.getCause() == FailureCause.MEMORY_LIMIT
+            || failure.getCause() == FailureCause.SCRATCH_LIMIT);
+  }
+
+  private void failMembers(
+      LocalGroup current,
+      Predicate<LocalAttempt> filter,
+      Function<LocalAttempt, AttemptFailure> failures) {
+    for (LocalAttempt member : current.members.stream().filter(filter).toList()) {
+      failMember(member, failures.apply(member));
     }
-    if (current.isSent && state != State.STARTING) {
-      sendTaskLog(current, executor.process.takeNativeOutput());
+  }
+
+  private void failMember(LocalAttempt member, AttemptFailure failure) {
+    endMember(member, AttemptEnded.newBuilder().setFailure(failure));
+  }
+
+  /** Removes a member that no executor runs, and reports it unless it was cancelled before. */
+  private void endMember(LocalAttempt member, AttemptEnded.Builder ended) {
+    LocalGroup current = Objects.requireNonNull(group);
+    current.members.remove(member);
+    // While a later member runs, the output may be needed to explain its exit.
+    if (current.members.isEmpty() && current.isSent && state != State.STARTING) {
+      sendTaskLog(member, executor.process.takeNativeOutput());
     }
+    if (current.members.isEmpty()) {
+      group = null;
+    } else if (!current.isSent) {
+      current.startMember(current.members.getFirst(), environment.time().getNanos());
+    }
+    if (!member.isCancelled) {
+      reportEnd(current, member, ended);
+    }
+    if (current.members.isEmpty()) {
+      listener.onGroupEnded(current);
+    }
+  }
+
+  private void reportEnd(LocalGroup current, LocalAttempt member, AttemptEnded.Builder ended) {
     ended
-        .setAttempt(current.getId())
-        .addAllTransfers(current.progress.getTransfersList())
-        .setElapsedMillis(
-            TimeUnit.NANOSECONDS.toMillis(environment.time().getNanos() - current.assignedNanos));
-    listener.onAttemptEnded(current, ended.build());
+        .setAttempt(member.getId())
+        .addAllTransfers(member.progress.getTransfersList())
+        .setElapsedMillis(TimeUnit.NANOSECONDS.toMillis(getElapsedNanos(member)));
+    listener.onAttemptEnded(current, member, ended.build());
+  }
+
+  private long getElapsedNanos(LocalAttempt member) {
+    long nowNanos = environment.time().getNanos();
+    return nowNanos - member.startNanos.orElse(nowNanos);
   }
 
   private void sendTaskLog(LocalAttempt current, ByteString text) {

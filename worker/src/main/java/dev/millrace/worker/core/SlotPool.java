@@ -1,9 +1,11 @@
 package dev.millrace.worker.core;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * Chooses the executor for each attempt. An executor has one heap size and, where users are
  * isolated, one user. So that jobs which differ in those can take turns without a JVM start for
  * each task, the pool grows to twice as many executors as may be busy at once.
+ *
+ * <p>An executor that is slow to stop a cancelled group, as in a write to a saturated disk, is
+ * detached: a temporary executor takes its slot until it has stopped.
  */
 final class SlotPool {
   /** Started ahead, so that a user's first map and reducer do not wait for a JVM. */
@@ -26,6 +31,8 @@ final class SlotPool {
 
   /** It can grow during an iteration, because an ended attempt makes room for the next. */
   private final List<Slot> slots = new CopyOnWriteArrayList<>();
+
+  private final List<Slot> temporarySlots = new ArrayList<>();
 
   SlotPool(
       int maxBusyCount,
@@ -48,48 +55,73 @@ final class SlotPool {
     return slots;
   }
 
-  /**
-   * Returns the idle slot for {@code attempt}, or null if the busy ones leave too little memory.
-   */
-  @Nullable Slot selectSlot(LocalAttempt attempt) {
-    LocalJob job = attempt.job;
+  /** Returns the idle slot for {@code group}, or null if the busy ones leave too little memory. */
+  @Nullable Slot selectSlot(LocalGroup group) {
+    LocalJob job = group.job;
     // A task that runs twice is verified best by two executors.
     Comparator<Slot> preference =
-        Comparator.<Slot, Boolean>comparing(slot -> !isExcluded(slot, attempt))
+        Comparator.<Slot, Boolean>comparing(slot -> !isExcluded(slot, group))
             .thenComparing(
                 slot ->
                     slot.rateReadiness(job).compareTo(Slot.Readiness.UNUSED) >= 0
-                        && !slot.hasRunTask(attempt))
+                        && !slot.hasRunTask(group))
             .thenComparing(slot -> slot.rateReadiness(job))
             .thenComparingLong(slot -> needsReplacement(slot, job) ? -slot.getLastUseNanos() : 0);
     Slot best = null;
     int busyCount = 0;
     for (Slot slot : slots) {
-      LocalAttempt running = slot.getAttempt();
+      LocalGroup running = slot.getGroup();
       if (running != null) {
-        busyCount += slot.countSlots(running.job);
+        busyCount += slot.isDetached() ? 0 : slot.countSlots(running.job);
       } else if (best == null || preference.compare(slot, best) > 0) {
         best = slot;
       }
     }
-    if (best == null || (busyCount > 0 && busyCount + best.countSlots(job) > maxBusyCount)) {
+    if (slots.isEmpty()
+        || (busyCount > 0 && busyCount + slots.getFirst().countSlots(job) > maxBusyCount)) {
       return null;
     }
+    if (best == null) {
+      if (temporarySlots.size() == maxBusyCount) {
+        return null;
+      }
+      temporarySlots.add(addSlot(job));
+      return temporarySlots.getLast();
+    }
     boolean needsNewSlot =
-        best.rateReadiness(job) == Slot.Readiness.OTHER_JOB || isExcluded(best, attempt);
+        best.rateReadiness(job) == Slot.Readiness.OTHER_JOB || isExcluded(best, group);
     return needsNewSlot && canGrow() ? addSlot(job) : best;
   }
 
+  /**
+   * Closes the temporary slots that no detached executor justifies, unless they run a group. One
+   * that they have not started is passed to {@code requeue}.
+   */
+  void closeSurplusSlots(Consumer<LocalGroup> requeue) {
+    for (Slot slot : List.copyOf(temporarySlots).reversed()) {
+      LocalGroup group = slot.getGroup();
+      if ((group == null || !group.isSent)
+          && temporarySlots.size() > slots.stream().filter(Slot::isDetached).count()) {
+        temporarySlots.remove(slot);
+        slots.remove(slot);
+        slot.close();
+        if (group != null) {
+          requeue.accept(group);
+        }
+      }
+    }
+  }
+
   /** With one executor more than may be busy, a task always finds one that has not run it. */
-  private static boolean isExcluded(Slot slot, LocalAttempt attempt) {
-    return attempt.start.getNeedsOtherExecutor() && slot.hasRunTask(attempt);
+  private static boolean isExcluded(Slot slot, LocalGroup group) {
+    return group.start.getNeedsOtherExecutor() && slot.hasRunTask(group);
   }
 
   /** Called after each assignment. Frees memory for {@code job}, and restores the spares. */
   void prepareIdleSlots(LocalJob job) {
     int unusedCount = 0;
     for (Slot slot : slots) {
-      if (slot.getAttempt() == null) {
+      if (slot.getGroup() == null) {
         slot.releaseMemoryUnlessSuitable(job);
         unusedCount += slot.isUnused() ? 1 : 0;
       }
@@ -101,7 +133,7 @@ final class SlotPool {
       addSlot(null);
     } else {
       slots.stream()
-          .filter(slot -> slot.getAttempt() == null)
+          .filter(slot -> slot.getGroup() == null)
           .filter(slot -> needsReplacement(slot, job))
           .filter(slot -> time.getNanos() - slot.getLastUseNanos() > RETENTION_TIME.toNanos())
           .min(Comparator.comparingLong(Slot::getLastUseNanos))
@@ -114,7 +146,7 @@ final class SlotPool {
   }
 
   private boolean canGrow() {
-    return slots.size() < 2 * maxBusyCount + spareCount;
+    return slots.size() - temporarySlots.size() < 2 * maxBusyCount + spareCount;
   }
 
   private Slot addSlot(@Nullable LocalJob job) {

@@ -1,5 +1,6 @@
 package dev.millrace.worker.core;
 
+import dev.millrace.protocol.PartitionGroups;
 import dev.millrace.protocol.message.ArtifactRequest;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptFailure;
@@ -8,6 +9,7 @@ import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.CopyOutput;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.FailureCause;
+import dev.millrace.protocol.message.GroupMember;
 import dev.millrace.protocol.message.Heartbeat;
 import dev.millrace.protocol.message.JobCredentials;
 import dev.millrace.protocol.message.JobKey;
@@ -82,7 +84,13 @@ public final class WorkerCore {
             .setClusterId(clusterId)
             .setStartedAttemptCount(startedAttemptCount)
             .addAllJobs(jobs.listJobKeys());
-    attempts.listAttempts().forEach(attempt -> registration.addRunning(attempt.getId()));
+    for (LocalGroup group : attempts.listGroups()) {
+      List<AttemptId> ids = group.listRunningMembers().stream().map(LocalAttempt::getId).toList();
+      registration.addAllRunning(ids);
+      if (ids.size() > 1) {
+        registration.addGroupsBuilder().addAllMembers(ids);
+      }
+    }
     link.addConnection(connection, registration, jobs.listFinishedAttempts());
   }
 
@@ -159,13 +167,16 @@ public final class WorkerCore {
   /** Advances the timeouts by {@code elapsedMillis}, and returns the number of running attempts. */
   public int sendHeartbeat(int elapsedMillis, long freeDiskBytes) {
     Heartbeat.Builder heartbeat = Heartbeat.newBuilder().setFreeDiskBytes(freeDiskBytes);
+    attempts.advanceTime(elapsedMillis);
     for (Slot slot : attempts.getSlots()) {
-      slot.advanceTime(elapsedMillis);
-      LocalAttempt attempt = slot.getAttempt();
-      if (attempt != null) {
+      LocalGroup group = slot.getGroup();
+      if (group == null) {
+        continue;
+      }
+      for (LocalAttempt attempt : group.listRunningMembers()) {
         heartbeat.addAttempts(
             attempt.progress.toBuilder().clearTransfers().setSilentMillis(slot.getSilentMillis()));
-        credentials.requestIfDue(attempt.job);
+        credentials.requestIfDue(group.job);
       }
     }
     attempts.measureTransfers();
@@ -185,10 +196,12 @@ public final class WorkerCore {
     } else {
       AttemptFailure failure =
           Failures.create(FailureCause.WORKER_FAULT, "the job is not defined on this worker");
-      link.send(
-          WorkerMessage.newBuilder()
-              .setAttemptEnded(
-                  AttemptEnded.newBuilder().setAttempt(start.getAttempt()).setFailure(failure)));
+      for (GroupMember member : PartitionGroups.listMembers(start)) {
+        link.send(
+            WorkerMessage.newBuilder()
+                .setAttemptEnded(
+                    AttemptEnded.newBuilder().setAttempt(member.getAttempt()).setFailure(failure)));
+      }
     }
   }
 

@@ -54,7 +54,7 @@ public final class ExecutorMain {
       throws IOException {
     ExecutorSettings settings = readCommand(input).getSettings();
     ExecutorIdentity identity = new ExecutorIdentity(settings.getIsolatesUsers());
-    TaskThread taskThread = new TaskThread(settings, identity, reports::send, taskOutput);
+    TaskThread taskThread = new TaskThread(settings, identity, reports, taskOutput);
     taskThread.start();
     reports.send(ExecutorReport.newBuilder().setReady(true).build());
     Map<JobKey, ExecutorJob> jobs = new HashMap<>();

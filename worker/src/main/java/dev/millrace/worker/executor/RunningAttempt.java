@@ -1,122 +1,116 @@
 package dev.millrace.worker.executor;
 
 import com.google.protobuf.ByteString;
-import dev.millrace.engine.program.JobProgram;
-import dev.millrace.engine.program.TaskFailure;
-import dev.millrace.engine.task.MapTask;
-import dev.millrace.engine.task.ReduceTask;
+import dev.millrace.engine.task.PendingResult;
 import dev.millrace.engine.task.Task;
-import dev.millrace.engine.task.TaskDefinition;
 import dev.millrace.engine.task.TaskProgress;
-import dev.millrace.engine.task.TaskResources;
-import dev.millrace.engine.task.TaskResult;
-import dev.millrace.protocol.AttemptNames;
-import dev.millrace.protocol.MapFingerprint;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.AttemptPhase;
 import dev.millrace.protocol.message.AttemptProgress;
-import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.ExecutorReport;
-import dev.millrace.protocol.message.FetchFailed;
-import dev.millrace.protocol.message.RunAttempt;
+import dev.millrace.protocol.message.GroupMember;
 import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.protocol.message.TransferTotal;
-import dev.millrace.storage.InputSplit;
-import dev.millrace.storage.StoragePath;
+import dev.millrace.protocol.transport.MessageSender;
 import dev.millrace.storage.TransferMeter;
-import dev.millrace.worker.disk.JobPaths;
+import dev.millrace.worker.core.Failures;
 import dev.millrace.worker.process.BoundedOutput;
-import dev.millrace.worker.shuffle.client.ConnectionPool;
 import dev.millrace.worker.shuffle.client.PartitionFetcher;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One attempt in this executor. It sends nothing after its outcome. Thread-safe. */
-final class RunningAttempt implements PartitionFetcher.Listener {
-  final ExecutorJob job;
-  final RunAttempt command;
-  final JobPaths paths;
+/**
+ * One member of a {@link RunningGroup}. It sends nothing after its outcome. Thread-safe.
+ *
+ * <pre>
+ * WAITING --> COMPUTING --> SYNCING;   any state --outcome--> ENDED
+ * </pre>
+ */
+final class RunningAttempt {
+  enum State {
+    WAITING,
+    COMPUTING,
+    SYNCING,
+    ENDED
+  }
+
+  final GroupMember definition;
   final TransferMeter transferMeter = new TransferMeter();
-  private final Consumer<ExecutorReport> reports;
+  final CompletableFuture<Boolean> end = new CompletableFuture<>();
+  private final MessageSender<ExecutorReport> reports;
   private final BoundedOutput taskOutput;
   private volatile @Nullable Task task;
+
+  /** Set if this member has waited for the group's fetch, and therefore reports it. */
   private volatile @Nullable PartitionFetcher fetcher;
-  private volatile @Nullable Throwable sinkFailure;
+
   private volatile boolean cancelled;
-  private boolean ended;
+  private volatile State state = State.WAITING;
 
   RunningAttempt(
-      ExecutorJob job,
-      RunAttempt command,
-      Consumer<ExecutorReport> reports,
-      BoundedOutput taskOutput) {
-    this.job = job;
-    this.command = command;
-    paths = new JobPaths(Path.of(command.getJobDirectory()));
+      GroupMember definition, MessageSender<ExecutorReport> reports, BoundedOutput taskOutput) {
+    this.definition = definition;
     this.reports = reports;
     this.taskOutput = taskOutput;
   }
 
   AttemptId getId() {
-    return command.getStart().getAttempt();
+    return definition.getAttempt();
   }
 
-  /** Runs the attempt on the calling thread. */
-  TaskResult runTask(JobProgram program, TaskResources resources, ConnectionPool connections) {
-    DefineJob definition = job.definition;
-    int taskIndex = getId().getTaskIndex();
-    String stagedFileName =
-        AttemptNames.formatName(getId()) + (command.getRepeated() ? "-repeated" : "");
-    StoragePath stagedFile =
-        StoragePath.parse(definition.getAttemptDirectoryUri()).resolve(stagedFileName);
-    TaskDefinition taskDefinition =
-        new TaskDefinition(
-            program,
-            job.settings,
-            job.keys.getEncoding(),
-            taskIndex,
-            definition.getReducerCount(),
-            stagedFile);
-    if (getId().getKind() == TaskKind.MAP) {
-      InputSplit split = TaskMessages.toSplit(command.getStart().getSplitList());
-      return runCancellably(
-          new MapTask(
-              taskDefinition,
-              resources,
-              split,
-              definition.getMaxBadRecords(),
-              paths.getUnfinishedOutputFile(getId())));
+  State getState() {
+    return state;
+  }
+
+  boolean isCancelled() {
+    return cancelled;
+  }
+
+  /** Makes this the current member. The worker knows without a report that the first one is. */
+  void start(boolean isFirst, AttemptPhase phase) {
+    if (!isFirst) {
+      reports.sendAndWait(
+          ExecutorReport.newBuilder()
+              .setTaskIndex(getId().getTaskIndex())
+              .setProgress(AttemptProgress.newBuilder().setPhase(phase))
+              .build());
     }
-    ReduceTask reduce =
-        new ReduceTask(
-            taskDefinition, resources, definition.getMapCount(), MapFingerprint::computeTerm);
-    try (PartitionFetcher started =
-        new PartitionFetcher(taskIndex, job.locations, connections, job.keys, reduce, this)) {
-      fetcher = started;
-      task = reduce;
-      started.start();
-      return runCancellably(reduce);
-    } catch (TaskFailure e) {
-      Throwable cause = sinkFailure;
-      if (e.getKind() != TaskFailure.Kind.CANCELLED || cause == null) {
-        throw e;
-      }
-      throw cause instanceof RuntimeException unchecked
-          ? unchecked
-          : new IllegalStateException(cause);
+    state = State.COMPUTING;
+  }
+
+  void setFetcher(PartitionFetcher fetcher) {
+    this.fetcher = fetcher;
+  }
+
+  /** Runs {@code created} on the calling thread. */
+  PendingResult computeResult(Task created) {
+    task = created;
+    if (cancelled) {
+      created.cancel();
+    }
+    return created.compute();
+  }
+
+  /** Reports the outcome of {@code sync} from another thread, which a cancellation abandons. */
+  synchronized void startSync(Supplier<ExecutorReport.Builder> sync) {
+    Thread.ofPlatform().daemon().name("sync").start(() -> reportOutcome(sync.get()));
+    if (state == State.COMPUTING) {
+      reportOutput(taskOutput.takeAll());
+      state = State.SYNCING;
+      abandonSyncIfCancelled();
     }
   }
 
   void cancel() {
     cancelled = true;
-    cancelTask();
-  }
-
-  boolean isCancelled() {
-    return cancelled;
+    Task current = task;
+    if (current != null) {
+      current.cancel();
+    }
+    abandonSyncIfCancelled();
   }
 
   /** Returns null while the program is being loaded. */
@@ -125,12 +119,23 @@ final class RunningAttempt implements PartitionFetcher.Listener {
     return current == null ? null : current.getProgress();
   }
 
-  void reportProgress(@Nullable TaskProgress progress) {
+  /** See {@link Task#describeData}. */
+  String describeData() {
+    Task current = task;
+    return current == null ? "" : current.describeData();
+  }
+
+  /** Does nothing unless the member has started and not ended. */
+  void reportProgress() {
+    if (state == State.WAITING || state == State.ENDED) {
+      return;
+    }
+    TaskProgress progress = getTaskProgress();
     AttemptProgress.Builder message =
         AttemptProgress.newBuilder()
-            .setAttempt(getId())
             .addAllTransfers(listTransfers())
-            .setBlockedNanos(transferMeter.blockedTime.getTotalNanos());
+            .setBlockedNanos(transferMeter.blockedTime.getTotalNanos())
+            .setDataDescription(describeData());
     PartitionFetcher currentFetcher = fetcher;
     if (currentFetcher != null) {
       message.setFetchedMapCount(currentFetcher.getFetchedMapCount());
@@ -138,62 +143,56 @@ final class RunningAttempt implements PartitionFetcher.Listener {
     if (progress != null && progress.isFetching()) {
       message.setPhase(AttemptPhase.FETCHING).setProcessedBytes(progress.inputBytes());
     } else if (progress != null) {
-      AttemptPhase phase = currentFetcher == null ? AttemptPhase.MAPPING : AttemptPhase.REDUCING;
+      AttemptPhase phase =
+          getId().getKind() == TaskKind.MAP ? AttemptPhase.MAPPING : AttemptPhase.REDUCING;
       message
-          .setPhase(progress.fraction() < 1 ? phase : AttemptPhase.FINISHING)
+          .setPhase(
+              progress.fraction() < 1 && state == State.COMPUTING ? phase : AttemptPhase.FINISHING)
           .setProcessedBytes(Math.round(progress.fraction() * progress.inputBytes()))
           .setTotalBytes(progress.inputBytes());
     }
-    Task current = task;
-    message.setDataDescription(current == null ? "" : current.describeData());
     synchronized (this) {
-      if (!ended) {
+      if (state == State.COMPUTING) {
         reportOutput(taskOutput.takeHead());
-        sendReport(ExecutorReport.newBuilder().setProgress(message));
       }
+      sendReport(ExecutorReport.newBuilder().setProgress(message));
     }
   }
 
   /** Sends the rest of the task's output and then {@code outcome}, unless one was sent before. */
   void reportOutcome(ExecutorReport.Builder outcome) {
-    outcome
-        .addAllTransfers(listTransfers())
-        .setBlockedNanos(transferMeter.blockedTime.getTotalNanos());
-    synchronized (this) {
-      if (!ended) {
-        reportOutput(taskOutput.takeAll());
-        sendReport(outcome);
-        ended = true;
-      }
-    }
+    sendOutcome(
+        outcome
+            .addAllTransfers(listTransfers())
+            .setBlockedNanos(transferMeter.blockedTime.getTotalNanos()));
   }
 
   /** Interrupts {@code thread}, unless it may already be running the next attempt. */
-  synchronized void interruptIfRunning(Thread thread) {
-    if (!ended) {
+  synchronized void interruptIfComputing(Thread thread) {
+    if (state == State.COMPUTING) {
       thread.interrupt();
     }
   }
 
-  @Override
-  public void onSourceFailure(String sourceWorkerId, String message) {
-    sendReport(
-        ExecutorReport.newBuilder()
-            .setFetchFailed(
-                FetchFailed.newBuilder()
-                    .setReporter(getId())
-                    .setSourceWorkerId(sourceWorkerId)
-                    .setMessage(message)));
+  synchronized void sendReport(ExecutorReport.Builder report) {
+    if (state != State.ENDED) {
+      reports.send(report.setTaskIndex(getId().getTaskIndex()).build());
+    }
   }
 
-  @Override
-  public void onSinkFailure(Throwable failure) {
-    synchronized (this) {
-      if (sinkFailure == null) {
-        sinkFailure = failure;
-      }
+  private void abandonSyncIfCancelled() {
+    if (cancelled && state == State.SYNCING) {
+      sendOutcome(ExecutorReport.newBuilder().setFailure(Failures.CANCELLED));
     }
-    cancelTask();
+  }
+
+  private synchronized void sendOutcome(ExecutorReport.Builder outcome) {
+    if (state == State.COMPUTING) {
+      reportOutput(taskOutput.takeAll());
+    }
+    sendReport(outcome);
+    state = State.ENDED;
+    end.complete(true);
   }
 
   /** Must not be called under this monitor, which the fetcher takes under its own. */
@@ -206,34 +205,9 @@ final class RunningAttempt implements PartitionFetcher.Listener {
     return transfers;
   }
 
-  private TaskResult runCancellably(Task created) {
-    task = created;
-    if (cancelled) {
-      cancelTask();
-    }
-    return created.run();
-  }
-
-  private void cancelTask() {
-    Task current = task;
-    if (current != null) {
-      current.cancel();
-    }
-    PartitionFetcher currentFetcher = fetcher;
-    if (currentFetcher != null) {
-      currentFetcher.close();
-    }
-  }
-
   private void reportOutput(ByteString text) {
     if (!text.isEmpty()) {
       sendReport(ExecutorReport.newBuilder().setTaskOutput(text));
-    }
-  }
-
-  private synchronized void sendReport(ExecutorReport.Builder report) {
-    if (!ended) {
-      reports.accept(report.build());
     }
   }
 }

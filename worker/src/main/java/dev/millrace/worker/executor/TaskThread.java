@@ -5,31 +5,30 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.millrace.engine.memory.TaskMemory;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.engine.task.PendingResult;
 import dev.millrace.engine.task.TaskResources;
-import dev.millrace.engine.task.TaskResult;
 import dev.millrace.protocol.AttemptNames;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.AttemptResult;
 import dev.millrace.protocol.message.ExecutorReport;
 import dev.millrace.protocol.message.ExecutorSettings;
 import dev.millrace.protocol.message.RunAttempt;
-import dev.millrace.protocol.message.StartAttempt;
+import dev.millrace.protocol.transport.MessageSender;
 import dev.millrace.storage.HostPreferences;
 import dev.millrace.storage.Storage;
-import dev.millrace.worker.disk.LocalFiles;
+import dev.millrace.worker.core.Failures;
 import dev.millrace.worker.process.BoundedOutput;
 import dev.millrace.worker.process.ExecutorJvmOptions;
 import dev.millrace.worker.process.HeapTrimmer;
 import dev.millrace.worker.shuffle.ShuffleLimits;
 import dev.millrace.worker.shuffle.client.ConnectionPool;
 import java.io.PrintStream;
-import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Runs attempts and unloads ended jobs, in order, on the one thread that calls user code. */
@@ -37,8 +36,11 @@ final class TaskThread {
   private static final long HEAP_RESERVE_BYTES = 256L << 20;
   private static final long HEAP_SLACK_BYTES = 16L << 20;
 
+  /** Each file that is not durable yet holds buffers and connections of the storage client. */
+  private static final int MAX_SYNCING_MEMBER_COUNT = 3;
+
   private final ExecutorSettings settings;
-  private final Consumer<ExecutorReport> reports;
+  private final MessageSender<ExecutorReport> reports;
   private final BoundedOutput taskOutput;
   private final BlockingQueue<Runnable> actions = new LinkedBlockingQueue<>();
   private final ThreadGroup threadGroup = new ThreadGroup("task");
@@ -52,12 +54,12 @@ final class TaskThread {
   private final HeapTrimmer heapTrimmer;
   private TaskMemory memory;
   private boolean hasRunSinceCleanup;
-  private volatile @Nullable RunningAttempt latestAttempt;
+  private final AtomicReference<@Nullable RunningGroup> latestGroup = new AtomicReference<>();
 
   TaskThread(
       ExecutorSettings settings,
       ExecutorIdentity identity,
-      Consumer<ExecutorReport> reports,
+      MessageSender<ExecutorReport> reports,
       BoundedOutput taskOutput) {
     this.identity = identity;
     this.settings = settings;
@@ -80,15 +82,15 @@ final class TaskThread {
   }
 
   void submitAttempt(ExecutorJob job, RunAttempt command) {
-    RunningAttempt attempt = new RunningAttempt(job, command, reports, taskOutput);
-    latestAttempt = attempt;
-    actions.add(() -> runAttempt(attempt));
+    var group = new RunningGroup(job, command, reports, taskOutput);
+    latestGroup.set(group);
+    actions.add(() -> runGroup(group));
   }
 
   void cancelAttempt(AttemptId id) {
-    RunningAttempt attempt = latestAttempt;
-    if (attempt != null && attempt.getId().equals(id)) {
-      attempt.cancel();
+    RunningGroup group = latestGroup.get();
+    if (group != null) {
+      group.cancelMember(id);
     }
   }
 
@@ -143,68 +145,120 @@ final class TaskThread {
     }
   }
 
-  private void runAttempt(RunningAttempt attempt) {
-    leakDetector.findConflict(attempt.job).ifPresent(this::waitForReplacement);
+  private void runGroup(RunningGroup group) {
+    leakDetector.findConflict(group.job).ifPresent(this::waitForReplacement);
     hasRunSinceCleanup = true;
-    thread.setName(AttemptNames.formatName(attempt.getId()));
+    monitor.setGroup(group);
+    boolean canContinue = true;
+    for (RunningAttempt member : group.members) {
+      if (canContinue && !member.isCancelled()) {
+        group.awaitSyncs(MAX_SYNCING_MEMBER_COUNT);
+        canContinue = runMember(group, member);
+        Thread.interrupted(); // An interrupt was meant for that member.
+      } else {
+        if (!group.hasWaitingMember()) {
+          group.closeFetch();
+        }
+        member.reportOutcome(ExecutorReport.newBuilder().setFailure(Failures.GROUP_ABORTED));
+      }
+    }
+    group.awaitSyncs(0);
+    monitor.setGroup(null);
+    latestGroup.compareAndSet(group, null);
+  }
+
+  /** Returns whether the group's later members can run. */
+  private boolean runMember(RunningGroup group, RunningAttempt member) {
+    group.startMember(member);
+    thread.setName(AttemptNames.formatName(member.getId()));
     PrintStream stream =
         new PrintStream(taskOutput, true, UTF_8); // A task may close or replace it.
     System.setOut(stream);
     System.setErr(stream);
-    monitor.setAttempt(attempt);
     ExecutorReport.Builder outcome = ExecutorReport.newBuilder();
-    ArtifactCheck artifacts = new ArtifactCheck(attempt.job);
+    ArtifactCheck artifacts = new ArtifactCheck(group.job);
+    PendingResult pending = null;
     try {
       artifacts.openArtifacts();
-      outcome.setResult(computeResult(attempt));
-      if (programs.getProgram(attempt.job).reloadsClasses()) {
-        findLeakedClasses().ifPresent(outcome::setReplacementReason);
-      }
+      pending = computeResult(group, outcome);
     } catch (RuntimeException | Error e) {
-      outcome.setFailure(TaskMessages.toFailure(e));
-      if (!(e instanceof TaskFailure)) {
-        outcome.setReplacementReason("it failed with " + e.getClass().getName());
-      }
+      setFailure(outcome, e);
     }
-    monitor.setAttempt(null);
     try (artifacts) {
       artifacts
-          .findDamage(name -> programs.pollFileRead(attempt.job, name))
+          .findDamage(name -> programs.pollFileRead(group.job, name))
           .ifPresent(
               damage ->
                   outcome
                       .setFailure(TaskMessages.toFailure(damage))
                       .setReplacementReason("it may have loaded a damaged file"));
     }
-    latestAttempt = null;
+    boolean canContinue =
+        group.hasWaitingMember() && (group.hasAllSegments() || member.isCancelled());
+    if (!canContinue) {
+      group.closeFetch();
+    }
     children.detectUse();
     if (outcome.hasFailure()) {
       children.killAll();
+    } else if (!canContinue && programs.getProgram(group.job).reloadsClasses()) {
+      // The segments of later members would look like a leak.
+      findLeakedClasses().ifPresent(outcome::setReplacementReason);
     }
     leakDetector.findLeakOfAttempt().ifPresent(outcome::setReplacementReason);
-    attempt.reportOutcome(outcome);
+    if (!outcome.getReplacementReason().isEmpty()) {
+      canContinue = false;
+      group.awaitSyncs(0); // The report ends the executor.
+    }
+    PendingResult result = pending;
+    if (result == null || outcome.hasFailure()) {
+      member.reportOutcome(outcome);
+    } else if (result.needsSync()) {
+      member.startSync(() -> finishResult(result, outcome));
+    } else {
+      member.reportOutcome(finishResult(result, outcome));
+    }
+    return canContinue;
   }
 
-  private AttemptResult.Builder computeResult(RunningAttempt attempt) {
+  /** Runs the current member, and sets the parts of its result that the engine does not know. */
+  private PendingResult computeResult(RunningGroup group, ExecutorReport.Builder outcome) {
     long startNanos = System.nanoTime();
-    Path scratchDirectory = attempt.paths.getScratchDirectory(attempt.getId());
-    if (attempt.command.getRepeated()) {
-      LocalFiles.deleteRecursively(scratchDirectory);
-      LocalFiles.deleteRecursively(attempt.paths.getUnfinishedOutputFile(attempt.getId()));
-    }
-    JobProgram program = programs.getProgram(attempt.job);
+    JobProgram program = programs.getProgram(group.job);
     long startupNanos = System.nanoTime() - startNanos;
-    StartAttempt start = attempt.command.getStart();
-    Storage storage = identity.getStorage(attempt.command.getStorageTokens());
+    RunningAttempt member = group.getCurrent();
+    Storage storage = identity.getStorage(group.command.getStorageTokens());
     storage.setHostPreferences(
-        new HostPreferences(start.getReplicaHostsList(), start.getAvoidedHostsList()));
-    storage.setTransferMeter(attempt.transferMeter);
-    TaskResources resources =
-        new TaskResources(storage, memory, scratchDirectory, settings.getScratchLimitBytes());
-    TaskResult result = attempt.runTask(program, resources, connections);
-    return TaskMessages.toResult(result)
-        .putPhaseNanos("startup", startupNanos)
-        .addAllUnreadParameters(program.listUnreadParameters());
+        new HostPreferences(
+            member.definition.getReplicaHostsList(),
+            group.command.getStart().getAvoidedHostsList()));
+    storage.setTransferMeter(member.transferMeter);
+    var resources =
+        new TaskResources(
+            storage, memory, group.getMemberDirectory(), settings.getScratchLimitBytes());
+    PendingResult result = group.computeResult(program, resources, connections);
+    outcome.setResult(
+        AttemptResult.newBuilder()
+            .putPhaseNanos("startup", startupNanos)
+            .addAllUnreadParameters(program.listUnreadParameters()));
+    return result;
+  }
+
+  private static ExecutorReport.Builder finishResult(
+      PendingResult result, ExecutorReport.Builder outcome) {
+    try {
+      outcome.setResult(TaskMessages.toResult(result.finish()).mergeFrom(outcome.getResult()));
+    } catch (RuntimeException | Error e) {
+      setFailure(outcome, e);
+    }
+    return outcome;
+  }
+
+  private static void setFailure(ExecutorReport.Builder outcome, Throwable failure) {
+    outcome.setFailure(TaskMessages.toFailure(failure));
+    if (!(failure instanceof TaskFailure)) {
+      outcome.setReplacementReason("it failed with " + failure.getClass().getName());
+    }
   }
 
   /** A thread-local value or a registered driver retains discarded classes and their objects. */
@@ -231,7 +285,7 @@ final class TaskThread {
    * Never returns, so the worker knows that an attempt which it sends meanwhile has not started.
    */
   private void waitForReplacement(String reason) {
-    reports.accept(ExecutorReport.newBuilder().setReplacementReason(reason).build());
+    reports.send(ExecutorReport.newBuilder().setReplacementReason(reason).build());
     while (true) {
       LockSupport.park();
     }

@@ -21,12 +21,6 @@ public final class ShuffleLimits {
   /** The server closes a connection on which no byte has moved for this long. */
   public static final Duration SERVER_IDLE_TIMEOUT = Duration.ofMinutes(2);
 
-  /**
-   * The reducers of this many consecutive partitions visit their sources in the same order, so that
-   * one disk read serves them all.
-   */
-  public static final int PARTITIONS_PER_BLOCK = 32;
-
   /** Replaces the length of a segment whose output the worker does not have. */
   public static final long MISSING_OUTPUT_LENGTH = 0;
 

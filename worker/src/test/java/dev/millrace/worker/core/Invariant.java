@@ -14,13 +14,16 @@ enum Invariant {
   /** A job that the leader has defined is served, whatever became of an earlier definition. */
   DEFINED_JOB_IS_SERVED,
 
-  /** The first queued attempt does not fit into the idle slots. */
+  /**
+   * A queued group does not fit into the idle slots, at the latest two heartbeats after a
+   * cancellation.
+   */
   NO_IDLE_SLOT,
 
   /** Concurrent attempts need at most the memory of the worker's slots. */
   MEMORY_IS_BOUNDED,
 
-  /** An attempt is neither sent to an executor nor reported successful after its cancellation. */
+  /** A cancelled attempt ends at once, and is neither sent to an executor nor successful. */
   CANCELLATION_IS_FINAL,
 
   /** An executor gets one attempt at a time, after its job, user, tokens, heap and directory. */
@@ -29,6 +32,8 @@ enum Invariant {
   /** Nothing remains of a failed attempt or a removed job, on a disk or in an executor. */
   NOTHING_LEAKS,
 
+  /** An exit is charged only to the member that ran, and a limit only to one that ran alone. */
+  ONLY_THE_CAUSE_IS_CHARGED,
   /** Only the newest leader's messages take effect. */
   ONE_LEADER;
 

@@ -16,8 +16,12 @@ import dev.millrace.protocol.message.RunAttempt;
 import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.worker.disk.JobPaths;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** An executor that checks its commands, and may fail, hang, exit or ask to be replaced. */
@@ -30,11 +34,17 @@ final class SimulatedExecutor implements ExecutorStarter.Handle {
   private final SimulatedLeader leader;
   private final long heapBytes;
   private final ExecutorStarter.Listener listener;
+  private final Set<AttemptId> cancelledMembers = new HashSet<>();
+
+  /** Those without an outcome. The ones before {@link #current} are syncing. */
+  private final List<AttemptId> members = new ArrayList<>();
+
+  private AttemptId current = AttemptId.getDefaultInstance();
   private @Nullable RunAttempt running;
   private String user = "";
   private boolean isReady;
   private boolean hasStartedAttempt;
-  private boolean isCancelled;
+
   private boolean isHung;
   private boolean isKilled;
 
@@ -69,13 +79,14 @@ final class SimulatedExecutor implements ExecutorStarter.Handle {
         entryCounts.merge(delta.getJob(), delta.getMapIndexesCount(), Integer::sum);
       }
       case RUN_ATTEMPT -> acceptAttempt(command.getRunAttempt());
-      case CANCEL_ATTEMPT -> isCancelled = true;
+      case CANCEL_ATTEMPT -> cancelledMembers.add(command.getCancelAttempt());
       default -> {}
     }
   }
 
   @Override
   public void kill() {
+    recordExitCause(current);
     isKilled = true;
   }
 
@@ -89,6 +100,10 @@ final class SimulatedExecutor implements ExecutorStarter.Handle {
     return ByteString.empty();
   }
 
+  boolean hasOnlyCancelledMembers() {
+    return !members.isEmpty() && cancelledMembers.containsAll(members);
+  }
+
   /** Delivers at most one event, and returns whether that was its exit. */
   boolean advanceExecutor() {
     RunAttempt attempt = running;
@@ -100,6 +115,7 @@ final class SimulatedExecutor implements ExecutorStarter.Handle {
       }
     }
     if ((isKilled && !schedule.drawFault(3)) || schedule.drawFault(30)) {
+      recordExitCause(current);
       boolean isOutOfMemory = schedule.random.nextBoolean();
       listener.handleExit(3, isOutOfMemory ? "Terminating due to java.lang.OutOfMemoryError" : "");
       return true;
@@ -115,7 +131,7 @@ final class SimulatedExecutor implements ExecutorStarter.Handle {
       running = null;
       listener.handleReport(ExecutorReport.newBuilder().setReplacementReason("a leak").build());
     } else if (attempt != null && hasStartedAttempt) {
-      tryFinishAttempt(attempt.getStart().getAttempt());
+      advanceGroup();
     } else {
       hasStartedAttempt = attempt != null;
     }
@@ -125,7 +141,9 @@ final class SimulatedExecutor implements ExecutorStarter.Handle {
   private void acceptAttempt(RunAttempt attempt) {
     AttemptId id = attempt.getStart().getAttempt();
     DefineJob job = leader.getDefinition(id.getJob());
-    leader.checkNotCancelled(id);
+    members.clear();
+    attempt.getMembersList().forEach(member -> members.add(member.getAttempt()));
+    members.forEach(leader::checkNotCancelled);
     EXECUTOR_IS_PREPARED.check(running == null && entryCounts.containsKey(id.getJob()), attempt);
     EXECUTOR_IS_PREPARED.check(
         machine.directories.contains(getPaths(attempt).directory()), attempt);
@@ -133,13 +151,41 @@ final class SimulatedExecutor implements ExecutorStarter.Handle {
     EXECUTOR_IS_PREPARED.checkEqual(user, leader.identity.getIsolatesUsers() ? job.getUser() : "");
     EXECUTOR_IS_PREPARED.checkEqual(attempt.getStorageTokens().toStringUtf8(), user);
     running = attempt;
-    isCancelled = false;
+    current = members.getFirst();
+  }
+
+  private void recordExitCause(AttemptId member) {
+    if (running != null && !isKilled) {
+      leader.exitCauses.add(member);
+      if (running.getMembersCount() == 1) {
+        leader.soleExitCauses.add(member);
+      }
+    }
+  }
+
+  /** Ends a member that has started, or starts the next one. */
+  private void advanceGroup() {
+    AttemptId member = schedule.pickElement(members);
+    if (member.getTaskIndex() <= current.getTaskIndex()) {
+      tryFinishAttempt(member);
+      return;
+    }
+    current =
+        members.stream()
+            .filter(next -> next.getTaskIndex() > current.getTaskIndex())
+            .findFirst()
+            .orElseThrow();
+    listener.handleReport(
+        ExecutorReport.newBuilder()
+            .setTaskIndex(current.getTaskIndex())
+            .setProgress(AttemptProgress.getDefaultInstance())
+            .build());
   }
 
   /** A reducer succeeds only once it has all locations. A result may cross a cancellation. */
   private void tryFinishAttempt(AttemptId id) {
-    ExecutorReport.Builder report = ExecutorReport.newBuilder();
-    if (isCancelled && schedule.random.nextBoolean()) {
+    ExecutorReport.Builder report = ExecutorReport.newBuilder().setTaskIndex(id.getTaskIndex());
+    if (cancelledMembers.contains(id) && schedule.random.nextBoolean()) {
       report.setFailure(Failures.CANCELLED);
     } else if (schedule.drawFault(5)) {
       report.setFailure(Failures.create(FailureCause.WORKER_FAULT, "cannot read a file"));
@@ -158,7 +204,10 @@ final class SimulatedExecutor implements ExecutorStarter.Handle {
       report.setReplacementReason("the task has left a thread");
     }
     // The thread of a failed task writes until its executor has exited.
-    if (report.hasResult() || report.getReplacementReason().isEmpty()) {
+    if (!isKilled && (report.hasResult() || report.getReplacementReason().isEmpty())) {
+      members.remove(id);
+    }
+    if (members.isEmpty()) {
       running = null;
       hasStartedAttempt = false;
     }

@@ -20,6 +20,7 @@ import dev.millrace.protocol.message.StartAttempt;
 import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.protocol.message.WorkerMessage;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -27,7 +28,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * Sends random commands to a worker, and derives from the worker's messages what it must hold. It
@@ -42,6 +45,15 @@ final class SimulatedLeader {
   final Set<AttemptId> runningAttempts = new LinkedHashSet<>();
 
   final Set<AttemptId> finishedAttempts = new LinkedHashSet<>();
+
+  /** The attempts that were current when an executor exited, and those of them that ran alone. */
+  final Set<AttemptId> exitCauses = new HashSet<>();
+
+  final Set<AttemptId> soleExitCauses = new HashSet<>();
+
+  /** Whether more executors have cancelled groups than the worker has temporary ones for. */
+  BooleanSupplier hasMaxExecutors = () -> false;
+
   final Set<AttemptId> requestedCopies = new HashSet<>();
   final Set<JobKey> activeJobs = new LinkedHashSet<>();
 
@@ -49,10 +61,13 @@ final class SimulatedLeader {
   private final Map<JobKey, DefineJob> definitions = new LinkedHashMap<>();
   private final Map<JobKey, Integer> entryCounts = new HashMap<>();
   private final Set<AttemptId> cancelledAttempts = new HashSet<>();
+  private final Set<AttemptId> groupsWithCancellation = new HashSet<>();
   private final WorkerCore core;
   private FakeConnection connection = new FakeConnection(_ -> {});
   private int epoch = 1;
   private int attemptCount;
+  private int heartbeatsSinceCancellation;
+  private final Map<AttemptId, AttemptId> firstMembers = new HashMap<>();
 
   private static final class FakeConnection implements Connection {
     private final Consumer<WorkerMessage> receiver;
@@ -119,6 +134,18 @@ final class SimulatedLeader {
   boolean hasMapOutput(AttemptId attempt) {
     return attempt.getKind() == TaskKind.MAP
         && getDefinition(attempt.getJob()).getReducerCount() > 0;
+  }
+
+  /** Divides {@code attempts} into the groups in which they were started. */
+  List<List<AttemptId>> listGroups(Collection<AttemptId> attempts) {
+    return List.copyOf(
+        attempts.stream()
+            .collect(
+                Collectors.groupingBy(
+                    attempt -> requireNonNull(firstMembers.get(attempt)),
+                    LinkedHashMap::new,
+                    Collectors.toList()))
+            .values());
   }
 
   void checkNotCancelled(AttemptId attempt) {
@@ -199,20 +226,29 @@ final class SimulatedLeader {
   }
 
   private void startAttempt(JobKey job) {
-    if (runningAttempts.size() > 2 * identity.getSlotCount()) {
+    if (listGroups(runningAttempts).size() > 2 * identity.getSlotCount()) {
       return;
     }
-    StartAttempt start =
-        StartAttempt.newBuilder()
-            .setAttempt(
-                AttemptId.newBuilder()
-                    .setJob(job)
-                    .setKind(schedule.random.nextInt(3) == 0 ? TaskKind.REDUCE : TaskKind.MAP)
-                    .setTaskIndex(schedule.random.nextInt(3))
-                    .setNumber(attemptCount++))
-            .setNeedsOtherExecutor(schedule.random.nextInt(5) == 0)
+    AttemptId first =
+        AttemptId.newBuilder()
+            .setJob(job)
+            .setKind(schedule.random.nextInt(3) == 0 ? TaskKind.REDUCE : TaskKind.MAP)
+            .setTaskIndex(schedule.random.nextInt(3))
+            .setNumber(attemptCount++)
             .build();
-    runningAttempts.add(start.getAttempt());
+    StartAttempt.Builder start =
+        StartAttempt.newBuilder()
+            .setAttempt(first)
+            .setNeedsOtherExecutor(schedule.random.nextInt(5) == 0);
+    int memberCount = first.getKind() == TaskKind.MAP ? 1 : schedule.random.nextInt(1, 5);
+    for (int index = 0; index < memberCount; index++) {
+      AttemptId member = first.toBuilder().setTaskIndex(first.getTaskIndex() + index).build();
+      if (index > 0) {
+        start.addFurtherMembersBuilder().setAttempt(member);
+      }
+      runningAttempts.add(member);
+      firstMembers.put(member, first);
+    }
     sendCommand(command -> command.setStartAttempt(start));
     if (runningAttempts.contains(start.getAttempt()) && schedule.drawFault(5)) {
       sendCommand(command -> command.setStartAttempt(start));
@@ -226,6 +262,7 @@ final class SimulatedLeader {
     finishedAttempts.remove(attempt);
     requestedCopies.remove(attempt);
     sendCommand(command -> command.getCancelAttemptBuilder().setAttempt(attempt));
+    Invariant.CANCELLATION_IS_FINAL.check(!runningAttempts.contains(attempt), attempt);
   }
 
   private void requestCopy(AttemptId attempt) {
@@ -258,6 +295,19 @@ final class SimulatedLeader {
       case ATTEMPT_ENDED -> {
         AttemptId attempt = message.getAttemptEnded().getAttempt();
         ENDED_EXACTLY_ONCE.check(runningAttempts.remove(attempt), message);
+        if (cancelledAttempts.contains(attempt)) {
+          groupsWithCancellation.add(requireNonNull(firstMembers.get(attempt)));
+        }
+        if (groupsWithCancellation.contains(firstMembers.get(attempt))) {
+          heartbeatsSinceCancellation = 0;
+        }
+        switch (message.getAttemptEnded().getFailure().getCause()) {
+          case EXECUTOR_EXIT, EXECUTOR_KILLED, NO_PROGRESS ->
+              Invariant.ONLY_THE_CAUSE_IS_CHARGED.check(exitCauses.contains(attempt), message);
+          case MEMORY_LIMIT ->
+              Invariant.ONLY_THE_CAUSE_IS_CHARGED.check(soleExitCauses.contains(attempt), message);
+          default -> {}
+        }
         if (message.getAttemptEnded().hasResult()) {
           checkNotCancelled(attempt);
           finishedAttempts.add(attempt);
@@ -298,16 +348,19 @@ final class SimulatedLeader {
   }
 
   private void checkSlots(Heartbeat heartbeat) {
-    List<AttemptId> assigned =
-        heartbeat.getAttemptsList().stream().map(AttemptProgress::getAttempt).toList();
-    long idleCount = identity.getSlotCount() - assigned.stream().mapToLong(this::countSlots).sum();
+    List<List<AttemptId>> assigned =
+        listGroups(heartbeat.getAttemptsList().stream().map(AttemptProgress::getAttempt).toList());
+    long idleCount =
+        identity.getSlotCount()
+            - assigned.stream().mapToLong(group -> countSlots(group.getFirst())).sum();
     Invariant.MEMORY_IS_BOUNDED.check(idleCount >= 0 || assigned.size() == 1, heartbeat);
-    runningAttempts.stream()
-        .filter(attempt -> !assigned.contains(attempt))
-        .findFirst()
-        .ifPresent(
-            first ->
-                Invariant.NO_IDLE_SLOT.check(
-                    !assigned.isEmpty() && countSlots(first) > idleCount, first));
+    List<List<AttemptId>> queued = new ArrayList<>(listGroups(runningAttempts));
+    queued.removeAll(assigned);
+    if (++heartbeatsSinceCancellation >= 2
+        && !hasMaxExecutors.getAsBoolean()
+        && !queued.isEmpty()) {
+      Invariant.NO_IDLE_SLOT.check(
+          !assigned.isEmpty() && countSlots(queued.getFirst().getFirst()) > idleCount, queued);
+    }
   }
 }

@@ -6,6 +6,7 @@ import static dev.millrace.worker.core.Invariant.REGISTRATION_MATCHES_REPORTS;
 import static java.util.stream.Collectors.toSet;
 
 import dev.millrace.protocol.message.AttemptEnded;
+import dev.millrace.protocol.message.AttemptGroup;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.Register;
@@ -54,6 +55,10 @@ final class WorkerSimulationTest {
       machine = new SimulatedMachine(schedule, identity.getIsolatesUsers());
       core = new WorkerCore(identity, new Environment(time, machine, this, machine, machine));
       leader = new SimulatedLeader(schedule, identity, core);
+      leader.hasMaxExecutors =
+          () ->
+              executors.stream().filter(SimulatedExecutor::hasOnlyCancelledMembers).count()
+                  > identity.getSlotCount();
     }
 
     @Override
@@ -115,13 +120,16 @@ final class WorkerSimulationTest {
 
     private void sendHeartbeat(int elapsedMillis) {
       time.setNanos(time.getNanos() + elapsedMillis * 1_000_000L);
+
       core.sendHeartbeat(elapsedMillis, 0);
     }
 
     private void runUntilIdle() {
       for (int seconds = 0; seconds < MAX_RECOVERY_SECONDS; seconds++) {
         List.copyOf(executors).forEach(this::advanceExecutor);
-        boolean hasEndedAll = leader.runningAttempts.isEmpty();
+        boolean hasEndedAll =
+            leader.runningAttempts.isEmpty()
+                && executors.stream().noneMatch(SimulatedExecutor::hasOnlyCancelledMembers);
         sendHeartbeat(1000);
         while (schedule.deliverEvent() || machine.advanceDiskQueue() || leader.registerIfClosed()) {
           checkRegistration();
@@ -154,6 +162,11 @@ final class WorkerSimulationTest {
       REGISTRATION_MATCHES_REPORTS.checkEqual(
           registration.getFinishedList().stream().map(AttemptEnded::getAttempt).collect(toSet()),
           leader.finishedAttempts);
+      REGISTRATION_MATCHES_REPORTS.checkEqual(
+          registration.getGroupsList().stream().map(AttemptGroup::getMembersList).collect(toSet()),
+          leader.listGroups(leader.runningAttempts).stream()
+              .filter(group -> group.size() > 1)
+              .collect(toSet()));
       registration.getJobsList().forEach(machine::checkServed);
       for (AttemptId attempt : leader.finishedAttempts) {
         INVENTORY_MATCHES_FILES.check(

@@ -8,9 +8,11 @@ import dev.millrace.api.Line;
 import dev.millrace.api.Output;
 import dev.millrace.engine.javajob.JavaProgramLoader;
 import dev.millrace.engine.memory.TaskMemory;
+import dev.millrace.engine.merge.SegmentStore;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.segment.CorruptSegmentException;
+import dev.millrace.engine.segment.PartitionRange;
 import dev.millrace.engine.segment.SegmentSink;
 import dev.millrace.engine.task.MapTask;
 import dev.millrace.engine.task.ReduceTask;
@@ -52,6 +54,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Real map and reduce tasks, joined by real shuffle servers and a real fetcher. */
 final class ShuffleHarness implements AutoCloseable, PartitionFetcher.Listener {
@@ -144,14 +148,19 @@ final class ShuffleHarness implements AutoCloseable, PartitionFetcher.Listener {
             source));
   }
 
-  PartitionFetcher createFetcher(int partition, SegmentSink sink) {
-    return new PartitionFetcher(partition, locations, pool, keys, sink, this);
+  PartitionFetcher createFetcher(PartitionRange range, SegmentSink sink) {
+    return new PartitionFetcher(range, locations, pool, keys, sink, this);
   }
 
   /** Runs a reducer in the background, and returns its rows. */
   CompletableFuture<String> startReduce(int partition) {
+    return startGroup(new PartitionRange(partition, 1));
+  }
+
+  /** Runs reducers that share one fetch in the background, and returns the rows of all. */
+  CompletableFuture<String> startGroup(PartitionRange range) {
     return CompletableFuture.supplyAsync(
-        () -> runReduce(partition), Thread.ofPlatform().daemon()::start);
+        () -> runGroup(range), Thread.ofPlatform().daemon()::start);
   }
 
   @Override
@@ -171,28 +180,38 @@ final class ShuffleHarness implements AutoCloseable, PartitionFetcher.Listener {
     program.close();
   }
 
-  private String runReduce(int partition) {
-    TaskDefinition definition = createDefinition(partition);
-    ReduceTask task =
-        new ReduceTask(
-            definition,
-            createResources(reduceMemory),
+  private String runGroup(PartitionRange range) {
+    var segments =
+        new SegmentStore(
+            reduceMemory,
+            createPath(),
+            Long.MAX_VALUE,
+            keys.getEncoding(),
+            range,
             job.getMapCount(),
             MapFingerprint::computeTerm);
     SegmentSink sink =
-        (mapIndexes, length, input) -> {
+        (mapIndexes, firstPartition, lengths, input) -> {
           segmentListener.accept(mapIndexes);
           try {
-            return task.acceptSegment(mapIndexes, length, input);
+            return segments.acceptSegments(mapIndexes, firstPartition, lengths, input);
           } catch (CorruptSegmentException e) {
             rejectedSegmentCount.incrementAndGet();
             throw e;
           }
         };
-    try (PartitionFetcher fetcher = createFetcher(partition, sink)) {
+    try (segments;
+        PartitionFetcher fetcher = createFetcher(range, sink)) {
       fetcher.start();
-      task.run();
+      return IntStream.range(range.first(), range.getEnd())
+          .mapToObj(partition -> runReduce(partition, segments))
+          .collect(Collectors.joining());
     }
+  }
+
+  private String runReduce(int partition, SegmentStore segments) {
+    TaskDefinition definition = createDefinition(partition);
+    new ReduceTask(definition, createResources(reduceMemory), segments).run();
     try (InputStream rows = storage.openFile(definition.stagedFile(), 0)) {
       return new String(rows.readAllBytes(), UTF_8);
     } catch (IOException e) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.protobuf.ByteString;
+import dev.millrace.engine.segment.PartitionRange;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.FetchRequest;
 import dev.millrace.protocol.message.MapAttemptList;
@@ -73,6 +74,11 @@ final class ShuffleTest {
       for (int partition = 0; partition < 21; partition++) {
         rows.addAll(harness.startReduce(partition).get().lines().toList());
       }
+      String groupRows =
+          harness.startGroup(new PartitionRange(0, 8)).get()
+              + harness.startGroup(new PartitionRange(8, 13)).get();
+      assertThat(groupRows.lines().toList().equals(rows)).as("groups give the same rows").isTrue();
+      assertThat(servers.getFirst().outputs().getStatistics().getRequestCount()).isEqualTo(21 + 2);
       Comparator<String> byKey = Comparator.comparing(row -> row.substring(0, 5));
       rows.sort(byKey);
       expectedRows.sort(byKey);
@@ -116,7 +122,8 @@ final class ShuffleTest {
       harness.publishLocation(server.source(), 1, 0);
       try (PartitionFetcher fetcher =
           harness.createFetcher(
-              0, (_, length, input) -> input.readNBytes((int) length).length > 0)) {
+              new PartitionRange(0, 1),
+              (_, _, lengths, input) -> input.readNBytes((int) lengths[0]).length > 0)) {
         fetcher.start();
         await().atMost(Duration.ofMinutes(1)).until(() -> fetcher.getFetchedMapCount() == 1);
         TransferTotal earlier = findTransfer(fetcher, "stalled");
@@ -307,8 +314,8 @@ final class ShuffleTest {
       CompletableFuture<Thread> fetchThread = new CompletableFuture<>();
       PartitionFetcher fetcher =
           harness.createFetcher(
-              0,
-              (_, _, input) -> {
+              new PartitionRange(0, 1),
+              (_, _, _, input) -> {
                 fetchThread.complete(Thread.currentThread());
                 return input.read() >= 0;
               });
@@ -399,7 +406,11 @@ final class ShuffleTest {
             .addAttemptEpochs(1)
             .addAttemptNumbers(0)
             .build();
-    return FetchRequest.newBuilder().setSourceWorkerId("a").setMaps(maps.toByteString()).build();
+    return FetchRequest.newBuilder()
+        .setPartitionCount(1)
+        .setSourceWorkerId("a")
+        .setMaps(maps.toByteString())
+        .build();
   }
 
   private static void sendRandomResponses(ServerSocket server, Random random) {

@@ -1,5 +1,6 @@
 package dev.millrace.bench.micro;
 
+import dev.millrace.engine.merge.RunStore;
 import dev.millrace.engine.merge.SegmentStore;
 import dev.millrace.engine.program.RecordBatch;
 import dev.millrace.engine.segment.MapOutputFile;
@@ -84,16 +85,21 @@ public class ReduceSideBenchmark extends EngineBenchmark {
   public long runStage() throws IOException {
     return switch (stage) {
       case RECEIVE -> receiveSegments();
-      case MERGE -> Slot.consumeRecords(store.mergeSegments());
+      case MERGE -> {
+        try (RunStore runs = store.takePartition(0)) {
+          yield Slot.consumeRecords(runs.mergeAll());
+        }
+      }
     };
   }
 
   private long receiveSegments() throws IOException {
     for (int mapIndex = 0; mapIndex < segments.size(); mapIndex++) {
       byte[] segment = segments.get(mapIndex);
-      store.acceptSegment(new int[] {mapIndex}, segment.length, new ByteArrayInputStream(segment));
+      store.acceptSegments(
+          new int[] {mapIndex}, 0, new long[] {segment.length}, new ByteArrayInputStream(segment));
     }
-    return store.getTotals().storedBytes();
+    return store.getTotals(0).storedBytes();
   }
 
   @TearDown(Level.Invocation)

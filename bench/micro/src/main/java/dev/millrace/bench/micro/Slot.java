@@ -10,6 +10,7 @@ import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.scratch.ScratchOutput;
 import dev.millrace.engine.scratch.ScratchSpace;
 import dev.millrace.engine.segment.MapOutputWriter;
+import dev.millrace.engine.segment.PartitionRange;
 import dev.millrace.engine.segment.SegmentCodec;
 import dev.millrace.engine.segment.SegmentEncoding;
 import dev.millrace.engine.sort.RecordCollector;
@@ -67,7 +68,14 @@ final class Slot implements AutoCloseable {
   }
 
   SegmentStore createStore(int mapCount) {
-    return new SegmentStore(memory, scratch, encoding, 0, mapCount, (_, digest) -> digest);
+    return new SegmentStore(
+        memory,
+        context.getScratchDirectory(),
+        Long.MAX_VALUE,
+        encoding,
+        new PartitionRange(0, 1),
+        mapCount,
+        (_, digest) -> digest);
   }
 
   SegmentCodec createCodec() {

@@ -55,7 +55,7 @@ public final class TaskOutput implements AutoCloseable {
   private final TaskContext context;
   private final PartitionStore store;
   private final List<PartFile> finishedFiles = new ArrayList<>();
-  private final TableSink table = new TableSink(this::createWriter);
+  private @Nullable TableSink table = new TableSink(this::createWriter);
   private final @Nullable OpenFile recordFile;
   private final @Nullable ResultWriter records;
   private @Nullable OpenFile current;
@@ -104,7 +104,20 @@ public final class TaskOutput implements AutoCloseable {
   }
 
   private RowSink getRowSink() {
-    return options.needsColumns() ? table : Objects.requireNonNull(current).writer();
+    return options.needsColumns()
+        ? Objects.requireNonNull(table)
+        : Objects.requireNonNull(current).writer();
+  }
+
+  /** Ends the rows, and writes those that are held in memory or in scratch files. */
+  public void writeRemainingRows() {
+    if (table != null) {
+      table.finish();
+      if (records != null) {
+        records.finish();
+      }
+      table = null; // Its buffers are not kept during the sync.
+    }
   }
 
   /**
@@ -112,10 +125,9 @@ public final class TaskOutput implements AutoCloseable {
    * are unknown no Parquet file: one with other columns than its siblings would mislead readers.
    */
   public List<PartFile> finish() {
-    table.finish();
+    writeRemainingRows();
     finishFile();
     if (records != null) {
-      records.finish();
       finishedFiles.add(Objects.requireNonNull(recordFile).finish());
     }
     return finishedFiles;

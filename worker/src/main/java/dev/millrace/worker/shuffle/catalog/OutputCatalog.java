@@ -178,12 +178,12 @@ public final class OutputCatalog {
     return parts;
   }
 
-  /** Records that one more reducer is being sent {@code parts}. */
-  public void recordResponse(List<ResponsePart> parts) {
+  /** Records that {@code parts} are being sent for {@code partitionCount} more partitions. */
+  public void recordResponse(List<ResponsePart> parts, int partitionCount) {
     for (ResponsePart part : parts) {
       StoredOutput output = part.output();
       if (output != null) {
-        output.servedCount++;
+        output.servedCount += partitionCount;
       }
     }
   }

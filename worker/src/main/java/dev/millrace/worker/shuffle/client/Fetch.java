@@ -37,7 +37,7 @@ final class Fetch {
   private boolean aborted;
   private long latencyMillis;
 
-  /** Creates a request that aborts itself after a segment of {@code maxSegmentBytes} or more. */
+  /** Creates a request that aborts itself after a part of {@code maxSegmentBytes} or more. */
   Fetch(
       ShuffleSource source,
       FetchRequest.Builder request,
@@ -155,7 +155,13 @@ final class Fetch {
       if (length == ShuffleLimits.UNREADABLE_OUTPUT_LENGTH) {
         unreadableCount += positions.length;
       } else if (length != ShuffleLimits.MISSING_OUTPUT_LENGTH) {
-        deliverSegment(positions, length, stream, sink);
+        long[] lengths = new long[request.getPartitionCount()];
+        lengths[0] = length;
+        for (int index = 1; index < lengths.length; index++) {
+          lengths[index] = input.readLong();
+          length += lengths[index];
+        }
+        deliverSegments(positions, lengths, stream, sink);
       }
       if (length >= maxSegmentBytes && answeredCount < mapCount) {
         abort();
@@ -192,13 +198,13 @@ final class Fetch {
     return positions;
   }
 
-  private void deliverSegment(int[] positions, long length, ResponseStream stream, SegmentSink sink)
-      throws IOException {
+  private void deliverSegments(
+      int[] positions, long[] lengths, ResponseStream stream, SegmentSink sink) throws IOException {
     int[] mapIndexes = new int[positions.length];
     for (int index = 0; index < positions.length; index++) {
       mapIndexes[index] = maps.getMapIndexes(positions[index]);
     }
-    if (!sink.acceptSegment(mapIndexes, length, stream)) {
+    if (!sink.acceptSegments(mapIndexes, request.getFirstPartition(), lengths, stream)) {
       throw new IllegalStateException("a segment with map " + mapIndexes[0] + " was fetched twice");
     }
     for (int position : positions) {

@@ -27,7 +27,7 @@ final class FetchPlan {
   private static final int MIN_LARGE_SEGMENT_CONNECTIONS = 8;
 
   private final LocationTable locations;
-  private final int blockIndex;
+  private final int orderSeed;
   private final List<SourceState> sourcesById = new ArrayList<>();
   private final Queue<SourceState> readySources =
       new PriorityQueue<>(Comparator.comparingLong(source -> source.rank));
@@ -40,9 +40,9 @@ final class FetchPlan {
   private int fetchedCount;
   private long fetchedBytes;
 
-  FetchPlan(LocationTable locations, int partition) {
+  FetchPlan(LocationTable locations, int orderSeed) {
     this.locations = locations;
-    blockIndex = partition / ShuffleLimits.PARTITIONS_PER_BLOCK;
+    this.orderSeed = orderSeed;
     isFetched = new boolean[locations.getMapCount()];
     wasLocated = new boolean[locations.getMapCount()];
     requestedSources = new SourceState[locations.getMapCount()];
@@ -101,7 +101,7 @@ final class FetchPlan {
     }
   }
 
-  /** Returns the next ready source, in a pseudorandom order that differs between blocks. */
+  /** Returns the next ready source, in a pseudorandom order that differs between reducers. */
   @Nullable SourceState takeReadySource(long tick) {
     while (!readySources.isEmpty()) {
       SourceState source = readySources.remove();
@@ -168,7 +168,7 @@ final class FetchPlan {
     }
     for (int id = sourcesById.size(); id <= sourceId; id++) {
       ShuffleSource added = locations.getSource(id);
-      long rank = MapFingerprint.computeTerm(blockIndex, added.getWorkerId().hashCode());
+      long rank = MapFingerprint.computeTerm(orderSeed, added.getWorkerId().hashCode());
       sourcesById.add(new SourceState(id, added, rank));
     }
     SourceState source = sourcesById.get(sourceId);

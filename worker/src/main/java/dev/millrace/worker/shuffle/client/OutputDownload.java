@@ -90,6 +90,7 @@ public final class OutputDownload implements Shuffle.Download {
         .setSourceWorkerId(command.getSource().getWorkerId())
         .setEncrypted(keys.isEncrypted())
         .setWholeFiles(true)
+        .setPartitionCount(1)
         .setMaps(
             MapAttemptList.newBuilder()
                 .addMapIndexes(attempt.getTaskIndex())

@@ -1,6 +1,7 @@
 package dev.millrace.worker.shuffle.client;
 
 import dev.millrace.engine.segment.CorruptSegmentException;
+import dev.millrace.engine.segment.PartitionRange;
 import dev.millrace.engine.segment.SegmentSink;
 import dev.millrace.protocol.message.FetchRequest;
 import dev.millrace.protocol.message.MapAttemptList;
@@ -13,8 +14,8 @@ import java.util.Map;
 import java.util.Objects;
 
 /**
- * Delivers every map's segment of one partition to a sink. It never gives up: it retries and
- * reports a failing source until the coordinator moves the maps or cancels the reducer.
+ * Delivers every map's segments of a range of partitions to a sink. It never gives up: it retries
+ * and reports a failing source until the coordinator moves the maps or cancels the reducer.
  */
 public final class PartitionFetcher implements AutoCloseable {
   private static final int TICKS_PER_SECOND = SilencePolicy.TICKS_PER_SECOND;
@@ -22,7 +23,9 @@ public final class PartitionFetcher implements AutoCloseable {
   /** The source reports missing outputs itself, so the reducer does only if that has no effect. */
   private static final int MAX_UNREPORTED_MISSES = 3;
 
-  /** Enough to keep all disks busy while the reducers of a block wait for the same reads. */
+  /**
+   * Enough to keep all disks busy while the requests of neighboring ranges wait for the same reads.
+   */
   private static final int CONCURRENCY = 32;
 
   /** Slow requests do not count toward it. More of them suggest that this reducer is the cause. */
@@ -40,7 +43,6 @@ public final class PartitionFetcher implements AutoCloseable {
     void onSinkFailure(Throwable failure);
   }
 
-  private final int partition;
   private final LocationTable locations;
   private final ConnectionPool pool;
   private final ShuffleKeys keys;
@@ -51,13 +53,14 @@ public final class PartitionFetcher implements AutoCloseable {
   private final Thread timer = Thread.ofVirtual().unstarted(this::runTimer);
   private final Map<SourceState, Fetch> fetches = new LinkedHashMap<>();
   private final TransferLedger transfers = new TransferLedger();
+  private PartitionRange range;
   private int stalledCount;
   private int slowCount;
   private long tick;
   private boolean closed;
 
   public PartitionFetcher(
-      int partition,
+      PartitionRange range,
       LocationTable locations,
       ConnectionPool pool,
       ShuffleKeys keys,
@@ -68,8 +71,15 @@ public final class PartitionFetcher implements AutoCloseable {
     this.keys = keys;
     this.sink = sink;
     this.listener = listener;
-    this.partition = partition;
-    plan = new FetchPlan(locations, partition);
+    this.range = range;
+    plan = new FetchPlan(locations, range.first());
+  }
+
+  /** Limits later requests to {@code remaining}, because the sink needs no other partition. */
+  public void narrowRange(PartitionRange remaining) {
+    synchronized (locations) {
+      range = remaining;
+    }
   }
 
   /** Starts fetching in the background. A location table serves one fetcher at a time. */
@@ -143,7 +153,8 @@ public final class PartitionFetcher implements AutoCloseable {
   private void startFetch(SourceState source, MapAttemptList maps) {
     FetchRequest.Builder request =
         FetchRequest.newBuilder()
-            .setPartition(partition)
+            .setFirstPartition(range.first())
+            .setPartitionCount(range.count())
             .setEncrypted(keys.isEncrypted())
             .setSourceWorkerId(source.source.getWorkerId())
             .setVerify(source.needsVerification);

@@ -2,8 +2,9 @@ package dev.millrace.worker.shuffle.server;
 
 import dev.millrace.engine.segment.CorruptSegmentException;
 import dev.millrace.engine.segment.MapOutputFile;
-import dev.millrace.engine.segment.MapOutputFile.SegmentRange;
+import dev.millrace.engine.segment.PartitionRange;
 import dev.millrace.engine.segment.SegmentIdentity;
+import dev.millrace.protocol.PartitionGroups;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.FetchRequest;
 import dev.millrace.protocol.transport.Closeables;
@@ -16,7 +17,6 @@ import dev.millrace.worker.shuffle.catalog.ResponsePart;
 import dev.millrace.worker.shuffle.catalog.SingleOutput;
 import dev.millrace.worker.shuffle.catalog.StoredOutput;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -30,25 +30,22 @@ record FetchHandler(
     DefineJob definition,
     ShuffleKeys keys,
     JobOutputs outputs,
+    RequestedRanges requestedRanges,
     ChunkLoader chunkLoader,
     Predicate<Path> isOnFailedDisk) {
   private static final Logger LOG = LoggerFactory.getLogger(FetchHandler.class);
 
-  private static final int MIN_CHUNK_BYTES = 256 << 10;
-
-  /** A disk transfers this much in the time of one seek. */
-  private static final int EFFICIENT_CHUNK_BYTES = 1 << 20;
-
-  /** The page cache holds a partly served chunk of each file, so chunks are a small part of it. */
-  private static final int MIN_CHUNKS_PER_FILE = 4;
-
-  private record OpenSegment(Path path, MapOutputFile file, SegmentRange range) {}
+  /** A spinning disk transfers this much in little more than the time of one seek. */
+  private static final int CHUNK_BYTES = ChunkLoader.MAX_CHUNK_BYTES / 2;
 
   /** Returns why an authenticated {@code request} cannot be served, if it cannot. */
   Optional<String> findRefusal(FetchRequest request) {
-    long partition = Integer.toUnsignedLong(request.getPartition());
-    if (partition >= definition.getReducerCount()) {
-      return Optional.of("the job has no partition " + partition);
+    PartitionRange range = getRange(request);
+    if (range.first() < 0
+        || range.count() < 1
+        || range.count() > PartitionGroups.MAX_MEMBER_COUNT
+        || range.first() > definition.getReducerCount() - range.count()) {
+      return Optional.of("cannot serve " + range.count() + " partitions from " + range.first());
     }
     if (request.getEncrypted() != keys.isEncrypted()) {
       return Optional.of("only one of the two workers listens on loopback; correct its bind-host");
@@ -60,83 +57,96 @@ record FetchHandler(
     JobOutputs.ResponsePlan plan =
         request.getWholeFiles()
             ? outputs.planSingleOutputs(request.getMaps())
-            : outputs.planResponse(request.getMaps());
-    for (ResponsePart part : plan.parts()) {
-      if (part.output() == null) {
-        outputs.reportLoss(
-            plan.keys().get(part.positions()[0]), "the worker does not have this map output");
+            : outputs.planResponse(request.getMaps(), request.getPartitionCount());
+    outputs.getStatistics().recordRequest();
+    requestedRanges.addRange(getRange(request));
+    try {
+      for (ResponsePart part : plan.parts()) {
+        if (part.output() == null) {
+          outputs.reportLoss(
+              plan.keys().get(part.positions()[0]), "the worker does not have this map output");
+        }
+        writePart(part, request, response);
       }
-      writePart(part, request, response);
+    } finally {
+      requestedRanges.removeRange(getRange(request));
     }
+  }
+
+  private static PartitionRange getRange(FetchRequest request) {
+    return new PartitionRange(request.getFirstPartition(), request.getPartitionCount());
   }
 
   private void writePart(ResponsePart part, FetchRequest request, ResponseWriter response)
       throws IOException {
     StoredOutput output = part.output();
-    OpenSegment segment;
-    try {
-      segment = output == null ? null : openSegment(output, request);
-    } catch (IOException e) {
-      handleFailure(part, e, request, response);
-      return;
-    }
-    if (segment == null) {
+    if (output == null) {
       writeAbsentPart(part, ShuffleLimits.MISSING_OUTPUT_LENGTH, response);
       return;
     }
-    try (MapOutputFile _ = segment.file()) {
-      response.writePositions(part.positions());
-      writeSegment(segment, response);
-      outputs.getStatistics().recordSegment(part.positions().length, segment.range().length());
-    }
-  }
-
-  /** Loads each chunk that is not cached, for the reducers of the neighboring partitions too. */
-  private void writeSegment(OpenSegment segment, ResponseWriter response) throws IOException {
-    FileChannel channel = segment.file().getChannel();
-    int chunkBytes = computeChunkBytes(segment.file());
-    long offset = segment.range().offset();
-    response.writeLength(segment.range().length());
-    for (long end = offset + segment.range().length(); offset < end; ) {
-      long chunkOffset = offset - offset % chunkBytes;
-      int length = (int) (Math.min(end, chunkOffset + chunkBytes) - offset);
-      if (!ChunkLoader.isCached(channel, offset, length)) {
-        response.flush();
-        chunkLoader.loadChunk(segment.path(), chunkOffset, chunkBytes);
-        outputs.getStatistics().recordChunkLoad();
-      }
-      response.writeRange(channel, offset, length);
-      offset += length;
-    }
-  }
-
-  private static int computeChunkBytes(MapOutputFile file) {
-    long blockBytes =
-        file.getLength() / file.getPartitionCount() * ShuffleLimits.PARTITIONS_PER_BLOCK;
-    long chunkBytes =
-        Math.min(
-            Math.max(blockBytes, EFFICIENT_CHUNK_BYTES), file.getLength() / MIN_CHUNKS_PER_FILE);
-    return Math.clamp(chunkBytes & -MIN_CHUNK_BYTES, MIN_CHUNK_BYTES, ChunkLoader.MAX_CHUNK_BYTES);
-  }
-
-  private OpenSegment openSegment(StoredOutput output, FetchRequest request) throws IOException {
-    MapOutputFile file = MapOutputFile.open(output.getFile());
+    MapOutputFile file = null;
+    long[] offsets;
     try {
-      if (request.getVerify()) {
-        file.verifySegment(
-            SegmentIdentity.ofMaps(output.getMapIndexes(), request.getPartition()),
-            keys.getEncoding());
-      }
-      return new OpenSegment(
-          output.getFile(),
-          file,
-          request.getWholeFiles()
-              ? new SegmentRange(0, file.getLength())
-              : file.locateSegment(request.getPartition()));
+      file = MapOutputFile.open(output.getFile());
+      offsets = locateSegments(file, output, request);
     } catch (IOException e) {
-      Closeables.closeQuietly(file);
-      throw e;
+      if (file != null) {
+        Closeables.closeQuietly(file);
+      }
+      handleFailure(part, e, request, response);
+      return;
     }
+    try (MapOutputFile _ = file) {
+      response.writePositions(part.positions());
+      for (int index = 1; index < offsets.length; index++) {
+        response.writeLength(offsets[index] - offsets[index - 1]);
+      }
+      long end = offsets[offsets.length - 1];
+      for (long offset = offsets[0]; offset < end; ) {
+        int length = (int) Math.min(end - offset, CHUNK_BYTES - offset % CHUNK_BYTES);
+        if (!ChunkLoader.isCached(file.getChannel(), offset, length)) {
+          response.flush();
+          loadChunk(output.getFile(), file, offset - offset % CHUNK_BYTES, request);
+        }
+        response.writeRange(file.getChannel(), offset, length);
+        offset += length;
+      }
+      outputs.getStatistics().recordPart(part.positions().length, end - offsets[0]);
+    }
+  }
+
+  /** Returns the boundaries of the requested segments. */
+  private long[] locateSegments(MapOutputFile file, StoredOutput output, FetchRequest request)
+      throws IOException {
+    if (request.getWholeFiles()) {
+      return new long[] {0, file.getLength()};
+    }
+    PartitionRange range = getRange(request);
+    if (request.getVerify()) {
+      for (int partition = range.first(); partition < range.getEnd(); partition++) {
+        file.verifySegment(
+            SegmentIdentity.ofMaps(output.getMapIndexes(), partition), keys.getEncoding());
+      }
+    }
+    return file.readSegmentOffsets(range.first(), range.count());
+  }
+
+  /**
+   * Reads the part of a chunk that {@code request} and the running requests next to it need. They
+   * then share one long read, and no byte is read for a request that may come too late for it.
+   */
+  private void loadChunk(Path path, MapOutputFile file, long chunkOffset, FetchRequest request)
+      throws IOException {
+    long start = chunkOffset;
+    long end = chunkOffset + CHUNK_BYTES;
+    if (!request.getWholeFiles()) {
+      PartitionRange shared = requestedRanges.extendRange(getRange(request));
+      // A corrupt offset of another partition is left to that partition's request.
+      start = Math.clamp(file.readUncheckedOffset(shared.first()), start, end);
+      end = Math.clamp(file.readUncheckedOffset(shared.getEnd()), start, end);
+    }
+    chunkLoader.loadChunk(path, start, (int) (end - start));
+    outputs.getStatistics().recordChunkLoad();
   }
 
   /**

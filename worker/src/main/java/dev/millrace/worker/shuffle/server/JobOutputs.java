@@ -130,14 +130,14 @@ public final class JobOutputs {
   }
 
   /** Plans the response to a serialized {@link MapAttemptList}. It may wait for merges. */
-  synchronized ResponsePlan planResponse(ByteString maps) throws IOException {
+  synchronized ResponsePlan planResponse(ByteString maps, int partitionCount) throws IOException {
     if (latestPlan.catalogVersion() != catalog.getVersion() || !latestPlan.maps().equals(maps)) {
       List<OutputKey> keys = OutputKey.listKeys(MapAttemptList.parseFrom(maps));
       waitForMerges(keys);
       var plan = new ResponsePlan(keys, catalog.planResponse(keys));
       latestPlan = new CachedPlan(maps, catalog.getVersion(), plan);
     }
-    catalog.recordResponse(latestPlan.plan().parts());
+    catalog.recordResponse(latestPlan.plan().parts(), partitionCount);
     return latestPlan.plan();
   }
 

@@ -125,6 +125,7 @@ public final class ShuffleServer implements AutoCloseable {
                     definition,
                     keys,
                     new JobOutputs(definition, keys.getEncoding(), mergeThreads, lossListener),
+                    new RequestedRanges(),
                     chunkLoader,
                     isOnFailedDisk))
         .outputs();

@@ -6,6 +6,7 @@ import java.util.concurrent.atomic.LongAdder;
 /** What one worker has merged and served for one job. Thread-safe. */
 public final class ShuffleStatistics {
   private final LongAdder mergeCount = new LongAdder();
+  private final LongAdder requestCount = new LongAdder();
   private final LongAdder mergedBytes = new LongAdder();
   private final LongAdder mergeNanos = new LongAdder();
   private final LongAdder singleSegmentCount = new LongAdder();
@@ -36,11 +37,19 @@ public final class ShuffleStatistics {
     mergeNanos.add(elapsedNanos);
   }
 
+  public long getRequestCount() {
+    return requestCount.sum();
+  }
+
+  void recordRequest() {
+    requestCount.increment();
+  }
+
   void recordChunkLoad() {
     chunkLoadCount.increment();
   }
 
-  void recordSegment(int mapCount, long lengthBytes) {
+  void recordPart(int mapCount, long lengthBytes) {
     servedBytes.add(lengthBytes);
     if (mapCount == 1) {
       singleSegmentCount.increment();
@@ -52,12 +61,13 @@ public final class ShuffleStatistics {
 
   @Override
   public String toString() {
-    return ("%s merges wrote %s bytes in %d ms; served %s bytes in %s single segments"
+    return ("%s merges wrote %s bytes in %d ms; %s requests got %s bytes in %s single parts"
             + " and %s merged ones that replace %s; waited for the disk %s times")
         .formatted(
             mergeCount,
             mergedBytes,
             TimeUnit.NANOSECONDS.toMillis(mergeNanos.sum()),
+            requestCount,
             servedBytes,
             singleSegmentCount,
             mergedSegmentCount,

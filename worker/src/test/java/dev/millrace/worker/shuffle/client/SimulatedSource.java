@@ -108,7 +108,7 @@ final class SimulatedSource implements OutputCatalog.Actions {
     }
     // Each simulated reducer stands for many.
     for (int count = random.nextInt(100); count >= 0; count--) {
-      catalog.recordResponse(parts);
+      catalog.recordResponse(parts, 1);
     }
     return parts;
   }

@@ -1,0 +1,57 @@
+package dev.millrace.engine.task;
+
+import dev.millrace.engine.format.output.TaskOutput;
+import dev.millrace.engine.program.KeyShape;
+import dev.millrace.engine.program.TaskContext;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of an attempt whose user code has ended, but whose last files may not be durable. It
+ * needs neither the slot's memory nor scratch files, so any one thread may finish it while the slot
+ * runs another attempt.
+ */
+public final class PendingResult {
+  private final TaskResult.Summary summary;
+  private final @Nullable TaskOutput output;
+  private final @Nullable KeyShape keyShape;
+  private final Map<String, Long> counters;
+  private final PhaseTimer timer;
+
+  /** {@code output} has all its rows, and is null for a map with reducers. */
+  PendingResult(
+      TaskResult.Summary summary,
+      @Nullable TaskOutput output,
+      TaskContext context,
+      PhaseTimer timer) {
+    this.summary = summary;
+    this.output = output;
+    this.timer = timer;
+    keyShape = context.getKeyShape();
+    counters = context.getCounters().getTotals();
+    context.setKeyDescriber(Optional::empty); // It refers to the reducer's input.
+  }
+
+  /** Returns whether {@link #finish} waits for storage. */
+  public boolean needsSync() {
+    return output != null;
+  }
+
+  /**
+   * Makes the attempt's files durable. Call it once.
+   *
+   * @throws dev.millrace.engine.program.TaskFailure if storage fails
+   */
+  public TaskResult finish() {
+    List<TaskResult.StagedFile> files = List.of();
+    if (output != null) {
+      try (output) {
+        files = Attempts.finishOutput(output);
+      }
+      timer.endPhase("sync");
+    }
+    return new TaskResult(summary, files, keyShape, counters, timer.getPhaseNanos());
+  }
+}

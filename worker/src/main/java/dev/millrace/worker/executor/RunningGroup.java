@@ -1,0 +1,224 @@
+package dev.millrace.worker.executor;
+
+import dev.millrace.engine.merge.SegmentStore;
+import dev.millrace.engine.program.JobProgram;
+import dev.millrace.engine.segment.PartitionRange;
+import dev.millrace.engine.task.MapTask;
+import dev.millrace.engine.task.PendingResult;
+import dev.millrace.engine.task.ReduceTask;
+import dev.millrace.engine.task.TaskDefinition;
+import dev.millrace.engine.task.TaskResources;
+import dev.millrace.protocol.AttemptNames;
+import dev.millrace.protocol.MapFingerprint;
+import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.AttemptPhase;
+import dev.millrace.protocol.message.DefineJob;
+import dev.millrace.protocol.message.ExecutorReport;
+import dev.millrace.protocol.message.FetchFailed;
+import dev.millrace.protocol.message.RunAttempt;
+import dev.millrace.protocol.message.TaskKind;
+import dev.millrace.protocol.transport.MessageSender;
+import dev.millrace.storage.InputSplit;
+import dev.millrace.storage.StoragePath;
+import dev.millrace.worker.disk.JobPaths;
+import dev.millrace.worker.disk.LocalFiles;
+import dev.millrace.worker.process.BoundedOutput;
+import dev.millrace.worker.shuffle.client.ConnectionPool;
+import dev.millrace.worker.shuffle.client.PartitionFetcher;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The attempts of one {@link RunAttempt} in this executor: a map, or reducers that share one fetch.
+ * Any thread may cancel or observe them; the other methods are for the task thread.
+ */
+final class RunningGroup implements PartitionFetcher.Listener {
+  private record SharedFetch(SegmentStore segments, PartitionFetcher fetcher) {}
+
+  final ExecutorJob job;
+  final RunAttempt command;
+  final List<RunningAttempt> members;
+  final Path scratchDirectory;
+  private final Path mapOutputFile;
+  private volatile RunningAttempt current;
+  private volatile @Nullable SharedFetch fetch;
+
+  RunningGroup(
+      ExecutorJob job,
+      RunAttempt command,
+      MessageSender<ExecutorReport> reports,
+      BoundedOutput taskOutput) {
+    this.job = job;
+    this.command = command;
+    var paths = new JobPaths(Path.of(command.getJobDirectory()));
+    scratchDirectory = paths.getScratchDirectory(command.getStart().getAttempt());
+    mapOutputFile = paths.getUnfinishedOutputFile(command.getStart().getAttempt());
+    members =
+        command.getMembersList().stream()
+            .map(member -> new RunningAttempt(member, reports, taskOutput))
+            .toList();
+    current = members.getFirst();
+  }
+
+  /** Returns the member that started last. */
+  RunningAttempt getCurrent() {
+    return current;
+  }
+
+  /** Returns the member that the task thread computes or, if there is none, waits for. */
+  RunningAttempt findBlockingMember() {
+    RunningAttempt latest = current;
+    return latest.getState() == RunningAttempt.State.COMPUTING
+        ? latest
+        : listSyncingMembers().stream().findFirst().orElse(latest);
+  }
+
+  boolean hasAllSegments() {
+    SharedFetch started = fetch;
+    return started != null && started.segments().isComplete();
+  }
+
+  /** Returns whether a member that is not cancelled has yet to start. */
+  boolean hasWaitingMember() {
+    return members.stream()
+        .anyMatch(
+            member -> member.getState() == RunningAttempt.State.WAITING && !member.isCancelled());
+  }
+
+  void cancelMember(AttemptId id) {
+    members.stream().filter(member -> member.getId().equals(id)).forEach(RunningAttempt::cancel);
+    narrowFetch();
+  }
+
+  void startMember(RunningAttempt member) {
+    boolean isFirst = member.equals(members.getFirst());
+    member.start(isFirst, hasAllSegments() ? AttemptPhase.REDUCING : AttemptPhase.FETCHING);
+    current = member;
+    if (isFirst && command.getRepeated()) {
+      LocalFiles.deleteRecursively(scratchDirectory);
+      LocalFiles.deleteRecursively(mapOutputFile);
+    }
+  }
+
+  /** Returns the directory of the current member's own files, which is below the group's. */
+  Path getMemberDirectory() {
+    AttemptId id = current.getId();
+    return id.getKind() == TaskKind.MAP
+        ? scratchDirectory
+        : scratchDirectory.resolve("partition-" + id.getTaskIndex());
+  }
+
+  /** Runs the current member. The first reducer starts the fetch. */
+  PendingResult computeResult(
+      JobProgram program, TaskResources resources, ConnectionPool connections) {
+    DefineJob definition = job.definition;
+    AttemptId id = current.getId();
+    String stagedFileName =
+        AttemptNames.formatName(id) + (command.getRepeated() ? "-repeated" : "");
+    var taskDefinition =
+        new TaskDefinition(
+            program,
+            job.settings,
+            job.keys.getEncoding(),
+            id.getTaskIndex(),
+            definition.getReducerCount(),
+            StoragePath.parse(definition.getAttemptDirectoryUri()).resolve(stagedFileName));
+    if (id.getKind() == TaskKind.MAP) {
+      InputSplit split = TaskMessages.toSplit(command.getStart().getSplitList());
+      return current.computeResult(
+          new MapTask(
+              taskDefinition, resources, split, definition.getMaxBadRecords(), mapOutputFile));
+    }
+    boolean isFetching = !hasAllSegments();
+    SharedFetch shared =
+        Objects.requireNonNullElseGet(fetch, () -> startFetch(resources, connections));
+    if (isFetching) {
+      current.setFetcher(shared.fetcher());
+    }
+    return current.computeResult(new ReduceTask(taskDefinition, resources, shared.segments()));
+  }
+
+  /** Stops fetching, and frees the segments. */
+  void closeFetch() {
+    SharedFetch started = fetch;
+    if (started != null) {
+      started.fetcher().close();
+      started.segments().close();
+    }
+  }
+
+  /** Waits until at most {@code maxCount} members are syncing their files. */
+  void awaitSyncs(int maxCount) {
+    for (List<RunningAttempt> syncing = listSyncingMembers();
+        syncing.size() > maxCount;
+        syncing = listSyncingMembers()) {
+      CompletableFuture.anyOf(
+              syncing.stream().map(member -> member.end).toArray(CompletableFuture<?>[]::new))
+          .join();
+    }
+  }
+
+  @Override
+  public void onSourceFailure(String sourceWorkerId, String message) {
+    current.sendReport(
+        ExecutorReport.newBuilder()
+            .setFetchFailed(
+                FetchFailed.newBuilder().setSourceWorkerId(sourceWorkerId).setMessage(message)));
+  }
+
+  @Override
+  public void onSinkFailure(Throwable failure) {
+    Objects.requireNonNull(fetch).segments().abort(failure);
+  }
+
+  private List<RunningAttempt> listSyncingMembers() {
+    return members.stream()
+        .filter(member -> member.getState() == RunningAttempt.State.SYNCING)
+        .toList();
+  }
+
+  private SharedFetch startFetch(TaskResources resources, ConnectionPool connections) {
+    PartitionRange range = computeRange(members);
+    var segments =
+        new SegmentStore(
+            resources.memory(),
+            scratchDirectory,
+            resources.scratchLimitBytes(),
+            job.keys.getEncoding(),
+            range,
+            job.definition.getMapCount(),
+            MapFingerprint::computeTerm);
+    var fetcher = new PartitionFetcher(range, job.locations, connections, job.keys, segments, this);
+    var started = new SharedFetch(segments, fetcher);
+    fetch = started;
+    narrowFetch();
+    fetcher.start();
+    return started;
+  }
+
+  /** Stops keeping, and if possible fetching, the partitions that no member needs. */
+  private void narrowFetch() {
+    SharedFetch started = fetch;
+    List<RunningAttempt> needed = members.stream().filter(member -> !member.isCancelled()).toList();
+    if (started == null || needed.isEmpty()) {
+      return;
+    }
+    var neededPartitions = new BitSet();
+    needed.forEach(member -> neededPartitions.set(member.getId().getTaskIndex()));
+    PartitionRange range = computeRange(members);
+    IntStream.range(range.first(), range.getEnd())
+        .filter(partition -> !neededPartitions.get(partition))
+        .forEach(started.segments()::dropPartition);
+    started.fetcher().narrowRange(computeRange(needed));
+  }
+
+  private static PartitionRange computeRange(List<RunningAttempt> attempts) {
+    int first = attempts.getFirst().getId().getTaskIndex();
+    return new PartitionRange(first, attempts.getLast().getId().getTaskIndex() + 1 - first);
+  }
+}
