@@ -1,5 +1,6 @@
 package dev.millrace.storage;
 
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -16,7 +17,19 @@ public final class ConcurrentCalls {
     void run(int index) throws StorageException;
   }
 
+  /** The storage calls for one element. */
+  @FunctionalInterface
+  public interface ElementCall<T> {
+    void run(T element) throws StorageException;
+  }
+
   private ConcurrentCalls() {}
+
+  /** Like {@link #runForEachIndex}, for each of {@code elements}. */
+  public static <T> void runForEach(StoragePath location, List<T> elements, ElementCall<T> call)
+      throws StorageException {
+    runForEachIndex(location, elements.size(), index -> call.run(elements.get(index)));
+  }
 
   /**
    * Runs {@code call} for each index below {@code count}, and returns or throws the first failure

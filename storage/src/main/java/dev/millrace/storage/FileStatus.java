@@ -6,7 +6,12 @@ package dev.millrace.storage;
  * @param fileId the inode number, which is the same on every machine that shares the file
  */
 public record FileStatus(
-    StoragePath path, Kind kind, String fileId, long length, long modificationTimeNanos) {
+    StoragePath path,
+    Kind kind,
+    String fileId,
+    long length,
+    long modificationTimeNanos,
+    Permissions permissions) {
   /** The type of a directory entry. */
   public enum Kind {
     FILE,
@@ -17,5 +22,14 @@ public record FileStatus(
 
   public boolean isDirectory() {
     return kind == Kind.DIRECTORY;
+  }
+
+  /**
+   * Returns whether listings skip the entry. A partition column's name may start with an
+   * underscore.
+   */
+  public boolean isHidden() {
+    String name = path.getName();
+    return name.startsWith(".") || (name.startsWith("_") && !(isDirectory() && path.isPartition()));
   }
 }

@@ -36,6 +36,8 @@ final class InputLister {
 
   private final Storage storage;
   private final boolean allowEmpty;
+  private final ListingScope scope;
+  private final TableFormats tables = new TableFormats();
   private final Map<String, InputFile> filesByIdentity = new HashMap<>();
   private final Map<StoragePath, List<LocatedStatus.Block>> blocks = new HashMap<>();
   private final Set<StoragePath> skippedPaths = new TreeSet<>();
@@ -52,7 +54,8 @@ final class InputLister {
   /** Whether the current input spells out the suffix of a directory that is being copied. */
   private boolean namesCopyingDirectory;
 
-  InputLister(Storage storage, boolean allowEmpty) {
+  InputLister(Storage storage, boolean allowEmpty, ListingScope scope) {
+    this.scope = scope;
     this.allowEmpty = allowEmpty;
     this.storage = storage;
   }
@@ -73,8 +76,50 @@ final class InputLister {
     }
     files.forEach(file -> skippedPaths.remove(file.path()));
     skippedPaths.removeAll(visitedDirectories);
-    TableFormats.checkNoTable(storage, files, skippedPaths, visitedDirectories);
+    tables.checkNoTable(storage, visitedDirectories);
+    checkNoInterruptedOverwrite();
     return new InputManifest(files, List.copyOf(skippedPaths), blocks);
+  }
+
+  /** A sequential run that died in its swap has left an output in its staging directory. */
+  private void checkNoInterruptedOverwrite() throws StorageException {
+    List<StoragePath> roots =
+        skippedPaths.stream().filter(path -> StagingLayout.isRootName(path.getName())).toList();
+    if (!roots.isEmpty()) {
+      ConcurrentCalls.runForEach(roots.getLast(), roots, this::checkHoldsNoOutput);
+    }
+  }
+
+  private void checkHoldsNoOutput(StoragePath stagingRoot) throws StorageException {
+    Optional<StoragePath> old;
+    try {
+      old = OutputCommit.findMovedOutput(storage, stagingRoot);
+    } catch (StorageUnavailableException e) {
+      throw e;
+    } catch (StorageException _) {
+      return; // It belongs to another user.
+    }
+    if (old.isPresent() && storage.exists(stagingRoot.resolve(OutputCommit.OUTPUT_NAME))) {
+      throw new StorageException(
+          "Input %s is incomplete: an unfinished --sequential --overwrite has moved a directory to %s. If that run has died, move the directory back"
+              .formatted(stagingRoot.getParent(), old.get()));
+    }
+  }
+
+  private Optional<FileStatus> findStatus(StoragePath path) throws StorageException {
+    Optional<FileStatus> status = storage.findStatus(path);
+    addToScope(path);
+    return status;
+  }
+
+  private void addToScope(StoragePath path) throws StorageUnavailableException {
+    try {
+      scope.addPath(resolveLinks(path));
+    } catch (StorageUnavailableException e) {
+      throw e;
+    } catch (StorageException _) {
+      scope.addPath(path); // It lies below a file, so it is no output.
+    }
   }
 
   private void addInput(StoragePath namedInput) throws StorageException {
@@ -113,7 +158,7 @@ final class InputLister {
 
   private Optional<FileStatus> findLiteral(StoragePath path) throws StorageException {
     try {
-      return storage.findStatus(path);
+      return findStatus(path);
     } catch (StorageException e) {
       if (e instanceof StorageUnavailableException || !path.path().contains("{")) {
         throw e;
@@ -125,28 +170,28 @@ final class InputLister {
   /** Adds the matches of {@code patterns}, one for each path component, below {@code base}. */
   private boolean addMatches(StoragePath base, List<String> patterns) throws StorageException {
     if (patterns.isEmpty()) {
-      Optional<FileStatus> status = storage.findStatus(base);
+      Optional<FileStatus> status = findStatus(base);
       return status.isPresent() && addPath(status.get(), base.getName());
     }
     String pattern = patterns.getFirst();
     List<String> remaining = patterns.subList(1, patterns.size());
     if (pattern.equals(Glob.ANY_DEPTH)) {
-      return storage.findStatus(base).filter(FileStatus::isDirectory).isPresent()
+      return findStatus(base).filter(FileStatus::isDirectory).isPresent()
           && (remaining.isEmpty() ? addDirectory(base) : addMatchesAtAnyDepth(base, remaining));
     }
     if (!Glob.isPattern(pattern)
-        || (!pattern.contains("*") && storage.exists(base.resolve(pattern)))) {
+        || (!pattern.contains("*") && findStatus(base.resolve(pattern)).isPresent())) {
       return addMatches(base.resolve(pattern), remaining);
     }
     Predicate<String> matcher = Glob.compileName(pattern);
-    if (storage.findStatus(base).filter(FileStatus::isDirectory).isEmpty()) {
+    if (findStatus(base).filter(FileStatus::isDirectory).isEmpty()) {
       return false;
     }
     boolean found = false;
     for (LocatedStatus entry :
         listEntries(base, matcher, remaining.isEmpty() || Glob.isPattern(remaining.getFirst()))) {
       StoragePath path = entry.status().path();
-      if (isHidden(path.getName()) && !isHidden(pattern)) {
+      if (entry.status().isHidden() && !pattern.startsWith("_") && !pattern.startsWith(".")) {
         skippedPaths.add(path);
       } else if (remaining.isEmpty()) {
         found |= addEntry(entry, pattern);
@@ -166,7 +211,7 @@ final class InputLister {
           boolean found = addMatches(base, patterns);
           for (LocatedStatus entry : listEntries(base, _ -> true, true)) {
             StoragePath path = entry.status().path();
-            if (entry.status().isDirectory() && isHidden(path.getName())) {
+            if (entry.status().isDirectory() && entry.status().isHidden()) {
               skippedPaths.add(path);
             } else if (entry.status().isDirectory()) {
               found |= addMatchesAtAnyDepth(path, patterns);
@@ -210,7 +255,7 @@ final class InputLister {
         () -> {
           boolean found = false;
           for (LocatedStatus entry : listEntries(directory, _ -> true, true)) {
-            if (isHidden(entry.status().path().getName())) {
+            if (entry.status().isHidden()) {
               skippedPaths.add(entry.status().path());
             } else {
               found |= addEntry(entry, "*");
@@ -243,6 +288,7 @@ final class InputLister {
   private List<LocatedStatus> listEntries(
       StoragePath directory, Predicate<String> nameFilter, boolean prefetch)
       throws StorageException {
+    addToScope(directory);
     List<LocatedStatus> listing = prefetchedListings.remove(directory);
     List<LocatedStatus> entries =
         (listing == null ? storage.listLocated(directory) : listing)
@@ -250,13 +296,18 @@ final class InputLister {
                 .filter(entry -> nameFilter.test(entry.status().path().getName()))
                 .sorted(Comparator.comparing(entry -> entry.status().path().path()))
                 .toList();
+    for (LocatedStatus entry : entries) {
+      TableFormats.checkEntry(entry.status());
+      if (entry.status().kind() == FileStatus.Kind.OTHER) {
+        addToScope(entry.status().path()); // A link dangles while its target is replaced.
+      }
+    }
     if (prefetch && !directory.isLocal()) {
       List<StoragePath> children =
           entries.stream()
               .map(LocatedStatus::status)
-              .filter(FileStatus::isDirectory)
+              .filter(status -> status.isDirectory() && !status.isHidden())
               .map(FileStatus::path)
-              .filter(path -> !isHidden(path.getName()))
               .toList();
       ConcurrentCalls.runForEachIndex(
           directory,
@@ -295,6 +346,10 @@ final class InputLister {
     FileStatus status = entry.status();
     StoragePath path = status.path();
     StoragePath canonicalPath = resolveLinks(path);
+    if (!canonicalPath.equals(path)) {
+      scope.addPath(canonicalPath);
+    }
+    tables.addFile(canonicalPath);
     InputFile file =
         new InputFile(path, status.fileId(), status.length(), status.modificationTimeNanos());
     filesByIdentity.merge(
@@ -329,9 +384,5 @@ final class InputLister {
             + file.modificationTimeNanos()
             + " "
             + file.path().path();
-  }
-
-  private static boolean isHidden(String name) {
-    return name.startsWith("_") || name.startsWith(".");
   }
 }

@@ -33,7 +33,14 @@ public record InputManifest(
   /** With {@code allowEmpty}, a directory or glob may have no files. A literal path must exist. */
   public static InputManifest pinInputs(
       Storage storage, List<StoragePath> inputs, boolean allowEmpty) throws StorageException {
-    return new InputLister(storage, allowEmpty).listInputs(inputs);
+    return pinInputs(storage, inputs, allowEmpty, new ListingScope());
+  }
+
+  /** Also adds the paths that it consults to {@code scope}, even if it fails. */
+  public static InputManifest pinInputs(
+      Storage storage, List<StoragePath> inputs, boolean allowEmpty, ListingScope scope)
+      throws StorageException {
+    return new InputLister(storage, allowEmpty, scope).listInputs(inputs);
   }
 
   public long getTotalBytes() {

@@ -29,6 +29,20 @@ public final class Libc {
               Collections.nCopies(MAX_ARGUMENT_COUNT, JAVA_LONG).toArray(MemoryLayout[]::new)),
           Linker.Option.captureCallState("errno"));
 
+  /** A function has returned -1. */
+  public static final class ErrnoException extends IOException {
+    private final int errno;
+
+    private ErrnoException(String function, int errno) {
+      super(function + " failed with errno " + errno);
+      this.errno = errno;
+    }
+
+    public int getErrno() {
+      return errno;
+    }
+  }
+
   private Libc() {}
 
   /** Returns the function's result, whatever it is. */
@@ -44,7 +58,7 @@ public final class Libc {
       MemorySegment errno = arena.allocate(Linker.Option.captureStateLayout());
       int result = invokeDowncall(name, errno, arguments);
       if (result == -1) {
-        throw new IOException(name + " failed with errno " + errno.get(JAVA_INT, 0));
+        throw new ErrnoException(name, errno.get(JAVA_INT, 0));
       }
       return result;
     }

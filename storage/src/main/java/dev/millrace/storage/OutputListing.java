@@ -1,5 +1,10 @@
 package dev.millrace.storage;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
@@ -13,8 +18,10 @@ import java.util.concurrent.ConcurrentSkipListSet;
  *
  * @param files by path relative to the output directory. A directory whose name is hidden counts as
  *     a file, and is not listed.
+ * @param directories the listed subdirectories, by relative path with a trailing slash
  */
-public record OutputListing(NavigableMap<String, LocatedStatus> files) {
+public record OutputListing(
+    NavigableMap<String, LocatedStatus> files, NavigableMap<String, FileStatus> directories) {
   /** Ends a cycle of symbolic links. */
   private static final int MAX_DEPTH = 32;
 
@@ -36,6 +43,7 @@ public record OutputListing(NavigableMap<String, LocatedStatus> files) {
   static OutputListing listOutput(Storage storage, StoragePath directory, FileCheck check)
       throws StorageException {
     NavigableMap<String, LocatedStatus> files = new ConcurrentSkipListMap<>();
+    NavigableMap<String, FileStatus> directories = new ConcurrentSkipListMap<>();
     List<String> prefixes = List.of("");
     for (int depth = 0; !prefixes.isEmpty(); depth++) {
       List<String> level = prefixes;
@@ -47,7 +55,8 @@ public record OutputListing(NavigableMap<String, LocatedStatus> files) {
           index -> {
             for (LocatedStatus entry : storage.listLocated(directory.resolve(level.get(index)))) {
               String name = entry.status().path().getName();
-              if (descend && entry.status().isDirectory() && !isHidden(name)) {
+              if (descend && entry.status().isDirectory() && !entry.status().isHidden()) {
+                directories.put(level.get(index) + name + "/", entry.status());
                 nextLevel.add(level.get(index) + name + "/");
               } else {
                 check.checkFile(entry.status());
@@ -61,7 +70,49 @@ public record OutputListing(NavigableMap<String, LocatedStatus> files) {
           });
       prefixes = List.copyOf(nextLevel);
     }
-    return new OutputListing(files);
+    return new OutputListing(files, directories);
+  }
+
+  /**
+   * Returns whether the file at {@code path} has {@code length}, is closed, and has a replica of
+   * each block.
+   */
+  public boolean hasIntactFile(String path, long length) {
+    LocatedStatus file = files.get(path);
+    return file != null
+        && file.status().length() == length
+        && !file.openForWriting()
+        && file.blocks().stream().noneMatch(block -> block.hosts().isEmpty());
+  }
+
+  /** Returns the digest of all visible files. */
+  public String computeDigest() {
+    return computeDigest("");
+  }
+
+  /**
+   * Returns a SHA-256 that changes when a visible file whose path starts with {@code prefix} is
+   * added, removed, replaced or written to, but not when its directory is renamed. It is stored in
+   * the coordinator's log, so its definition must not change.
+   */
+  public String computeDigest(String prefix) {
+    MessageDigest digest;
+    try {
+      digest = MessageDigest.getInstance("SHA-256");
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException(e);
+    }
+    files.forEach(
+        (path, entry) -> {
+          FileStatus file = entry.status();
+          if (path.startsWith(prefix) && !file.isHidden()) {
+            String version =
+                file.fileId() + " " + file.length() + " " + file.modificationTimeNanos();
+            digest.update(
+                (path.substring(prefix.length()) + "\0" + version + "\0").getBytes(UTF_8));
+          }
+        });
+    return HexFormat.of().formatHex(digest.digest());
   }
 
   /** Returns the part files, without the markers and checksums that other tools add. */
@@ -86,10 +137,5 @@ public record OutputListing(NavigableMap<String, LocatedStatus> files) {
 
   static boolean isPart(FileStatus file) {
     return file.kind() == FileStatus.Kind.FILE && file.path().getName().startsWith("part-");
-  }
-
-  /** A partition column's name may start with an underscore. */
-  private static boolean isHidden(String name) {
-    return name.startsWith(".") || (name.startsWith("_") && !name.contains("="));
   }
 }

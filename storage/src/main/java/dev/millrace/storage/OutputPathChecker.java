@@ -26,14 +26,46 @@ public final class OutputPathChecker {
   private OutputPathChecker() {}
 
   /**
+   * Returns the canonical path of {@code output}. A dangling link is not followed, so it counts as
+   * an existing output.
+   */
+  public static StoragePath resolveOutput(Storage storage, StoragePath output)
+      throws StorageException {
+    return output.isLocal()
+            && storage
+                .findStatus(output)
+                .filter(status -> status.kind() == FileStatus.Kind.OTHER)
+                .isPresent()
+        ? storage.resolveCanonicalPath(output.getParent()).resolve(output.getName())
+        : storage.resolveCanonicalPath(output);
+  }
+
+  /** Throws unless a job that reads {@code inputs} may replace the existing {@code output}. */
+  public static void checkReplaceable(Storage storage, StoragePath output, List<InputFile> inputs)
+      throws StorageException {
+    ReplacedOutput.listReplaceable(storage, output).checkHoldsNoInput(inputs);
+  }
+
+  /**
    * Returns why the canonical path {@code output} must not be created, if it lies in a committed
-   * output or a staging directory.
+   * output, a staging directory or another system's table.
    */
   public static Optional<String> findNestingConflict(Storage storage, StoragePath output)
       throws StorageException {
     for (StoragePath path = output; !path.isRoot(); path = path.getParent()) {
       if (StagingLayout.isRootName(path.getName())) {
         return Optional.of("Output " + output + " is inside the staging directory " + path);
+      }
+    }
+    if (output.isPartition()) {
+      Optional<String> format = TableFormats.findFormat(storage, output.getTableRoot());
+      if (format.isPresent()) {
+        return Optional.of(
+            "Output "
+                + output
+                + " is inside a table of "
+                + format.get()
+                + ", whose metadata would not list its files");
       }
     }
     StoragePath ancestor = output.getParent();

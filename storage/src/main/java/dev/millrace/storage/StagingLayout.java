@@ -15,6 +15,7 @@ import java.util.UUID;
  */
 public record StagingLayout(StoragePath outputDirectory, UUID submissionId) {
   private static final String ROOT_PREFIX = ".millrace-";
+  private static final String BAD_RECORDS_PREFIX = "_bad-records-";
 
   /** Returns the name of a partition's file in the output directory. */
   public static String formatPartName(int partitionIndex) {
@@ -48,6 +49,11 @@ public record StagingLayout(StoragePath outputDirectory, UUID submissionId) {
         && name.substring(ROOT_PREFIX.length()).matches("[0-9a-f-]{36}.*");
   }
 
+  static boolean isBadRecordDirectory(FileStatus entry) {
+    return entry.isDirectory()
+        && entry.path().getName().matches(BAD_RECORDS_PREFIX + "[0-9a-f-]{36}");
+  }
+
   public StoragePath getRoot() {
     return outputDirectory.getParent().resolve(ROOT_PREFIX + submissionId);
   }
@@ -62,12 +68,31 @@ public record StagingLayout(StoragePath outputDirectory, UUID submissionId) {
 
   /** Returns where a committed job's skipped records are kept. Input listings skip this name. */
   public StoragePath getBadRecordDirectory() {
-    return outputDirectory.getParent().resolve("_bad-records-" + submissionId);
+    return outputDirectory.getParent().resolve(BAD_RECORDS_PREFIX + submissionId);
   }
 
   /** Returns where a failed job leaves the output that it replaced, if that path is taken again. */
   public StoragePath getDisplacedOutputDirectory() {
     return outputDirectory.getParent().resolve("_replaced-" + submissionId);
+  }
+
+  /**
+   * Renames a staging directory away, so that no other process adds to it, and durably deletes it.
+   */
+  public static void deleteRoot(Storage storage, StoragePath root) throws StorageException {
+    StoragePath renamed = root.getParent().resolve(root.getName() + "-deleted");
+    storage.deleteRecursively(renamed);
+    try {
+      storage.publishIfAbsent(root, renamed);
+    } catch (PathNotFoundException | PathExistsException _) {
+      // An earlier try, or another leader, has renamed it.
+    }
+    storage.deleteRecursively(renamed);
+    try {
+      storage.syncDirectory(root.getParent());
+    } catch (PathNotFoundException _) {
+      // The parent directory was deleted too.
+    }
   }
 
   /** Creates the attempt and assembly directories, and the output directory's missing ancestors. */

@@ -16,6 +16,10 @@ public interface Storage extends AutoCloseable {
   /** Returns the status of {@code path}, or empty if it does not exist. */
   Optional<FileStatus> findStatus(StoragePath path) throws StorageException;
 
+  default FileStatus getStatus(StoragePath path) throws StorageException {
+    return findStatus(path).orElseThrow(() -> new PathNotFoundException(path));
+  }
+
   default boolean exists(StoragePath path) throws StorageException {
     return findStatus(path).isPresent();
   }
@@ -33,14 +37,14 @@ public interface Storage extends AutoCloseable {
 
   /** Returns the entries of a directory, or a file itself, with block locations. */
   default List<LocatedStatus> listLocated(StoragePath path) throws StorageException {
-    FileStatus status = findStatus(path).orElseThrow(() -> new PathNotFoundException(path));
+    FileStatus status = getStatus(path);
     List<FileStatus> entries = status.isDirectory() ? listDirectory(path) : List.of(status);
     return entries.stream().map(entry -> new LocatedStatus(entry, List.of(), false)).toList();
   }
 
   /**
    * Resolves symbolic links, mount points and the default authority in {@code path}, which need not
-   * exist.
+   * exist. A dangling link resolves to its target.
    */
   StoragePath resolveCanonicalPath(StoragePath path) throws StorageException;
 
@@ -96,7 +100,29 @@ public interface Storage extends AutoCloseable {
   }
 
   /** Sets the mode of {@code directory} to 0700. */
-  void restrictToOwner(StoragePath directory) throws StorageException;
+  default void restrictToOwner(StoragePath directory) throws StorageException {
+    setMode(directory, 0700);
+  }
+
+  void setMode(StoragePath path, int mode) throws StorageException;
+
+  /** Takes the spelling of {@link Permissions}. Only a superuser may change the owner. */
+  void setOwner(StoragePath path, String owner, String group) throws StorageException;
+
+  /**
+   * Returns the ACL of {@code path} in a form for {@link #setAcl}, or an empty list if the mode
+   * says everything. The elements of a directory's default ACL start with {@code default:}.
+   */
+  List<String> readAcl(StoragePath path) throws StorageException;
+
+  /** Replaces the access and default ACLs. That can change the mode. */
+  void setAcl(StoragePath path, List<String> acl) throws StorageException;
+
+  /**
+   * Returns what {@code directory} is, such as "a mount point", if another directory that is
+   * renamed to its path would not be the same.
+   */
+  Optional<String> findReplacementObstacle(StoragePath directory) throws StorageException;
 
   /**
    * Atomically and durably creates {@code file} with {@code content}. Failures are those of {@link

@@ -97,6 +97,16 @@ public record StoragePath(String scheme, String authority, String path)
     return path.substring(path.lastIndexOf('/') + 1);
   }
 
+  /** Returns whether the last component has the form {@code COLUMN=VALUE}. */
+  public boolean isPartition() {
+    return getName().indexOf('=') > 0;
+  }
+
+  /** Returns this path without its trailing {@code COLUMN=VALUE} components. */
+  public StoragePath getTableRoot() {
+    return isPartition() ? getParent().getTableRoot() : this;
+  }
+
   /** Returns the parent directory. The root is its own parent. */
   public StoragePath getParent() {
     return withPath(path.substring(0, Math.max(1, path.lastIndexOf('/'))));

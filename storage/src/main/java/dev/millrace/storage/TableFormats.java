@@ -1,104 +1,143 @@
 package dev.millrace.storage;
 
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
- * Refuses the files of Delta Lake, Hudi and Iceberg tables. Such a table keeps replaced files, so
- * reading all of them would count rows twice.
+ * Refuses the files of a directory whose metadata decides which of them are current. Such a
+ * directory keeps replaced or uncommitted files, so reading all of them would count rows twice.
  */
 final class TableFormats {
-  private static final Map<String, String> FORMATS_BY_LOG_NAME =
-      Map.of("_delta_log", "Delta Lake", ".hoodie", "Hudi");
+  /** A format, and the path that marks it, relative to the table's root. */
+  private record Marker(String format, String path) {}
 
-  private TableFormats() {}
+  private static final Marker DELTA = new Marker("Delta Lake", "_delta_log");
+  private static final Marker HUDI = new Marker("Hudi", ".hoodie");
+  private static final Marker SPARK_SINK =
+      new Marker("Spark Structured Streaming", "_spark_metadata");
+  private static final Marker PAIMON = new Marker("Paimon", "schema/schema-0");
+  private static final Marker ICEBERG = new Marker("Iceberg", "metadata");
+  private static final List<Marker> HIDDEN_MARKERS = List.of(DELTA, HUDI, SPARK_SINK);
+
+  private static final Pattern HIVE_DIRECTORY =
+      Pattern.compile("base_0\\d{6}(_v\\d+)?|(delete_)?delta_0\\d{6}_\\d{7}(_\\d{4})?(_v\\d+)?");
+  private static final Pattern DUCKLAKE_FILE =
+      Pattern.compile("ducklake-[-0-9a-f]{36}.*\\.parquet");
+  private static final Pattern DATABRICKS_FILE = Pattern.compile("part-\\d+-tid-(\\d+)-.*");
+
+  /** A directory that is a table if it has the marker. */
+  private record Candidate(StoragePath root, Marker marker) {}
+
+  private final Set<Candidate> candidates = new LinkedHashSet<>();
+  private final Map<StoragePath, String> transactionsByDirectory = new HashMap<>();
+
+  /** Returns the format whose hidden metadata directory is in {@code root}. */
+  static Optional<String> findFormat(Storage storage, StoragePath root) throws StorageException {
+    for (Marker marker : HIDDEN_MARKERS) {
+      if (storage.exists(root.resolve(marker.path()))) {
+        return Optional.of(marker.format());
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Fails if an entry that the input matches shows that its directory is a table. */
+  static void checkEntry(FileStatus entry) throws StorageException {
+    for (Marker marker : HIDDEN_MARKERS) {
+      if (entry.isDirectory() && marker.path().equals(entry.path().getName())) {
+        throw createFailure(entry.path().getParent(), marker);
+      }
+    }
+  }
 
   /**
-   * Fails if the input holds a table's log, or a Parquet file below a table's directory.
-   *
-   * @param skippedPaths the hidden entries that listings found
-   * @param listedDirectories the directories whose hidden entries are all in {@code skippedPaths}
+   * Notes the tables to which {@code file}, a canonical path, may belong. Fails if its path proves
+   * one.
    */
-  static void checkNoTable(
-      Storage storage,
-      List<InputFile> files,
-      Set<StoragePath> skippedPaths,
-      Set<StoragePath> listedDirectories)
-      throws StorageException {
-    for (StoragePath path : skippedPaths) {
-      String format = FORMATS_BY_LOG_NAME.get(path.getName());
-      if (format != null) {
-        throw createFailure(format, path);
-      }
+  void addFile(StoragePath file) throws StorageException {
+    String name = file.getName();
+    StoragePath directory = file.getParent();
+    StoragePath root = directory.getTableRoot();
+    if (HIVE_DIRECTORY.matcher(directory.getName()).matches()) {
+      throw createFailure(
+          directory.getParent().getTableRoot(), new Marker("Hive ACID", directory.getName()));
     }
-    List<StoragePath> directories = listPossibleRoots(storage, files);
-    if (directories.isEmpty()) {
-      return;
+    if (DUCKLAKE_FILE.matcher(name).matches()) {
+      throw createFailure(root, new Marker("DuckLake", name));
     }
-    ConcurrentCalls.runForEachIndex(
-        directories.getFirst(),
-        directories.size(),
-        index -> {
-          StoragePath directory = directories.get(index);
-          if (!listedDirectories.contains(directory)) {
-            checkNoLog(storage, directory);
-          }
-          if (directory.getName().equals("data")) {
-            checkNoIcebergMetadata(storage, directory.getParent().resolve("metadata"));
-          }
-        });
-  }
-
-  /** Returns the ancestors of the Parquet files, except for {@code COLUMN=VALUE} partitions. */
-  private static List<StoragePath> listPossibleRoots(Storage storage, List<InputFile> files)
-      throws StorageException {
-    Set<StoragePath> ancestors = new HashSet<>();
-    for (InputFile file : files) {
-      StoragePath path = file.path();
-      if (path.getName().endsWith(".parquet")) {
-        StoragePath directory =
-            (path.isLocal() ? storage.resolveCanonicalPath(path) : path).getParent();
-        while (ancestors.add(directory)) {
-          directory = directory.getParent();
-        }
-      }
+    Matcher transaction = DATABRICKS_FILE.matcher(name);
+    if (transaction.matches()
+        && !transactionsByDirectory
+            .computeIfAbsent(directory, _ -> transaction.group(1))
+            .equals(transaction.group(1))) {
+      throw createFailure(root, new Marker("Databricks with several transactions", name));
     }
-    return ancestors.stream()
-        .filter(path -> !path.path().equals("/") && !path.getName().contains("="))
-        .sorted()
-        .toList();
-  }
-
-  private static void checkNoLog(Storage storage, StoragePath directory) throws StorageException {
-    for (Map.Entry<String, String> format : FORMATS_BY_LOG_NAME.entrySet()) {
-      StoragePath log = directory.resolve(format.getKey());
-      if (storage.exists(log)) {
-        throw createFailure(format.getValue(), log);
+    candidates.add(new Candidate(root, SPARK_SINK));
+    if (directory.getName().startsWith("bucket-")) {
+      candidates.add(new Candidate(directory.getParent().getTableRoot(), PAIMON));
+    }
+    // The partition directories of these formats can have any name.
+    while (name.endsWith(".parquet")
+        && !root.isRoot()
+        && candidates.add(new Candidate(root, DELTA))) {
+      candidates.add(new Candidate(root, HUDI));
+      if (root.getName().equals("data")) {
+        candidates.add(new Candidate(root.getParent(), ICEBERG));
       }
+      root = root.getParent().getTableRoot();
     }
   }
 
-  private static void checkNoIcebergMetadata(Storage storage, StoragePath metadata)
+  /**
+   * Fails if an added file belongs to a table.
+   *
+   * @param listedDirectories those of whose entries {@link #checkEntry} has seen all
+   */
+  void checkNoTable(Storage storage, Set<StoragePath> listedDirectories) throws StorageException {
+    List<Candidate> unknown =
+        candidates.stream()
+            .filter(
+                candidate ->
+                    !(HIDDEN_MARKERS.contains(candidate.marker())
+                        && listedDirectories.contains(candidate.root())))
+            .toList();
+    if (!unknown.isEmpty()) {
+      ConcurrentCalls.runForEach(
+          unknown.getLast().root(),
+          unknown,
+          candidate -> {
+            StoragePath path = candidate.root().resolve(candidate.marker().path());
+            if (candidate.marker().equals(ICEBERG)
+                ? hasIcebergMetadata(storage, path)
+                : storage.exists(path)) {
+              throw createFailure(candidate.root(), candidate.marker());
+            }
+          });
+    }
+  }
+
+  private static boolean hasIcebergMetadata(Storage storage, StoragePath metadata)
       throws StorageException {
-    List<LocatedStatus> entries;
     try {
-      entries = storage.exists(metadata) ? storage.listLocated(metadata) : List.of();
+      return storage.exists(metadata)
+          && storage.listLocated(metadata).stream()
+              .anyMatch(entry -> entry.status().path().getName().contains(".metadata.json"));
     } catch (StorageUnavailableException e) {
       throw e;
     } catch (StorageException _) {
-      return; // Whoever may read a table's data may list its metadata, so this is no table.
-    }
-    if (entries.stream()
-        .anyMatch(entry -> entry.status().path().getName().contains(".metadata.json"))) {
-      throw createFailure("Iceberg", metadata);
+      return false; // Whoever may read a table's data may list its metadata, so this is no table.
     }
   }
 
-  private static StorageException createFailure(String format, StoragePath log) {
+  private static StorageException createFailure(StoragePath root, Marker marker) {
     return new StorageException(
-        "%s is a table of %s, whose log %s decides which of its files are current; export it as plain Parquet files"
-            .formatted(log.getParent(), format, log.getName()));
+        "%s is a table of %s, as %s shows. Only its metadata says which files are current; export it as plain files"
+            .formatted(root, marker.format(), marker.path()));
   }
 }

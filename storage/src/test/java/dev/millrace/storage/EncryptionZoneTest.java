@@ -2,6 +2,7 @@ package dev.millrace.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.storage.routing.RoutingStorage;
 import java.io.InputStream;
@@ -58,6 +59,13 @@ class EncryptionZoneTest {
       assertThat(storage.readFile(file.withPath("/.reserved/raw" + file.path())))
           .hasSameSizeAs(content)
           .isNotEqualTo(content);
+
+      storage.createDirectory(zone.resolve("inside"));
+      OutputPathChecker.checkReplaceable(storage, zone.resolve("inside"), List.of());
+      assertThatThrownBy(() -> OutputPathChecker.checkReplaceable(storage, zone, List.of()))
+          .hasMessageContaining("is the root of an encryption zone");
+      assertThatThrownBy(() -> storage.moveFile(file, hdfs.getRoot().resolve("outside")))
+          .isExactlyInstanceOf(StorageException.class);
     }
   }
 }

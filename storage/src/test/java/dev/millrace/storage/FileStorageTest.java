@@ -119,4 +119,18 @@ class FileStorageTest extends StorageContract {
     assertThat(storage.resolveCanonicalPath(root.resolve("alias/new/output")))
         .isEqualTo(root.resolve("real/new/output"));
   }
+
+  @Override
+  List<String> getExampleAcl() {
+    // Version 2, and then the tag, permissions and ID of the owner, user 4001, group, mask and
+    // others.
+    String entries =
+        "02000000"
+            + "01000700ffffffff"
+            + "02000500a10f0000"
+            + "04000000ffffffff"
+            + "10000500ffffffff"
+            + "20000000ffffffff";
+    return List.of("access:" + entries, "default:" + entries);
+  }
 }

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.ViewDistributedFileSystem;
@@ -206,5 +207,30 @@ class HdfsStorageTest extends StorageContract {
     hdfs.startDaemons("datanode0", "datanode1");
     HdfsProcesses.awaitWritable(storage, root);
     assertThat(storage.readFile(file)).asString(UTF_8).isEqualTo("x");
+  }
+
+  @Test
+  void aSnapshotRefusesAReplacementAndADeletionPermanently() throws IOException {
+    commitFiles(0022, "day=1/part-00000");
+    StoragePath partition = root.resolve("table/day=1");
+    try (var client = new DFSClient(URI.create(hdfs.getRoot().toString()), new Configuration())) {
+      client.allowSnapshot(partition.path());
+      client.createSnapshot(partition.path(), "audit");
+    }
+
+    assertThatThrownBy(() -> commitFiles(0022, "day=1/part-00000"))
+        .hasMessageContaining("day=1 is snapshottable");
+    assertThatThrownBy(() -> storage.publishIfAbsent(partition, root.resolve("moved")))
+        .isExactlyInstanceOf(StorageException.class);
+    assertThatThrownBy(() -> storage.deleteRecursively(partition))
+        .isExactlyInstanceOf(StorageException.class);
+  }
+
+  @Override
+  List<String> getExampleAcl() {
+    List<String> entries =
+        List.of("user::rwx", "user:auditor:r-x", "group::---", "mask::r-x", "other::---");
+    return Stream.concat(entries.stream(), entries.stream().map(entry -> "default:" + entry))
+        .toList();
   }
 }

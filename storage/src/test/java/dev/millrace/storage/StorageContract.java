@@ -3,6 +3,7 @@ package dev.millrace.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -255,5 +257,74 @@ abstract class StorageContract {
     return InputManifest.pinInputs(storage, List.of(inputs)).files().stream()
         .map(file -> file.path().path().substring(root.path().length() + 1))
         .toList();
+  }
+
+  @Test
+  void aReplacementKeepsModesAndAclsAndANewOutputObeysTheUmask() throws IOException {
+    commitFiles(0027, "day=1/part-00000", "day=2/part-00000");
+    assertThat(listModes("", "day=1", "day=1/part-00000")).containsExactly("750", "750", "640");
+    StoragePath shared = root.resolve("table/day=1");
+    storage.setAcl(shared, getExampleAcl());
+    storage.setMode(root.resolve("table"), 0711);
+    storage.setMode(root.resolve("table/day=2"), 0700);
+    storage.setMode(root.resolve("table/day=2/part-00000"), 0600);
+    storage.setAcl(root, getExampleAcl()); // The staged files inherit it, and must lose it.
+
+    commitFiles(0, "day=1/part-00001", "day=2/part-00000", "day=3/part-00000");
+
+    assertThat(listModes("", "day=1", "day=2", "day=3"))
+        .containsExactly("711", "750", "700", "700");
+    assertThat(listModes("day=1/part-00001", "day=2/part-00000", "day=3/part-00000"))
+        .containsExactly("640", "600", "600");
+    assertThat(storage.readAcl(shared)).isEqualTo(getExampleAcl());
+    assertThat(storage.readAcl(root.resolve("table"))).isEmpty();
+    assertThat(storage.readAcl(root.resolve("table/day=1/part-00001"))).isEmpty();
+  }
+
+  @Test
+  void aSuperuserKeepsTheOwnerOfAReplacedOutput() throws IOException {
+    assumeTrue(!root.isLocal() || storage.getStatus(root).permissions().owner().equals("0"));
+    commitFiles(0022, "part-00000");
+    StoragePath part = root.resolve("table/part-00000");
+    storage.setOwner(part, "4001", "4002");
+
+    commitFiles(0022, "part-00000");
+
+    assertThat(storage.getStatus(part).permissions())
+        .extracting(Permissions::owner, Permissions::group)
+        .containsExactly("4001", "4002");
+  }
+
+  /** Returns access and default ACLs of mode 0750 that let one more user read a directory. */
+  abstract List<String> getExampleAcl();
+
+  /** Creates or replaces the output {@code table}. */
+  void commitFiles(int umask, String... paths) throws IOException {
+    var layout = new StagingLayout(root.resolve("table"), UUID.randomUUID());
+    OutputPermissions.createStagingRoot(storage, layout.getRoot(), umask, true);
+    assertThat(storage.getStatus(layout.getRoot()).permissions().mode()).isEqualTo(0700);
+    OutputCommit.createSwapDirectory(storage, layout.getRoot());
+    for (String path : paths) {
+      StoragePath file = layout.getAssemblyDirectory().resolve(path);
+      storage.createDirectories(file.getParent());
+      storage.publishFile(file, new byte[1]);
+    }
+    var targets =
+        new OutputCommit.Targets(
+            layout.outputDirectory(),
+            layout.getBadRecordDirectory(),
+            layout.getDisplacedOutputDirectory(),
+            OutputCommit.Overwrite.ALL);
+    new OutputCommit(storage, targets, layout.getRoot(), "").publishOutput(_ -> true, umask);
+  }
+
+  private List<String> listModes(String... paths) throws StorageException {
+    List<String> modes = new ArrayList<>();
+    for (String path : paths) {
+      modes.add(
+          Integer.toOctalString(
+              storage.getStatus(root.resolve("table/" + path)).permissions().mode()));
+    }
+    return modes;
   }
 }

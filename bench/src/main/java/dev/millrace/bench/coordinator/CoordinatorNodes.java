@@ -96,6 +96,7 @@ final class CoordinatorNodes implements AutoCloseable {
             null,
             null,
             null,
+            null,
             null));
   }
 

@@ -41,6 +41,10 @@ public final class ReportCommand extends JobCommand {
         + "\n"
         + outputs
         + "\n"
-        + reconciliation;
+        + reconciliation
+        + (report.committedRun() == null
+            ? ""
+            : "\nThe last run of this job ID that committed:\n\n"
+                + formatReport(report.committedRun()));
   }
 }

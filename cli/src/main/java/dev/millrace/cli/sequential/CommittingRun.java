@@ -1,11 +1,10 @@
 package dev.millrace.cli.sequential;
 
 import dev.millrace.cli.support.OutputPaths;
-import dev.millrace.cli.support.Watchdog;
 import dev.millrace.coordinator.http.api.JobSubmission;
 import dev.millrace.engine.sequential.SequentialWriter;
-import dev.millrace.storage.OutputListing;
-import dev.millrace.storage.OutputReplacement;
+import dev.millrace.storage.OutputCommit;
+import dev.millrace.storage.PathNotFoundException;
 import dev.millrace.storage.StagingLayout;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
@@ -19,8 +18,9 @@ final class CommittingRun {
   private final SequentialJob job;
   private final Storage storage;
   private final StagingLayout layout;
+  private final SequentialStaging staging;
   private boolean stagingDeleted;
-  private boolean stagingHoldsOldOutput;
+  private boolean isOutcomeUnknown;
 
   CommittingRun(SequentialJob job) throws StorageException {
     this.job = job;
@@ -32,14 +32,19 @@ final class CommittingRun {
             : OutputPaths.requireReplaceable(
                 storage, StoragePath.parse(outputUri), job.manifest.files());
     layout = new StagingLayout(output, UUID.randomUUID());
+    staging =
+        new SequentialStaging(
+            storage, layout, OutputCommit.Overwrite.valueOf(job.definition.overwrite().name()));
   }
 
   LocalResult runAndCommit() throws IOException {
     Runtime.getRuntime().addShutdownHook(new Thread(this::deleteStaging));
-    try (var _ = Watchdog.forPath(layout.getRoot())) {
+    try (var _ = staging.startWatchdog()) {
+      int umask = OutputPaths.readUmask();
+      staging.createDirectories(umask);
       var directories =
-          new SequentialWriter.Directories(getPartDirectory(), getBadRecordDirectory());
-      return publishOutput(job.writeFiles(directories, layout.getRoot()));
+          new SequentialWriter.Directories(layout.getAssemblyDirectory(), getBadRecordDirectory());
+      return publishOutput(job.writeFiles(directories, layout.getRoot()), umask);
     } catch (StorageException e) {
       return LocalResult.createFailed(job.definition, String.valueOf(e.getMessage()));
     } finally {
@@ -48,7 +53,7 @@ final class CommittingRun {
   }
 
   /** Excludes the shutdown hook, which could otherwise delete parts just before the rename. */
-  private synchronized LocalResult publishOutput(SequentialWriter.Outcome outcome)
+  private synchronized LocalResult publishOutput(SequentialWriter.Outcome outcome, int umask)
       throws StorageException {
     if (stagingDeleted) {
       throw new StorageException("The run was interrupted");
@@ -58,16 +63,11 @@ final class CommittingRun {
     }
     String badRecordsUri = null;
     if (outcome.totals().badRecords() > 0) {
-      storage.syncDirectory(getBadRecordDirectory());
-      storage.publishIfAbsent(getBadRecordDirectory(), layout.getBadRecordDirectory());
       badRecordsUri = layout.getBadRecordDirectory().toString();
-    }
-    storage.syncDirectory(getPartDirectory());
-    if (job.definition.overwrite() == JobSubmission.Overwrite.NONE) {
-      storage.publishIfAbsent(getPartDirectory(), layout.outputDirectory());
     } else {
-      replaceOutput();
+      storage.deleteRecursively(getBadRecordDirectory());
     }
+    commitOrAbort(outcome.outputDigest(), umask);
     var summary =
         new LocalResult.Summary(
             job.definition.program().name(),
@@ -77,31 +77,48 @@ final class CommittingRun {
     return new LocalResult(summary, outcome.totals(), outcome.counters(), badRecordsUri, null);
   }
 
-  private void replaceOutput() throws StorageException {
-    var replacement = new OutputReplacement(storage, layout.outputDirectory(), layout.getRoot());
-    replacement.createDirectories();
-    stagingHoldsOldOutput = true;
+  private void commitOrAbort(String digest, int umask) throws StorageException {
+    OutputCommit commit =
+        staging.createCommit(
+            storage
+                .findIdentity(layout.getAssemblyDirectory())
+                .orElseThrow(() -> new PathNotFoundException(layout.getAssemblyDirectory())));
+    String failure = "The output was moved or deleted before the commit was confirmed";
+    OutputCommit.Outcome outcome;
+    isOutcomeUnknown = true;
     try {
-      replacement.moveOldOutputAway(
-          OutputListing.listOutput(storage, getPartDirectory()).listPartitions(),
-          job.definition.overwrite() == JobSubmission.Overwrite.ALL);
-      storage.publishIfAbsent(getPartDirectory(), layout.outputDirectory());
+      outcome = commit.publishOutput(listing -> listing.computeDigest().equals(digest), umask);
     } catch (StorageException e) {
-      boolean displaced = replacement.restoreOldOutput(layout.getDisplacedOutputDirectory());
-      stagingHoldsOldOutput = false;
-      throw displaced
-          ? new StorageException(
-              e.getMessage()
-                  + ". The previous output is now in "
-                  + layout.getDisplacedOutputDirectory(),
-              e)
-          : e;
+      failure = String.valueOf(e.getMessage());
+      outcome = abortCommit(commit, failure);
     }
-    stagingHoldsOldOutput = false;
+    isOutcomeUnknown = false;
+    if (outcome != OutputCommit.Outcome.PUBLISHED) {
+      StoragePath displaced = layout.getDisplacedOutputDirectory();
+      throw new StorageException(
+          storage.exists(displaced)
+              ? failure + ". The previous output is now in " + displaced
+              : failure);
+    }
+  }
+
+  private OutputCommit.Outcome abortCommit(OutputCommit commit, String failure)
+      throws StorageException {
+    try {
+      return commit.abortCommit();
+    } catch (StorageException e) {
+      throw new StorageException(
+          failure
+              + ". The commit could not be undone, and "
+              + layout.getRoot()
+              + " may hold the new and the previous output: "
+              + e.getMessage(),
+          e);
+    }
   }
 
   private synchronized void deleteStaging() {
-    if (!stagingDeleted && !stagingHoldsOldOutput) {
+    if (!stagingDeleted && !isOutcomeUnknown) {
       stagingDeleted = true;
       try {
         storage.deleteRecursively(layout.getRoot());
@@ -109,10 +126,6 @@ final class CommittingRun {
         System.err.println("Warning: " + e.getMessage());
       }
     }
-  }
-
-  private StoragePath getPartDirectory() {
-    return layout.getRoot().resolve("output");
   }
 
   private StoragePath getBadRecordDirectory() {

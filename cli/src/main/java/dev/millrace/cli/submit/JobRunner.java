@@ -153,7 +153,10 @@ public final class JobRunner {
       String failure = ReplayHint.appendHint(JobFormatter.formatFailure(status), commandArguments);
       System.err.println(Formats.escapeControlCharacters(failure));
     }
-    return (committed ? ExitCode.SUCCESS : ExitCode.FAILED).getValue();
+    boolean isRemoved =
+        status.warnings().stream()
+            .anyMatch(warning -> warning.startsWith(JobStatus.OUTPUT_REMOVED_WARNING));
+    return (committed && !isRemoved ? ExitCode.SUCCESS : ExitCode.FAILED).getValue();
   }
 
   private static CommandException createUnknownOutcomeException(String jobId, Exception cause) {

@@ -8,9 +8,11 @@ import dev.millrace.cli.support.DeadlineConverter;
 import dev.millrace.cli.support.DurationConverter;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.cli.support.OptionChecks;
+import dev.millrace.cli.support.OutputPaths;
 import dev.millrace.coordinator.http.api.ApiLimits;
 import dev.millrace.coordinator.http.api.JobSubmission;
 import dev.millrace.protocol.security.Secrets;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HexFormat;
@@ -120,7 +122,8 @@ public final class SchedulingOptions {
         + HexFormat.of().formatHex(Secrets.generateSecret(), 0, 5);
   }
 
-  JobSubmission createSubmission(String id, JobDefinition job, JobSubmission.Program program) {
+  JobSubmission createSubmission(String id, JobDefinition job, JobSubmission.Program program)
+      throws IOException {
     return new JobSubmission(
         id,
         getName(job),
@@ -139,7 +142,8 @@ public final class SchedulingOptions {
         job.overwrite(),
         job.allowEmptyInput(),
         verify,
-        taskMemoryBytes);
+        taskMemoryBytes,
+        OutputPaths.readUmask());
   }
 
   private String getName(JobDefinition job) {

@@ -1,12 +1,15 @@
 package dev.millrace.cli.support;
 
 import dev.millrace.storage.InputFile;
+import dev.millrace.storage.Libc;
 import dev.millrace.storage.OutputPathChecker;
-import dev.millrace.storage.OutputReplacement;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.StorageUnavailableException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 
@@ -20,7 +23,7 @@ public final class OutputPaths {
    */
   public static StoragePath requireAvailable(Storage storage, StoragePath output)
       throws StorageException {
-    StoragePath canonical = storage.resolveCanonicalPath(output);
+    StoragePath canonical = OutputPathChecker.resolveOutput(storage, output);
     if (storage.exists(canonical)) {
       throw new CommandException(ExitCode.USAGE, "output " + canonical + " already exists");
     }
@@ -33,10 +36,10 @@ public final class OutputPaths {
    */
   public static StoragePath requireReplaceable(
       Storage storage, StoragePath output, List<InputFile> inputs) throws StorageException {
-    StoragePath canonical = storage.resolveCanonicalPath(output);
+    StoragePath canonical = OutputPathChecker.resolveOutput(storage, output);
     try {
       if (storage.exists(canonical)) {
-        OutputReplacement.checkReplaceable(storage, canonical, inputs);
+        OutputPathChecker.checkReplaceable(storage, canonical, inputs);
       }
     } catch (StorageUnavailableException e) {
       throw e;
@@ -44,6 +47,24 @@ public final class OutputPaths {
       throw new CommandException(ExitCode.USAGE, e.getMessage(), e);
     }
     return requireUnnested(storage, canonical);
+  }
+
+  /** Returns the group and other bits of this process's umask. */
+  public static int readUmask() throws IOException {
+    // umask(2) reads it only by changing it, and linking a native call would delay each submission.
+    Path status = Path.of("/proc/self/status");
+    Optional<String> line =
+        Files.exists(status)
+            ? Files.readAllLines(status).stream()
+                .filter(field -> field.startsWith("Umask:"))
+                .findFirst()
+            : Optional.empty();
+    if (line.isPresent()) {
+      return Integer.parseInt(line.get().replace("Umask:", "").strip(), 8) & 0077;
+    }
+    int umask = Libc.callFunction("umask", 0077);
+    Libc.callFunction("umask", umask);
+    return umask & 0077;
   }
 
   private static StoragePath requireUnnested(Storage storage, StoragePath canonical)

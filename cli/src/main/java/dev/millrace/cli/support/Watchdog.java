@@ -29,16 +29,21 @@ public final class Watchdog implements AutoCloseable {
 
   /** Starts a watchdog that deletes the file or directory {@code path}. */
   public static Watchdog forPath(StoragePath path) throws IOException {
-    return start(
-        "exec \"$@\"",
-        path.isLocal()
-            ? new ProcessBuilder("rm", "-rf", path.path())
-            : new ProcessBuilder(
-                Distribution.getJdkProgram("java"),
-                "-cp",
-                System.getProperty("java.class.path"),
-                DeletePathMain.class.getName(),
-                path.toString()));
+    return path.isLocal()
+        ? start("exec rm -rf \"$1\"", new ProcessBuilder(path.path()))
+        : forMainClass(DeletePathMain.class, path.toString());
+  }
+
+  /** Starts a watchdog that runs {@code mainClass} in a new JVM. */
+  public static Watchdog forMainClass(Class<?> mainClass, String... arguments) throws IOException {
+    var builder =
+        new ProcessBuilder(
+            Distribution.getJdkProgram("java"),
+            "-cp",
+            System.getProperty("java.class.path"),
+            mainClass.getName());
+    builder.command().addAll(List.of(arguments));
+    return start("exec \"$@\"", builder);
   }
 
   /** Starts a watchdog that kills {@code child}. Close it as soon as {@code child} has exited. */

@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.commit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.protocol.log.LogPosition;
@@ -35,6 +36,9 @@ import java.util.concurrent.atomic.AtomicLong;
  * <p>Each leader has its own directory and moves an artifact there from its predecessors'
  * directories before relying on it. A deposed leader's clean-up therefore cannot delete what a
  * successor needs.
+ *
+ * <p>A hash is no secret, so a job may name only what its user has uploaded. The empty directory
+ * {@code SHA256.USER_HASH} records that.
  */
 public final class ArtifactStore {
   public static final long MAX_ARTIFACT_BYTES = 1L << 30;
@@ -74,13 +78,16 @@ public final class ArtifactStore {
    * @throws IllegalArgumentException if {@code sha256} is malformed
    */
   public Optional<FileStatus> findArtifact(String sha256) throws StorageException {
-    StoragePath file = retainArtifact(sha256);
+    return findEntry(retainArtifact(sha256));
+  }
+
+  private Optional<FileStatus> findEntry(StoragePath file) throws StorageException {
     Optional<FileStatus> status = storage.findStatus(file);
     if (status.isPresent()) {
       return status;
     }
     for (StoragePath predecessor : listPredecessors()) {
-      adoptFile(predecessor.resolve(sha256));
+      adoptFile(predecessor.resolve(file.getName()));
     }
     synchronized (replacementLock) {
       return storage.findStatus(file);
@@ -114,15 +121,25 @@ public final class ArtifactStore {
     return new ByteArrayInputStream(content, Math.clamp(offset, 0, content.length), content.length);
   }
 
-  /** Like {@link #findArtifact}, but returns whether the artifact has {@code expectedLength}. */
-  boolean hasArtifact(String sha256, long expectedLength) throws StorageException {
-    FileStatus file = findArtifact(sha256).orElse(null);
+  /** Returns whether {@code user} has uploaded the artifact, and it has {@code expectedLength}. */
+  boolean hasArtifact(String user, String sha256, long expectedLength) throws StorageException {
+    FileStatus file = isUploadedBy(user, sha256) ? findArtifact(sha256).orElse(null) : null;
     return file != null
         && (file.isDirectory() ? readInlineArtifact(file).length : file.length()) == expectedLength;
   }
 
-  /** Returns false if an upload is needed, also because the stored file cannot be read. */
-  public boolean isUsable(String sha256) throws StorageException {
+  /**
+   * Returns false if {@code user} must upload the file, also because the stored one cannot be read.
+   */
+  public boolean isUsable(String user, String sha256) throws StorageException {
+    return isUploadedBy(user, sha256) && isIntact(sha256);
+  }
+
+  private boolean isUploadedBy(String user, String sha256) throws StorageException {
+    return findEntry(retainUploadMarker(user, sha256)).isPresent();
+  }
+
+  private boolean isIntact(String sha256) throws StorageException {
     if (findArtifact(sha256).isEmpty()) {
       return false;
     }
@@ -138,7 +155,12 @@ public final class ArtifactStore {
    *
    * @throws IllegalArgumentException if it does not match {@code sha256} or is too long
    */
-  public void storeArtifact(String sha256, InputStream content) throws IOException {
+  public void storeArtifact(String user, String sha256, InputStream content) throws IOException {
+    storeContent(sha256, content);
+    storage.createDirectories(retainUploadMarker(user, sha256));
+  }
+
+  private void storeContent(String sha256, InputStream content) throws IOException {
     retainArtifact(sha256);
     createDirectory();
     StoragePath temporary = directory.resolve(".upload-" + UUID.randomUUID());
@@ -150,7 +172,7 @@ public final class ArtifactStore {
             "Expected an artifact with SHA-256 " + sha256 + ", but received " + actual);
       }
       StoragePath file = retainArtifact(sha256);
-      boolean isDamaged = storage.exists(file) && !isUsable(sha256);
+      boolean isDamaged = storage.exists(file) && !isIntact(sha256);
       synchronized (replacementLock) {
         if (isDamaged) {
           storage.deleteRecursively(file);
@@ -231,6 +253,15 @@ public final class ArtifactStore {
     } catch (UncheckedIOException e) {
       throw StorageException.wrap(file, requireNonNull(e.getCause()));
     }
+  }
+
+  private StoragePath retainUploadMarker(String user, String sha256) {
+    String name =
+        retainArtifact(sha256).getName()
+            + "."
+            + HexFormat.of().formatHex(Digests.createSha256().digest(user.getBytes(UTF_8)));
+    recentNames.put(name, true);
+    return directory.resolve(name);
   }
 
   private StoragePath retainArtifact(String sha256) {

@@ -13,7 +13,9 @@ import dev.millrace.protocol.security.Digests;
 import dev.millrace.storage.FileStatus;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputManifest;
+import dev.millrace.storage.ListingScope;
 import dev.millrace.storage.OutputListing;
+import dev.millrace.storage.OutputPathChecker;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
@@ -25,15 +27,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /** Compares storage with the record of a job whose submission has been repeated. */
-record JobComparator(Storage storage, JobEnded job) {
-  /** By how much the clock of storage may lead the coordinator's. */
-  private static final long MAX_CLOCK_SKEW_MILLIS = 5_000;
+record JobComparator(Storage storage, JobEnded job, ListingScope scope) {
 
-  static InputManifest pinInputs(Storage storage, JobRequest request) throws StorageException {
+  static InputManifest pinInputs(Storage storage, JobRequest request, ListingScope scope)
+      throws StorageException {
     return InputManifest.pinInputs(
         storage,
         request.getInputUrisList().stream().map(StoragePath::parse).toList(),
-        request.getAllowEmptyInput());
+        request.getAllowEmptyInput(),
+        scope);
   }
 
   /** The digest is stored in the log, so its definition must not change. */
@@ -55,41 +57,55 @@ record JobComparator(Storage storage, JobEnded job) {
   }
 
   Difference findDifference() throws StorageException {
+    StoragePath output =
+        OutputPathChecker.resolveOutput(
+            storage, StoragePath.parse(job.getSubmission().getRequest().getOutputUri()));
+    boolean isSamePath = output.toString().equals(job.getSubmission().getPlan().getOutputUri());
     if (job.getCommitted()) {
-      StoragePath output = StoragePath.parse(job.getSubmission().getPlan().getOutputUri());
       Optional<String> identity = storage.findIdentity(output);
       if (identity.isEmpty()) {
         return Difference.OUTPUT_DELETED;
       }
-      if (!(job.getOutputIdentity().isEmpty() || job.getOutputIdentity().equals(identity.get()))
+      if (!isSamePath
+          || !(job.getOutputIdentity().isEmpty() || job.getOutputIdentity().equals(identity.get()))
           || !hasOriginalParts(output)) {
         return Difference.OUTPUT_CHANGED;
       }
+    } else if (!isSamePath) {
+      return Difference.OUTPUT_CHANGED;
     }
     // An input that has become empty has changed. Whether it may be empty is for the new request.
     JobRequest request =
         job.getSubmission().getRequest().toBuilder().setAllowEmptyInput(true).build();
-    return isSameInput(pinInputs(storage, request)) ? Difference.NONE : Difference.INPUT_CHANGED;
+    return isSameInput(pinInputs(storage, request, scope))
+        ? Difference.NONE
+        : Difference.INPUT_CHANGED;
   }
 
   private boolean hasOriginalParts(StoragePath output) throws StorageException {
+    OutputListing listing = OutputListing.listOutput(storage, output);
+    if (!job.getOutputDigest().isEmpty()) {
+      return job.getOutputDigest().equals(listing.computeDigest());
+    }
+    // The log is of version 1 or 2, or was restored from before the commit.
+    List<FileStatus> parts = listing.listParts();
+    if (parts.stream().anyMatch(this::wasModifiedAfterCommit)) {
+      return false;
+    }
     JobTotals totals = job.getTotals();
     int taskCount = totals.getReducerCount() > 0 ? totals.getReducerCount() : totals.getMapCount();
     if (totals.getFinishedMapCount() + totals.getFinishedReducerCount()
         < totals.getMapCount() + totals.getReducerCount()) {
       return true; // A restored log has no totals to compare.
     }
-    List<FileStatus> parts = OutputListing.listOutput(storage, output).listParts();
     // Version 1 of the log has no identity, and one file for each task.
     return parts.size()
             == (job.getOutputIdentity().isEmpty() ? taskCount : totals.getOutputFileCount())
-        && parts.stream().mapToLong(FileStatus::length).sum() == totals.getOutputBytes()
-        && parts.stream().noneMatch(this::wasModifiedAfterCommit);
+        && parts.stream().mapToLong(FileStatus::length).sum() == totals.getOutputBytes();
   }
 
   private boolean wasModifiedAfterCommit(FileStatus part) {
-    return TimeUnit.NANOSECONDS.toMillis(part.modificationTimeNanos())
-        > job.getEndEpochMillis() + MAX_CLOCK_SKEW_MILLIS;
+    return TimeUnit.NANOSECONDS.toMillis(part.modificationTimeNanos()) > job.getEndEpochMillis();
   }
 
   private boolean isSameInput(InputManifest manifest) {

@@ -5,7 +5,6 @@ import dev.millrace.coordinator.core.event.StorageOperation.AssembleOutput;
 import dev.millrace.coordinator.core.event.StorageOperation.WinnerFile;
 import dev.millrace.coordinator.core.event.StorageResult;
 import dev.millrace.storage.ConcurrentCalls;
-import dev.millrace.storage.LocatedStatus;
 import dev.millrace.storage.OutputListing;
 import dev.millrace.storage.PathExistsException;
 import dev.millrace.storage.PathNotFoundException;
@@ -15,7 +14,6 @@ import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
@@ -48,11 +46,10 @@ final class OutputAssembler {
     if (!operation.badRecordFiles().isEmpty()) {
       storage.createDirectory(round.getBadRecords());
       storage.syncDirectory(round.directory());
+      List<WinnerFile> files =
+          operation.badRecordFiles().stream().map(OutputAssembler::nameBadRecordFile).toList();
       List<Integer> lostMaps =
-          collectFiles(
-              operation.badRecordFiles().stream().map(OutputAssembler::nameBadRecordFile).toList(),
-              round,
-              Round::getBadRecords);
+          listLostTasks(files, collectFiles(files, round, Round::getBadRecords));
       if (!lostMaps.isEmpty()) {
         LOG.warn(
             "Storage has lost the copies of the records that maps {} skipped for {}",
@@ -60,9 +57,11 @@ final class OutputAssembler {
             operation.plan().getOutputUri());
       }
     }
-    List<Integer> lostParts = collectFiles(operation.parts(), round, Round::getOutput);
+    OutputListing listing = collectFiles(operation.parts(), round, Round::getOutput);
+    List<Integer> lostParts = listLostTasks(operation.parts(), listing);
     if (lostParts.isEmpty()) {
-      return new StorageResult.Assembled(staging.getOutputIdentity(round));
+      PipelineStaging.verifyPublishedStages(operation.plan().getPipeline(), listing);
+      return new StorageResult.Assembled(staging.getOutputIdentity(round), listing.computeDigest());
     }
     return staging.hasRoundAfter(operation.round())
         ? new StorageResult.Unavailable(
@@ -95,13 +94,14 @@ final class OutputAssembler {
         winner.firstRound());
   }
 
-  /** Returns the task indexes of the files that are missing or damaged after the moves. */
-  private List<Integer> collectFiles(
+  /** Returns the directory's listing after the moves. */
+  private OutputListing collectFiles(
       List<WinnerFile> winners, Round round, Function<Round, StoragePath> selectDirectory)
       throws StorageException {
     StoragePath directory = selectDirectory.apply(round);
     List<StoragePath> directories = createSubdirectories(directory, winners);
     List<WinnerFile> missing = winners;
+    OutputListing listing;
     // A deposed leader can create an earlier round, and move files into it, at any time.
     do {
       List<WinnerFile> files = missing;
@@ -109,11 +109,12 @@ final class OutputAssembler {
           directory,
           files.size(),
           index -> moveWinner(files.get(index), directory, selectDirectory));
-      missing = findMissingFiles(winners, directory);
+      listing = OutputListing.listOutput(storage, directory);
+      missing = findMissingFiles(winners, listing);
     } while (!missing.isEmpty() && discoverEarlierRounds());
     ConcurrentCalls.runForEachIndex(
         directory, directories.size(), index -> storage.syncDirectory(directories.get(index)));
-    return missing.stream().map(WinnerFile::taskIndex).distinct().toList();
+    return listing;
   }
 
   /**
@@ -172,19 +173,17 @@ final class OutputAssembler {
     }
   }
 
-  private List<WinnerFile> findMissingFiles(List<WinnerFile> winners, StoragePath directory)
-      throws StorageException {
-    Map<String, LocatedStatus> entries = OutputListing.listOutput(storage, directory).files();
-    List<WinnerFile> missing = new ArrayList<>();
-    for (WinnerFile winner : winners) {
-      LocatedStatus entry = entries.get(winner.getPath());
-      if (entry == null
-          || entry.status().length() != winner.file().getLength()
-          || entry.openForWriting()
-          || entry.blocks().stream().anyMatch(block -> block.hosts().isEmpty())) {
-        missing.add(winner);
-      }
-    }
-    return missing;
+  private static List<WinnerFile> findMissingFiles(
+      List<WinnerFile> winners, OutputListing listing) {
+    return winners.stream()
+        .filter(winner -> !listing.hasIntactFile(winner.getPath(), winner.file().getLength()))
+        .toList();
+  }
+
+  private static List<Integer> listLostTasks(List<WinnerFile> winners, OutputListing listing) {
+    return findMissingFiles(winners, listing).stream()
+        .map(WinnerFile::taskIndex)
+        .distinct()
+        .toList();
   }
 }

@@ -11,6 +11,8 @@ import dev.millrace.protocol.log.StorageHost;
 import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputManifest;
+import dev.millrace.storage.ListingScope;
+import dev.millrace.storage.OutputListing;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
@@ -46,7 +48,8 @@ final class PipelinePlanner {
   }
 
   /** Pins the input of every stage. {@code plan} and {@code manifest} cover all of those files. */
-  JobPlan planFirstStage(JobPlan plan, InputManifest manifest) throws StorageException {
+  JobPlan planFirstStage(JobPlan plan, InputManifest manifest, ListingScope scope)
+      throws StorageException {
     PipelinePlan.Builder pipeline = PipelinePlan.newBuilder();
     graph.stages().forEach(stage -> pipeline.addStageNames(stage.name()));
     for (InputFile file : manifest.files()) {
@@ -61,7 +64,9 @@ final class PipelinePlanner {
           uris.equals(request.getInputUrisList())
               ? manifest
               : JobComparator.pinInputs(
-                  storage, request.toBuilder().clearInputUris().addAllInputUris(uris).build());
+                  storage,
+                  request.toBuilder().clearInputUris().addAllInputUris(uris).build(),
+                  scope);
       pipeline.putSources(new Source(false, name).toString(), planSource(files));
     }
     return planStage(plan, pipeline);
@@ -73,6 +78,14 @@ final class PipelinePlanner {
         PipelineStaging.getStageDirectory(storage, plan).getRound(operation.round()).directory();
     FinishedStage finished =
         operation.finished().toBuilder().setDirectoryUri(directory.toString()).build();
+    if (finished.getPartitionsCount() > 0) {
+      StoragePath rows =
+          PipelineStaging.getRound(finished).getOutput().resolve(StageLayout.ROW_DIRECTORY);
+      finished =
+          finished.toBuilder()
+              .setRowDigest(OutputListing.listOutput(storage, rows).computeDigest())
+              .build();
+    }
     PipelinePlan.Builder pipeline = plan.getPipeline().toBuilder().addFinishedStages(finished);
     Source result = Source.forStage(pipeline.getStageNames(pipeline.getFinishedStagesCount() - 1));
     if (graph.isRead(result, 0)) {

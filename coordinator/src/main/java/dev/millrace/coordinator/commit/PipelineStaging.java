@@ -8,6 +8,7 @@ import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.protocol.log.PipelinePlan;
 import dev.millrace.protocol.message.OverwriteMode;
 import dev.millrace.storage.ConcurrentCalls;
+import dev.millrace.storage.OutputListing;
 import dev.millrace.storage.PathExistsException;
 import dev.millrace.storage.PathNotFoundException;
 import dev.millrace.storage.Storage;
@@ -53,11 +54,36 @@ final class PipelineStaging {
     var stageOperation =
         new AssembleOutput(
             operation.job(),
+            operation.requestedOutputUri(),
             selectStage(plan, index),
             operation.round(),
             operation.parts(),
             operation.badRecordFiles());
-    return new OutputAssembler(storage, stageOperation).assembleOutput(nonce);
+    StorageResult result = new OutputAssembler(storage, stageOperation).assembleOutput(nonce);
+    return result instanceof StorageResult.FilesLost
+            && !storage
+                .listDirectory(new StagingDirectory(storage, plan).getRound(0).getOutput())
+                .isEmpty()
+        ? new StorageResult.Unavailable("A newer leader has collected the stage's files")
+        : result;
+  }
+
+  /** Fails unless {@code output} holds the rows of each stage as that stage left them. */
+  static void verifyPublishedStages(PipelinePlan pipeline, OutputListing output)
+      throws StorageException {
+    for (int index = 0; index < pipeline.getFinishedStagesCount(); index++) {
+      FinishedStage stage = pipeline.getFinishedStages(index);
+      String name = pipeline.getStageNames(index);
+      boolean hasAllFiles =
+          stage.getPartitionsList().stream()
+              .flatMap(partition -> partition.getOutputsList().stream())
+              .allMatch(file -> output.hasIntactFile(file.getPath(), file.getLength()));
+      if (!hasAllFiles
+          || !(stage.getRowDigest().isEmpty()
+              || stage.getRowDigest().equals(output.computeDigest(name + "/")))) {
+        throw StageLayout.createDamageError(name);
+      }
+    }
   }
 
   /** Returns the directory of the stage that {@code plan} runs. */
@@ -109,7 +135,7 @@ final class PipelineStaging {
     }
   }
 
-  /** The publication counts the files, so it detects a source that is lost instead of moved. */
+  /** {@link #verifyPublishedStages} detects a source that is lost instead of moved. */
   private static void moveDirectory(Storage storage, StoragePath source, StoragePath target)
       throws StorageException {
     try {

@@ -6,7 +6,7 @@ import dev.millrace.protocol.message.OverwriteMode;
 import dev.millrace.protocol.message.StagedFile;
 import dev.millrace.storage.ConcurrentCalls;
 import dev.millrace.storage.FileStatus;
-import dev.millrace.storage.OutputReplacement;
+import dev.millrace.storage.OutputCommit;
 import dev.millrace.storage.PathExistsException;
 import dev.millrace.storage.PathNotFoundException;
 import dev.millrace.storage.Storage;
@@ -20,26 +20,16 @@ import java.util.regex.Pattern;
 /**
  * A job's staging directory and the directories of its commit rounds.
  *
- * <pre>
- * round-N/NONCE/output/        renamed to the output directory, or else to
- *               tombstone/
- * bad-records/
- *               swap/, sealed/  see OutputReplacement
- * </pre>
- *
- * A deposed leader must be unable to create {@code output/} again, or it could publish twice.
- * {@code round-N} is therefore published whole, if absent, and {@code NONCE} keeps it non-empty and
- * gives {@code output/} a path that is never reused.
+ * <p>{@code round-N/NONCE} is the work directory of an {@link OutputCommit}. A deposed leader must
+ * be unable to create {@code output/} again, or it could publish twice. {@code round-N} is
+ * therefore published whole, if absent, and {@code NONCE} keeps it non-empty and gives {@code
+ * output/} a path that is never reused.
  */
 final class StagingDirectory {
   /** The {@code NONCE} directory of a round. */
   record Round(StoragePath directory) {
     StoragePath getOutput() {
       return directory.resolve("output");
-    }
-
-    StoragePath getTombstone() {
-      return directory.resolve("tombstone");
     }
 
     StoragePath getBadRecords() {
@@ -71,8 +61,7 @@ final class StagingDirectory {
     Round round = new Round(root.resolve("round-0").resolve(HexFormat.of().toHexDigits(nonce)));
     storage.createDirectories(round.getOutput());
     if (replacesOutput) {
-      getReplacement(round).createDirectories();
-      storage.syncDirectory(round.directory());
+      OutputCommit.createSwapDirectory(storage, round.directory());
     }
     storage.createDirectories(attemptDirectory);
     return getOutputIdentity(round);
@@ -82,33 +71,9 @@ final class StagingDirectory {
     return storage.findIdentity(round.getOutput()).orElseThrow(this::createDeletedError);
   }
 
-  OutputReplacement getReplacement(Round round) {
-    return new OutputReplacement(storage, output, round.directory());
-  }
-
   /** Returns whether the output path holds the directory that has {@code identity}. */
   boolean isPublished(String identity) throws StorageException {
     return !identity.isEmpty() && storage.findIdentity(output).filter(identity::equals).isPresent();
-  }
-
-  /**
-   * Renames the directory away, so that no attempt or deposed leader adds to it, and durably
-   * deletes it.
-   */
-  static void delete(Storage storage, StoragePath root) throws StorageException {
-    StoragePath renamed = root.getParent().resolve(root.getName() + "-deleted");
-    storage.deleteRecursively(renamed);
-    try {
-      storage.publishIfAbsent(root, renamed);
-    } catch (PathNotFoundException | PathExistsException _) {
-      // An earlier try, or another leader, has renamed it.
-    }
-    storage.deleteRecursively(renamed);
-    try {
-      storage.syncDirectory(root.getParent());
-    } catch (PathNotFoundException _) {
-      // The parent directory was deleted too.
-    }
   }
 
   /** Finds out whether the job can go on, or has committed although the log does not say so. */
@@ -183,7 +148,7 @@ final class StagingDirectory {
       storage.createDirectory(round.directory());
       storage.createDirectory(round.getOutput());
       if (replacesOutput) {
-        getReplacement(round).createDirectories();
+        OutputCommit.createSwapDirectory(storage, round.directory());
       }
       storage.syncDirectory(round.directory());
       storage.syncDirectory(pending);

@@ -3,6 +3,10 @@ package dev.millrace.coordinator.commit;
 import dev.millrace.coordinator.core.event.StorageOperation;
 import dev.millrace.coordinator.core.event.StorageResult;
 import dev.millrace.protocol.log.JobPlan;
+import dev.millrace.storage.ListingScope;
+import dev.millrace.storage.OutputPathChecker;
+import dev.millrace.storage.OutputPermissions;
+import dev.millrace.storage.StagingLayout;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
@@ -14,6 +18,10 @@ import java.util.random.RandomGenerator;
  * is.
  */
 public final class StorageOperationRunner {
+  private interface Listing {
+    StorageResult run(ListingScope scope) throws StorageException;
+  }
+
   private final Storage stateStorage;
   private final StoragePath stateDirectory;
   private final ArtifactStore artifacts;
@@ -32,37 +40,39 @@ public final class StorageOperationRunner {
 
   /**
    * Reaches the job's input and output through {@code storage}, which has its submitter's rights.
+   *
+   * @param isolatesUsers whether the job's tasks are known to run as the same user
    */
-  public StorageResult runOperation(StorageOperation operation, Storage storage) {
+  public StorageResult runOperation(
+      StorageOperation operation, Storage storage, boolean isolatesUsers) {
     var planner = new SubmissionChecker(storage, stateStorage, stateDirectory, artifacts);
     try {
       return switch (operation) {
-        case StorageOperation.PlanJob plan -> planner.planJob(plan);
+        case StorageOperation.PlanJob plan -> runListing(scope -> planner.planJob(plan, scope));
         case StorageOperation.VerifyInput verify -> planner.verifyInput(verify.ranges());
         case StorageOperation.CompareJob compare ->
-            new StorageResult.Compared(
-                new JobComparator(storage, compare.earlier()).findDifference());
+            runListing(
+                scope ->
+                    new StorageResult.Compared(
+                        new JobComparator(storage, compare.earlier(), scope).findDifference()));
         case StorageOperation.VerifyStaging verify ->
             new StagingDirectory(storage, verify.plan()).verifyState(verify.outputIdentity());
         case StorageOperation.DeleteAttemptFiles delete -> {
           new StagingDirectory(storage, delete.plan()).deleteAttemptFiles();
           yield new StorageResult.Done();
         }
-        case StorageOperation.CreateStaging create -> createStaging(storage, create.plan());
-        case StorageOperation.AssembleOutput assemble ->
-            assemble.plan().hasPipeline()
-                ? PipelineStaging.assembleOutput(storage, assemble, random.nextLong())
-                : new OutputAssembler(storage, assemble).assembleOutput(random.nextLong());
+        case StorageOperation.CreateStaging create -> createStaging(storage, create, isolatesUsers);
+        case StorageOperation.AssembleOutput assemble -> assembleOutput(storage, assemble);
         case StorageOperation.PlanNextStage next -> planner.planNextStage(next);
         case StorageOperation.PublishOutput publish ->
             new OutputPublisher(storage, publish.plan(), publish.round(), publish.outputIdentity())
-                .publishOutput(publish.fileCount());
+                .publishOutput(publish.outputDigest(), publish.fileCount(), publish.umask());
         case StorageOperation.TombstoneOutput tombstone ->
             new OutputPublisher(
                     storage, tombstone.plan(), tombstone.round(), tombstone.outputIdentity())
                 .tombstoneOutput();
         case StorageOperation.DeleteStaging delete -> {
-          StagingDirectory.delete(storage, StoragePath.parse(delete.stagingUri()));
+          StagingLayout.deleteRoot(storage, StoragePath.parse(delete.stagingUri()));
           yield new StorageResult.Done();
         }
       };
@@ -78,11 +88,40 @@ public final class StorageOperationRunner {
         : new StorageResult.Failed(message);
   }
 
-  private StorageResult createStaging(Storage storage, JobPlan plan) throws StorageException {
+  private static StorageResult runListing(Listing listing) {
+    var scope = new ListingScope();
+    try {
+      return new StorageResult.Listed(listing.run(scope), scope);
+    } catch (StorageException e) {
+      return new StorageResult.Listed(convertFailure(e), scope);
+    }
+  }
+
+  private StorageResult assembleOutput(Storage storage, StorageOperation.AssembleOutput operation)
+      throws StorageException {
+    StoragePath output =
+        OutputPathChecker.resolveOutput(storage, StoragePath.parse(operation.requestedOutputUri()));
+    if (!output.toString().equals(operation.plan().getOutputUri())) {
+      throw new StorageException(
+          "%s resolved to %s at submission, but now resolves to %s"
+              .formatted(operation.requestedOutputUri(), operation.plan().getOutputUri(), output));
+    }
+    return operation.plan().hasPipeline()
+        ? PipelineStaging.assembleOutput(storage, operation, random.nextLong())
+        : new OutputAssembler(storage, operation).assembleOutput(random.nextLong());
+  }
+
+  private StorageResult createStaging(
+      Storage storage, StorageOperation.CreateStaging operation, boolean isolatesUsers)
+      throws StorageException {
+    JobPlan plan = operation.plan();
+    OutputPermissions.createStagingRoot(
+        storage, StoragePath.parse(plan.getStagingUri()), operation.umask(), isolatesUsers);
     long nonce = random.nextLong();
     return new StorageResult.Assembled(
         plan.hasPipeline()
             ? PipelineStaging.createDirectories(storage, plan, nonce)
-            : new StagingDirectory(storage, plan).create(nonce));
+            : new StagingDirectory(storage, plan).create(nonce),
+        "");
   }
 }

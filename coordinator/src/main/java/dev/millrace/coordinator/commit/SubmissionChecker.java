@@ -9,8 +9,8 @@ import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.protocol.message.OverwriteMode;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputManifest;
+import dev.millrace.storage.ListingScope;
 import dev.millrace.storage.OutputPathChecker;
-import dev.millrace.storage.OutputReplacement;
 import dev.millrace.storage.StagingLayout;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
@@ -36,10 +36,12 @@ final class SubmissionChecker {
     this.artifacts = artifacts;
   }
 
-  StorageResult planJob(StorageOperation.PlanJob operation) throws StorageException {
+  StorageResult planJob(StorageOperation.PlanJob operation, ListingScope scope)
+      throws StorageException {
     JobRequest request = operation.request();
     try {
-      StoragePath output = storage.resolveCanonicalPath(StoragePath.parse(request.getOutputUri()));
+      StoragePath output =
+          OutputPathChecker.resolveOutput(storage, StoragePath.parse(request.getOutputUri()));
       if (isInStateDirectory(output)) {
         return new StorageResult.Failed(
             "Output " + output + " is inside the coordinator's state directory");
@@ -58,7 +60,7 @@ final class SubmissionChecker {
         return new StorageResult.Failed(conflict.get());
       }
       for (Artifact artifact : request.getProgram().getArtifactsList()) {
-        if (!artifacts.hasArtifact(artifact.getSha256(), artifact.getLength())) {
+        if (!artifacts.hasArtifact(request.getUser(), artifact.getSha256(), artifact.getLength())) {
           return new StorageResult.Failed(
               "Artifact "
                   + artifact.getName()
@@ -66,17 +68,18 @@ final class SubmissionChecker {
                   + artifact.getLength()
                   + " bytes with SHA-256 "
                   + artifact.getSha256()
-                  + " has not been uploaded");
+                  + " has not been uploaded by user "
+                  + request.getUser());
         }
       }
-      InputManifest manifest = JobComparator.pinInputs(storage, request);
+      InputManifest manifest = JobComparator.pinInputs(storage, request, scope);
       if (outputExists) {
-        OutputReplacement.checkReplaceable(storage, output, manifest.files());
+        OutputPathChecker.checkReplaceable(storage, output, manifest.files());
       }
       JobPlan plan = buildPlan(operation, manifest, output);
       Optional<PipelinePlanner> pipeline = PipelinePlanner.forRequest(storage, request);
       return new StorageResult.Planned(
-          pipeline.isPresent() ? pipeline.get().planFirstStage(plan, manifest) : plan);
+          pipeline.isPresent() ? pipeline.get().planFirstStage(plan, manifest, scope) : plan);
     } catch (IllegalArgumentException e) {
       return new StorageResult.Failed(String.valueOf(e.getMessage()));
     }

@@ -73,7 +73,8 @@ record JobRedactor(Caller caller) {
         List.of(),
         report.partitions().stream().map(JobRedactor::hideKey).toList(),
         List.of(),
-        report.reconciliation());
+        report.reconciliation(),
+        report.committedRun() == null ? null : redactReport(report.committedRun()));
   }
 
   List<AttemptView> redactAttempts(JobSummary job, List<AttemptView> attempts) {

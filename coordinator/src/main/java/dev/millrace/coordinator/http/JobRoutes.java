@@ -44,7 +44,8 @@ final class JobRoutes {
   }
 
   private Reply checkArtifact(ApiRequest request) {
-    if (!service.hasArtifact(SubmissionDecoder.requireSha256(request.pathVariable()))) {
+    if (!service.hasArtifact(
+        request.caller().user(), SubmissionDecoder.requireSha256(request.pathVariable()))) {
       throw new ApiException(ErrorCode.NOT_FOUND, "no such artifact");
     }
     return Reply.NO_CONTENT;
@@ -54,6 +55,7 @@ final class JobRoutes {
     policy.requireServedUser(request.caller());
     request.requireContentLength(ApiLimits.MAX_ARTIFACT_BYTES);
     service.storeArtifact(
+        request.caller().user(),
         SubmissionDecoder.requireSha256(request.pathVariable()),
         request.exchange().getRequestBody());
     return Reply.NO_CONTENT;

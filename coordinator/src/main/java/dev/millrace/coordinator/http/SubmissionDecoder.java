@@ -63,6 +63,9 @@ final class SubmissionDecoder {
           requireRange(
               "taskMemoryBytes", job.taskMemoryBytes(), ApiLimits.MIN_TASK_MEMORY_BYTES, 1L << 50));
     }
+    if (job.umask() != null) {
+      request.setUmask(requireRange("umask", job.umask(), 0, 0077));
+    }
     if (job.maxAttempts() != null) {
       request.setMaxAttempts(requireRange("maxAttempts", job.maxAttempts(), 1, Integer.MAX_VALUE));
     }

@@ -15,10 +15,10 @@ public interface CoordinatorService {
   <T> T call(Request<T> request);
 
   /** Returns whether the artifact is stored. If so, it stays for at least ten minutes. */
-  boolean hasArtifact(String sha256);
+  boolean hasArtifact(String user, String sha256);
 
   /** Verifies and durably stores an artifact, which stays for at least ten minutes. */
-  void storeArtifact(String sha256, InputStream content);
+  void storeArtifact(String user, String sha256, InputStream content);
 
   /**
    * Returns the retained output of the job's attempts, in order of arrival, to its owner or an

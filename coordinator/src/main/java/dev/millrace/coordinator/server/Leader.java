@@ -332,7 +332,9 @@ final class Leader implements AutoCloseable {
       if (operation instanceof StorageOperation.PlanJob) {
         jobStorages.requirePrivateLog(user);
       }
-      StorageResult result = operations.runOperation(operation, jobStorages.getStorage(user));
+      StorageResult result =
+          operations.runOperation(
+              operation, jobStorages.getStorage(user), jobStorages.isolatesUsers());
       if (result instanceof StorageResult.Planned planned) {
         var _ = planned.plan().getSerializedSize(); // Memoized here for the event loop.
       }

@@ -27,18 +27,18 @@ final class LocalCoordinatorService implements CoordinatorService {
   }
 
   @Override
-  public boolean hasArtifact(String sha256) {
+  public boolean hasArtifact(String user, String sha256) {
     try {
-      return role.awaitLeader().getArtifacts().isUsable(sha256);
+      return role.awaitLeader().getArtifacts().isUsable(user, sha256);
     } catch (IOException | IllegalArgumentException e) {
       throw createRejection(e);
     }
   }
 
   @Override
-  public void storeArtifact(String sha256, InputStream content) {
+  public void storeArtifact(String user, String sha256, InputStream content) {
     try {
-      role.awaitLeader().getArtifacts().storeArtifact(sha256, content);
+      role.awaitLeader().getArtifacts().storeArtifact(user, sha256, content);
     } catch (IOException | IllegalArgumentException e) {
       throw createRejection(e);
     }

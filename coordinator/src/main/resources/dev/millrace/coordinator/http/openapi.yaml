@@ -383,6 +383,7 @@ components:
         partitions: {type: array, items: {$ref: "#/components/schemas/PartitionView"}}
         outputFiles: {type: array, items: {$ref: "#/components/schemas/OutputFileView"}}
         reconciliation: {$ref: "#/components/schemas/Reconciliation"}
+        committedRun: {$ref: "#/components/schemas/JobReport"}
     JobState:
       type: string
       enum: [QUEUED, RUNNING, COMMITTING, COMMITTED, FAILED]
@@ -435,6 +436,7 @@ components:
         allowEmptyInput: {type: boolean}
         verify: {$ref: "#/components/schemas/Verify"}
         taskMemoryBytes: {type: integer, format: int64}
+        umask: {type: integer, description: "Permission bits that a new output must not have; 63 is octal 077"}
     JobSummary:
       type: object
       properties:

@@ -9,6 +9,7 @@ import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.file.FileStorage;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
@@ -62,9 +63,25 @@ class ArtifactStoreTest {
     uploadText(store, "abc");
     Path file = Path.of(store.findArtifact(SHA256_OF_ABC).orElseThrow().path().path());
     Files.writeString(file, "abd");
-    assertThat(store.isUsable(SHA256_OF_ABC)).isFalse();
+    assertThat(store.isUsable("alice", SHA256_OF_ABC)).isFalse();
     uploadText(store, "abc");
     assertThat(file).hasContent("abc");
+  }
+
+  @Test
+  void aUserCanNameOnlyWhatThatUserHasUploaded() throws IOException {
+    uploadText(openStore(1), "abc");
+    ArtifactStore successor = openStore(2);
+    assertThat(successor.hasArtifact("alice", SHA256_OF_ABC, 3)).isTrue();
+
+    assertThatThrownBy(
+            () -> successor.storeArtifact("bob", SHA256_OF_ABC, InputStream.nullInputStream()))
+        .isInstanceOf(IllegalArgumentException.class);
+    assertThat(successor.hasArtifact("bob", SHA256_OF_ABC, 3)).isFalse();
+    assertThat(successor.isUsable("bob", SHA256_OF_ABC)).isFalse();
+
+    successor.storeArtifact("bob", SHA256_OF_ABC, new ByteArrayInputStream("abc".getBytes(UTF_8)));
+    assertThat(successor.hasArtifact("bob", SHA256_OF_ABC, 3)).isTrue();
   }
 
   private ArtifactStore openStore(int logIndex) {
@@ -81,6 +98,6 @@ class ArtifactStoreTest {
   }
 
   private static void uploadText(ArtifactStore store, String text) throws IOException {
-    store.storeArtifact(SHA256_OF_ABC, new ByteArrayInputStream(text.getBytes(UTF_8)));
+    store.storeArtifact("alice", SHA256_OF_ABC, new ByteArrayInputStream(text.getBytes(UTF_8)));
   }
 }

@@ -16,8 +16,12 @@ import dev.millrace.coordinator.core.model.ModelWorker;
 import dev.millrace.coordinator.core.view.JobState;
 import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.coordinator.core.view.JobSummary;
+import dev.millrace.protocol.message.OverwriteMode;
 import dev.millrace.protocol.message.TaskKind;
+import dev.millrace.storage.ListingScope;
+import dev.millrace.storage.StoragePath;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -166,6 +170,54 @@ class CommitTest {
     assertThat(cluster.getStatus(job).summary().waitingFor()).contains("safe mode");
     cluster.storageOverride = _ -> null;
     assertThat(cluster.awaitEnd(job).summary().failure()).contains("already exists");
+  }
+
+  @Test
+  void cancelsAPublicationThatStorageKeepsRefusing() {
+    cluster.storageOverride =
+        operation ->
+            operation instanceof PublishOutput ? new StorageResult.Unavailable("quota") : null;
+    cluster.submitJob(job);
+    cluster.runFor(20_000);
+
+    assertThat(
+            cluster.sendRequest(new Request.CancelJob(ADMINISTRATOR, "job")).summary().cancelled())
+        .isTrue();
+    assertThat(listOperations(TombstoneOutput.class)).hasSize(1);
+  }
+
+  @Test
+  void listsAnInputAgainAfterASwapThatAffectsIt() {
+    var scope = new ListingScope();
+    scope.addPath(StoragePath.parse("file:/output"));
+    var isSwapping = new AtomicBoolean(true);
+    var isStalled = new AtomicBoolean(true);
+    cluster.storageOverride =
+        operation ->
+            switch (operation) {
+              case PublishOutput _ -> {
+                isSwapping.set(isStalled.get());
+                yield isStalled.get() ? new StorageResult.Unavailable("slow") : null;
+              }
+              case StorageOperation.PlanJob plan
+                  when isSwapping.get() && !plan.request().getJobId().equals("job") ->
+                  new StorageResult.Listed(
+                      new StorageResult.Failed("Input does not exist"),
+                      plan.request().getJobId().equals("reader") ? scope : new ListingScope());
+              default -> null;
+            };
+    job.request.setOverwrite(OverwriteMode.OVERWRITE_ALL);
+    cluster.submitJob(job);
+    resumeLogUntil(PublishOutput.class);
+    ModelJob reader = new ModelJob("reader", 1, 1);
+
+    assertThat(cluster.expectRejection(cluster.buildSubmission(new ModelJob("unrelated", 1, 1))))
+        .isEqualTo(RejectionReason.INVALID);
+    assertThat(cluster.expectRejection(cluster.buildSubmission(reader)))
+        .isEqualTo(RejectionReason.UNAVAILABLE);
+    cluster.scheduleAction(500, () -> isStalled.set(false));
+    cluster.submitJob(reader);
+    assertThat(cluster.getStatus(job).summary().state()).isEqualTo(JobState.COMMITTED);
   }
 
   @Test

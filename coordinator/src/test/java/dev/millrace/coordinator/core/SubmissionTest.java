@@ -1,6 +1,7 @@
 package dev.millrace.coordinator.core;
 
 import static dev.millrace.coordinator.core.model.ModelCluster.ADMINISTRATOR;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.coordinator.core.event.Caller;
@@ -11,6 +12,7 @@ import dev.millrace.coordinator.core.event.StorageResult;
 import dev.millrace.coordinator.core.model.ModelCluster;
 import dev.millrace.coordinator.core.model.ModelJob;
 import dev.millrace.coordinator.core.state.CoreConfig;
+import dev.millrace.coordinator.core.view.JobReport;
 import dev.millrace.coordinator.core.view.JobState;
 import dev.millrace.coordinator.core.view.JobSummary;
 import dev.millrace.coordinator.core.view.PartitionView;
@@ -92,6 +94,30 @@ class SubmissionTest {
     assertThat(cluster.expectRejection(cluster.buildSubmission(job)))
         .isEqualTo(RejectionReason.CONFLICT);
     assertThat(cluster.awaitCommit(job).requestId()).isEqualTo("first");
+  }
+
+  @Test
+  void keepsTheReportOfTheLiveOutputUntilARerunCommits() {
+    job.request.setRequestId("first").setOverwrite(OverwriteMode.OVERWRITE_ALL);
+    cluster.runJob(job);
+    reportDifference(StorageResult.Difference.INPUT_CHANGED);
+    for (String requestId : List.of("second", "third")) {
+      job.request.setRequestId(requestId);
+      cluster.submitJob(job);
+      cluster.sendRequest(new Request.CancelJob(ADMINISTRATOR, "job"));
+    }
+    cluster.compactLog();
+    cluster.restartCoordinator();
+
+    JobReport report = cluster.sendRequest(new Request.GetReport("job"));
+    assertThat(report.status().summary().state()).isEqualTo(JobState.FAILED);
+    JobReport committed = requireNonNull(report.committedRun());
+    assertThat(committed.status().requestId()).isEqualTo("first");
+    assertThat(committed.outputFiles()).hasSize(2);
+
+    job.request.setRequestId("fourth");
+    cluster.runJob(job);
+    assertThat(cluster.sendRequest(new Request.GetReport("job")).committedRun()).isNull();
   }
 
   private void reportDifference(StorageResult.Difference difference) {

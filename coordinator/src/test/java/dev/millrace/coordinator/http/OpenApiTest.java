@@ -117,11 +117,13 @@ class OpenApiTest {
               .toList());
     } else if (type instanceof Class<?> recordType && recordType.isRecord()) {
       List<String> names = new ArrayList<>();
+      if (membersByType.putIfAbsent(recordType.getSimpleName(), names) != null) {
+        return;
+      }
       for (RecordComponent component : recordType.getRecordComponents()) {
         names.add(component.getName());
         collectMembers(component.getGenericType(), membersByType);
       }
-      membersByType.put(recordType.getSimpleName(), names);
     }
   }
 }

@@ -84,12 +84,12 @@ class RequestFuzzTest {
     }
 
     @Override
-    public boolean hasArtifact(String sha256) {
+    public boolean hasArtifact(String user, String sha256) {
       return false;
     }
 
     @Override
-    public void storeArtifact(String sha256, InputStream content) {}
+    public void storeArtifact(String user, String sha256, InputStream content) {}
 
     @Override
     public List<AttemptLog> readLogs(Caller caller, String jobId) {

@@ -185,7 +185,7 @@ class CoordinatorServerTest {
     new Random(1).nextBytes(content);
     String sha256 = HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(content));
     try (CoordinatorServer first = awaitLeader(startServer("first"), "first")) {
-      first.getService().storeArtifact(sha256, new ByteArrayInputStream(content));
+      first.getService().storeArtifact(CALLER.user(), sha256, new ByteArrayInputStream(content));
     }
     try (var worker = registerWorker(awaitLeader(startServer("second"), "second"))) {
       assertThat(worker.receive().hasRegistered()).isTrue();
@@ -209,7 +209,7 @@ class CoordinatorServerTest {
     String sha256 =
         HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(new byte[3]));
     CoordinatorServer server = awaitLeader(startServer("first"), "first");
-    server.getService().storeArtifact(sha256, new ByteArrayInputStream(new byte[3]));
+    server.getService().storeArtifact(CALLER.user(), sha256, new ByteArrayInputStream(new byte[3]));
     JobRequest.Builder job = createRequest(directory.resolve("output"));
     job.getProgramBuilder().addArtifactsBuilder().setName("job.jar").setSha256(sha256).setLength(3);
     server.getService().call(new Request.SubmitJob(CALLER, job.build()));
@@ -224,7 +224,7 @@ class CoordinatorServerTest {
       assertThat(server.getService().call(new Request.AwaitJob("job", 60_000)).summary().failure())
           .contains("job.jar is missing or corrupt");
     }
-    assertThat(server.getService().hasArtifact(sha256)).isFalse();
+    assertThat(server.getService().hasArtifact(CALLER.user(), sha256)).isFalse();
   }
 
   @Test

@@ -22,6 +22,8 @@ enum Invariant {
   S3_ONE_ATTEMPT_COUNTS,
   /** A committed output stays at its path, and a job that fails leaves the one it would replace. */
   OUTPUT_IS_OLD_OR_NEW,
+  /** Each published entry has the mode of the output that it replaces, or else obeys the umask. */
+  OUTPUT_KEEPS_PERMISSIONS,
   /** Each index is written once, by the latest leader, and a confirmed record is never lost. */
   LOG_IS_LINEAR,
   /** A new leader's state equals a replay of every batch ever written, whatever was compacted. */

@@ -87,6 +87,12 @@ final class JobChecker {
     Invariant.P2_OUTPUT_IS_ALL_OR_NOTHING.check(
         filesByPath.size() == job.getOutputFileCount(),
         () -> job.id + " has the files " + filesByPath.keySet());
+    Invariant.OUTPUT_KEEPS_PERMISSIONS.check(
+        directory.streamTree().allMatch(node -> node.mode == job.getExpectedMode()),
+        () ->
+            job.id
+                + " has the modes "
+                + directory.streamTree().map(node -> Integer.toOctalString(node.mode)).toList());
     published = true;
     stampSum = 0;
     for (int stageIndex = 0; stageIndex < job.stagePrefixes.size(); stageIndex++) {

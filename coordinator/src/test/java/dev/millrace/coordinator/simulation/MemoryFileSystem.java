@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * A journaling file system with atomic operations. Power loss undoes any suffix of the changes that
@@ -21,9 +22,14 @@ final class MemoryFileSystem {
     final NavigableMap<String, Node> children = new TreeMap<>();
     byte[] content;
     int inode;
+    int mode = 0755;
 
     Node(byte[] content) {
       this.content = content;
+    }
+
+    Stream<Node> streamTree() {
+      return Stream.concat(Stream.of(this), children.values().stream().flatMap(Node::streamTree));
     }
   }
 
@@ -86,6 +92,13 @@ final class MemoryFileSystem {
     Node parent = getNode(source.getParent());
     linkNode(target, node, () -> parent.children.put(source.getName(), node));
     parent.children.remove(source.getName());
+  }
+
+  void setMode(StoragePath path, int mode) throws PathNotFoundException {
+    Node node = getNode(path);
+    int previousMode = node.mode;
+    node.mode = mode;
+    unsyncedChanges.add(new Change(node, () -> node.mode = previousMode));
   }
 
   void deleteNode(StoragePath path) {

@@ -17,6 +17,11 @@ import java.util.Map;
 /** A job's shape and the behavior of its user code. */
 final class SimulatedJob {
   static final int MAX_ATTEMPTS = 4;
+  private static final int UMASK = 0027;
+
+  /** Has a bit that {@link #UMASK} would clear. */
+  private static final int OLD_OUTPUT_MODE = 0701;
+
   static final StoragePath OUTPUT_PARENT = StoragePath.parse("/output");
 
   final String id;
@@ -74,9 +79,13 @@ final class SimulatedJob {
           new byte[1]);
     }
     oldOutput = simulation.files.findNode(getOutput());
+    if (oldOutput != null) {
+      oldOutput.streamTree().forEach(node -> node.mode = OLD_OUTPUT_MODE);
+    }
     request =
         JobRequest.newBuilder()
             .setRequestId(id)
+            .setUmask(UMASK)
             .setOverwrite(
                 oldOutput == null
                     ? OverwriteMode.OVERWRITE_NONE
@@ -136,6 +145,10 @@ final class SimulatedJob {
 
   int getOutputFileCount() {
     return stagePrefixes.size() * outputPrefixes.size() * getPartCount();
+  }
+
+  int getExpectedMode() {
+    return oldOutput == null ? 0755 & ~UMASK : OLD_OUTPUT_MODE;
   }
 
   StoragePath getOutput() {

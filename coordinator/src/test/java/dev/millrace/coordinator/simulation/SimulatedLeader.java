@@ -200,7 +200,8 @@ final class SimulatedLeader {
           process.startThread(
               () -> {
                 Event completed =
-                    new Event.StorageCompleted(id, operations.runOperation(operation, storage));
+                    new Event.StorageCompleted(
+                        id, operations.runOperation(operation, storage, true));
                 process.scheduleAction(0, () -> applyEvent(completed));
               });
       case Command.DeleteTaskLogs _, Command.LogDiagnostic _ -> {}

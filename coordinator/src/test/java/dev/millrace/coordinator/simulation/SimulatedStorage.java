@@ -2,6 +2,7 @@ package dev.millrace.coordinator.simulation;
 
 import dev.millrace.coordinator.simulation.MemoryFileSystem.Node;
 import dev.millrace.storage.FileStatus;
+import dev.millrace.storage.Permissions;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StorageOutput;
@@ -87,6 +88,31 @@ final class SimulatedStorage implements Storage {
   public void restrictToOwner(StoragePath directory) {}
 
   @Override
+  public void setMode(StoragePath path, int mode) throws StorageException {
+    applyMutation("sets the mode of", path, () -> files.setMode(path, mode));
+  }
+
+  @Override
+  public void setOwner(StoragePath path, String owner, String group) {
+    throw new UnsupportedOperationException("All files have one owner");
+  }
+
+  @Override
+  public List<String> readAcl(StoragePath path) {
+    return List.of();
+  }
+
+  @Override
+  public void setAcl(StoragePath path, List<String> acl) {
+    throw new UnsupportedOperationException("No file has an ACL");
+  }
+
+  @Override
+  public Optional<String> findReplacementObstacle(StoragePath directory) {
+    return Optional.empty();
+  }
+
+  @Override
   public void publishFile(StoragePath file, byte[] content) throws StorageException {
     applyMutation("writes", file, () -> files.createNode(file, new Node(content)));
     syncDirectory(file.getParent());
@@ -156,9 +182,13 @@ final class SimulatedStorage implements Storage {
   }
 
   private static FileStatus createStatus(StoragePath path, Node node) {
-    return node.content == null
-        ? new FileStatus(path, FileStatus.Kind.DIRECTORY, Integer.toString(node.inode), 0, 0)
-        : new FileStatus(
-            path, FileStatus.Kind.FILE, Integer.toString(node.inode), node.content.length, 0);
+    boolean isDirectory = node.content == null;
+    return new FileStatus(
+        path,
+        isDirectory ? FileStatus.Kind.DIRECTORY : FileStatus.Kind.FILE,
+        Integer.toString(node.inode),
+        isDirectory ? 0 : node.content.length,
+        0,
+        new Permissions("user", "group", node.mode, false));
   }
 }

@@ -148,13 +148,29 @@ final class Simulation {
     if (occupier != null) {
       occupyVacatedPath(occupier, path.getName());
     }
-    if (path.getName().equals("tombstone")) {
+    if (path.getName().equals("first") && path.getParent().getName().equals("output")) {
+      damageFinishedStage(path, node);
+    } else if (path.getName().equals("tombstone")) {
       countEvent("tombstones");
 
     } else if (path.getName().startsWith("retired-")) {
       countEvent("compactions");
     }
     return () -> {};
+  }
+
+  /**
+   * Truncates a row file of some pipelines' first stage, which was verified when that stage ended.
+   */
+  private void damageFinishedStage(StoragePath path, MemoryFileSystem.Node rows) {
+    if (faults.isActive() && rows.inode % 4 == 0) {
+      countEvent("damaged stages");
+      rows.streamTree().filter(node -> node.content != null).findFirst().orElseThrow().content =
+          new byte[1];
+      submissions.values().stream()
+          .filter(job -> path.toString().startsWith(job.getPlan().getStagingUri()))
+          .forEach(job -> getJob(job.getJob()).checker.failureProvoked = true);
+    }
   }
 
   private void onOldOutputMoved(SimulatedJob job, StoragePath path) {

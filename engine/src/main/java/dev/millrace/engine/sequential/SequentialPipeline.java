@@ -9,6 +9,7 @@ import dev.millrace.engine.sequential.SequentialWriter.Outcome;
 import dev.millrace.engine.sequential.SequentialWriter.Tasks;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputSplit;
+import dev.millrace.storage.OutputListing;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.pipeline.PipelineGraph;
@@ -46,6 +47,7 @@ public final class SequentialPipeline {
   private final long maxBadRecords;
   private final Map<Source, Tasks> tasksBySource = new HashMap<>();
   private final Map<String, StageLayout.Result> resultsByStage = new HashMap<>();
+  private final Map<String, String> rowDigestsByStage = new TreeMap<>();
   private final Map<String, Long> counters = new TreeMap<>();
   private @Nullable List<String> unreadParameters;
   private Totals totals = new Totals(0, 0, 0);
@@ -87,7 +89,14 @@ public final class SequentialPipeline {
         throw new TaskFailure(e.getKind(), "Stage " + stage.name() + ": " + e.getMessage(), e);
       }
     }
-    return new Outcome(totals, counters, Objects.requireNonNull(unreadParameters));
+    OutputListing output = OutputListing.listOutput(storage, target.parts());
+    for (Map.Entry<String, String> stage : rowDigestsByStage.entrySet()) {
+      if (!stage.getValue().equals(output.computeDigest(stage.getKey() + "/"))) {
+        throw StageLayout.createDamageError(stage.getKey());
+      }
+    }
+    return new Outcome(
+        totals, counters, Objects.requireNonNull(unreadParameters), output.computeDigest());
   }
 
   private void runStage(
@@ -124,6 +133,7 @@ public final class SequentialPipeline {
     }
     StoragePath rows = directory.resolve(StageLayout.ROW_DIRECTORY);
     if (storage.exists(rows)) {
+      rowDigestsByStage.put(stage.name(), OutputListing.listOutput(storage, rows).computeDigest());
       storage.publishIfAbsent(rows, target.parts().resolve(stage.name()));
     }
     if (outcome.totals().badRecords() > 0) {

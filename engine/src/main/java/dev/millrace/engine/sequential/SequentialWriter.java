@@ -9,12 +9,14 @@ import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.StageSettings;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.storage.InputSplit;
+import dev.millrace.storage.OutputListing;
 import dev.millrace.storage.StagingLayout;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -28,9 +30,15 @@ public final class SequentialWriter {
   /** Where the part files and the skipped records go. Missing directories are created. */
   public record Directories(StoragePath parts, StoragePath badRecords) {}
 
-  /** What a job or a pipeline has counted. */
+  /**
+   * What a job or a pipeline has counted, and the {@link OutputListing#computeDigest()} of its
+   * parts.
+   */
   public record Outcome(
-      SequentialRunner.Totals totals, Map<String, Long> counters, List<String> unreadParameters) {}
+      SequentialRunner.Totals totals,
+      Map<String, Long> counters,
+      List<String> unreadParameters,
+      String outputDigest) {}
 
   private final Storage storage;
   private final JobSettings settings;
@@ -38,6 +46,7 @@ public final class SequentialWriter {
   private final Directories directories;
   private final Path scratchDirectory;
   private final Set<StoragePath> subdirectories = new HashSet<>();
+  private final List<TaskOutput.PartFile> partFiles = new ArrayList<>();
 
   public SequentialWriter(
       Storage storage,
@@ -64,7 +73,7 @@ public final class SequentialWriter {
       for (int partitionIndex = 0; partitionIndex < tasks.reducerCount(); partitionIndex++) {
         try (TaskOutput part = createPart(partitionIndex)) {
           runner.reducePartition(partitionIndex, part.getSink());
-          part.finish();
+          partFiles.addAll(part.finish());
         }
       }
       for (StoragePath directory : subdirectories) {
@@ -72,8 +81,20 @@ public final class SequentialWriter {
       }
       storage.syncDirectory(directories.parts());
       storage.syncDirectory(directories.badRecords());
-      return new Outcome(runner.getTotals(), runner.sumCounters(), runner.listUnreadParameters());
+      return new Outcome(
+          runner.getTotals(), runner.sumCounters(), runner.listUnreadParameters(), verifyParts());
     }
+  }
+
+  /** Returns the digest of the parts, which must be as their tasks left them. */
+  private String verifyParts() throws StorageException {
+    OutputListing listing = OutputListing.listOutput(storage, directories.parts());
+    for (TaskOutput.PartFile file : partFiles) {
+      if (!listing.hasIntactFile(file.relativePath(), file.summary().lengthBytes())) {
+        throw new StorageException(file.location() + " was changed or lost after it was written");
+      }
+    }
+    return listing.computeDigest();
   }
 
   private void mapSplit(SequentialRunner runner, int splitIndex) throws IOException {
@@ -86,7 +107,7 @@ public final class SequentialWriter {
       } else {
         try (TaskOutput part = createPart(splitIndex)) {
           runner.mapSplitToRows(splitIndex, input, badRecords, part.getSink());
-          part.finish();
+          partFiles.addAll(part.finish());
         }
       }
       badRecords.finish();

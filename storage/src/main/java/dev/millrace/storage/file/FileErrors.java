@@ -25,6 +25,7 @@ final class FileErrors {
           "Operation not permitted",
           "Operation not supported",
           "Invalid argument",
+          "Device or resource busy",
           "Invalid cross-device link");
 
   private FileErrors() {}

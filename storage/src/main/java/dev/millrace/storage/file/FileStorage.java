@@ -7,6 +7,7 @@ import dev.millrace.storage.FileStatus;
 import dev.millrace.storage.OverflowDetector;
 import dev.millrace.storage.PathExistsException;
 import dev.millrace.storage.PathNotFoundException;
+import dev.millrace.storage.Permissions;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StorageOutput;
@@ -23,7 +24,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +37,7 @@ public final class FileStorage implements Storage {
   static final int MAX_TRANSFER_BYTES = 256 << 10;
 
   private static final String ATTRIBUTES =
-      "unix:ino,size,lastModifiedTime,isDirectory,isRegularFile";
+      "unix:ino,size,lastModifiedTime,isDirectory,isRegularFile,uid,gid,mode";
 
   /**
    * An NFS client answers stat(2) from attributes and absent names that it caches for up to a
@@ -102,9 +102,7 @@ public final class FileStorage implements Storage {
   @Override
   public StoragePath resolveCanonicalPath(StoragePath path) throws StorageException {
     try {
-      return StoragePath.of(toLocalPath(path).toRealPath());
-    } catch (NoSuchFileException e) {
-      return resolveCanonicalPath(path.getParent()).resolve(path.getName());
+      return StoragePath.of(resolveLinks(toLocalPath(path)));
     } catch (IOException e) {
       throw translateException(path, e);
     }
@@ -162,10 +160,54 @@ public final class FileStorage implements Storage {
   }
 
   @Override
-  public void restrictToOwner(StoragePath directory) throws StorageException {
+  public void setMode(StoragePath path, int mode) throws StorageException {
     try {
-      Files.setPosixFilePermissions(
-          toLocalPath(directory), PosixFilePermissions.fromString("rwx------"));
+      Files.setAttribute(toLocalPath(path), "unix:mode", mode);
+    } catch (IOException e) {
+      throw translateException(path, e);
+    }
+  }
+
+  @Override
+  public void setOwner(StoragePath path, String owner, String group) throws StorageException {
+    try {
+      Files.setAttribute(toLocalPath(path), "unix:gid", Integer.valueOf(group));
+      Files.setAttribute(toLocalPath(path), "unix:uid", Integer.valueOf(owner));
+    } catch (IOException e) {
+      throw translateException(path, e);
+    }
+  }
+
+  @Override
+  public List<String> readAcl(StoragePath path) throws StorageException {
+    try {
+      return LinuxAttributes.readAcl(path.path());
+    } catch (IOException e) {
+      throw translateException(path, e);
+    }
+  }
+
+  @Override
+  public void setAcl(StoragePath path, List<String> acl) throws StorageException {
+    try {
+      LinuxAttributes.setAcl(path.path(), acl);
+    } catch (IOException e) {
+      throw translateException(path, e);
+    }
+  }
+
+  @Override
+  public Optional<String> findReplacementObstacle(StoragePath directory) throws StorageException {
+    StoragePath parent = directory.getParent();
+    try {
+      if (!Files.getAttribute(toLocalPath(directory), "unix:dev")
+          .equals(Files.getAttribute(toLocalPath(parent), "unix:dev"))) {
+        return Optional.of("a mount point");
+      }
+      return LinuxAttributes.isEncrypted(directory.path())
+              && !LinuxAttributes.isEncrypted(parent.path())
+          ? Optional.of("the root of an encrypted tree")
+          : Optional.empty();
     } catch (IOException e) {
       throw translateException(directory, e);
     }
@@ -244,6 +286,18 @@ public final class FileStorage implements Storage {
     }
   }
 
+  /** A cycle of links fails with ELOOP, which ends the recursion. */
+  private static Path resolveLinks(Path path) throws IOException {
+    try {
+      return path.toRealPath();
+    } catch (NoSuchFileException e) {
+      Path parent = resolveLinks(requireNonNull(path.getParent()));
+      return Files.isSymbolicLink(path)
+          ? resolveLinks(parent.resolve(Files.readSymbolicLink(path)))
+          : parent.resolve(path.getFileName());
+    }
+  }
+
   private static Optional<FileStatus> findCachedStatus(StoragePath path) throws StorageException {
     Optional<FileStatus> status = readStatus(path, LinkOption.NOFOLLOW_LINKS);
     boolean possiblyLink = status.isPresent() && status.get().kind() == FileStatus.Kind.OTHER;
@@ -274,7 +328,12 @@ public final class FileStorage implements Storage {
             String.valueOf(attributes.get("ino")),
             (long) requireNonNull(attributes.get("size")),
             ((FileTime) requireNonNull(attributes.get("lastModifiedTime")))
-                .to(TimeUnit.NANOSECONDS)));
+                .to(TimeUnit.NANOSECONDS),
+            new Permissions(
+                String.valueOf(attributes.get("uid")),
+                String.valueOf(attributes.get("gid")),
+                (int) requireNonNull(attributes.get("mode")) & 07777,
+                true)));
   }
 
   private static Path toLocalPath(StoragePath path) throws StorageException {

@@ -9,14 +9,26 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.UnknownHostException;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.ParentNotDirectoryException;
+import org.apache.hadoop.hdfs.protocol.AclException;
 import org.apache.hadoop.ipc.RemoteException;
 import org.apache.hadoop.ipc.RpcNoSuchMethodException;
 import org.apache.hadoop.security.AccessControlException;
 
 /** Classifies the Hadoop client's exceptions. An unknown failure is transient. */
 final class HdfsErrors {
+  /** Refusals of the NameNode and the KMS that have no exception class of their own. */
+  private static final Pattern PERMANENT_REASON =
+      Pattern.compile(
+          "can't be moved (from|into) (an )?encryption zone|No KeyProvider is configured|HTTP status \\[403\\]");
+
+  /** Remote exceptions that the client cannot unwrap. */
+  private static final Pattern PERMANENT_REMOTE_CLASS =
+      Pattern.compile(
+          "FSLimitException|SnapshotException|InvalidPathException|UnsupportedOperationException");
+
   /** A call of the Hadoop client. */
   @FunctionalInterface
   interface HadoopCall<T> {
@@ -80,8 +92,11 @@ final class HdfsErrors {
           new StorageException(message, cause);
       case RpcNoSuchMethodException _ ->
           new StorageException(message + "; this version of HDFS is not supported", cause);
-      case ParentNotDirectoryException _ -> new StorageException(message, cause);
-      case RemoteException remote when remote.getClassName().contains("FSLimitException") ->
+      case ParentNotDirectoryException _, AclException _ -> new StorageException(message, cause);
+      case IOException _ when PERMANENT_REASON.matcher(reason).find() ->
+          new StorageException(message, cause);
+      case RemoteException remote
+          when PERMANENT_REMOTE_CLASS.matcher(remote.getClassName()).find() ->
           new StorageException(message, cause);
       case IllegalArgumentException _ when !(cause.getCause() instanceof UnknownHostException) ->
           new StorageException(message, cause);

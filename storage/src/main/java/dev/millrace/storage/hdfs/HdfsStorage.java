@@ -11,6 +11,7 @@ import dev.millrace.storage.LocatedStatus;
 import dev.millrace.storage.OverflowDetector;
 import dev.millrace.storage.PathExistsException;
 import dev.millrace.storage.PathNotFoundException;
+import dev.millrace.storage.Permissions;
 import dev.millrace.storage.PinnedFile;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
@@ -37,6 +38,9 @@ import org.apache.hadoop.fs.LocatedFileStatus;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.RemoteIterator;
+import org.apache.hadoop.fs.permission.AclEntry;
+import org.apache.hadoop.fs.permission.AclStatus;
+import org.apache.hadoop.fs.permission.AclUtil;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
@@ -225,10 +229,57 @@ public final class HdfsStorage implements Storage {
   }
 
   @Override
-  public void restrictToOwner(StoragePath directory) throws StorageException {
+  public void setMode(StoragePath path, int mode) throws StorageException {
     runHadoop(
+        path, () -> fileSystem.setPermission(toHadoopPath(path), new FsPermission((short) mode)));
+  }
+
+  @Override
+  public void setOwner(StoragePath path, String owner, String group) throws StorageException {
+    runHadoop(path, () -> fileSystem.setOwner(toHadoopPath(path), owner, group));
+  }
+
+  @Override
+  public List<String> readAcl(StoragePath path) throws StorageException {
+    AclStatus status = callHadoop(path, () -> fileSystem.getAclStatus(toHadoopPath(path)));
+    return status.getEntries().isEmpty()
+        ? List.of()
+        : AclUtil.getAclFromPermAndEntries(status.getPermission(), status.getEntries()).stream()
+            .map(AclEntry::toStringStable)
+            .toList();
+  }
+
+  @Override
+  public void setAcl(StoragePath path, List<String> acl) throws StorageException {
+    Path target = toHadoopPath(path);
+    if (acl.isEmpty()) {
+      runHadoop(path, () -> fileSystem.removeAcl(target));
+      return;
+    }
+    List<AclEntry> entries =
+        acl.stream().map(entry -> AclEntry.parseAclEntry(entry, true)).toList();
+    runHadoop(path, () -> fileSystem.setAcl(target, entries));
+    // That call keeps a default ACL if it is given no default entry. Those come last.
+    if (!acl.getLast().startsWith("default:")) {
+      runHadoop(path, () -> fileSystem.removeDefaultAcl(target));
+    }
+  }
+
+  @Override
+  public Optional<String> findReplacementObstacle(StoragePath directory) throws StorageException {
+    return callHadoop(
         directory,
-        () -> fileSystem.setPermission(toHadoopPath(directory), new FsPermission("700")));
+        () -> {
+          Path path = toHadoopPath(directory);
+          var status = fileSystem.getFileStatus(path);
+          if (status.isSnapshotEnabled()) {
+            return Optional.of("snapshottable");
+          }
+          boolean isZoneRoot =
+              status.isEncrypted()
+                  && fileSystem.getEZForPath(path).getPath().equals(directory.path());
+          return isZoneRoot ? Optional.of("the root of an encryption zone") : Optional.empty();
+        });
   }
 
   @Override
@@ -352,7 +403,12 @@ public final class HdfsStorage implements Storage {
         status.isSymlink() ? FileStatus.Kind.OTHER : kind,
         Long.toString(status.getFileId()),
         status.getLen(),
-        TimeUnit.MILLISECONDS.toNanos(status.getModificationTime()));
+        TimeUnit.MILLISECONDS.toNanos(status.getModificationTime()),
+        new Permissions(
+            status.getOwner(),
+            status.getGroup(),
+            status.getPermission().toShort(),
+            status.hasAcl()));
   }
 
   private static Path toHadoopPath(StoragePath path) throws StorageException {

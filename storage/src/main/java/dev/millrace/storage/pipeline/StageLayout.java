@@ -63,4 +63,9 @@ public final class StageLayout {
         .map(text -> text.split(" ", 2))
         .map(parts -> new Result(StoragePath.parse(parts[1]), Integer.parseInt(parts[0])));
   }
+
+  public static StorageException createDamageError(String stageName) {
+    return new StorageException(
+        "A file of stage " + stageName + " was changed or lost after that stage had finished");
+  }
 }

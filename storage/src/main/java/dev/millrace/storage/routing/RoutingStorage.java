@@ -116,8 +116,28 @@ public final class RoutingStorage implements Storage {
   }
 
   @Override
-  public void restrictToOwner(StoragePath directory) throws StorageException {
-    selectStorage(directory).restrictToOwner(directory);
+  public void setMode(StoragePath path, int mode) throws StorageException {
+    selectStorage(path).setMode(path, mode);
+  }
+
+  @Override
+  public void setOwner(StoragePath path, String owner, String group) throws StorageException {
+    selectStorage(path).setOwner(path, owner, group);
+  }
+
+  @Override
+  public List<String> readAcl(StoragePath path) throws StorageException {
+    return selectStorage(path).readAcl(path);
+  }
+
+  @Override
+  public void setAcl(StoragePath path, List<String> acl) throws StorageException {
+    selectStorage(path).setAcl(path, acl);
+  }
+
+  @Override
+  public Optional<String> findReplacementObstacle(StoragePath directory) throws StorageException {
+    return selectStorage(directory).findReplacementObstacle(directory);
   }
 
   @Override

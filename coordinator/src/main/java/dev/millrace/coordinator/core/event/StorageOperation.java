@@ -18,12 +18,14 @@ import java.util.List;
 public sealed interface StorageOperation {
   JobKey job();
 
-  /** Pins and splits the input, and writes nothing. Ends as Planned or OutputExists. */
+  /**
+   * Pins and splits the input, and writes nothing. Ends as Listed, with Planned or OutputExists.
+   */
   record PlanJob(JobKey job, JobRequest request) implements StorageOperation {}
 
   /**
    * Compares storage with what an earlier submission of the same job pinned and, if it is
-   * committed, published. Writes nothing, and ends as Compared.
+   * committed, published. Writes nothing, and ends as Listed, with Compared.
    */
   record CompareJob(JobKey job, JobEnded earlier) implements StorageOperation {}
 
@@ -52,7 +54,7 @@ public sealed interface StorageOperation {
    * logged, so that no paused leader can recreate them after the job has ended. Ends as Assembled,
    * for an empty round 0.
    */
-  record CreateStaging(JobKey job, JobPlan plan) implements StorageOperation {}
+  record CreateStaging(JobKey job, JobPlan plan, int umask) implements StorageOperation {}
 
   /**
    * Verifies the winners' files and moves them into the directory of {@code round}. Ends as
@@ -62,16 +64,31 @@ public sealed interface StorageOperation {
    * never replaced or deleted, and a paused predecessor cannot disturb a later round.
    */
   record AssembleOutput(
-      JobKey job, JobPlan plan, int round, List<WinnerFile> parts, List<WinnerFile> badRecordFiles)
-      implements StorageOperation {}
-
-  /** Renames the round's directory to the output. Ends as Published, Tombstoned or OutputExists. */
-  record PublishOutput(JobKey job, JobPlan plan, int round, String outputIdentity, long fileCount)
+      JobKey job,
+      String requestedOutputUri,
+      JobPlan plan,
+      int round,
+      List<WinnerFile> parts,
+      List<WinnerFile> badRecordFiles)
       implements StorageOperation {}
 
   /**
-   * Renames the round's directory to the tombstone. Ends as Tombstoned, OldOutputDisplaced or
-   * Published.
+   * Renames the round's directory to the output if it has {@code outputDigest} or, in a log without
+   * one, {@code fileCount} files. Ends like TombstoneOutput, or as OutputExists.
+   */
+  record PublishOutput(
+      JobKey job,
+      JobPlan plan,
+      int round,
+      String outputIdentity,
+      String outputDigest,
+      long fileCount,
+      int umask)
+      implements StorageOperation {}
+
+  /**
+   * Renames the round's directory to the tombstone. Ends as Tombstoned, OldOutputDisplaced,
+   * Published or PublishedAndRemoved.
    */
   record TombstoneOutput(JobKey job, JobPlan plan, int round, String outputIdentity)
       implements StorageOperation {}

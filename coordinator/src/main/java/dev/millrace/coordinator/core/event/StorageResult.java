@@ -1,6 +1,7 @@
 package dev.millrace.coordinator.core.event;
 
 import dev.millrace.protocol.log.JobPlan;
+import dev.millrace.storage.ListingScope;
 import java.util.List;
 
 /** The outcome of a {@link StorageOperation}. */
@@ -9,8 +10,11 @@ public sealed interface StorageResult {
 
   record Planned(JobPlan plan) implements StorageResult {}
 
-  /** {@code outputIdentity} identifies the directory that is to become the output. */
-  record Assembled(String outputIdentity) implements StorageResult {}
+  /** The identity and the digest of the directory that is to become the output. */
+  record Assembled(String outputIdentity, String outputDigest) implements StorageResult {}
+
+  /** The {@code result} of an operation that lists the input, and the paths on which it depends. */
+  record Listed(StorageResult result, ListingScope scope) implements StorageResult {}
 
   /** The first difference between storage and an earlier job. */
   record Compared(Difference difference) implements StorageResult {}
@@ -31,6 +35,9 @@ public sealed interface StorageResult {
 
   /** The directory was renamed to the output, now or earlier. */
   record Published() implements StorageResult {}
+
+  /** Like {@link Published}, but the directory is not at the output path now. */
+  record PublishedAndRemoved() implements StorageResult {}
 
   /** The directory was renamed to the tombstone, now or earlier. */
   record Tombstoned() implements StorageResult {}

@@ -103,14 +103,15 @@ final class HistoryRetention {
       if (jobId == null) {
         return;
       }
-      evictJob(requireNonNull(jobs.get(jobId)));
+      evictJob(requireNonNull(jobs.get(jobId)), /* runsAgain= */ false);
     }
   }
 
-  void evictJob(JobEnded job) {
+  void evictJob(JobEnded job, boolean runsAgain) {
     String jobId = job.getSubmission().getRequest().getJobId();
     outbox.appendRecord(
-        LogRecord.newBuilder().setJobEvicted(JobEvicted.newBuilder().setJobId(jobId)));
+        LogRecord.newBuilder()
+            .setJobEvicted(JobEvicted.newBuilder().setJobId(jobId).setRunsAgain(runsAgain)));
     for (JobKey key : new PipelineProgress(job.getSubmission()).listKeys()) {
       outbox.runWhenDurable(() -> outbox.emitCommand(new Command.DeleteTaskLogs(key)));
     }

@@ -24,13 +24,11 @@ import dev.millrace.protocol.log.JobSubmitted;
 import dev.millrace.protocol.message.Artifact;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.JobRequest;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -45,11 +43,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class JobAdmission {
   private static final int SHUFFLE_SECRET_BYTES = 32;
-
-  /** Listing a million files takes a good part of this much heap. */
-  private static final long HEAP_BYTES_PER_LISTING = 1L << 30;
-
-  private static final int MIN_CONCURRENT_LISTINGS = 2;
 
   /**
    * A submission that is being planned, and the requests that wait for it.
@@ -76,9 +69,6 @@ public final class JobAdmission {
 
   /** The plans of candidates whose staging directory is being created, by job ID. */
   private final Map<String, JobPlan> candidatePlans = new LinkedHashMap<>();
-
-  private final Queue<Runnable> queuedListings = new ArrayDeque<>();
-  private int runningListingCount;
 
   public JobAdmission(
       CoreConfig config,
@@ -201,28 +191,12 @@ public final class JobAdmission {
         result -> createStaging(candidate, ((StorageResult.Planned) result).plan()));
   }
 
-  /** Runs an operation that lists the input, of which few run at a time. */
   private void runListing(
       Candidate candidate, StorageOperation operation, Consumer<StorageResult> onSuccess) {
-    queuedListings.add(
-        () ->
-            dispatcher.startOperation(
-                candidate.request().getUser(),
-                operation,
-                result -> {
-                  runningListingCount--;
-                  finishStep(candidate, operation, result, onSuccess);
-                  startListings();
-                }));
-    startListings();
-  }
-
-  private void startListings() {
-    long limit = Math.max(MIN_CONCURRENT_LISTINGS, config.heapBytes() / HEAP_BYTES_PER_LISTING);
-    while (runningListingCount < limit && !queuedListings.isEmpty()) {
-      runningListingCount++;
-      queuedListings.remove().run();
-    }
+    registry.listings.runListing(
+        candidate.request().getUser(),
+        operation,
+        result -> finishStep(candidate, operation, result, onSuccess));
   }
 
   /** Refuses the submission if its operation or {@code onSuccess} has failed. */
@@ -235,7 +209,7 @@ public final class JobAdmission {
       requireSuccess(candidate.request(), result);
       onSuccess.accept(result);
     } catch (RequestRejectedException e) {
-      if (operation instanceof StorageOperation.CreateStaging(JobKey key, JobPlan plan)) {
+      if (operation instanceof StorageOperation.CreateStaging(JobKey key, JobPlan plan, _)) {
         registry.staging.sweepStaging(key, candidate.request().getUser(), plan);
       }
       answerCandidate(candidate, id -> queries.sendRejection(e.toCommand(id)));
@@ -277,7 +251,8 @@ public final class JobAdmission {
     }
     candidatePlans.put(candidate.request().getJobId(), plan);
     String user = candidate.request().getUser();
-    var create = new StorageOperation.CreateStaging(candidate.key(), plan);
+    var create =
+        new StorageOperation.CreateStaging(candidate.key(), plan, candidate.request().getUmask());
     Consumer<StorageResult> onCreated =
         result ->
             admitJob(

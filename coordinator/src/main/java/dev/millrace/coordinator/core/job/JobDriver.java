@@ -10,11 +10,13 @@ import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.JobMarker;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
+import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.protocol.log.CommitDecided;
 import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.protocol.log.JobTotals;
 import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.log.WinnerChosen;
+import dev.millrace.protocol.message.OverwriteMode;
 import dev.millrace.protocol.message.StagedFile;
 import dev.millrace.protocol.message.TaskKind;
 import java.util.Arrays;
@@ -65,6 +67,11 @@ final class JobDriver implements JobListener {
   private boolean verifyingStaging;
   private @Nullable String tombstoneFailure;
 
+  /** Why a decided commit is being aborted. */
+  private @Nullable String abortCause;
+
+  private boolean isCancelled;
+
   /**
    * Whether storage has yet to show that a recovered job has not committed. The log may have been
    * restored from a copy that was made before the commit.
@@ -72,7 +79,7 @@ final class JobDriver implements JobListener {
   private boolean mayHaveCommitted;
 
   private @Nullable String deferredFailure;
-  private boolean foundCommitted;
+  private @Nullable String commitWarning;
   private @Nullable JobPlan plannedStage;
 
   JobDriver(
@@ -136,8 +143,17 @@ final class JobDriver implements JobListener {
     }
   }
 
-  /** Fails the job, even while its storage is unavailable. */
+  /**
+   * Fails the job, even while its storage is unavailable. After the commit decision it only starts
+   * to abort a publication that storage delays.
+   */
   void cancelJob(String message) {
+    if (ledger.isCommitDecided() && getStorageOutage() != null) {
+      isCancelled = true;
+      if (abortCause == null) {
+        tombstoneOutput(message);
+      }
+    }
     if (mayHaveCommitted && verifyingStaging) {
       throw new RequestRejectedException(
           RejectionReason.UNAVAILABLE, "The coordinator is still recovering job " + ledger.getId());
@@ -221,7 +237,8 @@ final class JobDriver implements JobListener {
     }
     mayHaveCommitted = false;
     if (result instanceof StorageResult.Published && !ledger.isCommitDecided()) {
-      foundCommitted = true;
+      commitWarning =
+          "The job's output was found committed, but the log is older than that commit, so its totals, counters and report may lack tasks.";
       endJob(null);
     } else if (deferredFailure != null) {
       failJob(deferredFailure);
@@ -259,9 +276,8 @@ final class JobDriver implements JobListener {
 
   JobTotals buildTotals() {
     JobTotals.Builder totals = ledger.buildTotals().putAllMilestoneMillis(milestoneMillis);
-    if (foundCommitted) {
-      totals.addWarnings(
-          "The job's output was found committed, but the log is older than that commit, so its totals, counters and report may lack tasks.");
+    if (commitWarning != null) {
+      totals.addWarnings(commitWarning);
     }
     return pipeline.addTotals(totals.build());
   }
@@ -294,7 +310,12 @@ final class JobDriver implements JobListener {
                 .toList();
     storage.runOperation(
         new StorageOperation.AssembleOutput(
-            ledger.getKey(), ledger.getPlan(), ledger.getCommitRound(), parts, badRecordFiles),
+            ledger.getKey(),
+            ledger.getRequest().getOutputUri(),
+            ledger.getPlan(),
+            ledger.getCommitRound(),
+            parts,
+            badRecordFiles),
         this::onAssembled);
   }
 
@@ -304,14 +325,16 @@ final class JobDriver implements JobListener {
     }
     if (result instanceof StorageResult.Assembled && pipeline.findStageName() != null) {
       planNextStage();
-    } else if (result instanceof StorageResult.Assembled(String outputIdentity)) {
+    } else if (result
+        instanceof StorageResult.Assembled(String outputIdentity, String outputDigest)) {
       onMilestone("assembled");
       outbox.appendRecord(
           LogRecord.newBuilder()
               .setCommitDecided(
                   CommitDecided.newBuilder()
                       .setJob(ledger.getKey())
-                      .setOutputIdentity(outputIdentity)));
+                      .setOutputIdentity(outputIdentity)
+                      .setOutputDigest(outputDigest)));
       publishOutput();
     } else if (result instanceof StorageResult.FilesLost(List<Integer> taskIndexes)) {
       outbox.logWarning(
@@ -360,11 +383,11 @@ final class JobDriver implements JobListener {
             ledger.getPlan(),
             ledger.getCommitRound(),
             ledger.getOutputIdentity(),
-            buildTotals().getOutputFileCount()),
+            ledger.getOutputDigest(),
+            buildTotals().getOutputFileCount(),
+            ledger.getRequest().getUmask()),
         result -> {
-          if (result instanceof StorageResult.Published) {
-            onPublished();
-          } else {
+          if (!tryEndAsCommitted(result)) {
             tombstoneOutput("Cannot publish the output: " + describeFailure(result));
           }
         });
@@ -372,13 +395,16 @@ final class JobDriver implements JobListener {
 
   /** Reports {@code failure} only once no paused predecessor can publish the output any more. */
   private void tombstoneOutput(String failure) {
+    abortCause = failure;
+
     storage.runOperation(
         new StorageOperation.TombstoneOutput(
             ledger.getKey(), ledger.getPlan(), ledger.getCommitRound(), ledger.getOutputIdentity()),
         result -> {
-          if (result instanceof StorageResult.Published) {
-            onPublished();
-          } else if (result instanceof StorageResult.Tombstoned) {
+          if (tryEndAsCommitted(result)) {
+            return;
+          }
+          if (result instanceof StorageResult.Tombstoned) {
             endJob(failure);
           } else if (result instanceof StorageResult.OldOutputDisplaced) {
             endJob(
@@ -387,14 +413,35 @@ final class JobDriver implements JobListener {
                     + ledger.getPlan().getDisplacedOutputUri());
           } else {
             tombstoneFailure = describeFailure(result);
-            clock.scheduleTimer(TOMBSTONE_RETRY_DELAY_MILLIS, this::publishOutput);
+            clock.scheduleTimer(TOMBSTONE_RETRY_DELAY_MILLIS, () -> retryCommit(failure));
           }
         });
   }
 
-  private void onPublished() {
+  private void retryCommit(String failure) {
+    if (isCancelled) {
+      tombstoneOutput(failure);
+    } else {
+      abortCause = null;
+      publishOutput();
+    }
+  }
+
+  private boolean tryEndAsCommitted(StorageResult result) {
+    if (result instanceof StorageResult.PublishedAndRemoved) {
+      commitWarning =
+          JobStatus.OUTPUT_REMOVED_WARNING
+              + (ledger.getPlan().getOverwrite() == OverwriteMode.OVERWRITE_NONE
+                  ? ""
+                  : " Any output that it replaced is in "
+                      + ledger.getPlan().getDisplacedOutputUri()
+                      + ".");
+    } else if (!(result instanceof StorageResult.Published)) {
+      return false;
+    }
     onMilestone("published");
     endJob(null);
+    return true;
   }
 
   private String describeFailure(StorageResult result) {
@@ -402,8 +449,9 @@ final class JobDriver implements JobListener {
       case StorageResult.Failed(String message) -> message;
       case StorageResult.OutputExists() ->
           ledger.getPlan().getOutputUri() + " already exists; it was created while the job ran";
-      case StorageResult.Tombstoned() ->
-          "a previous coordinator could not rename it to " + ledger.getPlan().getOutputUri();
+      case StorageResult.Tombstoned(), StorageResult.OldOutputDisplaced() ->
+          "it was deleted, or a previous coordinator could not rename it to "
+              + ledger.getPlan().getOutputUri();
       default -> throw new IllegalStateException("Unexpected storage result " + result);
     };
   }

@@ -119,7 +119,10 @@ public final class JobQueries {
           null,
           driver.ledger.getSubmission());
     }
-    JobEnded job = getEndedJob(jobId);
+    return buildEndedStatus(getEndedJob(jobId), registry.getActivity(jobId));
+  }
+
+  private static JobStatus buildEndedStatus(JobEnded job, JobActivity activity) {
     PartitionSummary largest =
         job.getPartitionsList().stream()
             .max(
@@ -133,7 +136,7 @@ public final class JobQueries {
     return buildStatus(
         summarizeEndedJob(job),
         job.getTotals(),
-        registry.getActivity(jobId),
+        activity,
         largest,
         badRecordsUri,
         job.getSubmission());
@@ -152,7 +155,14 @@ public final class JobQueries {
                 .addAllPartitions(
                     driver.pipeline.addPartitions(JobReports.listPartitions(driver.ledger)))
                 .build();
-    return JobReports.buildReport(getStatus(jobId), files);
+    JobEnded committed = state.getHistory().findEarlierCommit(jobId);
+    return JobReports.buildReport(
+        getStatus(jobId),
+        files,
+        committed == null
+            ? null
+            : JobReports.buildReport(
+                buildEndedStatus(committed, JobActivity.NONE), committed, null));
   }
 
   private JobEnded getEndedJob(String jobId) {

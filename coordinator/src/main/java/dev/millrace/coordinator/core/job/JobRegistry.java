@@ -36,6 +36,7 @@ public final class JobRegistry implements JobDriver.EndListener {
   private static final int MAX_HANGS_PER_JOB = 2;
 
   final StagingCleaner staging;
+  final InputListings listings;
   private final HistoryRetention history;
   private final CoreConfig config;
   private final RandomGenerator random;
@@ -70,6 +71,7 @@ public final class JobRegistry implements JobDriver.EndListener {
     this.scheduler = scheduler;
     history = new HistoryRetention(config, state.getHistory(), outbox);
     staging = new StagingCleaner(state, outbox, clock, dispatcher, history::evictJobs);
+    listings = new InputListings(config, state, dispatcher, this);
   }
 
   /**
@@ -107,7 +109,7 @@ public final class JobRegistry implements JobDriver.EndListener {
             earlier.getPlan(),
             () -> staging.sweepStaging(earlier.getJob(), user, earlier.getPlan()));
       }
-      history.evictJob(earlierRun);
+      history.evictJob(earlierRun, /* runsAgain= */ true);
     }
     outbox.appendRecord(LogRecord.newBuilder().setJobSubmitted(submission));
     JobLedger ledger = requireNonNull(state.findActiveJob(submission.getRequest().getJobId()));
@@ -265,6 +267,7 @@ public final class JobRegistry implements JobDriver.EndListener {
   @Override
   public void onJobEnded(JobDriver driver, @Nullable String failure) {
     JobLedger ledger = driver.ledger;
+    listings.onJobEnded(ledger);
     JobSubmitted submission = driver.pipeline.trimSubmission();
     outbox.appendRecord(
         LogRecord.newBuilder()
@@ -274,6 +277,7 @@ public final class JobRegistry implements JobDriver.EndListener {
                     .setPriority(ledger.getPriority())
                     .setCommitted(failure == null)
                     .setOutputIdentity(failure == null ? ledger.getOutputIdentity() : "")
+                    .setOutputDigest(ledger.getOutputDigest())
                     .setFailure(failure == null ? "" : failure)
                     .setEndEpochMillis(clock.getEpochMillis())
                     .setTotals(driver.buildTotals())

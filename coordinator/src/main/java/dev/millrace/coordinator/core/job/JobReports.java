@@ -14,6 +14,7 @@ import dev.millrace.protocol.message.StagedFile;
 import dev.millrace.storage.StagingLayout;
 import java.util.HexFormat;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the per-file parts of a job's report. */
 final class JobReports {
@@ -24,7 +25,7 @@ final class JobReports {
     return ledger.streamParts().map(JobLedger.Part::summary).toList();
   }
 
-  static JobReport buildReport(JobStatus status, JobEnded job) {
+  static JobReport buildReport(JobStatus status, JobEnded job, @Nullable JobReport committedRun) {
     return new JobReport(
         status,
         job.getInputFilesList().stream()
@@ -39,7 +40,8 @@ final class JobReports {
                     partition.getOutputsList().stream()
                         .map(file -> toFileView(partition.getIndex(), file)))
             .toList(),
-        Reconciler.buildView(job.getTotals()));
+        Reconciler.buildView(job.getTotals()),
+        committedRun);
   }
 
   static PartitionView toView(PartitionSummary partition) {

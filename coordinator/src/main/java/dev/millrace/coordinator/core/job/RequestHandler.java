@@ -3,6 +3,7 @@ package dev.millrace.coordinator.core.job;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.coordinator.core.event.Caller;
+import dev.millrace.coordinator.core.event.Command;
 import dev.millrace.coordinator.core.event.RejectionReason;
 import dev.millrace.coordinator.core.event.Request;
 import dev.millrace.coordinator.core.event.RequestRejectedException;
@@ -29,6 +30,7 @@ import java.util.Optional;
 /** Routes client requests. A change is answered once it is durable, a query at once. */
 public final class RequestHandler {
   private static final long MAX_AWAIT_MILLIS = 600_000;
+  private static final long LATE_CANCEL_TIMEOUT_MILLIS = 2_000;
 
   private final DurableState state;
   private final Outbox outbox;
@@ -78,10 +80,7 @@ public final class RequestHandler {
         checkTaskMemory(job);
         admission.submitJob(id, caller, job);
       }
-      case Request.CancelJob(Caller caller, String jobId) -> {
-        cancelJob(caller, jobId);
-        queries.sendStatusWhenDurable(id, jobId);
-      }
+      case Request.CancelJob(Caller caller, String jobId) -> cancelJob(id, caller, jobId);
       case Request.SetPriority(Caller caller, String jobId, int priority) -> {
         setPriority(caller, jobId, priority);
         queries.sendStatusWhenDurable(id, jobId);
@@ -127,23 +126,31 @@ public final class RequestHandler {
   }
 
   /** Cancelling a job that has already failed succeeds, so that a client can repeat the request. */
-  private void cancelJob(Caller caller, String jobId) {
+  private void cancelJob(long requestId, Caller caller, String jobId) {
     RequestValidator.checkOwner(caller, queries.getSubmission(jobId).getRequest());
+    if (state.findActiveJob(jobId) != null) {
+      requireNonNull(registry.findDriver(jobId))
+          .cancelJob(JobSummary.CANCELLATION_PREFIX + caller.user());
+    }
+    // After the commit decision, storage decides whether the publication or the cancellation wins.
+    registry.awaitEnd(
+        jobId,
+        state.findActiveJob(jobId) == null ? 0 : LATE_CANCEL_TIMEOUT_MILLIS,
+        () -> answerCancellation(requestId, jobId));
+  }
+
+  private void answerCancellation(long requestId, String jobId) {
     JobEnded ended = state.getHistory().findJob(jobId);
-    if (ended != null) {
-      if (ended.getCommitted()) {
-        throw new RequestRejectedException(
-            RejectionReason.CONFLICT, "Job " + jobId + " has already committed");
-      }
+    if (ended != null && !ended.getCommitted()) {
+      queries.sendStatusWhenDurable(requestId, jobId);
       return;
     }
-    JobDriver driver = requireNonNull(registry.findDriver(jobId));
-    if (driver.ledger.isCommitDecided()) {
-      throw new RequestRejectedException(
-          RejectionReason.CONFLICT,
-          "Job " + jobId + " is publishing its output and can no longer be cancelled");
-    }
-    driver.cancelJob(JobSummary.CANCELLATION_PREFIX + caller.user());
+    String cause =
+        ended == null
+            ? " is publishing its output, and storage has not confirmed a cancellation yet"
+            : " has already committed";
+    queries.sendRejection(
+        new Command.Reject(requestId, RejectionReason.CONFLICT, "Job " + jobId + cause));
   }
 
   private void setPriority(Caller caller, String jobId, int priority) {

@@ -82,6 +82,7 @@ final class RequestValidator {
         .clearName()
         .clearRequestId()
         .clearOverwrite()
+        .clearUmask()
         .clearAllowEmptyInput()
         .clearPriority()
         .clearDeadlineEpochMillis()

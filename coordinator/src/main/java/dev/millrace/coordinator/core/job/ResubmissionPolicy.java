@@ -71,7 +71,9 @@ final class ResubmissionPolicy {
     }
     if (state == EarlierState.ACTIVE) {
       throw createRejection(
-          "is running, but its input has changed since it was submitted; cancel it, and then submit it again");
+          "is running, but its "
+              + (difference == Difference.INPUT_CHANGED ? "input" : "output path's target")
+              + " has changed since it was submitted; cancel it, and then submit it again");
     }
     if (isOverwriting()
         || (difference == Difference.OUTPUT_DELETED && !request.getRequestId().isEmpty())) {

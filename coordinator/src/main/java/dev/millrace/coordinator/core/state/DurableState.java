@@ -56,7 +56,7 @@ public final class DurableState {
           unownedStaging.put(record.getStagingTracked().getJob(), record.getStagingTracked());
       case STAGING_UNTRACKED -> unownedStaging.remove(record.getStagingUntracked().getJob());
       case REPORT_TRIMMED -> history.trimReport(record.getReportTrimmed().getJobId());
-      case JOB_EVICTED -> history.removeJob(record.getJobEvicted().getJobId());
+      case JOB_EVICTED -> history.removeJob(record.getJobEvicted());
       case TOKEN_ISSUED -> {
         TokenIssued token = record.getTokenIssued();
         tokensById.put(token.getTokenId(), token);

@@ -3,19 +3,23 @@ package dev.millrace.coordinator.core.state;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.protocol.log.JobEnded;
+import dev.millrace.protocol.log.JobEvicted;
 import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.log.StagingDeleted;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Ended jobs, oldest first. */
 public final class JobHistory {
   private final SequencedMap<String, JobEnded> jobsById = new LinkedHashMap<>();
   private final Set<String> jobIdsWithStaging = new HashSet<>();
+  private final Map<String, JobEnded> earlierCommitsById = new TreeMap<>();
   private long heapBytes;
   private long addedCount;
 
@@ -25,6 +29,13 @@ public final class JobHistory {
 
   public @Nullable JobEnded findJob(String jobId) {
     return jobsById.get(jobId);
+  }
+
+  /**
+   * Returns the last committed run of {@code jobId}, if the run after it is active or has failed.
+   */
+  public @Nullable JobEnded findEarlierCommit(String jobId) {
+    return earlierCommitsById.get(jobId);
   }
 
   /** Returns whether the job's staging directory may still exist. */
@@ -47,6 +58,9 @@ public final class JobHistory {
     String jobId = job.getSubmission().getRequest().getJobId();
     jobsById.put(jobId, job);
     jobIdsWithStaging.add(jobId);
+    if (job.getCommitted()) {
+      releaseHeap(earlierCommitsById.remove(jobId));
+    }
     heapBytes += HeapEstimates.estimateEndedJobBytes(job);
   }
 
@@ -54,9 +68,22 @@ public final class JobHistory {
     jobIdsWithStaging.remove(jobId);
   }
 
-  void removeJob(String jobId) {
-    heapBytes -= HeapEstimates.estimateEndedJobBytes(requireNonNull(jobsById.remove(jobId)));
+  void removeJob(JobEvicted eviction) {
+    String jobId = eviction.getJobId();
+    JobEnded job = requireNonNull(jobsById.remove(jobId));
     jobIdsWithStaging.remove(jobId);
+    if (eviction.getRunsAgain() && job.getCommitted()) {
+      earlierCommitsById.put(jobId, job);
+    } else {
+      releaseHeap(job);
+    }
+    if (!eviction.getRunsAgain()) {
+      releaseHeap(earlierCommitsById.remove(jobId));
+    }
+  }
+
+  private void releaseHeap(@Nullable JobEnded job) {
+    heapBytes -= job == null ? 0 : HeapEstimates.estimateEndedJobBytes(job);
   }
 
   void trimReport(String jobId) {
@@ -73,6 +100,13 @@ public final class JobHistory {
   }
 
   void writeSnapshot(Snapshot snapshot) {
+    earlierCommitsById.forEach(
+        (jobId, job) -> {
+          snapshot.addRecord(LogRecord.newBuilder().setJobEnded(job));
+          snapshot.addRecord(
+              LogRecord.newBuilder()
+                  .setJobEvicted(JobEvicted.newBuilder().setJobId(jobId).setRunsAgain(true)));
+        });
     jobsById.forEach(
         (jobId, job) -> {
           snapshot.addRecord(LogRecord.newBuilder().setJobEnded(job));

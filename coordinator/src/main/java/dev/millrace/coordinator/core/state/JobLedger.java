@@ -198,6 +198,11 @@ public final class JobLedger {
     return decision != null ? decision.getOutputIdentity() : getPlan().getOutputIdentity();
   }
 
+  /** Returns the digest of the assembled output, or "" if it is unknown. */
+  public String getOutputDigest() {
+    return decision == null ? "" : decision.getOutputDigest();
+  }
+
   /** Returns whether an earlier release planned the job. Its map digests may differ from ours. */
   public boolean isFromEarlierRelease() {
     return submission.getLogVersion() < LogRecords.FORMAT_VERSION;

@@ -1,15 +1,21 @@
 package dev.millrace.coordinator.core.view;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** A job's status with its input files, finished output files and reconciliation. */
+/**
+ * A job's status with its input files, finished output files and reconciliation.
+ *
+ * @param committedRun the last committed run of the job ID, if this later run has not committed
+ */
 public record JobReport(
     JobStatus status,
     List<InputFileView> inputFiles,
     List<String> skippedInputUris,
     List<PartitionView> partitions,
     List<OutputFileView> outputFiles,
-    Reconciliation reconciliation) {
+    Reconciliation reconciliation,
+    @Nullable JobReport committedRun) {
   /** A pinned input file. */
   public record InputFileView(String uri, long length) {}
 

@@ -27,4 +27,8 @@ public record JobStatus(
     List<String> warnings,
     List<AttemptView> recentFailures,
     @Nullable String requestId,
-    List<StageView> stages) {}
+    List<StageView> stages) {
+  /** Starts a warning of a committed job whose output was never seen at its path. */
+  public static final String OUTPUT_REMOVED_WARNING =
+      "The output was moved or deleted before the commit was confirmed.";
+}

@@ -23,7 +23,8 @@ public record JobSubmission(
     @Nullable Overwrite overwrite,
     @Nullable Boolean allowEmptyInput,
     @Nullable Verify verify,
-    @Nullable Long taskMemoryBytes) {
+    @Nullable Long taskMemoryBytes,
+    @Nullable Integer umask) {
   /** Which tasks run twice, so that a different digest fails the job. */
   public enum Verify {
     SAMPLE,

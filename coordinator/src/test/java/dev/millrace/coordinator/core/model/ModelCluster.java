@@ -335,7 +335,7 @@ public final class ModelCluster {
       case StorageOperation.CompareJob _ ->
           new StorageResult.Compared(StorageResult.Difference.NONE);
       case StorageOperation.CreateStaging _, StorageOperation.AssembleOutput _ ->
-          new StorageResult.Assembled("identity");
+          new StorageResult.Assembled("identity", "digest");
       case StorageOperation.PublishOutput _ -> new StorageResult.Published();
       case StorageOperation.TombstoneOutput _ -> new StorageResult.Tombstoned();
       default -> new StorageResult.Done();

@@ -89,7 +89,10 @@ public final class ModelJob {
   JobPlan buildPlan() {
     Map<String, Integer> hostIndexes = new LinkedHashMap<>();
     JobPlan.Builder plan =
-        JobPlan.newBuilder().setReducerCount(reducerCount).setOutputUri(request.getOutputUri());
+        JobPlan.newBuilder()
+            .setOverwrite(request.getOverwrite())
+            .setReducerCount(reducerCount)
+            .setOutputUri(request.getOutputUri());
     for (int index = 0; index < mapCount; index++) {
       PlannedSplit.Builder split =
           plan.addSplitsBuilder()

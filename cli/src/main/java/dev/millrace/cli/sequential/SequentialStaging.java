@@ -1,0 +1,60 @@
+package dev.millrace.cli.sequential;
+
+import dev.millrace.cli.support.Watchdog;
+import dev.millrace.storage.OutputCommit;
+import dev.millrace.storage.OutputPermissions;
+import dev.millrace.storage.StagingLayout;
+import dev.millrace.storage.Storage;
+import dev.millrace.storage.StorageException;
+import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.routing.RoutingStorage;
+import java.io.IOException;
+import java.util.UUID;
+
+/**
+ * The staging directory of a sequential run, which is also the work directory of its {@link
+ * OutputCommit}.
+ */
+record SequentialStaging(Storage storage, StagingLayout layout, OutputCommit.Overwrite overwrite) {
+  /**
+   * Run by the watchdog of a killed overwrite: restores the old output unless the new one is
+   * published, and only then deletes anything.
+   */
+  public static void main(String[] arguments) throws StorageException {
+    var layout = new StagingLayout(StoragePath.parse(arguments[0]), UUID.fromString(arguments[1]));
+    try (var storage = new RoutingStorage()) {
+      new SequentialStaging(storage, layout, OutputCommit.Overwrite.valueOf(arguments[2]))
+          .createCommit("")
+          .abortCommit();
+      storage.deleteRecursively(layout.getRoot());
+    }
+  }
+
+  Watchdog startWatchdog() throws IOException {
+    return overwrite == OutputCommit.Overwrite.NONE
+        ? Watchdog.forPath(layout.getRoot())
+        : Watchdog.forMainClass(
+            SequentialStaging.class,
+            layout.outputDirectory().toString(),
+            layout.submissionId().toString(),
+            overwrite.name());
+  }
+
+  void createDirectories(int umask) throws StorageException {
+    OutputPermissions.createStagingRoot(
+        storage, layout.getRoot(), umask, /* tasksRunAsOwner= */ true);
+    if (overwrite != OutputCommit.Overwrite.NONE) {
+      OutputCommit.createSwapDirectory(storage, layout.getRoot());
+    }
+  }
+
+  OutputCommit createCommit(String identity) {
+    var targets =
+        new OutputCommit.Targets(
+            layout.outputDirectory(),
+            layout.getBadRecordDirectory(),
+            layout.getDisplacedOutputDirectory(),
+            overwrite);
+    return new OutputCommit(storage, targets, layout.getRoot(), identity);
+  }
+}

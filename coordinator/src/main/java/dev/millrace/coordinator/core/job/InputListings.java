@@ -1,0 +1,122 @@
+package dev.millrace.coordinator.core.job;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.millrace.coordinator.core.event.StorageOperation;
+import dev.millrace.coordinator.core.event.StorageResult;
+import dev.millrace.coordinator.core.state.CoreConfig;
+import dev.millrace.coordinator.core.state.DurableState;
+import dev.millrace.coordinator.core.state.JobLedger;
+import dev.millrace.protocol.message.OverwriteMode;
+import dev.millrace.storage.StoragePath;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/**
+ * Runs the operations that list a job's input, few at a time. A listing takes many storage calls,
+ * so it is repeated if a job of this cluster may have replaced a directory under it meanwhile.
+ */
+final class InputListings {
+  /** Listing a million files takes a good part of this much heap. */
+  private static final long HEAP_BYTES_PER_LISTING = 1L << 30;
+
+  private static final int MIN_CONCURRENT_LISTINGS = 2;
+
+  // Their product is below the time for which clients wait for a response.
+  private static final int MAX_REPEAT_COUNT = 5;
+  private static final long SWAP_TIMEOUT_MILLIS = 1_000;
+
+  /** A job that moves directories at {@code output} between its commit decision and its end. */
+  private record Swap(String jobId, StoragePath output) {}
+
+  private record Listing(
+      String user, StorageOperation operation, Consumer<StorageResult> callback, int repeatCount) {}
+
+  private final CoreConfig config;
+  private final DurableState state;
+  private final StorageDispatcher dispatcher;
+  private final JobRegistry registry;
+  private final Queue<Listing> queuedListings = new ArrayDeque<>();
+
+  /** For each running listing, by its number, the swaps that have ended since it started. */
+  private final Map<Long, List<Swap>> endedSwaps = new HashMap<>();
+
+  private long startedCount;
+
+  InputListings(
+      CoreConfig config, DurableState state, StorageDispatcher dispatcher, JobRegistry registry) {
+    this.config = config;
+    this.state = state;
+    this.dispatcher = dispatcher;
+    this.registry = registry;
+  }
+
+  /** Passes the result inside {@link StorageResult.Listed} to {@code callback}. */
+  void runListing(String user, StorageOperation operation, Consumer<StorageResult> callback) {
+    queueListing(new Listing(user, operation, callback, 0));
+  }
+
+  void onJobEnded(JobLedger job) {
+    findSwap(job).ifPresent(swap -> endedSwaps.values().forEach(swaps -> swaps.add(swap)));
+  }
+
+  private void queueListing(Listing listing) {
+    queuedListings.add(listing);
+    startListings();
+  }
+
+  private void startListings() {
+    long limit = Math.max(MIN_CONCURRENT_LISTINGS, config.heapBytes() / HEAP_BYTES_PER_LISTING);
+    while (endedSwaps.size() < limit && !queuedListings.isEmpty()) {
+      Listing listing = queuedListings.remove();
+      long number = startedCount++;
+      endedSwaps.put(number, new ArrayList<>());
+      dispatcher.startOperation(
+          listing.user(),
+          listing.operation(),
+          result -> {
+            finishListing(listing, result, requireNonNull(endedSwaps.remove(number)));
+            startListings();
+          });
+    }
+  }
+
+  private void finishListing(Listing listing, StorageResult result, List<Swap> swaps) {
+    if (!(result instanceof StorageResult.Listed listed)) {
+      listing.callback().accept(result);
+      return;
+    }
+    state.getActiveJobs().forEach(job -> findSwap(job).ifPresent(swaps::add));
+    Swap conflict =
+        swaps.stream()
+            .filter(swap -> listed.scope().isAffectedBy(swap.output()))
+            .findFirst()
+            .orElse(null);
+    if (conflict == null) {
+      listing.callback().accept(listed.result());
+    } else if (listing.repeatCount() == MAX_REPEAT_COUNT) {
+      listing
+          .callback()
+          .accept(
+              new StorageResult.Unavailable(
+                  "job " + conflict.jobId() + " is replacing the input " + conflict.output()));
+    } else {
+      var repeated =
+          new Listing(
+              listing.user(), listing.operation(), listing.callback(), listing.repeatCount() + 1);
+      registry.awaitEnd(conflict.jobId(), SWAP_TIMEOUT_MILLIS, () -> queueListing(repeated));
+    }
+  }
+
+  private static Optional<Swap> findSwap(JobLedger job) {
+    return job.isCommitDecided() && job.getPlan().getOverwrite() != OverwriteMode.OVERWRITE_NONE
+        ? Optional.of(new Swap(job.getId(), StoragePath.parse(job.getPlan().getOutputUri())))
+        : Optional.empty();
+  }
+}

@@ -1,0 +1,260 @@
+package dev.millrace.storage;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Publishes an assembled directory or rules that out, for a coordinator and for a sequential run.
+ * Every step may be repeated, by several processes at once.
+ *
+ * <pre>
+ * WORK/output/       renamed to the output directory, or else to
+ *      tombstone/    Both renames have one source, so at most one ever happens.
+ *      bad-records/
+ *      swap/old      The old output moves here, and then
+ *      sealed/old    its parent is renamed.
+ * </pre>
+ *
+ * The new output is published, or the old one restored, only after that rename. A process that was
+ * paused before its move therefore finds no target for it.
+ *
+ * @param workDirectory in the job's staging directory
+ * @param identity the {@link Storage#findIdentity} of {@code output/}, or "" if it is unknown
+ */
+public record OutputCommit(
+    Storage storage, Targets targets, StoragePath workDirectory, String identity) {
+  static final String OUTPUT_NAME = "output";
+  private static final String SWAP_NAME = "swap";
+  private static final String SEALED_NAME = "sealed";
+  private static final String OLD_NAME = "old";
+
+  /**
+   * Where directories are published.
+   *
+   * @param displacedOutput takes a replaced output that cannot return to its path
+   */
+  public record Targets(
+      StoragePath output,
+      StoragePath badRecords,
+      StoragePath displacedOutput,
+      Overwrite overwrite) {}
+
+  /** Which existing output may be replaced. */
+  public enum Overwrite {
+    NONE,
+    PRESERVING_PARTITIONS,
+    ALL
+  }
+
+  /** What became of the assembled directory. */
+  public enum Outcome {
+    PUBLISHED,
+    /**
+     * It has left the work directory, but is not at the output path. A replaced output is at {@link
+     * Targets#displacedOutput}.
+     */
+    PUBLISHED_AND_REMOVED,
+    ABORTED,
+    /** The replaced output is at {@link Targets#displacedOutput}, because its path is occupied. */
+    ABORTED_AND_DISPLACED
+  }
+
+  /** Prepares an overwrite. Called once, before any other process knows {@code workDirectory}. */
+  public static void createSwapDirectory(Storage storage, StoragePath workDirectory)
+      throws StorageException {
+    // Storage publishes only a directory that is not empty.
+    StoragePath swap = workDirectory.resolve(SWAP_NAME);
+    storage.createDirectory(swap);
+    storage.createDirectory(swap.resolve("placeholder"));
+    storage.syncDirectory(swap);
+    storage.syncDirectory(workDirectory);
+  }
+
+  /** Returns the old output if it is in {@code workDirectory}. */
+  static Optional<StoragePath> findMovedOutput(Storage storage, StoragePath workDirectory)
+      throws StorageException {
+    for (String name : List.of(SWAP_NAME, SEALED_NAME)) { // In the order in which it moves.
+      StoragePath old = workDirectory.resolve(name).resolve(OLD_NAME);
+      if (storage.exists(old)) {
+        return Optional.of(old);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Publishes the directory. After an exception, only {@link #abortCommit} or another call tells
+   * the outcome.
+   *
+   * @param isIntact verifies the directory's listing
+   * @throws PathExistsException if something else occupies the output path
+   */
+  public Outcome publishOutput(Predicate<OutputListing> isIntact, int umask)
+      throws StorageException {
+    try {
+      OutputListing listing = OutputListing.listOutput(storage, getSource());
+      if (!isIntact.test(listing)) {
+        throw new StorageException(
+            "The finished files in " + getSource() + " were changed or deleted");
+      }
+      boolean mayOverwrite = targets.overwrite() != Overwrite.NONE;
+      if (!(mayOverwrite && tryMoveOldOutput(listing)) && umask != 0) {
+        for (Map.Entry<StoragePath, OutputListing> tree : listNewTrees(listing).entrySet()) {
+          OutputPermissions.applyUmask(storage, tree.getKey(), tree.getValue(), umask);
+        }
+      }
+      if (mayOverwrite) {
+        sealSwapDirectory();
+      }
+      storage.publishIfAbsent(getSource(), targets.output());
+    } catch (StorageException e) {
+      if (storage.exists(getSource())) {
+        throw e;
+      }
+      return recoverOutcome();
+    }
+    publishBadRecords();
+    return Outcome.PUBLISHED;
+  }
+
+  /**
+   * Rules the publication out unless it has happened, and restores the old output. Afterwards the
+   * work directory may be deleted.
+   */
+  public Outcome abortCommit() throws StorageException {
+    try {
+      storage.publishIfAbsent(getSource(), getTombstone());
+    } catch (StorageException e) {
+      if (storage.exists(getSource())) {
+        throw e;
+      }
+    }
+    return recoverOutcome();
+  }
+
+  /** Frees the output path, and returns whether there was an old output. */
+  private boolean tryMoveOldOutput(OutputListing listing) throws StorageException {
+    StoragePath swap = workDirectory.resolve(SWAP_NAME);
+    try {
+      if (storage.exists(swap)) {
+        ReplacedOutput old = ReplacedOutput.listReplaceable(storage, targets.output());
+        if (targets.overwrite() != Overwrite.ALL) {
+          old.checkNoPartitionDropped(listing);
+        }
+        var permissions = new OutputPermissions(storage, old.root(), old.listing());
+        for (Map.Entry<StoragePath, OutputListing> tree : listNewTrees(listing).entrySet()) {
+          permissions.copyToTree(tree.getKey(), tree.getValue());
+        }
+        storage.publishIfAbsent(targets.output(), swap.resolve(OLD_NAME));
+        return true;
+      }
+    } catch (PathNotFoundException | PathExistsException _) {
+      // There is no old output, or it has been moved.
+    }
+    return findMovedOutput(storage, workDirectory).isPresent();
+  }
+
+  private Map<StoragePath, OutputListing> listNewTrees(OutputListing output)
+      throws StorageException {
+    Map<StoragePath, OutputListing> trees = new TreeMap<>(Map.of(getSource(), output));
+    if (storage.exists(getBadRecords())) {
+      trees.put(getBadRecords(), OutputListing.listOutput(storage, getBadRecords()));
+    }
+    return trees;
+  }
+
+  /** Determines which rename consumed the source, and finishes the steps that follow it. */
+  private Outcome recoverOutcome() throws StorageException {
+    Optional<String> found = storage.findIdentity(targets.output());
+    boolean isAtOutputPath = found.filter(identity::equals).isPresent();
+    // A missing output proves nothing, because its user may have moved it away as soon as it
+    // appeared.
+    // The work directory is checked last: it is renamed away before its entries are deleted.
+    if (!isAtOutputPath
+        && (storage.exists(getTombstone())
+            || storage.exists(workDirectory.resolve(SWAP_NAME))
+            || !storage.exists(workDirectory))) {
+      return restoreOldOutput();
+    }
+    storage.syncDirectory(targets.output().getParent());
+    publishBadRecords();
+    if (isAtOutputPath || (identity.isEmpty() && found.isPresent())) {
+      return Outcome.PUBLISHED;
+    }
+    moveOldOutputTo(List.of(targets.displacedOutput()));
+    return Outcome.PUBLISHED_AND_REMOVED;
+  }
+
+  private Outcome restoreOldOutput() throws StorageException {
+    if (!storage.exists(workDirectory)) {
+      return Outcome.ABORTED;
+    }
+    storage.createDirectory(getTombstone()); // It is absent if the source was deleted.
+    storage.syncDirectory(workDirectory);
+    if (targets.overwrite() == Overwrite.NONE) {
+      return Outcome.ABORTED;
+    }
+    sealSwapDirectory();
+    moveOldOutputTo(List.of(targets.output(), targets.displacedOutput()));
+    return storage.exists(targets.displacedOutput())
+        ? Outcome.ABORTED_AND_DISPLACED
+        : Outcome.ABORTED;
+  }
+
+  /** Moves a sealed old output to the first free one of {@code candidates}. */
+  private void moveOldOutputTo(List<StoragePath> candidates) throws StorageException {
+    StoragePath old = workDirectory.resolve(SEALED_NAME).resolve(OLD_NAME);
+    for (StoragePath target : candidates) {
+      try {
+        storage.publishIfAbsent(old, target);
+      } catch (PathNotFoundException | PathExistsException _) {
+        // It was never moved, is back already, or needs the next target.
+      }
+    }
+    if (storage.exists(old)) {
+      throw new StorageException(
+          "Cannot move the previous output from " + old + " to any of " + candidates);
+    }
+    storage.syncDirectory(targets.output().getParent());
+  }
+
+  private void sealSwapDirectory() throws StorageException {
+    try {
+      storage.publishIfAbsent(workDirectory.resolve(SWAP_NAME), workDirectory.resolve(SEALED_NAME));
+    } catch (PathNotFoundException | PathExistsException _) {
+      storage.syncDirectory(workDirectory);
+    }
+  }
+
+  private void publishBadRecords() throws StorageUnavailableException {
+    try {
+      if (storage.exists(getBadRecords())) {
+        storage.publishIfAbsent(getBadRecords(), targets.badRecords());
+      }
+    } catch (StorageUnavailableException e) {
+      throw e;
+    } catch (PathNotFoundException | PathExistsException _) {
+      // Another process has published them.
+    } catch (StorageException e) {
+      // The output is visible, so nothing may fail the job any more.
+      LoggerFactory.getLogger(OutputCommit.class)
+          .warn("Cannot save skipped records in {}: {}", targets.badRecords(), e.getMessage());
+    }
+  }
+
+  private StoragePath getSource() {
+    return workDirectory.resolve(OUTPUT_NAME);
+  }
+
+  private StoragePath getTombstone() {
+    return workDirectory.resolve("tombstone");
+  }
+
+  private StoragePath getBadRecords() {
+    return workDirectory.resolve("bad-records");
+  }
+}

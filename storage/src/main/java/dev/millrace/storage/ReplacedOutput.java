@@ -1,0 +1,87 @@
+package dev.millrace.storage;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** An existing output directory that {@code --overwrite} may replace. */
+record ReplacedOutput(FileStatus root, OutputListing listing) {
+  /** What Hadoop and Spark write beside their parts. */
+  private static final Pattern MARKER_NAME = Pattern.compile("_SUCCESS|\\..+\\.crc");
+
+  /** Identifies a file by whichever path it is reached. */
+  private record FileVersion(String fileId, long length, long modificationTimeNanos) {}
+
+  /** Lists {@code output}, and throws if replacing it would lose more than the files of jobs. */
+  static ReplacedOutput listReplaceable(Storage storage, StoragePath output)
+      throws StorageException {
+    FileStatus root = storage.getStatus(output);
+    if (!root.isDirectory()) {
+      throw new StorageException("Cannot overwrite " + output + ", which is not a directory");
+    }
+    checkOrdinaryDirectory(storage, output, root);
+    OutputListing listing =
+        OutputListing.listOutput(
+            storage,
+            output,
+            file -> {
+              boolean isMarker =
+                  !file.isDirectory() && MARKER_NAME.matcher(file.path().getName()).matches();
+              if (!OutputListing.isPart(file)
+                  && !isMarker
+                  && !StagingLayout.isBadRecordDirectory(file)) {
+                throw new StorageException(
+                    "Cannot overwrite "
+                        + output
+                        + ", because "
+                        + file.path()
+                        + " is not a part file");
+              }
+            });
+    ConcurrentCalls.runForEach(
+        output,
+        List.copyOf(listing.directories().values()),
+        directory -> checkOrdinaryDirectory(storage, output, directory));
+    return new ReplacedOutput(root, listing);
+  }
+
+  void checkHoldsNoInput(List<InputFile> inputs) throws StorageException {
+    Set<FileVersion> versions = new HashSet<>();
+    for (LocatedStatus entry : listing.files().values()) {
+      FileStatus file = entry.status();
+      versions.add(new FileVersion(file.fileId(), file.length(), file.modificationTimeNanos()));
+    }
+    for (InputFile input : inputs) {
+      if (input.path().startsWith(root.path())
+          || versions.contains(
+              new FileVersion(input.fileId(), input.length(), input.modificationTimeNanos()))) {
+        throw new StorageException(
+            "Cannot overwrite " + root.path() + ", which holds the job's input " + input.path());
+      }
+    }
+  }
+
+  void checkNoPartitionDropped(OutputListing replacement) throws StorageException {
+    NavigableSet<String> dropped = listing.listPartitions();
+    dropped.removeAll(replacement.listPartitions());
+    if (!dropped.isEmpty()) {
+      throw new StorageException(
+          ("Overwriting %s would drop %d partition(s), such as %s; name one partition's directory as the output"
+                  + " and keep --partition-by, or pass --overwrite=all")
+              .formatted(root.path(), dropped.size(), dropped.first()));
+    }
+  }
+
+  private static void checkOrdinaryDirectory(
+      Storage storage, StoragePath output, FileStatus directory) throws StorageException {
+    Optional<String> obstacle = storage.findReplacementObstacle(directory.path());
+    if (obstacle.isPresent()) {
+      throw new StorageException(
+          "Cannot overwrite %s, because %s is %s, and its replacement would not be; write to a subdirectory of it"
+              .formatted(output, directory.path(), obstacle.get()));
+    }
+  }
+}

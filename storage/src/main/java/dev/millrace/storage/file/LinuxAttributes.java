@@ -1,0 +1,104 @@
+package dev.millrace.storage.file;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+
+import dev.millrace.storage.Libc;
+import dev.millrace.storage.StorageException;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+
+/** The attributes of a file that the JDK does not expose. Other systems than Linux report none. */
+final class LinuxAttributes {
+  private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
+  private static final String ACL_ATTRIBUTE_PREFIX = "system.posix_acl_";
+  private static final int XATTR_SIZE_MAX = 64 << 10;
+  private static final long FS_IOC_GETFLAGS = 0x80086601L;
+  private static final int FS_ENCRYPT_FL = 0x800;
+  private static final int O_RDONLY_CLOEXEC = 02000000;
+  private static final int ENOENT = 2;
+  private static final int ENODATA = 61;
+  private static final int ENOTSUP = 95;
+
+  private LinuxAttributes() {}
+
+  /** Returns {@code access:HEX} and {@code default:HEX} for the POSIX ACLs that exist. */
+  static List<String> readAcl(String path) throws IOException {
+    List<String> acl = new ArrayList<>();
+    for (String scope : IS_LINUX ? List.of("access", "default") : List.<String>of()) {
+      try (Arena arena = Arena.ofConfined()) {
+        MemorySegment value = arena.allocate(XATTR_SIZE_MAX);
+        int length = callAclFunction("getxattr", path, scope, value);
+        acl.add(
+            scope + ":" + HexFormat.of().formatHex(value.asSlice(0, length).toArray(JAVA_BYTE)));
+      } catch (Libc.ErrnoException e) {
+        if (e.getErrno() != ENODATA && e.getErrno() != ENOTSUP) {
+          throw translateErrno(path, e);
+        }
+      }
+    }
+    return acl;
+  }
+
+  static void setAcl(String path, List<String> acl) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      for (String element : readAcl(path)) {
+        String scope = element.split(":", 2)[0];
+        if (acl.stream().noneMatch(kept -> kept.startsWith(scope))) {
+          callAclFunction("removexattr", path, scope, MemorySegment.NULL);
+        }
+      }
+      for (String element : acl) {
+        String[] fields = element.split(":", 2);
+        callAclFunction(
+            "setxattr",
+            path,
+            fields[0],
+            arena.allocateFrom(JAVA_BYTE, HexFormat.of().parseHex(fields[1])));
+      }
+    } catch (Libc.ErrnoException e) {
+      throw translateErrno(path, e);
+    }
+  }
+
+  /** Returns whether {@code directory} has an fscrypt policy. */
+  static boolean isEncrypted(String directory) throws IOException {
+    if (!IS_LINUX) {
+      return false;
+    }
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment flags = arena.allocate(JAVA_INT, 2);
+      int descriptor =
+          Libc.callChecked("open", arena.allocateFrom(directory).address(), O_RDONLY_CLOEXEC);
+      // On a file system without inode flags the call fails and leaves them 0.
+      Libc.callFunction("ioctl", descriptor, FS_IOC_GETFLAGS, flags.address());
+      Libc.callFunction("close", descriptor);
+      return (flags.get(JAVA_INT, 0) & FS_ENCRYPT_FL) != 0;
+    } catch (Libc.ErrnoException e) {
+      throw translateErrno(directory, e);
+    }
+  }
+
+  private static int callAclFunction(
+      String function, String path, String scope, MemorySegment value) throws IOException {
+    try (Arena arena = Arena.ofConfined()) {
+      return Libc.callChecked(
+          function,
+          arena.allocateFrom(path).address(),
+          arena.allocateFrom(ACL_ATTRIBUTE_PREFIX + scope).address(),
+          value.address(),
+          value.byteSize());
+    }
+  }
+
+  private static IOException translateErrno(String path, Libc.ErrnoException cause) {
+    return cause.getErrno() == ENOENT
+        ? new NoSuchFileException(path)
+        : new StorageException(cause.getMessage() + ": " + path, cause);
+  }
+}

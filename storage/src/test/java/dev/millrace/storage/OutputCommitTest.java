@@ -1,0 +1,209 @@
+package dev.millrace.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.millrace.storage.OutputCommit.Outcome;
+import dev.millrace.storage.OutputCommit.Overwrite;
+import dev.millrace.storage.file.FileStorage;
+import dev.millrace.storage.identity.Impersonation;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class OutputCommitTest {
+  private final Storage storage = new FileStorage();
+  @TempDir private Path directory;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"notes.txt", "day=1/notes.txt", "_delta_log/0.json", ".git/config"})
+  void replacesOnlyPartFiles(String otherFile) throws IOException {
+    createFiles(
+        "output",
+        "day=1/part-00000",
+        "day=1/.part-00000.crc",
+        "_SUCCESS",
+        "_bad-records-" + UUID.randomUUID() + "/skipped-00000");
+    OutputPathChecker.checkReplaceable(storage, getPath("output"), List.of());
+
+    createFiles("output", otherFile);
+    assertThatThrownBy(
+            () -> OutputPathChecker.checkReplaceable(storage, getPath("output"), List.of()))
+        .hasMessageContaining("is not a part file");
+    stageFiles("part-00000");
+    assertThatThrownBy(() -> publishOutput(storage, Overwrite.ALL))
+        .hasMessageContaining("is not a part file");
+    assertThat(directory.resolve("output").resolve(otherFile)).exists();
+  }
+
+  @Test
+  void refusesAnOutputThatHoldsTheInputUnderAnotherPath() throws IOException {
+    createFiles("output", "part-00000");
+    Files.createSymbolicLink(directory.resolve("link"), directory.resolve("output/part-00000"));
+    List<InputFile> inputs = InputManifest.pinInputs(storage, List.of(getPath("link"))).files();
+
+    assertThatThrownBy(() -> OutputPathChecker.checkReplaceable(storage, getPath("output"), inputs))
+        .hasMessageContaining("holds the job's input");
+  }
+
+  @Test
+  void dropsPartitionsOnlyIfAllowed() throws IOException {
+    createFiles("output", "day=1/part-00000", "day=2/part-00000");
+    stageFiles("day=2/part-00000", "day=3/part-00000");
+
+    assertThatThrownBy(() -> publishOutput(storage, Overwrite.PRESERVING_PARTITIONS))
+        .hasMessageContaining("would drop 1 partition(s), such as day=1");
+    publishOutput(storage, Overwrite.ALL);
+    assertThat(directory.resolve("output").toFile().list()).containsOnly("day=2", "day=3");
+  }
+
+  @Test
+  void anAbortAfterACrashAtAnyStepLeavesOneWholeVersion() throws IOException {
+    Set<Outcome> outcomes = new HashSet<>();
+    var remainingCallCount = new AtomicInteger(-1);
+    for (int callCount = 0; remainingCallCount.get() < 0; callCount++) {
+      storage.deleteRecursively(getPath("work"));
+      createFiles("output", "part-00000");
+      stageFiles("part-00000");
+      remainingCallCount.set(callCount);
+      Impersonation crash =
+          call -> {
+            if (remainingCallCount.decrementAndGet() < 0) {
+              throw new StorageUnavailableException("crashed", null);
+            }
+            return call.call();
+          };
+      Throwable failure =
+          catchThrowable(() -> publishOutput(crash.applyTo(storage), Overwrite.ALL));
+
+      Outcome outcome = createCommit(storage, Overwrite.ALL).abortCommit();
+      outcomes.add(outcome);
+      assertThat(failure != null || outcome == Outcome.PUBLISHED).isTrue();
+      assertThat(directory.resolve("output/part-00000"))
+          .hasContent(outcome == Outcome.PUBLISHED ? "work/output" : "output");
+    }
+    assertThat(outcomes).containsOnly(Outcome.ABORTED, Outcome.PUBLISHED);
+  }
+
+  @Test
+  void aDeletedSourceIsNotASuccess() throws IOException {
+    createFiles("output", "part-00000");
+    stageFiles("part-00000");
+    storage.deleteRecursively(getPath("work/output"));
+
+    assertThat(publishOutput(storage, Overwrite.ALL)).isEqualTo(Outcome.ABORTED);
+    assertThat(publishOutput(storage, Overwrite.ALL)).isEqualTo(Outcome.ABORTED);
+    assertThat(directory.resolve("output/part-00000")).hasContent("output");
+  }
+
+  @Test
+  void keepsTheOldOutputIfTheNewOneCannotBeFound() throws IOException {
+    createFiles("output", "part-00000");
+    stageFiles("part-00000");
+    publishOutput(storage, Overwrite.ALL);
+    storage.deleteRecursively(getPath("output"));
+
+    assertThat(publishOutput(storage, Overwrite.ALL)).isEqualTo(Outcome.PUBLISHED_AND_REMOVED);
+    assertThat(directory.resolve("displaced/part-00000")).hasContent("output");
+  }
+
+  @Test
+  void theDigestSurvivesARenameButNoEdit() throws IOException {
+    stageFiles("day=1/part-00000");
+    Files.setLastModifiedTime(
+        directory.resolve("work/output/day=1/part-00000"),
+        FileTime.from(Instant.now().minusSeconds(1)));
+    String digest = OutputListing.listOutput(storage, getPath("work/output")).computeDigest();
+    publishOutput(storage, Overwrite.ALL);
+    createFiles("output", "_SUCCESS");
+    assertThat(OutputListing.listOutput(storage, getPath("output")).computeDigest())
+        .isEqualTo(digest);
+
+    Files.writeString(directory.resolve("output/day=1/part-00000"), "WORK/OUTPUT");
+    assertThat(OutputListing.listOutput(storage, getPath("output")).computeDigest())
+        .isNotEqualTo(digest);
+  }
+
+  @Test
+  void refusesToReadATableWhosePartitionADeadRunHasMoved() throws IOException {
+    createFiles("table", "day=1/part-00000");
+    String staging = "table/.millrace-" + UUID.randomUUID();
+    createFiles(staging, "output/part-00000");
+    assertThat(InputManifest.pinInputs(storage, List.of(getPath("table"))).files()).hasSize(1);
+
+    createFiles(staging, "sealed/old/part-00000");
+    assertThatThrownBy(() -> InputManifest.pinInputs(storage, List.of(getPath("table"))))
+        .hasMessageContaining(staging + "/sealed/old");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "table, true",
+    "'table/{day=1,day=2}', true",
+    "table/day=*/part-*, true",
+    "links/*/part-*, true",
+    "'links/{a,b}/part-00000', true",
+    "table/day=2, true",
+    "table/day=1, false"
+  })
+  void theScopeOfAListingCoversAnAbsentPartition(String input, boolean isAffected)
+      throws IOException {
+    createFiles("table", "day=1/part-00000");
+    Files.createDirectory(directory.resolve("links"));
+    Files.createSymbolicLink(directory.resolve("links/a"), Path.of("../table/day=1"));
+    Files.createSymbolicLink(directory.resolve("links/b"), Path.of("../table/day=2"));
+    var scope = new ListingScope();
+
+    var _ =
+        catchThrowable(
+            () -> InputManifest.pinInputs(storage, List.of(getPath(input)), false, scope));
+
+    assertThat(scope.isAffectedBy(getPath("table/day=2"))).isEqualTo(isAffected);
+    assertThat(scope.isAffectedBy(getPath("table"))).isTrue();
+    assertThat(scope.isAffectedBy(getPath("table2"))).isFalse();
+  }
+
+  private Outcome publishOutput(Storage client, Overwrite overwrite) throws StorageException {
+    return createCommit(client, overwrite).publishOutput(_ -> true, 0022);
+  }
+
+  private OutputCommit createCommit(Storage client, Overwrite overwrite) {
+    return new OutputCommit(
+        client,
+        new OutputCommit.Targets(
+            getPath("output"), getPath("skipped"), getPath("displaced"), overwrite),
+        getPath("work"),
+        "");
+  }
+
+  private void stageFiles(String... paths) throws IOException {
+    createFiles("work/output", paths);
+    OutputCommit.createSwapDirectory(storage, getPath("work"));
+  }
+
+  private StoragePath getPath(String relativePath) {
+    return StoragePath.of(directory).resolve(relativePath);
+  }
+
+  /** Each file holds the text of {@code parent}. */
+  private void createFiles(String parent, String... paths) throws IOException {
+    for (String path : paths) {
+      Path file = directory.resolve(parent).resolve(path);
+      Files.createDirectories(file.getParent());
+      Files.writeString(file, parent);
+    }
+  }
+}
