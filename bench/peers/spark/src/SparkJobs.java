@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Scanner;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.spark.HashPartitioner;
+import org.apache.spark.api.java.JavaPairRDD;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
@@ -35,6 +36,9 @@ public final class SparkJobs {
     FileSystem.getLocal(spark.sparkContext().hadoopConfiguration()).setWriteChecksum(false);
     var requests = new Scanner(System.in, StandardCharsets.UTF_8);
     System.out.println("ready");
+    if (jobName.equals("queries")) {
+      SparkQueries.serveRequests(spark);
+    }
     while (requests.hasNextLine()) {
       String output = requests.nextLine();
       long startNanos = System.nanoTime();
@@ -157,8 +161,7 @@ public final class SparkJobs {
     hourly.unpersist(true);
   }
 
-  private static void runSqlRegroup(
-      Dataset<Row> lines, String outputDirectory, int partitionCount) {
+  static void runSqlRegroup(Dataset<Row> lines, String outputDirectory, int partitionCount) {
     lines
         .selectExpr(buildFieldExpression(6) + " AS user_id", "value")
         .repartition(partitionCount, col("user_id"))
@@ -168,7 +171,7 @@ public final class SparkJobs {
         .text(outputDirectory);
   }
 
-  private static JavaRDD<String> readLines(SparkSession spark, String inputDirectory) {
+  static JavaRDD<String> readLines(SparkSession spark, String inputDirectory) {
     JavaRDD<String> lines =
         spark
             .sparkContext()
@@ -180,24 +183,25 @@ public final class SparkJobs {
 
   private static void runRddRollup(
       JavaRDD<String> lines, String outputDirectory, int partitionCount) {
-    lines
-        .mapToPair(SparkJobs::parseRollupRecord)
+    saveTotals(lines.mapToPair(SparkJobs::parseRollupRecord), outputDirectory, partitionCount);
+  }
+
+  static void saveTotals(
+      JavaPairRDD<String, long[]> increments, String outputDirectory, int partitionCount) {
+    increments
         .reduceByKey(SparkJobs::addTotals, partitionCount)
-        // Keys have a fixed width, so sorting the formatted lines sorts by key without a second
-        // shuffle.
+        // Sorting the formatted lines sorts by key without a second shuffle.
         .mapPartitions(
             records -> {
               var outputLines = new ArrayList<String>();
               records.forEachRemaining(
-                  record ->
-                      outputLines.add(
-                          record._1
-                              + '\t'
-                              + record._2[0]
-                              + '\t'
-                              + record._2[1]
-                              + '\t'
-                              + record._2[2]));
+                  record -> {
+                    var line = new StringBuilder(record._1);
+                    for (long total : record._2) {
+                      line.append('\t').append(total);
+                    }
+                    outputLines.add(line.toString());
+                  });
               outputLines.sort(null);
               return outputLines.iterator();
             })
@@ -255,7 +259,7 @@ public final class SparkJobs {
         .saveAsTextFile(outputDirectory);
   }
 
-  private static int skipFields(String line, int offset, int fieldCount) {
+  static int skipFields(String line, int offset, int fieldCount) {
     for (int index = 0; index < fieldCount; index++) {
       offset = line.indexOf('\t', offset) + 1;
     }

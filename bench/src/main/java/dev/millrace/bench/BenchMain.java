@@ -1,5 +1,6 @@
 package dev.millrace.bench;
 
+import dev.millrace.bench.compare.BacklogCommand;
 import dev.millrace.bench.compare.ClusterCommand;
 import dev.millrace.bench.compare.CompareCommand;
 import dev.millrace.bench.coordinator.FailoverCommand;
@@ -27,6 +28,7 @@ import picocli.CommandLine.ScopeType;
       ProgramCommand.class,
       LibrariesCommand.class,
       ClusterCommand.class,
+      BacklogCommand.class,
       PlotCommand.class,
       FaultsCommand.class,
       FaultScheduleCommand.class,

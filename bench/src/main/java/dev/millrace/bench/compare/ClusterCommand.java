@@ -5,11 +5,8 @@ import dev.millrace.cli.generate.Dataset;
 import dev.millrace.cli.generate.DatasetOptions;
 import dev.millrace.cli.generate.RowSummary;
 import dev.millrace.cli.support.ByteSizeConverter;
-import dev.millrace.coordinator.http.api.Json;
-import dev.millrace.storage.Storage;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.routing.RoutingStorage;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -79,14 +76,28 @@ public final class ClusterCommand implements Callable<Integer> {
     Path directory = Files.createTempDirectory("millrace-bench-");
     List<Engine> engines = new ArrayList<>();
     try (var storage = new RoutingStorage()) {
-      RowSummary expected = loadExpectedSummary(storage, input);
+      var verifier =
+          ClusterVerifier.create(
+              connection.createClient(ConnectionOptions.JOB_RETRY_TIMEOUT), storage, directory);
+      Dataset dataset = datasetOptions.createDataset();
+      RowSummary expected =
+          verifier
+              .loadExpectedSummaries(
+                  input.getParent(),
+                  dataset
+                      + " "
+                      + workload.getKeyFieldCount()
+                      + (workload.hasTypedHour() ? " typed" : ""),
+                  () -> List.of(ExpectedOutput.computeSummary(workload, dataset)))
+              .getFirst();
       try {
         for (EngineKind kind : engineKinds) {
           engines.add(
               startEngine(kind, input, Files.createDirectory(directory.resolve(kind.name()))));
         }
         List<String> rows =
-            comparison.compareEngines(workload, engines, storage, input.getParent(), expected);
+            comparison.compareEngines(
+                workload, engines, storage, input.getParent(), expected, verifier::summarizeOutput);
         System.out.println(Comparison.TABLE_HEADER);
         rows.forEach(System.out::println);
         System.out.println("CPU and memory omit the cluster's processes.");
@@ -119,27 +130,5 @@ public final class ClusterCommand implements Callable<Integer> {
         reducerCount,
         splitBytes,
         kind == EngineKind.MILLRACE);
-  }
-
-  /**
-   * One machine needs minutes to compute a large dataset's answer, so it is kept beside the input.
-   */
-  private RowSummary loadExpectedSummary(Storage storage, StoragePath input) throws IOException {
-    Dataset dataset = datasetOptions.createDataset();
-    StoragePath file =
-        input
-            .getParent()
-            .resolve(
-                ".expected-v2-"
-                    + Long.toHexString(
-                        RowSummary.hashRow(
-                            dataset
-                                + " "
-                                + workload.getKeyFieldCount()
-                                + (workload.hasTypedHour() ? " typed" : ""))));
-    if (!storage.exists(file)) {
-      storage.publishFile(file, Json.formatBytes(ExpectedOutput.computeSummary(workload, dataset)));
-    }
-    return Json.parse(storage.readFile(file), RowSummary.class);
   }
 }

@@ -214,7 +214,12 @@ public final class CompareCommand implements Callable<Integer> {
         }
       }
       return comparison.compareEngines(
-          workload, engines, storage, StoragePath.of(outputParent), expected);
+          workload,
+          engines,
+          storage,
+          StoragePath.of(outputParent),
+          expected,
+          (output, keyFieldCount) -> RowSummary.summarizeDirectory(storage, output, keyFieldCount));
     } finally {
       for (Engine engine : engines) {
         engine.stopProcesses();

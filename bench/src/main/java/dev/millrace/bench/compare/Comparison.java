@@ -42,6 +42,10 @@ final class Comparison {
               + " faults and 'bench/node evict'.")
   int periodSeconds;
 
+  interface OutputSummarizer {
+    RowSummary summarizeOutput(StoragePath output, int keyFieldCount) throws IOException;
+  }
+
   private record Run(double seconds, ResourceMeter.Usage usage) {}
 
   /** Returns one row for each engine. A ratio is an engine's median over the first engine's. */
@@ -50,7 +54,8 @@ final class Comparison {
       List<Engine> engines,
       Storage storage,
       StoragePath outputParent,
-      RowSummary expected)
+      RowSummary expected,
+      OutputSummarizer summarizer)
       throws IOException, InterruptedException {
     Map<Engine, List<Run>> runsByEngine = new LinkedHashMap<>();
     for (Engine engine : engines) {
@@ -69,8 +74,7 @@ final class Comparison {
         try {
           var meter = new ResourceMeter(engine);
           var run = new Run(engine.runJob(output), meter.stopSampling());
-          RowSummary actual =
-              RowSummary.summarizeDirectory(storage, output, workload.getKeyFieldCount());
+          RowSummary actual = summarizer.summarizeOutput(output, workload.getKeyFieldCount());
           if ((engine.preservesValueOrder() && workload.getKeyFieldCount() > 0)
               ? !actual.equals(expected)
               : !actual.hasSameRows(expected)) {

@@ -41,8 +41,16 @@ record MillraceEngine(
 
   @Override
   public double runJob(StoragePath output) throws IOException {
-    String jobId = "bench-" + UUID.randomUUID();
     long startNanos = System.nanoTime();
+    JobStatus status = runJob(output, PRIORITY);
+    double seconds = (System.nanoTime() - startNanos) / 1e9;
+    System.err.println("  " + formatStatus(status));
+    return seconds;
+  }
+
+  /** Returns the status of the committed job. */
+  JobStatus runJob(StoragePath output, int priority) throws IOException {
+    String jobId = "bench-" + UUID.randomUUID();
     List<ArtifactReference> artifacts = new ArrayList<>();
     for (LocalArtifact file : program.artifacts()) {
       artifacts.add(
@@ -64,7 +72,7 @@ record MillraceEngine(
                 output.toString(),
                 reducerCount,
                 splitBytes,
-                PRIORITY,
+                priority,
                 null,
                 hasBackups,
                 null,
@@ -79,21 +87,21 @@ record MillraceEngine(
     while (!status.summary().state().isTerminal()) {
       status = client.awaitJob(jobId, WAIT_MILLIS);
     }
-    double seconds = (System.nanoTime() - startNanos) / 1e9;
     if (status.summary().state() != JobState.COMMITTED) {
       throw new IOException("the job failed: " + status.summary());
     }
-    System.err.println(
-        "  "
-            + jobId
-            + " "
-            + status.phaseMillis()
-            + " "
-            + status.milestoneMillis()
-            + " "
-            + status.attempts()
-            + (status.stages().isEmpty() ? "" : " " + status.stages()));
-    return seconds;
+    return status;
+  }
+
+  static String formatStatus(JobStatus status) {
+    return status.summary().id()
+        + " "
+        + status.phaseMillis()
+        + " "
+        + status.milestoneMillis()
+        + " "
+        + status.attempts()
+        + (status.stages().isEmpty() ? "" : " " + status.stages());
   }
 
   /** Each input of a pipeline is the subdirectory with its name; the default one is "events". */

@@ -41,15 +41,15 @@ final class PeerEngine implements Engine {
   public double runJob(StoragePath output) throws IOException {
     waitUntilReady();
     isReady = false;
-    process
-        .outputWriter(StandardCharsets.UTF_8)
-        .append(output.isLocal() ? output.path() : output.toString())
-        .append('\n')
-        .flush();
+    sendRequest(output.isLocal() ? output.path() : output.toString());
     return Double.parseDouble(readReply("done "));
   }
 
-  private String readReply(String prefix) throws IOException {
+  synchronized void sendRequest(String line) throws IOException {
+    process.outputWriter(StandardCharsets.UTF_8).append(line).append('\n').flush();
+  }
+
+  String readReply(String prefix) throws IOException {
     String line;
     while ((line = process.inputReader(StandardCharsets.UTF_8).readLine()) != null) {
       if (line.startsWith(prefix)) {
