@@ -40,3 +40,17 @@ which is usually the first cell. With two columns, one matching name must suffic
 They cut the hour from the timestamp's text, which ignores an offset. `parseInstant` alone would have changed their rows, or needed a formatter for each record, so
 `truncateTimestamp` validates the usual form a word at a time and returns a view of it. With it, two `trim` calls and the test of the event type, the rollup's map took
 97 ms for 570,000 events instead of 84 (loaded machine).
+
+## Text against String, at compile time
+
+The run-time check fails a job only on the first night whose data has a match, so a job passed its sample and failed in production. It also skipped subclasses of standard
+collections, and a collection that was cleared and filled with the other type.
+
+| Option | Result |
+|---|---|
+| A javac listener over the static types | Chosen. It sees generics, chained calls, lambdas and method references |
+| A type analysis of the bytecode, for jars too | Not built: it would be a second implementation, and erasure hides `map.get(key).contains(text)` and captured variables |
+| Failing at run time whenever the two types meet | Not built: a `Set<Object>` or a general `equals` may meet both rightly |
+
+Two of the 20 test expressions have no useful static type (`List.of("c1", 1)`, and a `Predicate<Object>`), so the run-time check stays for those and for jars. It now reads a subclass
+that overrides no read method, and forgets its cached verdict at `clear()`.

@@ -1,5 +1,6 @@
 package dev.millrace.cli.compile;
 
+import com.sun.source.util.JavacTask;
 import dev.millrace.api.Job;
 import dev.millrace.cli.support.Distribution;
 import dev.millrace.engine.bytecode.OwnClasses;
@@ -143,7 +144,9 @@ final class SourceCompiler {
         var collector = new ClassCollector(fileManager);
         var files = List.of(new SourceFile(source.path(), source.content()));
         diagnostics = new StringWriter();
-        if (compiler.getTask(diagnostics, collector, null, OPTIONS, null, files).call()) {
+        var task = (JavacTask) compiler.getTask(diagnostics, collector, null, OPTIONS, null, files);
+        task.addTaskListener(new TextComparisonCheck(task));
+        if (task.call()) {
           collector.classFiles.put(OwnClasses.SOURCE_JAR_MARKER, new ByteArrayOutputStream());
           return writeJar(collector.classFiles);
         }

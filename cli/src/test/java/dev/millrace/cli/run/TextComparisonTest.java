@@ -1,11 +1,14 @@
 package dev.millrace.cli.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.millrace.api.Text;
 import dev.millrace.cli.compile.JobCompiler;
+import dev.millrace.cli.support.Distribution;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,13 +20,15 @@ class TextComparisonTest extends LocalRunFixture {
       strings = {
         "text.equals(\"c1\")",
         "\"c1\".equals(text)",
-        "Set.of(List.of(\"c1\", 1)).contains(List.of(text, 1))",
+        "Set.of(List.of(\"c1\")).contains(List.of(text))",
         "Set.of(Map.entry(\"c1\", 1)).contains(Map.entry(text, 1))",
         "Optional.of(text).equals(Optional.of(\"c1\"))",
         "Collections.disjoint(List.of(text), Set.of(\"c1\"))",
         "Collections.frequency(List.of(\"c1\"), text) > 0",
-        "java.util.function.Predicate.isEqual(\"c1\").test(text)",
+        "Optional.of(text).filter(java.util.function.Predicate.isEqual(\"c1\")).isPresent()",
         "Objects.equals(\"c1\", text)",
+        "new HashSet<String>() {{ add(\"c1\"); }}.contains(text)",
+        "new LinkedHashMap<String, Integer>(Map.of(\"c1\", 1)) { boolean has(Text key) { return containsKey(key); } }.has(text)",
         "Set.of(\"c1\").contains(text)",
         "List.of(Text.of(\"c1\")).indexOf(text.toString()) >= 0",
         "new HashMap<>(Map.of(\"c1\", true)).getOrDefault(text, false)",
@@ -34,11 +39,27 @@ class TextComparisonTest extends LocalRunFixture {
         "Optional.of(text).map(Map.of(\"c1\", 1)::get).isPresent()",
         "Optional.of(text).filter(\"c1\"::equals).isPresent()"
       })
-  void missBetweenTextAndStringFailsAJar(String condition) throws Exception {
+  void missBetweenTextAndStringIsRefusedInSourceAndFailsAJar(String condition) throws Exception {
+    Path source = writeJob(condition);
+    assertThatThrownBy(() -> JobCompiler.compileJob(source, null))
+        .hasMessageContaining("Filter.java:14: error: a Text never equals a String");
+    assertJarFails(source);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "Set.of(List.of(\"c1\", 1)).contains(List.of(text, 1))",
+        "java.util.function.Predicate.isEqual(\"c1\").test(text)"
+      })
+  void missThatStaticTypesDoNotShowFailsAJar(String condition) throws IOException {
+    assertJarFails(writeJob(condition));
+  }
+
+  private void assertJarFails(Path source) throws IOException {
     // The match comes after many lookups that miss either way.
     writeInput("a", "c2\n".repeat(10_000) + "c1\n");
-    Path jar = directory.resolve("job.jar");
-    Files.write(jar, JobCompiler.compileJob(writeJob(condition), null).jar());
+    Path jar = buildJar(source);
     assertThat(captureError(1, jar, "--file", writeTable(), "--max-bad-records=9"))
         .contains("a Text never equals a String", "c1", "Filter.map(Filter.java:");
   }
@@ -56,6 +77,14 @@ class TextComparisonTest extends LocalRunFixture {
   }
 
   @Test
+  void missInACollectionThatWasRefilledWithTheOtherTypeFails() throws IOException {
+    writeInput("a", "c2\nc1\n");
+    String condition = "refill(text.contentEquals(\"c1\") ? \"c1\" : text).contains(text)";
+    assertThat(captureError(1, writeJob(condition), "--file", writeTable()))
+        .contains("a Text never equals a String", "c1");
+  }
+
+  @Test
   void rightLookupsKeepTheirResults() throws IOException {
     writeInput("a", "c2\nc1\n");
     String condition =
@@ -64,9 +93,32 @@ class TextComparisonTest extends LocalRunFixture {
             && Optional.of(text).map(table::get).isPresent()
             && Optional.of(text.toString()).filter("c1"::equals).isPresent()
             && new LinkedHashSet<Object>(List.of("c1", Text.of("c1"))).contains(text)
-            && !Objects.equals(text, "c3")
+            && !Objects.equals(text, (Object) "c3")
+            && Map.of(text, "c1").getOrDefault(text, "").equals("c1")
+            && new HashSet<String>() { boolean contains(Text key) { return true; } }.contains(text)
         """;
     assertThat(computeParts(writeJob(condition), "--file", writeTable())).containsExactly("c1\n");
+  }
+
+  /** Builds a jar as a user's own build does, without the check of static types. */
+  private Path buildJar(Path source) {
+    String classes = directory.resolve("classes").toString();
+    Path jar = directory.resolve("job.jar");
+    runTool(
+        "javac",
+        "-proc:none",
+        "-cp",
+        Distribution.findClassPathEntry(Text.class).toString(),
+        "-d",
+        classes,
+        source.toString());
+    runTool("jar", "cf", jar.toString(), "-C", classes, ".");
+    return jar;
+  }
+
+  private static void runTool(String name, String... arguments) {
+    assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, arguments))
+        .isZero();
   }
 
   private Path writeTable() throws IOException {
@@ -94,6 +146,14 @@ class TextComparisonTest extends LocalRunFixture {
             } catch (Exception exception) {
               output.getCounter("ignored").increment();
             }
+          }
+
+          private final Set<Object> values = new HashSet<>();
+
+          private Set<Object> refill(Object value) {
+            values.clear();
+            values.add(value);
+            return values;
           }
         }
         """

@@ -33,6 +33,7 @@ public final class TextCheckRewriter {
   private static final MethodTypeDesc CHECK_TYPE = MethodTypeDesc.of(CD_void, CD_Object, CD_Object);
 
   private static final String EQUALS = "equals(Ljava/lang/Object;)";
+  private static final String CLEAR = "clear()";
   private static final String GET_OR_DEFAULT = "getOrDefault(Ljava/lang/Object;Ljava/lang/Object;)";
   private static final Set<String> STATIC_COMPARISONS =
       Set.of(
@@ -71,6 +72,7 @@ public final class TextCheckRewriter {
                 || getQualifiedName(member).equals(IS_EQUAL)
                 || CHECKS_BY_STATIC_LOOKUP.containsKey(getQualifiedName(member))
                 || getSignature(member).equals(EQUALS)
+                || getSignature(member).equals(CLEAR)
                 || CHECKS_BY_LOOKUP.containsKey(getSignature(member)));
   }
 
@@ -119,6 +121,8 @@ public final class TextCheckRewriter {
             : CHECKS_BY_STATIC_LOOKUP.get(getQualifiedName(call.method()));
     if (isVirtual ? signature.equals(EQUALS) : isStaticComparison(call.method())) {
       code.dup2().invokestatic(CHECKS, "checkComparison", CHECK_TYPE);
+    } else if (isVirtual && signature.equals(CLEAR)) {
+      code.dup().invokestatic(CHECKS, "invalidateCache", MethodTypeDesc.of(CD_void, CD_Object));
     } else if (lookupCheck != null) {
       if (signature.equals(GET_OR_DEFAULT)) {
         code.dup_x2().pop().dup2_x1(); // Copies the map and the key above the default value.

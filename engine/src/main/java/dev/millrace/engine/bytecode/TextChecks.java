@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,35 @@ public final class TextChecks {
    * Finding a container's first element is slow in a sparse table. A race only loses an entry.
    */
   private static final int[] AGREEING_FINGERPRINTS = new int[1 << 14];
+
+  private static final Set<String> READ_METHODS =
+      Set.of(
+          "iterator",
+          "listIterator",
+          "forEach",
+          "toArray",
+          "size",
+          "isEmpty",
+          "get",
+          "indexOf",
+          "contains",
+          "containsKey",
+          "keySet",
+          "entrySet",
+          "values",
+          "sequencedKeySet",
+          "sequencedValues",
+          "navigableKeySet",
+          "getKey",
+          "getValue");
+
+  private static final ClassValue<Boolean> HAS_STANDARD_READS =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          return hasStandardReads(type);
+        }
+      };
 
   /** An Error, so that neither {@code catch (Exception e)} nor --max-bad-records hides it. */
   private static final class TextComparedWithString extends Error {
@@ -57,11 +87,20 @@ public final class TextChecks {
     int keyType = key instanceof Text ? 1 : key instanceof String ? 2 : hashComponentTypes(key);
     if (keyType != 0 && container != null) {
       int fingerprint = System.identityHashCode(container) + keyType * 0x9E3779B9;
-      int index = fingerprint & (AGREEING_FINGERPRINTS.length - 1);
+      int index = getCacheIndex(container);
       if (AGREEING_FINGERPRINTS[index] != fingerprint && inspectLookup(container, key)) {
         AGREEING_FINGERPRINTS[index] = fingerprint;
       }
     }
+  }
+
+  /** A cleared container may be filled with the other type. */
+  public static void invalidateCache(@Nullable Object container) {
+    AGREEING_FINGERPRINTS[getCacheIndex(container)] = 0;
+  }
+
+  private static int getCacheIndex(@Nullable Object container) {
+    return System.identityHashCode(container) & (AGREEING_FINGERPRINTS.length - 1);
   }
 
   public static void checkValueLookup(@Nullable Object map, @Nullable Object value) {
@@ -198,10 +237,22 @@ public final class TextChecks {
     return value instanceof Optional<?> optional ? optional.stream().toList() : null;
   }
 
-  /** Reading the job's own collection classes could have side effects. */
   private static boolean isStandard(Object container) {
-    String name = container.getClass().getName();
-    return name.startsWith("java.") || name.startsWith("com.google.") || name.startsWith("kotlin.");
+    return HAS_STANDARD_READS.get(container.getClass());
+  }
+
+  /** Reading a collection through the job's own methods could have side effects. */
+  private static boolean hasStandardReads(Class<?> type) {
+    if (type.getName().matches("(java|com\\.google|kotlin)\\..*")) {
+      return type != Object.class && type != Record.class;
+    }
+    try {
+      return Arrays.stream(type.getDeclaredMethods())
+              .noneMatch(method -> READ_METHODS.contains(method.getName()))
+          && hasStandardReads(type.getSuperclass());
+    } catch (LinkageError _) {
+      return false;
+    }
   }
 
   private static @Nullable Object findFirstElement(Collection<?> elements) {
