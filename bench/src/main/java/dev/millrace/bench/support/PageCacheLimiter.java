@@ -20,6 +20,7 @@ public final class PageCacheLimiter {
 
   private PageCacheLimiter() {}
 
+  @SuppressWarnings("MustBeClosedChecker") // Each arena is closed when it leaves the deque.
   public static void main(String[] args) throws IOException, InterruptedException {
     long limitBytes = Long.parseLong(args[0]) << 20;
     Files.writeString(Path.of("/proc/self/oom_score_adj"), "1000");

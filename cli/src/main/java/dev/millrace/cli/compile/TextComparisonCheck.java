@@ -220,7 +220,8 @@ final class TextComparisonCheck extends TreePathScanner<@Nullable Void, @Nullabl
 
   /** Returns the type of the implicit receiver of {@code method}. */
   private @Nullable TypeMirror findEnclosingType(ExecutableElement method) {
-    TypeMirror owner = task.getTypes().erasure(Objects.requireNonNull(method.getEnclosingElement()).asType());
+    TypeMirror owner =
+        task.getTypes().erasure(Objects.requireNonNull(method.getEnclosingElement()).asType());
     for (TreePath path = getCurrentPath(); path != null; path = path.getParentPath()) {
       if (path.getLeaf() instanceof ClassTree
           && trees.getElement(path) instanceof TypeElement type
