@@ -36,9 +36,17 @@ public record OutputMerger(
   /** Outputs with a longer key or value cannot be merged. */
   private static final int MAX_FIELD_BYTES = 64 << 10;
 
-  /** The output of one map, or an earlier merged output. */
+  private static final int WRITER_BYTES = 512 << 10;
+
+/** The output of one map, or an earlier merged output. */
   @SuppressWarnings("ArrayRecordComponent") // Inputs are never compared.
   public record Input(Path file, int[] mapIndexes) {}
+
+  /** Returns the most memory that a merge of {@code inputCount} inputs can take. */
+  public long computeMaxMemoryBytes(int inputCount) {
+    long inputBytes = SegmentScanner.MAX_MEMORY_BYTES + MAX_FIELD_BYTES * 17L / 8;
+    return inputCount * inputBytes + 2L * Long.BYTES * partitionCount + WRITER_BYTES;
+  }
 
   /**
    * Merges two or more inputs that have no map in common, and returns the length of {@code target}.

@@ -10,15 +10,23 @@ import java.nio.file.Path;
 
 /** Reads all segments of a {@link MapOutputFile} in partition order. */
 public final class SegmentScanner implements Closeable {
+  /** Bounds the buffer, the index window and a reader's two blocks, whatever the file. */
+  public static final int MAX_MEMORY_BYTES = 200 << 10;
+
+  
   private static final int MIN_BUFFER_BYTES = 4 << 10;
   private static final int MAX_BUFFER_BYTES = 128 << 10;
   private static final int BUFFERED_SEGMENT_COUNT = 32;
+ private static final int WINDOW_SEGMENT_COUNT = 512;
 
   private final MapOutputFile file;
   private final SegmentIdentity firstIdentity;
-  private final long[] offsets;
+  private final int partitionCount;
   private final byte[] buffer;
-  private long bufferOffset;
+  /** The window of the index that contains the latest segment. */
+private long[] offsets = {};
+
+private long bufferOffset;
   private long bufferEnd;
   private int nextPartition;
 
@@ -26,16 +34,10 @@ public final class SegmentScanner implements Closeable {
   public SegmentScanner(Path path, int[] mapIndexes, int partitionCount) throws IOException {
     firstIdentity = SegmentIdentity.ofMaps(mapIndexes, 0);
     file = MapOutputFile.open(path);
-    try {
-      offsets = file.readSegmentOffsets(0, partitionCount);
-      long meanSegmentBytes = offsets[partitionCount] / partitionCount;
-      int capacity =
-          Math.clamp(BUFFERED_SEGMENT_COUNT * meanSegmentBytes, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
-      buffer = new byte[capacity + TaskMemory.PADDING_BYTES];
-    } catch (IOException e) {
-      file.close();
-      throw e;
-    }
+    this.partitionCount = partitionCount;
+    long meanSegmentBytes = file.getLength() / partitionCount;
+    int capacity = Math.clamp(BUFFERED_SEGMENT_COUNT * meanSegmentBytes, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
+    buffer = new byte[capacity + TaskMemory.PADDING_BYTES];
   }
 
   /** Returns the identity of the segment that was opened last. */
@@ -45,8 +47,13 @@ public final class SegmentScanner implements Closeable {
 
   /** Opens the next segment. The previous one must have been read to its end. */
   public BlockReader openNextSegment(SegmentCodec codec) throws IOException {
-    long offset = offsets[nextPartition];
-    long length = offsets[++nextPartition] - offset;
+    int index = nextPartition % WINDOW_SEGMENT_COUNT;
+    if (index == 0) {
+      offsets = file.readSegmentOffsets(nextPartition, Math.min(WINDOW_SEGMENT_COUNT, partitionCount - nextPartition));
+    }
+    nextPartition++;
+    long offset = offsets[index];
+    long length = offsets[index + 1] - offset;
     int capacity = buffer.length - TaskMemory.PADDING_BYTES;
     if (length > capacity) {
       InputStream input = Channels.newInputStream(file.getChannel().position(offset));
@@ -54,7 +61,7 @@ public final class SegmentScanner implements Closeable {
     }
     if (offset + length > bufferEnd) {
       bufferOffset = offset;
-      bufferEnd = Math.min(offset + capacity, offsets[offsets.length - 1]);
+      bufferEnd = Math.min(offset + capacity, file.getLength());
       file.readFully(offset, ByteBuffer.wrap(buffer, 0, (int) (bufferEnd - offset)));
     }
     return new BlockReader(

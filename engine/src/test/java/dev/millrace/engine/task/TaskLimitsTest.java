@@ -1,5 +1,8 @@
 package dev.millrace.engine.task;
 
+import java.lang.management.ManagementFactory;
+import dev.millrace.engine.segment.SegmentCodec;
+import dev.millrace.engine.segment.SegmentScanner;
 import static dev.millrace.engine.task.TaskFixture.deliverSegment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +17,7 @@ import dev.millrace.engine.task.ScriptedProgram.Emitted;
 import dev.millrace.engine.task.ScriptedProgram.Group;
 import dev.millrace.engine.task.TaskFixture.MapOutput;
 import dev.millrace.engine.task.TaskResult.ReduceSummary;
+import com.sun.management.ThreadMXBean;
 import java.io.IOException;
 import java.io.PipedInputStream;
 import java.io.PipedOutputStream;
@@ -114,7 +118,23 @@ class TaskLimitsTest {
   }
 
   @Test
-  void limitsTheFilesOfTheFinalMerge() throws IOException {
+  void memoryOfAMergeInputDoesNotGrowWithThePartitionCount() throws IOException {
+    var worker = new TaskFixture(directory, 8 << 20);
+    worker.partitionCount = 100_000;
+    Path file = worker.runMap(createNumberingProgram(1, 10, 10), 0).file();
+    var threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    new SegmentScanner(file, new int[] {0}, worker.partitionCount).close(); // Loads the classes.
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+
+    try (var scanner = new SegmentScanner(file, new int[] {0}, worker.partitionCount);
+        var codec = new SegmentCodec(worker.encoding)) {
+      scanner.openNextSegment(codec);
+    }
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(SegmentScanner.MAX_MEMORY_BYTES);
+  }
+
+  @Test void limitsTheFilesOfTheFinalMerge() throws IOException {
     var worker = new TaskFixture(directory, 64 << 20);
     List<Path> mergedFiles = new ArrayList<>();
     var program =

@@ -23,6 +23,12 @@ import org.jspecify.annotations.Nullable;
 final class JobTable {
   private static final long SHORT_ATTEMPT_MILLIS = 20;
 
+  /** Half of the daemon's heap, for the finished attempts of all jobs. */
+  private static final long MAX_RETAINED_BYTES = 512L << 20;
+
+  /** The keys, paths and catalog entries of one finished attempt. */
+  private static final int ATTEMPT_OVERHEAD_BYTES = 768;
+
   private final Environment environment;
   private final Disks disks;
   private final Shuffle shuffle;
@@ -144,13 +150,16 @@ final class JobTable {
 
   /** Reports an attempt, and keeps its output if it succeeded. */
   void recordEndedAttempt(LocalJob job, AttemptEnded ended) {
+    if (ended.hasResult() && exceedsMemoryLimit(job)) {
+      ended = ended.toBuilder().setFailure(Failures.TOO_MANY_RESULTS).build();
+    }
     AttemptId attempt = ended.getAttempt();
     if (ended.hasResult() && job.hasMapOutput(attempt)) {
       JobPaths paths = job.disks.assignPaths(attempt);
       deferredDiskWork.add(
           new DiskAction.AppendToInventory(paths, addFinishedAttempt(job, ended, paths)));
     } else if (ended.hasResult()) {
-      job.finishedAttempts.put(attempt, ended.toByteString());
+      retainRecord(job, ended);
     }
     link.send(WorkerMessage.newBuilder().setAttemptEnded(ended));
     isDiskWorkUrgent |= !ended.hasResult() || ended.getElapsedMillis() >= SHORT_ATTEMPT_MILLIS;
@@ -194,7 +203,10 @@ final class JobTable {
 
   void discardFinishedAttempt(AttemptId attempt) {
     LocalJob job = jobs.get(attempt.getJob());
-    if (job != null && job.finishedAttempts.remove(attempt) != null && job.hasMapOutput(attempt)) {
+    ByteString record = job == null ? null : job.finishedAttempts.remove(attempt);
+    if (job == null || record == null) { return; }
+    job.retainedBytes -= record.size() + ATTEMPT_OVERHEAD_BYTES;
+    if (job.hasMapOutput(attempt)) {
       JobPaths paths = job.disks.releasePaths(attempt);
       disks.submitActions(
           List.of(
@@ -218,13 +230,31 @@ final class JobTable {
 
   private ByteString addFinishedAttempt(LocalJob job, AttemptEnded ended, JobPaths paths) {
     AttemptId attempt = ended.getAttempt();
-    ByteString record = ended.toByteString();
-    job.finishedAttempts.put(attempt, record);
+    ByteString record = retainRecord(job, ended);
     if (job.hasMapOutput(attempt)) {
       job.disks.setPaths(attempt, paths);
       shuffle.addOutput(ended, paths.getMapOutputFile(attempt));
     }
     return record;
+  }
+
+  private static ByteString retainRecord(LocalJob job, AttemptEnded ended) {
+    ByteString record = ended.toByteString();
+    job.finishedAttempts.put(ended.getAttempt(), record);
+    job.retainedBytes += record.size() + ATTEMPT_OVERHEAD_BYTES;
+    return record;
+  }
+
+  /** Only the job that retains the most fails, so that it cannot stop the others. */
+  private boolean exceedsMemoryLimit(LocalJob job) {
+    long totalBytes = 0;
+    for (LocalJob other : jobs.values()) {
+      if (other.retainedBytes > job.retainedBytes) {
+        return false;
+      }
+      totalBytes += other.retainedBytes;
+    }
+    return totalBytes > MAX_RETAINED_BYTES;
   }
 
   void deleteIfUnused(LocalJob job) {

@@ -23,7 +23,10 @@ final class LocalJob {
    */
   final Map<AttemptId, ByteString> finishedAttempts = new LinkedHashMap<>();
 
-  /** Interrupts the installation of the job's files, if one is in progress. */
+  /** An estimate of the memory of {@link #finishedAttempts} and of all that describes them. */
+ long retainedBytes;
+
+/** Interrupts the installation of the job's files, if one is in progress. */
   @Nullable Runnable preparation;
 
   /** The submitter's account, once the job is prepared on a worker that isolates users. */

@@ -52,7 +52,7 @@ public final class JobOutputs {
   private record CachedPlan(ByteString maps, long catalogVersion, ResponsePlan plan) {}
 
   private final DefineJob definition;
-  private final Executor mergeThreads;
+  private final MergeExecutor mergeThreads;
   private final Consumer<OutputLost> lossListener;
   private final OutputMerger merger;
   private final MergePolicy policy;
@@ -74,7 +74,7 @@ public final class JobOutputs {
   JobOutputs(
       DefineJob definition,
       SegmentEncoding encoding,
-      Executor mergeThreads,
+      MergeExecutor mergeThreads,
       Consumer<OutputLost> lossListener) {
     this.definition = definition;
     this.mergeThreads = mergeThreads;
@@ -237,12 +237,12 @@ public final class JobOutputs {
   private final class CatalogActions implements OutputCatalog.Actions {
     @Override
     public void startMerge(MergedOutput output) {
-      mergeThreads.execute(() -> runMerge(output));
+      mergeThreads.submitAction(merger.computeMaxMemoryBytes(output.getInputs().size()), () -> runMerge(output));
     }
 
     @Override
     public void deleteFile(Path file) {
-      mergeThreads.execute(() -> LocalFiles.deleteRecursively(file));
+      mergeThreads.submitAction(0, () -> LocalFiles.deleteRecursively(file));
     }
   }
 }

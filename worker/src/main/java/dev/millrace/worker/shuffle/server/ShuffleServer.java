@@ -44,6 +44,7 @@ public final class ShuffleServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ShuffleServer.class);
 
   private static final int BACKLOG = 4096;
+private static final int MAX_MERGE_MEMORY_BYTES = 192 << 20;
   private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
 
   /** Answers an authenticated peer. It may block. */
@@ -68,7 +69,7 @@ public final class ShuffleServer implements AutoCloseable {
   private final ServerSocketChannel serverChannel;
   private final String workerId;
   private final Predicate<Path> isOnFailedDisk;
-  private final Executor mergeThreads;
+  private final MergeExecutor mergeThreads;
   private final ChunkLoader chunkLoader = new ChunkLoader();
   private final Map<JobKey, FetchHandler> jobs = new ConcurrentHashMap<>();
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
@@ -82,7 +83,7 @@ public final class ShuffleServer implements AutoCloseable {
     this.isOnFailedDisk = isOnFailedDisk;
     this.serverChannel = serverChannel;
     this.workerId = workerId;
-    mergeThreads = DaemonThreads.createPool("output-merger-", mergeThreadCount);
+    mergeThreads = new MergeExecutor(mergeThreadCount, MAX_MERGE_MEMORY_BYTES);
   }
 
   /**
