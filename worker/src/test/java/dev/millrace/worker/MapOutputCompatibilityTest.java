@@ -1,5 +1,6 @@
 package dev.millrace.worker;
 
+import dev.millrace.protocol.message.AttemptId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.protocol.message.AttemptEnded;
@@ -17,6 +18,22 @@ import org.junit.jupiter.api.io.TempDir;
 /** During a rolling upgrade, reducers read the map output of another release. */
 @Timeout(120)
 final class MapOutputCompatibilityTest {
+  @Test
+  void restartedWorkerDiscardsOutputsOfAnEarlierFormat(@TempDir Path directory) throws Exception {
+    try (var worker = new TestWorker(directory)) {
+      DefineJob job = worker.defineJob(worker.createJavaJob(2));
+      Path file = worker.getPaths(job).getMapOutputFile(worker.runMap(job, 0, "a").getAttempt());
+      AttemptId current = worker.runMap(job, 1, "b").getAttempt();
+      byte[] content = Files.readAllBytes(file);
+      content[3] = 1;
+      Files.write(file, content);
+
+      assertThat(worker.restartWorker().getFinishedList()).extracting(AttemptEnded::getAttempt).containsExactly(current);
+      assertThat(file).doesNotExist();
+    }
+  }
+
+  
   @Test
   void mapOutputChangesOnlyWithTheProtocolVersion(@TempDir Path directory) throws Exception {
     String input =

@@ -1,5 +1,6 @@
 package dev.millrace.worker.disk;
 
+import dev.millrace.engine.segment.MapOutputFile;
 import com.google.protobuf.ByteString;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.DefineJob;
@@ -60,7 +61,8 @@ public final class InventoryFile {
     for (ByteBuffer record : records.subList(1, records.size())) {
       AttemptEnded ended = AttemptEnded.parseFrom(record);
       Path file = paths.getMapOutputFile(ended.getAttempt());
-      if (file.toFile().length() == ended.getResult().getMap().getStoredBytes()) {
+      // Outputs of an earlier format come first, so the later ones need no read.
+if (file.toFile().length() == ended.getResult().getMap().getStoredBytes() && (!attemptsByFile.isEmpty() || hasCurrentFormat(file))) {
         attemptsByFile.put(file, ended);
       }
     }
@@ -71,6 +73,14 @@ public final class InventoryFile {
     }
     return new RecoveredJob(
         DefineJob.parseFrom(records.getFirst()), List.copyOf(attemptsByFile.values()));
+  }
+
+  private static boolean hasCurrentFormat(Path file) {
+    try (MapOutputFile _ = MapOutputFile.open(file)) {
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   private static byte[] encodeRecord(ByteString message) {
