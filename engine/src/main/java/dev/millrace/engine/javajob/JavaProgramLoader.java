@@ -31,7 +31,7 @@ public final class JavaProgramLoader {
   /** Larger jars hold libraries, which would not pass the analysis. */
   private static final int MAX_ANALYZED_JAR_BYTES = 256 << 10;
 
-  private static final int MAX_CACHED_JOB_COUNT = 8;
+  private static final int MAX_CACHED_JOB_COUNT = 64;
 
   interface LoadStep<T> {
     T load() throws IOException, ClassNotFoundException;

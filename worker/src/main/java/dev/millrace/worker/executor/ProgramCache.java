@@ -1,13 +1,19 @@
 package dev.millrace.worker.executor;
 
+import dev.millrace.protocol.message.Artifact;
 import dev.millrace.engine.loader.ProgramLoader;
 import dev.millrace.engine.program.JobProgram;
 import java.util.LinkedHashMap;
 
 /** The loaded programs of the jobs that ran most recently. Used by the task thread only. */
 final class ProgramCache {
-  // Each may hold parsed side files, which reduce the heap that is left for the running task.
-  private static final int MAX_LOADED_PROGRAMS = 4;
+  private static final int MIN_PROGRAM_COUNT = 4;
+
+  /** Jobs that share a cluster alternate on each executor, and a reload starts without JIT code. */
+  private static final int MAX_PROGRAM_COUNT = 64;
+
+  /** Parsed side files and libraries reduce the heap that is left for the running task. */
+  private static final long MAX_ARTIFACT_BYTES = Runtime.getRuntime().maxMemory() / 256;
 
   private final ProgramLoader loader = new ProgramLoader();
   private final LinkedHashMap<ExecutorJob, JobProgram> programs = new LinkedHashMap<>();
@@ -15,7 +21,7 @@ final class ProgramCache {
   JobProgram getProgram(ExecutorJob job) {
     JobProgram program = programs.get(job);
     if (program == null) {
-      if (programs.size() == MAX_LOADED_PROGRAMS) {
+      while (programs.size() >= MAX_PROGRAM_COUNT || (programs.size() >= MIN_PROGRAM_COUNT && sumArtifactBytes() > MAX_ARTIFACT_BYTES)) {
         programs.pollFirstEntry().getValue().close();
       }
       program =
@@ -32,6 +38,10 @@ final class ProgramCache {
   boolean pollFileRead(ExecutorJob job, String name) {
     JobProgram program = programs.get(job);
     return program == null || program.pollFileRead(name);
+  }
+
+  private long sumArtifactBytes() {
+    return programs.keySet().stream().flatMap(job -> job.definition.getProgram().getArtifactsList().stream()).mapToLong(Artifact::getLength).sum();
   }
 
   void closeProgram(ExecutorJob job) {
