@@ -1,5 +1,6 @@
 package dev.millrace.engine.merge;
 
+import dev.millrace.engine.segment.PageOutput;
 import dev.millrace.engine.memory.TaskMemory;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
@@ -268,7 +269,7 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
       if (unpooledBytes > 0) {
         pages.add(new byte[unpooledBytes + TaskMemory.PADDING_BYTES]);
       }
-      var output = new PageOutput(pages, memory.getPageBytes());
+      var output = new PageOutput(pages, memory.getPageBytes(), 0);
       summary = BlockReader.copySegment(codec, identity, input, length, output);
     } finally {
       if (summary == null) {

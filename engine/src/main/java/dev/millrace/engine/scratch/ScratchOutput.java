@@ -55,6 +55,11 @@ public final class ScratchOutput implements AutoCloseable {
     buffer.put(bytes, offset, length);
   }
 
+  /** Counts as a write of no bytes, which fails if the attempt is cancelled. */
+  public void reportProgress() {
+    scratch.reserveBytes(0);
+  }
+
   /** Replaces bytes that were written at {@code position} earlier. */
   public void overwriteBytes(long position, byte[] bytes, int length) {
     int flushedCount = Math.clamp(flushedBytes - position, 0, length);

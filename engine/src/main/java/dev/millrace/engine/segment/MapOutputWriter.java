@@ -1,5 +1,6 @@
 package dev.millrace.engine.segment;
 
+import dev.millrace.engine.memory.TaskMemory;
 import dev.millrace.engine.program.RecordBatch;
 import dev.millrace.engine.program.RecordSink;
 import dev.millrace.engine.program.SortedRecords;
@@ -7,7 +8,7 @@ import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.scratch.ScratchOutput;
 
 /** Writes a {@link MapOutputFile} from records that are ordered by partition and key. */
-public final class MapOutputWriter implements RecordSink {
+public final class MapOutputWriter implements RecordSink, AutoCloseable {
   /** Describes a finished file. Only {@code length} depends on the encoding. */
   public record Summary(long digest, ShuffleTotals totals, long length) {}
 
@@ -20,7 +21,11 @@ public final class MapOutputWriter implements RecordSink {
   private static final byte[] PLACEHOLDER =
       new byte[BlockWriter.HEADER_BYTES + MAX_LAST_BLOCK_BYTES + BlockSealer.MAX_TAG_BYTES];
 
-  private final ScratchOutput output;
+  /** One more write for each segment of this length costs less than copying the segment. */
+  private static final long LONG_SEGMENT_BYTES = 2 << 20;
+
+  private final ScratchOutput file;
+  private final RetainingOutput output;
   private final int mapIndex;
   private final int partitionCount;
   private final long[] offsets;
@@ -30,8 +35,7 @@ public final class MapOutputWriter implements RecordSink {
   private int currentPartition;
 
   public MapOutputWriter(
-      SegmentCodec codec, ScratchOutput output, int mapIndex, int partitionCount) {
-    this.output = output;
+      SegmentCodec codec, ScratchOutput file, TaskMemory memory, int mapIndex, int partitionCount) { this.file = file; output = new RetainingOutput(file, memory);
     this.mapIndex = mapIndex;
     this.partitionCount = partitionCount;
     offsets = new long[partitionCount + 1];
@@ -88,7 +92,14 @@ public final class MapOutputWriter implements RecordSink {
     writeLastBlocks();
     byte[] index = MapOutputFile.encodeIndex(offsets);
     output.overwriteBytes(0, index, index.length);
-    return new Summary(hasher.getDigest(), hasher.getTotals(), output.finish());
+    output.stopRetaining();
+    return new Summary(hasher.getDigest(), hasher.getTotals(), file.finish());
+  }
+
+  /** Frees the writer's memory. The caller closes the file. */
+  @Override
+  public void close() {
+    output.close();
   }
 
   /** Seals the last blocks and replaces their placeholders, adjacent ones with one write. */
@@ -151,5 +162,6 @@ public final class MapOutputWriter implements RecordSink {
 
   private void recordSegmentOffset(int partition) {
     offsets[partition] = output.getLength();
+if (offsets[partition] > (partition + 1) * LONG_SEGMENT_BYTES) { output.stopRetaining(); }
   }
 }

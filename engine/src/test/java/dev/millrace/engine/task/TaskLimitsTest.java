@@ -1,5 +1,11 @@
 package dev.millrace.engine.task;
 
+import dev.millrace.engine.segment.MapOutputWriter;
+import dev.millrace.engine.program.RecordBatch;
+import dev.millrace.engine.scratch.ScratchOutput;
+import dev.millrace.engine.scratch.ScratchSpace;
+import dev.millrace.engine.segment.SegmentEncoding;
+import dev.millrace.engine.memory.TaskMemory;
 import java.lang.management.ManagementFactory;
 import dev.millrace.engine.segment.SegmentCodec;
 import dev.millrace.engine.segment.SegmentScanner;
@@ -132,6 +138,26 @@ class TaskLimitsTest {
     }
 
     assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(SegmentScanner.MAX_MEMORY_BYTES);
+  }
+
+  @Test
+  void mapOutputOfShortSegmentsReachesItsFileOnlyWhenComplete() throws IOException {
+    var memory = new TaskMemory(16 << 20);
+    var scratch = new ScratchSpace(new TaskContext(0, 100, directory), Long.MAX_VALUE);
+    Path file = directory.resolve("output");
+    try (var codec = new SegmentCodec(SegmentEncoding.LOOPBACK);
+        var output = ScratchOutput.createFile(scratch, file, memory);
+        var writer = new MapOutputWriter(codec, output, memory, 0, 100)) {
+      var batch = new RecordBatch(100, 0);
+      for (int partition = 0; partition < 100; partition++) {
+        batch.addRecord(new byte[8], 0, 8, new byte[30_000], 0, 30_000);
+        batch.setLastPartition(partition);
+        batch.flushTo(writer);
+      }
+      assertThat(file).isEmptyFile();
+      assertThat(writer.finish().length()).isEqualTo(Files.size(file)).isGreaterThan(3_000_000);
+    }
+    assertThat(memory.getReservedBytes()).isZero();
   }
 
   @Test void limitsTheFilesOfTheFinalMerge() throws IOException {

@@ -1,15 +1,15 @@
-package dev.millrace.engine.merge;
+package dev.millrace.engine.segment;
 
 import dev.millrace.engine.program.ByteSink;
 import java.util.List;
 
-/** Fills a list of pages in order. */
-final class PageOutput implements ByteSink {
+/** Fills a list of pages in order, from a position. */
+public final class PageOutput implements ByteSink {
   private final List<byte[]> pages;
   private final int pageBytes;
   private long position;
 
-  PageOutput(List<byte[]> pages, int pageBytes) {
+  public PageOutput(List<byte[]> pages, int pageBytes, long position) { this.position = position;
     this.pages = pages;
     this.pageBytes = pageBytes;
   }
