@@ -1,9 +1,9 @@
 package dev.millrace.worker;
 
-import dev.millrace.protocol.message.AttemptId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.protocol.message.AttemptEnded;
+import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.security.Digests;
 import java.nio.file.Files;
@@ -28,12 +28,13 @@ final class MapOutputCompatibilityTest {
       content[3] = 1;
       Files.write(file, content);
 
-      assertThat(worker.restartWorker().getFinishedList()).extracting(AttemptEnded::getAttempt).containsExactly(current);
+      assertThat(worker.restartWorker().getFinishedList())
+          .extracting(AttemptEnded::getAttempt)
+          .containsExactly(current);
       assertThat(file).doesNotExist();
     }
   }
 
-  
   @Test
   void mapOutputChangesOnlyWithTheProtocolVersion(@TempDir Path directory) throws Exception {
     String input =

@@ -38,7 +38,7 @@ public record OutputMerger(
 
   private static final int WRITER_BYTES = 512 << 10;
 
-/** The output of one map, or an earlier merged output. */
+  /** The output of one map, or an earlier merged output. */
   @SuppressWarnings("ArrayRecordComponent") // Inputs are never compared.
   public record Input(Path file, int[] mapIndexes) {}
 

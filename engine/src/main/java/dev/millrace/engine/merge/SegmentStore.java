@@ -1,6 +1,5 @@
 package dev.millrace.engine.merge;
 
-import dev.millrace.engine.segment.PageOutput;
 import dev.millrace.engine.memory.TaskMemory;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
@@ -9,6 +8,7 @@ import dev.millrace.engine.scratch.ScratchSpace;
 import dev.millrace.engine.segment.BlockReader;
 import dev.millrace.engine.segment.CorruptSegmentException;
 import dev.millrace.engine.segment.FingerprintFunction;
+import dev.millrace.engine.segment.PageOutput;
 import dev.millrace.engine.segment.PartitionRange;
 import dev.millrace.engine.segment.SegmentCodec;
 import dev.millrace.engine.segment.SegmentCompression;

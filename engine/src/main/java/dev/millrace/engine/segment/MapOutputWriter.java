@@ -35,7 +35,9 @@ public final class MapOutputWriter implements RecordSink, AutoCloseable {
   private int currentPartition;
 
   public MapOutputWriter(
-      SegmentCodec codec, ScratchOutput file, TaskMemory memory, int mapIndex, int partitionCount) { this.file = file; output = new RetainingOutput(file, memory);
+      SegmentCodec codec, ScratchOutput file, TaskMemory memory, int mapIndex, int partitionCount) {
+    this.file = file;
+    output = new RetainingOutput(file, memory);
     this.mapIndex = mapIndex;
     this.partitionCount = partitionCount;
     offsets = new long[partitionCount + 1];
@@ -162,6 +164,8 @@ public final class MapOutputWriter implements RecordSink, AutoCloseable {
 
   private void recordSegmentOffset(int partition) {
     offsets[partition] = output.getLength();
-if (offsets[partition] > (partition + 1) * LONG_SEGMENT_BYTES) { output.stopRetaining(); }
+    if (offsets[partition] > (partition + 1) * LONG_SEGMENT_BYTES) {
+      output.stopRetaining();
+    }
   }
 }

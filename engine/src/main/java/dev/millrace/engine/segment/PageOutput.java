@@ -9,7 +9,8 @@ public final class PageOutput implements ByteSink {
   private final int pageBytes;
   private long position;
 
-  public PageOutput(List<byte[]> pages, int pageBytes, long position) { this.position = position;
+  public PageOutput(List<byte[]> pages, int pageBytes, long position) {
+    this.position = position;
     this.pages = pages;
     this.pageBytes = pageBytes;
   }

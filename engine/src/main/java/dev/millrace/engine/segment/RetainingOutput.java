@@ -1,9 +1,10 @@
 package dev.millrace.engine.segment;
 
+import dev.millrace.engine.memory.TaskMemory;
+import dev.millrace.engine.scratch.ScratchOutput;
 import java.util.ArrayList;
 import java.util.List;
-import dev.millrace.engine.scratch.ScratchOutput;
-import dev.millrace.engine.memory.TaskMemory;
+
 /**
  * Keeps a file in the slot's free pages until its placeholders have been overwritten. Otherwise,
  * while the kernel is writing back, each overwrite becomes one more small write to the disk.

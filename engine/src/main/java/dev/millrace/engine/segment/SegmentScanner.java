@@ -13,20 +13,20 @@ public final class SegmentScanner implements Closeable {
   /** Bounds the buffer, the index window and a reader's two blocks, whatever the file. */
   public static final int MAX_MEMORY_BYTES = 200 << 10;
 
-  
   private static final int MIN_BUFFER_BYTES = 4 << 10;
   private static final int MAX_BUFFER_BYTES = 128 << 10;
   private static final int BUFFERED_SEGMENT_COUNT = 32;
- private static final int WINDOW_SEGMENT_COUNT = 512;
+  private static final int WINDOW_SEGMENT_COUNT = 512;
 
   private final MapOutputFile file;
   private final SegmentIdentity firstIdentity;
   private final int partitionCount;
   private final byte[] buffer;
-  /** The window of the index that contains the latest segment. */
-private long[] offsets = {};
 
-private long bufferOffset;
+  /** The window of the index that contains the latest segment. */
+  private long[] offsets = {};
+
+  private long bufferOffset;
   private long bufferEnd;
   private int nextPartition;
 
@@ -36,7 +36,8 @@ private long bufferOffset;
     file = MapOutputFile.open(path);
     this.partitionCount = partitionCount;
     long meanSegmentBytes = file.getLength() / partitionCount;
-    int capacity = Math.clamp(BUFFERED_SEGMENT_COUNT * meanSegmentBytes, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
+    int capacity =
+        Math.clamp(BUFFERED_SEGMENT_COUNT * meanSegmentBytes, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
     buffer = new byte[capacity + TaskMemory.PADDING_BYTES];
   }
 
@@ -49,7 +50,9 @@ private long bufferOffset;
   public BlockReader openNextSegment(SegmentCodec codec) throws IOException {
     int index = nextPartition % WINDOW_SEGMENT_COUNT;
     if (index == 0) {
-      offsets = file.readSegmentOffsets(nextPartition, Math.min(WINDOW_SEGMENT_COUNT, partitionCount - nextPartition));
+      offsets =
+          file.readSegmentOffsets(
+              nextPartition, Math.min(WINDOW_SEGMENT_COUNT, partitionCount - nextPartition));
     }
     nextPartition++;
     long offset = offsets[index];

@@ -121,7 +121,14 @@ public final class MapTask implements Task {
 
   private MapOutputWriter.Summary writeSegments(SortedRecords records, ScratchSpace scratch) {
     try (var codec = new SegmentCodec(definition.encoding());
-        var output = ScratchOutput.createFile(scratch, outputFile, resources.memory()); var writer = new MapOutputWriter(codec, output, resources.memory(), definition.taskIndex(), definition.partitionCount())) {
+        var output = ScratchOutput.createFile(scratch, outputFile, resources.memory());
+        var writer =
+            new MapOutputWriter(
+                codec,
+                output,
+                resources.memory(),
+                definition.taskIndex(),
+                definition.partitionCount())) {
       if (definition.program().hasCombiner()) {
         definition.program().combine(context, records, writer);
       } else {

@@ -1,33 +1,33 @@
 package dev.millrace.engine.task;
 
-import dev.millrace.engine.segment.MapOutputWriter;
-import dev.millrace.engine.program.RecordBatch;
-import dev.millrace.engine.scratch.ScratchOutput;
-import dev.millrace.engine.scratch.ScratchSpace;
-import dev.millrace.engine.segment.SegmentEncoding;
-import dev.millrace.engine.memory.TaskMemory;
-import java.lang.management.ManagementFactory;
-import dev.millrace.engine.segment.SegmentCodec;
-import dev.millrace.engine.segment.SegmentScanner;
 import static dev.millrace.engine.task.TaskFixture.deliverSegment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
+import dev.millrace.engine.memory.TaskMemory;
+import dev.millrace.engine.program.RecordBatch;
 import dev.millrace.engine.program.RecordSink;
 import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure.Kind;
+import dev.millrace.engine.scratch.ScratchOutput;
+import dev.millrace.engine.scratch.ScratchSpace;
+import dev.millrace.engine.segment.MapOutputWriter;
+import dev.millrace.engine.segment.SegmentCodec;
+import dev.millrace.engine.segment.SegmentEncoding;
+import dev.millrace.engine.segment.SegmentScanner;
 import dev.millrace.engine.segment.ShuffleTotals;
 import dev.millrace.engine.task.ScriptedProgram.Emitted;
 import dev.millrace.engine.task.ScriptedProgram.Group;
 import dev.millrace.engine.task.TaskFixture.MapOutput;
 import dev.millrace.engine.task.TaskResult.ReduceSummary;
-import com.sun.management.ThreadMXBean;
 import java.io.IOException;
 import java.io.PipedInputStream;
 import java.io.PipedOutputStream;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -137,7 +137,8 @@ class TaskLimitsTest {
       scanner.openNextSegment(codec);
     }
 
-    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(SegmentScanner.MAX_MEMORY_BYTES);
+    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
+        .isLessThan(SegmentScanner.MAX_MEMORY_BYTES);
   }
 
   @Test
@@ -160,7 +161,8 @@ class TaskLimitsTest {
     assertThat(memory.getReservedBytes()).isZero();
   }
 
-  @Test void limitsTheFilesOfTheFinalMerge() throws IOException {
+  @Test
+  void limitsTheFilesOfTheFinalMerge() throws IOException {
     var worker = new TaskFixture(directory, 64 << 20);
     List<Path> mergedFiles = new ArrayList<>();
     var program =

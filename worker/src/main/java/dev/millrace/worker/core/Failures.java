@@ -11,8 +11,12 @@ import java.util.regex.Pattern;
 public final class Failures {
   static final AttemptFailure DISK_FAILED =
       create(FailureCause.WORKER_FAULT, "the disk with the job's files has failed");
-  static final AttemptFailure TOO_MANY_RESULTS = create(FailureCause.INVALID_JOB, "the results of the job's tasks exceed a worker's memory; use a larger --split-size, fewer" + " reducers, counters or output partitions, or more workers");
- public static final AttemptFailure CANCELLED =
+  static final AttemptFailure TOO_MANY_RESULTS =
+      create(
+          FailureCause.INVALID_JOB,
+          "the results of the job's tasks exceed a worker's memory; use a larger --split-size, fewer"
+              + " reducers, counters or output partitions, or more workers");
+  public static final AttemptFailure CANCELLED =
       create(FailureCause.CANCELLED, "the attempt was cancelled");
   public static final AttemptFailure GROUP_ABORTED =
       create(FailureCause.GROUP_ABORTED, "another partition of its group failed");

@@ -204,7 +204,9 @@ final class JobTable {
   void discardFinishedAttempt(AttemptId attempt) {
     LocalJob job = jobs.get(attempt.getJob());
     ByteString record = job == null ? null : job.finishedAttempts.remove(attempt);
-    if (job == null || record == null) { return; }
+    if (job == null || record == null) {
+      return;
+    }
     job.retainedBytes -= record.size() + ATTEMPT_OVERHEAD_BYTES;
     if (job.hasMapOutput(attempt)) {
       JobPaths paths = job.disks.releasePaths(attempt);

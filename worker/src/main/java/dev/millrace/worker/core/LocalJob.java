@@ -24,9 +24,9 @@ final class LocalJob {
   final Map<AttemptId, ByteString> finishedAttempts = new LinkedHashMap<>();
 
   /** An estimate of the memory of {@link #finishedAttempts} and of all that describes them. */
- long retainedBytes;
+  long retainedBytes;
 
-/** Interrupts the installation of the job's files, if one is in progress. */
+  /** Interrupts the installation of the job's files, if one is in progress. */
   @Nullable Runnable preparation;
 
   /** The submitter's account, once the job is prepared on a worker that isolates users. */

@@ -1,7 +1,7 @@
 package dev.millrace.worker.disk;
 
-import dev.millrace.engine.segment.MapOutputFile;
 import com.google.protobuf.ByteString;
+import dev.millrace.engine.segment.MapOutputFile;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.security.PrivateFiles;
@@ -62,7 +62,8 @@ public final class InventoryFile {
       AttemptEnded ended = AttemptEnded.parseFrom(record);
       Path file = paths.getMapOutputFile(ended.getAttempt());
       // Outputs of an earlier format come first, so the later ones need no read.
-if (file.toFile().length() == ended.getResult().getMap().getStoredBytes() && (!attemptsByFile.isEmpty() || hasCurrentFormat(file))) {
+      if (file.toFile().length() == ended.getResult().getMap().getStoredBytes()
+          && (!attemptsByFile.isEmpty() || hasCurrentFormat(file))) {
         attemptsByFile.put(file, ended);
       }
     }

@@ -42,7 +42,10 @@ public final class ExecutorTraining {
     SegmentEncoding encoding = SegmentEncoding.forNetwork(new byte[KEY_BYTES]);
     Path file = directory.resolve("output");
     var scratch = new ScratchSpace(new TaskContext(0, PARTITION_COUNT, directory), Long.MAX_VALUE);
-    var memory = new TaskMemory(16 << 20); try (var codec = new SegmentCodec(encoding); var output = ScratchOutput.createFile(scratch, file, memory); var writer = new MapOutputWriter(codec, output, memory, 0, PARTITION_COUNT)) {
+    var memory = new TaskMemory(16 << 20);
+    try (var codec = new SegmentCodec(encoding);
+        var output = ScratchOutput.createFile(scratch, file, memory);
+        var writer = new MapOutputWriter(codec, output, memory, 0, PARTITION_COUNT)) {
       var batch = new RecordBatch(PARTITION_COUNT, 0);
       for (int partition = 0; partition < PARTITION_COUNT; partition++) {
         addRecords(batch, partition);

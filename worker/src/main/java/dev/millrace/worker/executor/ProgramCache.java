@@ -1,8 +1,8 @@
 package dev.millrace.worker.executor;
 
-import dev.millrace.protocol.message.Artifact;
 import dev.millrace.engine.loader.ProgramLoader;
 import dev.millrace.engine.program.JobProgram;
+import dev.millrace.protocol.message.Artifact;
 import java.util.LinkedHashMap;
 
 /** The loaded programs of the jobs that ran most recently. Used by the task thread only. */
@@ -21,7 +21,8 @@ final class ProgramCache {
   JobProgram getProgram(ExecutorJob job) {
     JobProgram program = programs.get(job);
     if (program == null) {
-      while (programs.size() >= MAX_PROGRAM_COUNT || (programs.size() >= MIN_PROGRAM_COUNT && sumArtifactBytes() > MAX_ARTIFACT_BYTES)) {
+      while (programs.size() >= MAX_PROGRAM_COUNT
+          || (programs.size() >= MIN_PROGRAM_COUNT && sumArtifactBytes() > MAX_ARTIFACT_BYTES)) {
         programs.pollFirstEntry().getValue().close();
       }
       program =
@@ -41,7 +42,10 @@ final class ProgramCache {
   }
 
   private long sumArtifactBytes() {
-    return programs.keySet().stream().flatMap(job -> job.definition.getProgram().getArtifactsList().stream()).mapToLong(Artifact::getLength).sum();
+    return programs.keySet().stream()
+        .flatMap(job -> job.definition.getProgram().getArtifactsList().stream())
+        .mapToLong(Artifact::getLength)
+        .sum();
   }
 
   void closeProgram(ExecutorJob job) {

@@ -34,6 +34,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Phaser;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -302,6 +303,26 @@ final class ShuffleTest {
                         .anyMatch(text -> text.startsWith("stalled: no bytes arrived")));
         harness.publishLocation(server.source(), 0, 1);
         assertThat(rows.get()).isEqualTo("key\tfirst\nkey\tsecond\n");
+      }
+    }
+  }
+
+  @Test
+  void reportsNoSourceWhileAllAreEquallyLate() throws Exception {
+    try (var harness = new ShuffleHarness(directory, 2, 1, false);
+        ServerSocket busy = new ServerSocket(0, 2, InetAddress.getLoopbackAddress());
+        PartitionFetcher fetcher =
+            harness.createFetcher(
+                new PartitionRange(0, 1), (_, _, _, input) -> input.read() >= 0)) {
+      harness.publishLocation(Fixtures.createSource("a", busy.getLocalPort()), 0, 0);
+      harness.publishLocation(Fixtures.createSource("b", busy.getLocalPort()), 1, 0);
+      fetcher.start();
+      try (Socket first = busy.accept();
+          Socket second = busy.accept()) {
+        first.getOutputStream().write(startResponse(100));
+        second.getOutputStream().write(startResponse(100));
+
+        assertThat(harness.failures.poll(3, TimeUnit.SECONDS)).isNull();
       }
     }
   }

@@ -60,7 +60,8 @@ final class Slot implements AutoCloseable {
     Files.deleteIfExists(outputFile);
     try (var codec = new SegmentCodec(encoding);
         var output = ScratchOutput.createFile(scratch, outputFile, memory)) {
-      var writer = new MapOutputWriter(codec, output, memory, mapIndex, context.getPartitionCount());
+      var writer =
+          new MapOutputWriter(codec, output, memory, mapIndex, context.getPartitionCount());
       writer.writeRecords(records);
       writer.finish();
     }

@@ -8,10 +8,12 @@ import dev.millrace.protocol.message.MapAttemptList;
 import dev.millrace.protocol.message.TransferTotal;
 import dev.millrace.worker.shuffle.ShuffleKeys;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * Delivers every map's segments of a range of partitions to a sink. It never gives up: it retries
@@ -52,6 +54,7 @@ public final class PartitionFetcher implements AutoCloseable {
   private final SilencePolicy silencePolicy = new SilencePolicy();
   private final Thread timer = Thread.ofVirtual().unstarted(this::runTimer);
   private final Map<SourceState, Fetch> fetches = new LinkedHashMap<>();
+  private final Set<SourceState> requestedSources = new HashSet<>();
   private final TransferLedger transfers = new TransferLedger();
   private PartitionRange range;
   private int stalledCount;
@@ -167,6 +170,8 @@ public final class PartitionFetcher implements AutoCloseable {
             plan.hasFewSources() ? FetchPlan.LARGE_SEGMENT_BYTES : Long.MAX_VALUE);
     source.observedBytes = 0;
     source.silentTicks = 0;
+    source.longestSilenceTicks = 0;
+    requestedSources.add(source);
     fetches.put(source, fetch);
     // Virtual threads share two processors.
     Thread.Builder thread =
@@ -196,6 +201,8 @@ public final class PartitionFetcher implements AutoCloseable {
         silencePolicy.recordLatency(fetch.getLatencyMillis());
         source.failureCount = 0;
         source.needsVerification = false;
+      } else if (fetch.getAcceptedCount() > 0) {
+        source.failureCount = 0; // It made progress, so only a retry that makes none is reported.
       } else if (!fetch.isAborted()) {
         recordFailure(source, failure);
       }
@@ -239,6 +246,8 @@ public final class PartitionFetcher implements AutoCloseable {
           stalledCount = 0;
           slowCount = 0;
           fetches.forEach(this::measureSilence);
+          silencePolicy.recordSilences(
+              requestedSources.stream().mapToInt(this::getBusySilenceTicks).toArray());
           fetches.forEach(this::handleSilence);
           plan.findReadySources(tick);
           startFetches();
@@ -254,12 +263,20 @@ public final class PartitionFetcher implements AutoCloseable {
     boolean isSilent = receivedBytes == source.observedBytes && fetch.isWaitingForSource();
     source.observedBytes = receivedBytes;
     source.silentTicks = isSilent ? source.silentTicks + 1 : 0;
+    source.longestSilenceTicks = Math.max(source.longestSilenceTicks, source.silentTicks);
     source.isStalled = source.silentTicks >= silencePolicy.getStallTicks();
     if (source.isStalled) {
       stalledCount++;
     } else if (transfers.isSlow(receivedBytes, fetch.getWaitNanos())) {
       slowCount++;
     }
+  }
+
+  /** A silence before the first byte is no sign of load, because this reducer may be cut off. */
+  private int getBusySilenceTicks(SourceState source) {
+    Fetch fetch = fetches.get(source);
+    boolean hasAnswered = fetch == null ? source.failureCount == 0 : fetch.getReceivedBytes() > 0;
+    return hasAnswered ? source.longestSilenceTicks : 0;
   }
 
   private void handleSilence(SourceState source, Fetch fetch) {

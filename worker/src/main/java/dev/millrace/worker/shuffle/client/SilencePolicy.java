@@ -1,9 +1,11 @@
 package dev.millrace.worker.shuffle.client;
 
+import java.util.Arrays;
+
 /**
  * Decides how long a source may be silent, in ticks of the fetcher's timer. Limits grow with the
- * time that this reducer's other requests take to start answering, so that an overloaded cluster
- * gets neither more requests nor more complaints.
+ * time that this reducer's other requests take to start answering, and with their silences, so that
+ * an overloaded cluster gets neither more requests nor more complaints.
  */
 final class SilencePolicy {
   static final int TICKS_PER_SECOND = 5;
@@ -14,6 +16,14 @@ final class SilencePolicy {
   private static final double OVERLOAD_LATENCY_TICKS = 1.5;
 
   private double meanLatencyTicks;
+  private int peerSilenceTicks;
+
+  /** Records the longest silence of each source's running or latest request. */
+  void recordSilences(int[] silenceTicks) {
+    Arrays.sort(silenceTicks);
+    // Three quarters of the sources are at least this late. A sole source has no peer.
+    peerSilenceTicks = silenceTicks.length < 2 ? 0 : silenceTicks[silenceTicks.length / 4];
+  }
 
   void recordLatency(long latencyMillis) {
     meanLatencyTicks += (latencyMillis * TICKS_PER_SECOND / 1000.0 - meanLatencyTicks) / 8;
@@ -36,7 +46,10 @@ final class SilencePolicy {
 
   /** Returns the silence after which the coordinator is told. */
   int getReportTicks() {
-    return Math.clamp((long) (12 * meanLatencyTicks), 2 * TICKS_PER_SECOND, 20 * TICKS_PER_SECOND);
+    return Math.clamp(
+        Math.max((long) (12 * meanLatencyTicks), 4L * peerSilenceTicks),
+        2 * TICKS_PER_SECOND,
+        20 * TICKS_PER_SECOND);
   }
 
   /**

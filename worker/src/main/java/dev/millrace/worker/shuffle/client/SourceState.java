@@ -35,6 +35,9 @@ final class SourceState {
   long observedBytes;
   int silentTicks;
 
+  /** Of the running or latest request. */
+  int longestSilenceTicks;
+
   SourceState(int id, ShuffleSource source, long rank) {
     this(id, source, rank, new IntList(), false);
   }

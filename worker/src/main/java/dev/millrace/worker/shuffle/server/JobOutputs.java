@@ -26,7 +26,6 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
@@ -237,7 +236,8 @@ public final class JobOutputs {
   private final class CatalogActions implements OutputCatalog.Actions {
     @Override
     public void startMerge(MergedOutput output) {
-      mergeThreads.submitAction(merger.computeMaxMemoryBytes(output.getInputs().size()), () -> runMerge(output));
+      mergeThreads.submitAction(
+          merger.computeMaxMemoryBytes(output.getInputs().size()), () -> runMerge(output));
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.millrace.worker.shuffle.server;
 import dev.millrace.worker.disk.DaemonThreads;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+
 /** Runs the merges of all jobs in arrival order, within one limit on their memory. Thread-safe. */
 final class MergeExecutor {
   private final Executor threads;

@@ -11,7 +11,6 @@ import dev.millrace.protocol.message.SignedRequest;
 import dev.millrace.protocol.transport.Closeables;
 import dev.millrace.protocol.transport.Frames;
 import dev.millrace.worker.disk.ChunkLoader;
-import dev.millrace.worker.disk.DaemonThreads;
 import dev.millrace.worker.shuffle.RelayCipher;
 import dev.millrace.worker.shuffle.ShuffleKeys;
 import dev.millrace.worker.shuffle.ShuffleLimits;
@@ -31,7 +30,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -44,7 +42,7 @@ public final class ShuffleServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ShuffleServer.class);
 
   private static final int BACKLOG = 4096;
-private static final int MAX_MERGE_MEMORY_BYTES = 192 << 20;
+  private static final int MAX_MERGE_MEMORY_BYTES = 192 << 20;
   private static final Duration ACCEPT_RETRY_DELAY = Duration.ofMillis(100);
 
   /** Answers an authenticated peer. It may block. */

@@ -1,10 +1,11 @@
 package dev.millrace.worker.shuffle.server;
 
-import java.util.concurrent.Semaphore;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 final class MergeExecutorTest {
@@ -14,7 +15,12 @@ final class MergeExecutorTest {
     var started = new Semaphore(0);
     var mayEnd = new Semaphore(0);
     for (int index = 0; index < 4; index++) {
-      executor.submitAction(40, () -> { started.release(); mayEnd.acquireUninterruptibly(); });
+      executor.submitAction(
+          40,
+          () -> {
+            started.release();
+            mayEnd.acquireUninterruptibly();
+          });
     }
 
     started.acquire(2);

@@ -1,15 +1,17 @@
 package dev.millrace.worker.shuffle.server;
 
-import java.util.stream.IntStream;
-import dev.millrace.engine.segment.PartitionRange;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.engine.segment.PartitionRange;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 final class RequestedRangesTest {
   @Test
   void extendsARangeOverAdjacentRequestsOnly() {
     var ranges = new RequestedRanges();
-    IntStream.of(40, 16, 0, 24, 16, 56).forEach(first -> ranges.addRange(new PartitionRange(first, 8)));
+    IntStream.of(40, 16, 0, 24, 16, 56)
+        .forEach(first -> ranges.addRange(new PartitionRange(first, 8)));
     ranges.addRange(new PartitionRange(30, 10));
 
     assertThat(ranges.extendRange(new PartitionRange(24, 8))).isEqualTo(new PartitionRange(16, 32));
