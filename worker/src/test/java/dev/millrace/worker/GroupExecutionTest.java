@@ -31,6 +31,7 @@ final class GroupExecutionTest {
   private final List<String> keys = new ArrayList<>();
   private TestWorker worker;
   private DefineJob job;
+  private long computeNanos;
 
   @BeforeEach
   void startWorker(@TempDir Path directory) throws Exception {
@@ -66,6 +67,7 @@ final class GroupExecutionTest {
     worker.cancelAttempt(members.get(1));
 
     assertThat(takeOutcomes()).containsExactly("result", "CANCELLED", "result", "result");
+    assertThat(computeNanos).isPositive();
   }
 
   @ParameterizedTest
@@ -112,6 +114,7 @@ final class GroupExecutionTest {
       AttemptEnded ended = worker.coordinator.takeEnd(member);
       outcomes.add(ended.hasResult() ? "result" : ended.getFailure().getCause().name());
       if (ended.hasResult()) {
+        computeNanos += ended.getComputeNanos();
         assertThat(TestWorker.readOutput(job, ended))
             .isEqualTo(keys.get(member.getTaskIndex()) + "\t1\n");
       }

@@ -3,6 +3,7 @@ package dev.millrace.worker.core;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.GroupMember;
 import dev.millrace.protocol.message.Register;
 import dev.millrace.protocol.message.StartAttempt;
 import dev.millrace.protocol.message.TransferKind;
@@ -94,6 +95,16 @@ final class AttemptQueue implements Slot.Listener {
   void cancelAttempt(AttemptId id) {
     jobs.discardFinishedAttempt(id);
     stopMembers((_, member) -> member.getId().equals(id), Failures.CANCELLED);
+  }
+
+  void changeReplicaHosts(GroupMember changed) {
+    for (LocalGroup group : listGroups()) {
+      LocalAttempt member = group.findMember(changed.getAttempt().getTaskIndex());
+      if (member != null && member.getId().equals(changed.getAttempt())) {
+        member.definition = changed;
+        slots.forEach(slot -> slot.forwardReplicaHosts(member));
+      }
+    }
   }
 
   void removeJob(LocalJob job) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One member of a {@link LocalGroup}. */
 final class LocalAttempt {
-  final GroupMember definition;
+  GroupMember definition;
   AttemptProgress progress;
 
   /** The totals, without fetches, that the {@link TransferMeter} has counted. */

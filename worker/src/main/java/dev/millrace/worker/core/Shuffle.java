@@ -8,7 +8,9 @@ import dev.millrace.protocol.message.LocationDelta;
 import dev.millrace.protocol.message.LocationHint;
 import dev.millrace.protocol.message.LocationQuery;
 import dev.millrace.protocol.message.OutputLost;
+import dev.millrace.protocol.message.TransferTotal;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** What this worker serves to its peers, and requests from them. */
@@ -27,6 +29,9 @@ public interface Shuffle {
   void registerJob(DefineJob definition, Consumer<OutputLost> lossListener);
 
   void addOutput(AttemptEnded ended, Path file);
+
+  /** Returns the total of kind {@code SHUFFLE_READ} so far, if there has been such a read. */
+  List<TransferTotal> listDiskReads();
 
   /** Answers peers' location queries for {@code job} from {@code list}. */
   void publishLocations(JobKey job, LocationList list);

@@ -192,6 +192,13 @@ final class Slot implements ExecutorStarter.Listener {
     }
   }
 
+  /** Tells the executor, if it has the member. */
+  void forwardReplicaHosts(LocalAttempt member) {
+    if (group != null && group.isSent && group.members.contains(member)) {
+      executor.process.send(ExecutorCommand.newBuilder().setChangeReplicaHosts(member.definition));
+    }
+  }
+
   void resetLocations() {
     executor.resetLocations();
   }
@@ -325,7 +332,10 @@ final class Slot implements ExecutorStarter.Listener {
         result.putPhaseNanos("startup", loadNanos + member.startupNanos);
         endMember(
             member,
-            AttemptEnded.newBuilder().setResult(result).setBlockedNanos(report.getBlockedNanos()));
+            AttemptEnded.newBuilder()
+                .setResult(result)
+                .setComputeNanos(report.getComputeNanos())
+                .setBlockedNanos(report.getBlockedNanos()));
       }
       case FAILURE -> {
         if (state == State.KILLED || isCausedByGroup(current, report.getFailure())) {

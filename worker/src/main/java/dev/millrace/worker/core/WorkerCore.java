@@ -18,6 +18,7 @@ import dev.millrace.protocol.message.LocationHint;
 import dev.millrace.protocol.message.Register;
 import dev.millrace.protocol.message.Registered;
 import dev.millrace.protocol.message.StartAttempt;
+import dev.millrace.protocol.message.TransferTotal;
 import dev.millrace.protocol.message.WorkerMessage;
 import dev.millrace.worker.disk.JobPaths;
 import java.util.List;
@@ -32,6 +33,7 @@ public final class WorkerCore {
 
   private final Register identity;
   private final Installer installer;
+  private final Shuffle shuffle;
   private final TransferMeter transfers = new TransferMeter();
   private final LeaderLink link;
   private final JobTable jobs;
@@ -41,6 +43,7 @@ public final class WorkerCore {
   private final LocationRelay locationRelay;
   private int heartbeatIntervalMillis = DEFAULT_HEARTBEAT_INTERVAL_MILLIS;
   private long startedAttemptCount;
+  private List<TransferTotal> measuredDiskReads = List.of();
 
   /**
    * Creates an idle worker. {@code identity} holds the fields of a registration that never change.
@@ -48,6 +51,7 @@ public final class WorkerCore {
   public WorkerCore(Register identity, Environment environment) {
     this.identity = identity;
     installer = environment.installer();
+    shuffle = environment.shuffle();
     link = new LeaderLink(environment.time());
     jobs = new JobTable(environment, link);
     attempts = new AttemptQueue(identity, environment, link, jobs, transfers);
@@ -140,7 +144,8 @@ public final class WorkerCore {
         JobCredentials reply = message.getJobCredentials();
         ifJobIsDefined(reply.getJob(), job -> credentials.acceptReply(job, reply));
       }
-      case CHANGE_REPLICA_HOSTS, REGISTERED, REFUSED, BODY_NOT_SET -> {}
+      case CHANGE_REPLICA_HOSTS -> attempts.changeReplicaHosts(message.getChangeReplicaHosts());
+      case REGISTERED, REFUSED, BODY_NOT_SET -> {}
     }
     return true;
   }
@@ -181,6 +186,9 @@ public final class WorkerCore {
     }
     attempts.measureTransfers();
     copies.measureTransfers();
+    List<TransferTotal> diskReads = shuffle.listDiskReads();
+    transfers.addGrowth(measuredDiskReads, diskReads);
+    measuredDiskReads = diskReads;
     heartbeat.addAllTransfers(transfers.takeIncrements());
     link.sendHeartbeat(heartbeat.build());
     jobs.startDeferredDiskWork();

@@ -12,6 +12,7 @@ import dev.millrace.protocol.message.LocationHint;
 import dev.millrace.protocol.message.LocationQuery;
 import dev.millrace.protocol.message.OutputLost;
 import dev.millrace.protocol.message.RelayRequest;
+import dev.millrace.protocol.message.TransferTotal;
 import dev.millrace.worker.core.LocationList;
 import dev.millrace.worker.core.Shuffle;
 import dev.millrace.worker.disk.DataDirectories;
@@ -23,6 +24,7 @@ import dev.millrace.worker.shuffle.server.ShuffleServer;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -92,6 +94,11 @@ final class ShuffleDriver implements Shuffle {
 
   void removeOutput(AttemptId attempt) {
     getJob(attempt.getJob()).outputs().removeOutput(attempt);
+  }
+
+  @Override
+  public List<TransferTotal> listDiskReads() {
+    return server.listDiskReads();
   }
 
   @Override

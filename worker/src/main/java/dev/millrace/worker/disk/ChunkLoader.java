@@ -1,6 +1,7 @@
 package dev.millrace.worker.disk;
 
 import dev.millrace.storage.Libc;
+import dev.millrace.storage.TransferMeter;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -13,14 +14,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 
 /**
- * Reads files into the page cache in large aligned chunks, so that one seek serves the many small
- * ranges that other callers need next. Each disk reads a few chunks at a time, in the order of
- * arrival, and callers that need the same chunk share its read. Thread-safe.
+ * Reads files into the page cache in large chunks, so that one seek serves the many small ranges
+ * that other callers need next. Each disk reads a few chunks at a time, in the order of arrival,
+ * and callers that need the same chunk share its read. Thread-safe.
  *
  * <p>A caller has at most one chunk queued, and a virtual thread waits without its carrier.
  */
 public final class ChunkLoader {
-  public static final int MAX_CHUNK_BYTES = 4 << 20;
+  /** A spinning disk transfers this much in little more than the time of one seek. */
+  public static final int MAX_CHUNK_BYTES = 2 << 20;
 
   /** One read is queued in the kernel while the disk performs another. */
   private static final int READS_PER_DISK = 2;
@@ -32,10 +34,15 @@ public final class ChunkLoader {
   private static final ThreadLocal<MemorySegment> DISCARDED_BYTES =
       ThreadLocal.withInitial(() -> Arena.ofAuto().allocate(MAX_CHUNK_BYTES));
 
-  private record Chunk(Path file, long offset) {}
+  private record Chunk(Path file, long offset, int length) {}
 
   private final Map<Object, Executor> readersByDevice = new ConcurrentHashMap<>();
-  private final Map<Chunk, CompletableFuture<Boolean>> pendingReads = new ConcurrentHashMap<>();
+  private final Map<Chunk, CompletableFuture<Integer>> pendingReads = new ConcurrentHashMap<>();
+
+  // Guarded by this.
+  private final TransferMeter.Stopwatch busyTime = new TransferMeter.Stopwatch();
+  private int loadCount;
+  private long loadedBytes;
 
   /** Returns whether a range of {@code channel} can be read without the disk. */
   public static boolean isCached(FileChannel channel, long offset, long length) throws IOException {
@@ -57,33 +64,58 @@ public final class ChunkLoader {
         readersByDevice.computeIfAbsent(
             Files.getAttribute(file, "unix:dev"),
             _ -> DaemonThreads.createPool("chunk-loader-", READS_PER_DISK));
-    var chunk = new Chunk(file, offset);
-    CompletableFuture<Boolean> read =
+    var chunk = new Chunk(file, offset, Math.min(length, MAX_CHUNK_BYTES));
+    CompletableFuture<Integer> read =
         pendingReads.computeIfAbsent(
             chunk,
-            _ ->
-                CompletableFuture.supplyAsync(
-                    () -> tryReadChunk(chunk, Math.min(length, MAX_CHUNK_BYTES)), readers));
+            _ -> {
+              startLoad();
+              return CompletableFuture.supplyAsync(() -> readChunk(chunk), readers)
+                  .whenComplete((byteCount, _) -> endLoad(byteCount == null ? 0 : byteCount));
+            });
     read.join();
     pendingReads.remove(chunk, read);
+  }
+
+  public synchronized long getLoadedBytes() {
+    return loadedBytes;
+  }
+
+  /** Returns for how long at least one chunk has been queued or being read. */
+  public synchronized long getBusyNanos() {
+    return busyTime.getTotalNanos();
+  }
+
+  private synchronized void startLoad() {
+    if (loadCount++ == 0) {
+      busyTime.startInterval();
+    }
+  }
+
+  private synchronized void endLoad(int byteCount) {
+    loadedBytes += byteCount;
+    if (--loadCount == 0) {
+      busyTime.endInterval();
+    }
   }
 
   /**
    * Turns off the kernel's read-ahead, for which Java has no call. It adds up to several MiB for
    * each file, which evict other files' chunks before they have been served.
    */
-  private static boolean tryReadChunk(Chunk chunk, int length) {
+  private static int readChunk(Chunk chunk) {
     try (Arena arena = Arena.ofConfined()) {
       long path = arena.allocateFrom(chunk.file().toString()).address();
       int descriptor = Libc.callFunction("open", path, O_RDONLY_CLOEXEC);
       if (descriptor < 0) {
-        return false;
+        return 0;
       }
       Libc.callFunction("posix_fadvise", descriptor, 0, 0, POSIX_FADV_RANDOM);
       long buffer = DISCARDED_BYTES.get().address();
-      int byteCount = Libc.callFunction("pread", descriptor, buffer, length, chunk.offset());
+      int byteCount =
+          Libc.callFunction("pread", descriptor, buffer, chunk.length(), chunk.offset());
       Libc.callFunction("close", descriptor);
-      return byteCount > 0;
+      return Math.max(0, byteCount);
     }
   }
 }

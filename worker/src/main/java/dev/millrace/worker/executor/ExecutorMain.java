@@ -74,6 +74,7 @@ public final class ExecutorMain {
           taskThread.submitAttempt(getJob.apply(run.getStart().getAttempt().getJob()), run);
         }
         case CANCEL_ATTEMPT -> taskThread.cancelAttempt(command.getCancelAttempt());
+        case CHANGE_REPLICA_HOSTS -> taskThread.changeReplicaHosts(command.getChangeReplicaHosts());
         case LOCATION_DELTA ->
             getJob
                 .apply(command.getLocationDelta().getJob())

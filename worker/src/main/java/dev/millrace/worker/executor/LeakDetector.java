@@ -106,9 +106,7 @@ final class LeakDetector {
   }
 
   private Optional<String> findLeakedNativeMemory() {
-    long nativeBytes =
-        ProcFiles.readAnonymousBytes(ProcessHandle.current().pid())
-            - Runtime.getRuntime().totalMemory();
+    long nativeBytes = ProcFiles.readOwnAnonymousBytes() - Runtime.getRuntime().totalMemory();
     return nativeBytes > MAX_NATIVE_BYTES
         ? Optional.of("jobs left " + ByteSizes.formatBytes(nativeBytes) + " of native memory")
         : Optional.empty();

@@ -36,7 +36,7 @@ final class ResourceLimits {
                 checkLimit(
                     FailureCause.MEMORY_LIMIT,
                     "heap and native memory",
-                    ProcFiles.readAnonymousBytes(ProcessHandle.current().pid()),
+                    ProcFiles.readOwnAnonymousBytes(),
                     memoryLimitBytes + NON_HEAP_ALLOWANCE_BYTES))
         .or(
             () ->

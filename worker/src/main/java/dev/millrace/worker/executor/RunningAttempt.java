@@ -18,6 +18,7 @@ import dev.millrace.worker.process.BoundedOutput;
 import dev.millrace.worker.shuffle.client.PartitionFetcher;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,9 @@ final class RunningAttempt {
     ENDED
   }
 
-  final GroupMember definition;
+  /** Its replica hosts can change. */
+  volatile GroupMember definition;
+
   final TransferMeter transferMeter = new TransferMeter();
   final CompletableFuture<Boolean> end = new CompletableFuture<>();
   private final MessageSender<ExecutorReport> reports;
@@ -47,6 +50,7 @@ final class RunningAttempt {
   /** Set if this member has waited for the group's fetch, and therefore reports it. */
   private volatile @Nullable PartitionFetcher fetcher;
 
+  private volatile @Nullable ComputeTimer computeTimer;
   private volatile boolean cancelled;
   private volatile State state = State.WAITING;
 
@@ -70,7 +74,7 @@ final class RunningAttempt {
   }
 
   /** Makes this the current member. The worker knows without a report that the first one is. */
-  void start(boolean isFirst, AttemptPhase phase) {
+  void start(boolean isFirst, AttemptPhase phase, boolean usesChildProcess) {
     if (!isFirst) {
       reports.sendAndWait(
           ExecutorReport.newBuilder()
@@ -78,6 +82,7 @@ final class RunningAttempt {
               .setProgress(AttemptProgress.newBuilder().setPhase(phase))
               .build());
     }
+    computeTimer = new ComputeTimer(usesChildProcess, transferMeter);
     state = State.COMPUTING;
   }
 
@@ -96,6 +101,7 @@ final class RunningAttempt {
 
   /** Reports the outcome of {@code sync} from another thread, which a cancellation abandons. */
   synchronized void startSync(Supplier<ExecutorReport.Builder> sync) {
+    Objects.requireNonNull(computeTimer).stop();
     Thread.ofPlatform().daemon().name("sync").start(() -> reportOutcome(sync.get()));
     if (state == State.COMPUTING) {
       reportOutput(taskOutput.takeAll());
@@ -134,6 +140,7 @@ final class RunningAttempt {
     AttemptProgress.Builder message =
         AttemptProgress.newBuilder()
             .addAllTransfers(listTransfers())
+            .setComputeNanos(getComputeNanos())
             .setBlockedNanos(transferMeter.blockedTime.getTotalNanos())
             .setDataDescription(describeData());
     PartitionFetcher currentFetcher = fetcher;
@@ -164,6 +171,7 @@ final class RunningAttempt {
     sendOutcome(
         outcome
             .addAllTransfers(listTransfers())
+            .setComputeNanos(getComputeNanos())
             .setBlockedNanos(transferMeter.blockedTime.getTotalNanos()));
   }
 
@@ -178,6 +186,11 @@ final class RunningAttempt {
     if (state != State.ENDED) {
       reports.send(report.setTaskIndex(getId().getTaskIndex()).build());
     }
+  }
+
+  private long getComputeNanos() {
+    ComputeTimer timer = computeTimer;
+    return timer == null ? 0 : timer.getNanos();
   }
 
   private void abandonSyncIfCancelled() {

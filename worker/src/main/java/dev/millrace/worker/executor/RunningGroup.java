@@ -15,10 +15,13 @@ import dev.millrace.protocol.message.AttemptPhase;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.ExecutorReport;
 import dev.millrace.protocol.message.FetchFailed;
+import dev.millrace.protocol.message.GroupMember;
 import dev.millrace.protocol.message.RunAttempt;
 import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.protocol.transport.MessageSender;
+import dev.millrace.storage.HostPreferences;
 import dev.millrace.storage.InputSplit;
+import dev.millrace.storage.Storage;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.worker.disk.JobPaths;
 import dev.millrace.worker.disk.LocalFiles;
@@ -47,6 +50,9 @@ final class RunningGroup implements PartitionFetcher.Listener {
   private final Path mapOutputFile;
   private volatile RunningAttempt current;
   private volatile @Nullable SharedFetch fetch;
+
+  /** Guarded by this. */
+  private @Nullable Storage storage;
 
   RunningGroup(
       ExecutorJob job,
@@ -95,9 +101,29 @@ final class RunningGroup implements PartitionFetcher.Listener {
     narrowFetch();
   }
 
+  synchronized void changeReplicaHosts(GroupMember changed) {
+    members.stream()
+        .filter(member -> member.getId().equals(changed.getAttempt()))
+        .forEach(member -> member.definition = changed);
+    if (storage != null) {
+      applyHostPreferences(storage);
+    }
+  }
+
+  /** Makes {@code target} use the current member's hosts, also after they have changed. */
+  synchronized void applyHostPreferences(Storage target) {
+    storage = target;
+    target.setHostPreferences(
+        new HostPreferences(
+            current.definition.getReplicaHostsList(), command.getStart().getAvoidedHostsList()));
+  }
+
   void startMember(RunningAttempt member) {
     boolean isFirst = member.equals(members.getFirst());
-    member.start(isFirst, hasAllSegments() ? AttemptPhase.REDUCING : AttemptPhase.FETCHING);
+    member.start(
+        isFirst,
+        hasAllSegments() ? AttemptPhase.REDUCING : AttemptPhase.FETCHING,
+        job.settings.getJobClassName().isEmpty());
     current = member;
     if (isFirst && command.getRepeated()) {
       LocalFiles.deleteRecursively(scratchDirectory);

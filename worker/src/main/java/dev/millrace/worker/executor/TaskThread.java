@@ -12,9 +12,9 @@ import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.AttemptResult;
 import dev.millrace.protocol.message.ExecutorReport;
 import dev.millrace.protocol.message.ExecutorSettings;
+import dev.millrace.protocol.message.GroupMember;
 import dev.millrace.protocol.message.RunAttempt;
 import dev.millrace.protocol.transport.MessageSender;
-import dev.millrace.storage.HostPreferences;
 import dev.millrace.storage.Storage;
 import dev.millrace.worker.core.Failures;
 import dev.millrace.worker.process.BoundedOutput;
@@ -91,6 +91,13 @@ final class TaskThread {
     RunningGroup group = latestGroup.get();
     if (group != null) {
       group.cancelMember(id);
+    }
+  }
+
+  void changeReplicaHosts(GroupMember member) {
+    RunningGroup group = latestGroup.get();
+    if (group != null) {
+      group.changeReplicaHosts(member);
     }
   }
 
@@ -228,10 +235,7 @@ final class TaskThread {
     long startupNanos = System.nanoTime() - startNanos;
     RunningAttempt member = group.getCurrent();
     Storage storage = identity.getStorage(group.command.getStorageTokens());
-    storage.setHostPreferences(
-        new HostPreferences(
-            member.definition.getReplicaHostsList(),
-            group.command.getStart().getAvoidedHostsList()));
+    group.applyHostPreferences(storage);
     storage.setTransferMeter(member.transferMeter);
     var resources =
         new TaskResources(

@@ -6,6 +6,8 @@ import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -19,6 +21,9 @@ public final class ProcFiles {
   private static final int SESSION_INDEX = 3;
   private static final Pattern PRIVATE_MEMORY =
       Pattern.compile("(?:Pss_Anon|Pss_Shmem|SwapPss): +([0-9]+) kB");
+
+  private static final Pattern RESIDENT_MEMORY =
+      Pattern.compile("(?:RssAnon|RssShmem|VmSwap):\\s+([0-9]+) kB");
 
   private static final int MAX_HEAD_BYTES = 2048;
 
@@ -45,8 +50,32 @@ public final class ProcFiles {
 
   /** Returns the memory that no file backs. Pages that forked processes share count once in all. */
   public static long readAnonymousBytes(long pid) {
-    return PRIVATE_MEMORY
-        .matcher(readFile(pid, "smaps_rollup"))
+    return sumBytes(PRIVATE_MEMORY, readFile(pid, "smaps_rollup"));
+  }
+
+  /** Like {@link #readAnonymousBytes} for this process, without a walk of its page tables. */
+  public static long readOwnAnonymousBytes() {
+    return sumBytes(RESIDENT_MEMORY, readFile("self/status", 16 * MAX_HEAD_BYTES));
+  }
+
+  /** Returns the calling thread's directory, relative to {@code /proc}. */
+  public static String findThreadDirectory() {
+    try {
+      return Files.readSymbolicLink(Path.of("/proc/thread-self")).toString();
+    } catch (IOException _) {
+      return "thread-self";
+    }
+  }
+
+  /** Returns for how long a thread has run or waited for a processor. */
+  public static long readRunnableNanos(String threadDirectory) {
+    String[] fields = readFile(threadDirectory + "/schedstat", MAX_HEAD_BYTES).split(" ", 3);
+    return fields.length < 3 ? 0 : Long.parseLong(fields[0]) + Long.parseLong(fields[1]);
+  }
+
+  private static long sumBytes(Pattern kibibyteField, String text) {
+    return kibibyteField
+        .matcher(text)
         .results()
         .mapToLong(match -> Long.parseLong(match.group(1)) << 10)
         .sum();

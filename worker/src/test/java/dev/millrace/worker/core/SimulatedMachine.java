@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.millrace.engine.sequential.SequentialWriter.Outcome;
 import dev.millrace.protocol.message.ArtifactChunk;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptId;
@@ -15,6 +16,7 @@ import dev.millrace.protocol.message.LocationDelta;
 import dev.millrace.protocol.message.LocationHint;
 import dev.millrace.protocol.message.LocationQuery;
 import dev.millrace.protocol.message.OutputLost;
+import dev.millrace.protocol.message.TransferTotal;
 import dev.millrace.storage.identity.OsAccount;
 import dev.millrace.worker.disk.JobPaths;
 import java.io.UncheckedIOException;
@@ -142,6 +144,11 @@ final class SimulatedMachine implements Disks, Installer, Shuffle {
   public void addOutput(AttemptEnded ended, Path file) {
     checkServed(ended.getAttempt().getJob());
     servedOutputs.put(ended.getAttempt(), file);
+  }
+
+  @Override
+  public List<TransferTotal> listDiskReads() {
+    return List.of();
   }
 
   @Override

@@ -22,7 +22,11 @@ final class ChunkLoaderTest {
       FileChannel channel = file.getChannel();
       Assumptions.assumeFalse(ChunkLoader.isCached(channel, CHUNK_BYTES + 100, 100));
 
-      new ChunkLoader().loadChunk(path, CHUNK_BYTES, CHUNK_BYTES);
+      var loader = new ChunkLoader();
+      loader.loadChunk(path, CHUNK_BYTES, CHUNK_BYTES);
+
+      assertThat(loader.getLoadedBytes()).isEqualTo(CHUNK_BYTES);
+      assertThat(loader.getBusyNanos()).isPositive().isEqualTo(loader.getBusyNanos());
 
       Assumptions.assumeFalse(
           Files.getFileStore(path).type().equals("tmpfs"), "tmpfs caches no holes");

@@ -35,8 +35,7 @@ record FetchHandler(
     Predicate<Path> isOnFailedDisk) {
   private static final Logger LOG = LoggerFactory.getLogger(FetchHandler.class);
 
-  /** A spinning disk transfers this much in little more than the time of one seek. */
-  private static final int CHUNK_BYTES = ChunkLoader.MAX_CHUNK_BYTES / 2;
+  private static final int CHUNK_BYTES = ChunkLoader.MAX_CHUNK_BYTES;
 
   /** Returns why an authenticated {@code request} cannot be served, if it cannot. */
   Optional<String> findRefusal(FetchRequest request) {

@@ -8,6 +8,8 @@ import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.OutputLost;
 import dev.millrace.protocol.message.RelayRequest;
 import dev.millrace.protocol.message.SignedRequest;
+import dev.millrace.protocol.message.TransferKind;
+import dev.millrace.protocol.message.TransferTotal;
 import dev.millrace.protocol.transport.Closeables;
 import dev.millrace.protocol.transport.Frames;
 import dev.millrace.worker.disk.ChunkLoader;
@@ -24,6 +26,7 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
@@ -112,6 +115,19 @@ public final class ShuffleServer implements AutoCloseable {
 
   public int getPort() {
     return serverChannel.socket().getLocalPort();
+  }
+
+  /** Returns what requests have read from the disks, if anything. */
+  public List<TransferTotal> listDiskReads() {
+    long busyNanos = chunkLoader.getBusyNanos();
+    return busyNanos == 0
+        ? List.of()
+        : List.of(
+            TransferTotal.newBuilder()
+                .setKind(TransferKind.SHUFFLE_READ)
+                .setByteCount(chunkLoader.getLoadedBytes())
+                .setWaitNanos(busyNanos)
+                .build());
   }
 
   /** Starts serving a job. {@code lossListener} learns of requested outputs that are unusable. */
