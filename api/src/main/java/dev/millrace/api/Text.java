@@ -7,7 +7,6 @@ import dev.millrace.api.internal.DelimitedFields;
 import dev.millrace.api.internal.JsonObject;
 import dev.millrace.api.internal.JsonStrings;
 import dev.millrace.api.internal.Numbers;
-import dev.millrace.api.internal.ParsedLines;
 import dev.millrace.api.internal.Timestamps;
 import dev.millrace.api.internal.Utf8;
 import java.math.BigDecimal;
@@ -138,9 +137,7 @@ public final class Text implements Comparable<Text> {
   /** Returns all CSV fields, unquoted. */
   public List<Text> splitCsv(char delimiter) {
     List<Text> fields = new ArrayList<>();
-    var record = new CsvParser(delimiter);
-    ParsedLines.recordSplit(bytes, start, end, delimiter);
-    record.parseRecord(bytes, start, end);
+    CsvParser record = new CsvParser(delimiter).parseRecord(bytes, start, end);
     for (int index = 0; index < record.getFieldCount(); index++) {
       fields.add(wrapCsvField(bytes, record.getField(index), record));
     }
@@ -165,9 +162,10 @@ public final class Text implements Comparable<Text> {
   }
 
   /**
-   * Parses an optional sign and ASCII digits.
+   * Parses an integer in any exact notation, such as {@code -12}, {@code 12.0} or {@code 1.2E1}.
    *
-   * @throws NumberFormatException for any other text, spaces included, and on overflow
+   * @throws NumberFormatException for any other text, spaces included, on overflow, and for {@code
+   *     1.000}, whose point may separate thousands
    */
   public long parseLong() {
     return Numbers.parseLong(bytes, start, end);
@@ -178,7 +176,10 @@ public final class Text implements Comparable<Text> {
     return Numbers.parseInt(bytes, start, end);
   }
 
-  /** Parses a decimal number with an optional exponent, {@code NaN} or {@code [-]Infinity}. */
+  /**
+   * Parses a decimal number with an optional exponent, or {@code NaN}, {@code inf} or {@code
+   * Infinity} in any case.
+   */
   public double parseDouble() {
     return Numbers.parseDouble(bytes, start, end);
   }

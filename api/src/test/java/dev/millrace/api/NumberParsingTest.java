@@ -30,10 +30,10 @@ class NumberParsingTest {
       Text text = TextTest.createView(random, string);
       assertThat(tryParse(text::parseLong))
           .as(string)
-          .isEqualTo(tryParse(() -> Long.parseLong(string)));
+          .isEqualTo(tryParse(() -> Long.parseLong(removeZeroFraction(string))));
       assertThat(tryParse(text::parseInt))
           .as(string)
-          .isEqualTo(tryParse(() -> Integer.parseInt(string)));
+          .isEqualTo(tryParse(() -> Integer.parseInt(removeZeroFraction(string))));
       assertThat(tryParse(text::parseDouble))
           .as(string)
           .isEqualTo(tryParse(() -> Double.parseDouble(string)));
@@ -41,6 +41,20 @@ class NumberParsingTest {
           .as(string)
           .isEqualTo(tryParse(() -> new BigDecimal(string)));
     }
+  }
+
+  /** Keeps a fraction whose point may separate thousands. */
+  private static String removeZeroFraction(String number) {
+    return number.matches("[-+]?([1-9]\\d{0,2}\\.000|\\.)")
+        ? number
+        : number.replaceFirst("^([-+]?)(\\d*)\\.0*$", "$10$2");
+  }
+
+  @Test
+  void parsesIntegersAsPandasAndSpreadsheetsWriteThem() {
+    assertThat(Text.of("1250.0").parseLong()).isEqualTo(1250);
+    assertThat(Text.of("1.250E+03").parseInt()).isEqualTo(1250);
+    assertThat(tryParse(Text.of("1.000")::parseLong)).isEmpty();
   }
 
   @Test

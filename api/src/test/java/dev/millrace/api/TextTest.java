@@ -115,13 +115,12 @@ class TextTest {
   }
 
   @Test
-  void readsInchMarksSpacesAroundQuotesAndBackslashEscapes() {
+  void readsInchMarksAndSpacesAroundQuotesButNoBackslashEscapes() {
     assertThat(Text.of("27\", \"b,c\" , d").splitCsv(','))
         .map(Text::toString)
         .containsExactly("27\"", "b,c", " d");
-    assertThat(Text.of("\"a\\\",b\",\"c\\\\d\\e\"").splitCsv(','))
-        .map(Text::toString)
-        .containsExactly("a\",b", "c\\d\\e");
+    assertThatThrownBy(() -> Text.of("\"a\\\",b\",c").splitCsv(','))
+        .hasMessageContaining("backslash");
     assertThat(Text.of("\"C:\\\",\"\\\\\"").splitCsv(','))
         .map(Text::toString)
         .containsExactly("C:\\", "\\\\");

@@ -1,12 +1,10 @@
 package dev.millrace.api.internal;
 
-import dev.millrace.api.internal.CsvScanner.Outcome;
+import java.util.Arrays;
 
 /**
- * Parses CSV records, and holds the fields of the latest. A quote opens a field only as its first
- * character other than a space. A record that follows RFC 4180 is read by it. Any other is read
- * with backslash escapes, as Spark and MySQL write them, if that gives the expected number of
- * fields.
+ * Parses CSV records of one dialect, and holds the fields of the latest. A quote opens a field only
+ * as its first character other than a space.
  */
 public final class CsvParser {
   /**
@@ -23,31 +21,51 @@ public final class CsvParser {
   /** Without a header, a record that spans lines has at most this many fields. */
   private static final int MAX_MULTILINE_FIELD_COUNT = 4096;
 
-  private static final byte[] ESCAPED_QUOTE = {'\\', '"'};
+  private static final byte QUOTE = '"';
+  private static final byte BACKSLASH = '\\';
+
+  /** How a scan ended. */
+  private enum Outcome {
+    /** At an LF outside quotes, or at the limit. */
+    COMPLETE,
+    /** At the limit, inside quotes. */
+    OPEN,
+    /** At text after a closing quote, or after too many fields. */
+    MALFORMED
+  }
 
   private final byte delimiter;
+  private final byte escape;
+  private final boolean isPadded;
   private final int expectedFieldCount;
-  private final CsvScanner doubling;
-  private final CsvScanner backslash;
-  private CsvScanner result;
 
+  /** The {@link ByteRange} of each field's content. */
+  private long[] ranges = new long[16];
+
+  private int fieldCount;
+  private int position;
+  private boolean hasStrayQuote;
+  private boolean hasBackslashBeforeClosingQuote;
+
+  /** Creates a parser of RFC 4180. */
   public CsvParser(char delimiter) {
-    this(delimiter, false, 0);
+    this(delimiter, false, false, 0);
   }
 
   /**
-   * @param isPadded whether spaces around a field are not part of it
+   * @param usesBackslash whether a backslash in quotes escapes a quote or a backslash
+   * @param isPadded whether spaces around an unquoted field are not part of it
    * @param expectedFieldCount the header's number of fields, or 0
    */
-  public CsvParser(char delimiter, boolean isPadded, int expectedFieldCount) {
+  public CsvParser(
+      char delimiter, boolean usesBackslash, boolean isPadded, int expectedFieldCount) {
     if (delimiter == '"' || delimiter == '\r' || delimiter == '\n') {
       throw new IllegalArgumentException("a CSV delimiter cannot be a quote or a line terminator");
     }
     this.delimiter = DelimitedFields.checkDelimiter(delimiter);
+    this.escape = usesBackslash ? BACKSLASH : QUOTE;
+    this.isPadded = isPadded;
     this.expectedFieldCount = expectedFieldCount;
-    doubling = new CsvScanner(this.delimiter, isPadded, false);
-    backslash = new CsvScanner(this.delimiter, isPadded, true);
-    result = doubling;
   }
 
   /**
@@ -56,47 +74,42 @@ public final class CsvParser {
    * @throws IllegalArgumentException if the record is malformed
    */
   public CsvParser parseRecord(byte[] bytes, int start, int end) {
-    Outcome outcome = selectResult(bytes, start, end);
-    if (outcome == Outcome.OPEN) {
-      throw new UnbalancedQuoteException();
-    }
-    if (outcome == Outcome.MALFORMED || result.position < end) {
-      throw new IllegalArgumentException(
-          "the CSV field at index "
-              + (result.fieldCount - 1)
-              + (outcome == Outcome.MALFORMED
-                  ? " has text after its closing quote"
-                  : " has a line feed outside quotes"));
+    Outcome outcome = scanRecord(bytes, start, end, false, Integer.MAX_VALUE);
+    if (outcome != Outcome.COMPLETE
+        || position < end
+        || (hasStrayQuote && hasBackslashBeforeClosingQuote)) {
+      throw new IllegalArgumentException(describeError(outcome) + suggestOption(bytes, start, end));
     }
     return this;
   }
 
-  /** Returns whether a line, without its terminator, may be the first or last of several. */
-  public boolean mayBeFragment(byte[] bytes, int start, int end) {
-    return selectResult(bytes, start, end) == Outcome.OPEN
-        || (!result.usesBackslash && Bytes.countByte(bytes, start, end, (byte) '"') % 2 != 0);
-  }
-
-  /** Returns whether the latest record was read with backslash escapes. */
-  public boolean hasBackslashEscapes() {
-    return result.usesBackslash;
-  }
-
   public int getFieldCount() {
-    return result.fieldCount;
+    return fieldCount;
+  }
+
+  /** Returns whether an unquoted field of the latest record holds a quote, as in {@code 27" TV}. */
+  public boolean hasStrayQuote() {
+    return hasStrayQuote;
   }
 
   /** Returns the {@link ByteRange} of a field's content in the latest record. */
   public long getField(int index) {
-    if (index < 0 || index >= result.fieldCount) {
-      throw DelimitedFields.createAbsentFieldError(index, result.fieldCount, delimiter);
+    if (index < 0 || index >= fieldCount) {
+      throw DelimitedFields.createAbsentFieldError(index, fieldCount, delimiter);
     }
-    return result.ranges[index];
+    return ranges[index];
   }
 
-  /** Returns the content of an escaped field of the latest record. */
+  /** Returns the content of a quoted field whose range is marked as escaped. */
   public byte[] unescapeField(byte[] bytes, long range) {
-    return result.unescapeField(bytes, ByteRange.getStart(range), ByteRange.getEnd(range));
+    int end = ByteRange.getEnd(range);
+    byte[] content = new byte[end - ByteRange.getStart(range)];
+    int length = 0;
+    for (int index = ByteRange.getStart(range); index < end; index++) {
+      index += isEscape(bytes, index, end) ? 1 : 0;
+      content[length++] = bytes[index];
+    }
+    return Arrays.copyOf(content, length);
   }
 
   /**
@@ -108,22 +121,12 @@ public final class CsvParser {
    * @param isLastLimit whether no record continues after {@code limit}
    */
   public int findRecordEnd(byte[] bytes, int start, int limit, boolean isLastLimit) {
-    int lineFeed = Bytes.findAnyByte(bytes, start, limit, (byte) '\n', (byte) '"', (byte) '"');
-    if (bytes[lineFeed] == '\n') {
-      return lineFeed;
+    int index = Bytes.findAnyByte(bytes, start, limit, (byte) '\n', QUOTE, QUOTE);
+    if (bytes[index] == '\n') {
+      return index;
     }
-    lineFeed = Bytes.findByte(bytes, lineFeed, limit, (byte) '\n');
-    int lineEnd = bytes[lineFeed - 1] == '\r' ? lineFeed - 1 : lineFeed;
-    int end = NO_END;
-    if (selectResult(bytes, start, lineEnd) != Outcome.COMPLETE
-        || (result.hasStrayQuote && !hasExpectedFieldCount(result))) {
-      end = findMultilineEnd(bytes, start, limit, isLastLimit, false);
-    } else if (result.usesBackslash) {
-      // The line may also start a record that follows RFC 4180, which takes precedence.
-      end = scanMultiline(doubling, bytes, start, limit, isLastLimit, false);
-      end = (end >= 0 && doubling.hasStrayQuote) ? NO_END : end;
-    }
-    return end == NO_END ? lineFeed : end;
+    int end = findEnd(bytes, start, limit, isLastLimit, false);
+    return end == NO_END ? Bytes.findByte(bytes, index, limit, (byte) '\n') : end;
   }
 
   /**
@@ -131,51 +134,126 @@ public final class CsvParser {
    * LF that would end its record. {@link #NO_END} proves that the line starts a record instead.
    */
   public int findContinuationEnd(byte[] bytes, int start, int limit, boolean isLastLimit) {
-    return findMultilineEnd(bytes, start, limit, isLastLimit, true);
+    return findEnd(bytes, start, limit, isLastLimit, true);
   }
 
-  private int findMultilineEnd(
+  private int findEnd(
       byte[] bytes, int start, int limit, boolean isLastLimit, boolean startsInQuotes) {
-    int end = scanMultiline(doubling, bytes, start, limit, isLastLimit, startsInQuotes);
-    return end == NO_END
-        ? scanMultiline(backslash, bytes, start, limit, isLastLimit, startsInQuotes)
-        : end;
-  }
-
-  private int scanMultiline(
-      CsvScanner scanner,
-      byte[] bytes,
-      int start,
-      int limit,
-      boolean isLastLimit,
-      boolean startsInQuotes) {
     int scanLimit = start + Math.min(limit - start, MAX_MULTILINE_BYTES);
     int maxFieldCount = expectedFieldCount > 0 ? expectedFieldCount : MAX_MULTILINE_FIELD_COUNT;
-    Outcome outcome = scanner.scanRecord(bytes, start, scanLimit, startsInQuotes, maxFieldCount);
+    Outcome outcome = scanRecord(bytes, start, scanLimit, startsInQuotes, maxFieldCount);
     if (outcome == Outcome.OPEN && !isLastLimit && scanLimit - start < MAX_MULTILINE_BYTES) {
       return NEEDS_MORE_BYTES;
     }
     boolean isRecord =
         outcome == Outcome.COMPLETE
-            && scanner.position < scanLimit
-            && (startsInQuotes || hasExpectedFieldCount(scanner));
-    return isRecord ? scanner.position : NO_END;
+            && position < scanLimit
+            && (startsInQuotes || expectedFieldCount == 0 || fieldCount == expectedFieldCount);
+    return isRecord ? position : NO_END;
   }
 
-  private Outcome selectResult(byte[] bytes, int start, int end) {
-    result = doubling;
-    Outcome outcome = doubling.scanRecord(bytes, start, end, false, Integer.MAX_VALUE);
-    if ((outcome != Outcome.COMPLETE || doubling.hasStrayQuote || doubling.position < end)
-        && Bytes.contains(bytes, start, end, ESCAPED_QUOTE)
-        && backslash.scanRecord(bytes, start, end, false, Integer.MAX_VALUE) == Outcome.COMPLETE
-        && hasExpectedFieldCount(backslash)) {
-      result = backslash;
-      return Outcome.COMPLETE;
+  private Outcome scanRecord(
+      byte[] bytes, int start, int limit, boolean startsInQuotes, int maxFieldCount) {
+    position = start;
+    fieldCount = 0;
+    hasStrayQuote = false;
+    hasBackslashBeforeClosingQuote = false;
+    for (boolean isQuoted = startsInQuotes; fieldCount < maxFieldCount; isQuoted = false) {
+      if (!isQuoted) {
+        int afterSpaces = skipSpaces(bytes, position, limit);
+        isQuoted = afterSpaces < limit && bytes[afterSpaces] == QUOTE;
+        position = isQuoted ? afterSpaces + 1 : isPadded ? afterSpaces : position;
+      }
+      if (!isQuoted) {
+        scanUnquotedField(bytes, limit);
+      } else if (!scanQuotedField(bytes, limit)) {
+        return Outcome.OPEN;
+      }
+      if (position == limit || bytes[position] == '\n') {
+        return Outcome.COMPLETE;
+      }
+      if (bytes[position++] != delimiter) {
+        break;
+      }
     }
-    return outcome;
+    return Outcome.MALFORMED;
   }
 
-  private boolean hasExpectedFieldCount(CsvScanner scanner) {
-    return expectedFieldCount == 0 || scanner.fieldCount == expectedFieldCount;
+  private void scanUnquotedField(byte[] bytes, int limit) {
+    int start = position;
+    position = Bytes.findAnyByte(bytes, start, limit, delimiter, (byte) '\n', QUOTE);
+    while (position < limit && bytes[position] == QUOTE) {
+      hasStrayQuote = true;
+      position = Bytes.findAnyByte(bytes, position + 1, limit, delimiter, (byte) '\n', QUOTE);
+    }
+    int end = position;
+    while (isPadded && end > start && bytes[end - 1] == ' ') {
+      end--;
+    }
+    addField(ByteRange.of(start, end));
+  }
+
+  /** Returns false if the field has no closing quote. */
+  private boolean scanQuotedField(byte[] bytes, int limit) {
+    boolean isEscaped = false;
+    for (int index = position; ; index++) {
+      index = Bytes.findAnyByte(bytes, index, limit, QUOTE, escape, QUOTE);
+      if (index == limit) {
+        return false;
+      }
+      if (isEscape(bytes, index, limit)) {
+        isEscaped = true;
+        index++;
+      } else if (bytes[index] == QUOTE) {
+        hasBackslashBeforeClosingQuote |=
+            escape == QUOTE && index > position && bytes[index - 1] == BACKSLASH;
+        addField(ByteRange.of(position, index, isEscaped));
+        position = skipSpaces(bytes, index + 1, limit);
+        boolean isCrLf =
+            position + 1 < limit && bytes[position] == '\r' && bytes[position + 1] == '\n';
+        position += isCrLf ? 1 : 0;
+        return true;
+      }
+    }
+  }
+
+  private boolean isEscape(byte[] bytes, int index, int limit) {
+    return index + 1 < limit
+        && bytes[index] == escape
+        && (bytes[index + 1] == QUOTE || bytes[index + 1] == escape);
+  }
+
+  private int skipSpaces(byte[] bytes, int index, int limit) {
+    while (index < limit && bytes[index] == ' ' && delimiter != ' ') {
+      index++;
+    }
+    return index;
+  }
+
+  private void addField(long range) {
+    if (fieldCount == ranges.length) {
+      ranges = Arrays.copyOf(ranges, 2 * fieldCount);
+    }
+    ranges[fieldCount++] = range;
+  }
+
+  private String describeError(Outcome outcome) {
+    if (outcome == Outcome.OPEN) {
+      return "a CSV line has an unbalanced quote: it is truncated, or it starts a record of several"
+          + " lines that is malformed, longer than 4 MiB or read without --input-format csv";
+    }
+    return "the CSV field at index "
+        + (fieldCount - 1)
+        + (outcome == Outcome.MALFORMED || hasBackslashBeforeClosingQuote
+            ? " has text after its closing quote"
+            : " has a line feed outside quotes");
+  }
+
+  private String suggestOption(byte[] bytes, int start, int end) {
+    byte otherEscape = escape == QUOTE ? BACKSLASH : QUOTE;
+    return Bytes.contains(bytes, start, end, new byte[] {otherEscape, QUOTE})
+        ? "; if %c\" is an escaped quote in this file, pass --quoting %s"
+            .formatted((char) otherEscape, escape == QUOTE ? "backslash" : "double")
+        : "";
   }
 }

@@ -121,6 +121,9 @@ final class JsonParser {
       case '[' -> parseArray(depth + 1);
       case 't' -> parseLiteral("true");
       case 'f' -> parseLiteral("false");
+      case 'N' ->
+          parseLiteral("NaN"); // Python and DuckDB write this and Infinity, which JSON lacks.
+
       case 'n' -> {
         parseLiteral("null");
         return ByteRange.ABSENT;
@@ -183,6 +186,10 @@ final class JsonParser {
 
   private void parseNumber() {
     acceptByte('-');
+    if (peekByte() == 'I') {
+      parseLiteral("Infinity");
+      return;
+    }
     if (!acceptByte('0')) {
       parseDigits("a value");
     }

@@ -20,13 +20,8 @@ public final class Numbers {
 
   private Numbers() {}
 
-  public static long parseLong(byte[] bytes, int start, int end) {
-    long value = parseWordOfDigits(bytes, start, end);
-    return value >= 0 ? value : parseSignedLong(bytes, start, end);
-  }
-
   /** Parses an integer in any notation that is exact, such as {@code 12.0} or {@code 1.2E+1}. */
-  public static long parseExactLong(byte[] bytes, int start, int end) {
+  public static long parseLong(byte[] bytes, int start, int end) {
     long value = parseWordOfDigits(bytes, start, end);
     return value >= 0 ? value : parseGeneralLong(bytes, start, end);
   }
@@ -134,8 +129,10 @@ public final class Numbers {
       if (Double.isFinite(value)) {
         return value;
       }
-    } else if (text.equals("NaN") || text.equals("Infinity") || text.equals("-Infinity")) {
-      return Double.parseDouble(text);
+    } else if (text.matches("(?i)[-+]?nan")) {
+      return Double.NaN;
+    } else if (text.matches("(?i)[-+]?inf(inity)?")) {
+      return bytes[start] == '-' ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY;
     }
     throw createError("a double", bytes, start, end);
   }

@@ -117,7 +117,7 @@ public final class JobCompiler {
                 .toList();
       } else {
         JobClass jobClass = JobClass.inspect(type);
-        settings = jobClass.aggregates().addToSettings(JobSettings.forJavaJob(className)).values();
+        settings = jobClass.addToSettings(JobSettings.forJavaJob(className)).values();
         isMapOnly = jobClass.isMapOnly();
       }
     } catch (IllegalArgumentException exception) {

@@ -8,12 +8,10 @@ import dev.millrace.cli.submit.JobDefinition;
 import dev.millrace.cli.submit.PreparedProgram;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
-import dev.millrace.engine.format.InputFormat;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.python.PythonProgram;
 import dev.millrace.protocol.config.UserPaths;
 import java.io.IOException;
-import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -71,20 +69,7 @@ public final class ProgramOptions {
           "A Python job's interpreter on the workers, or in an archive. Default: python3.")
   private @Nullable String interpreter;
 
-  @Option(
-      names = "--input-format",
-      paramLabel = "FORMAT",
-      description = "text, tsv, csv, json or parquet. Default: by suffix and magic number.")
-  private @Nullable InputFormat inputFormat;
-
-  @Option(
-      names = "--encoding",
-      paramLabel = "CHARSET",
-      description = "The charset of text input, such as windows-1252 or UTF-16. Default: UTF-8.")
-  private @Nullable Charset encoding;
-
-  @Option(names = "--header", description = "The first line of each input file holds column names.")
-  private boolean hasHeader;
+  @Mixin private final InputFileOptions inputFiles = new InputFileOptions();
 
   @Mixin private final OutputFileOptions outputFiles = new OutputFileOptions();
 
@@ -202,15 +187,10 @@ public final class ProgramOptions {
   }
 
   private PreparedProgram createProgram(String name, JobSettings settings, ShippedFiles files) {
-    if (encoding != null) {
-      settings = settings.withEncoding(encoding);
-    }
-    if (inputFormat != null) {
-      settings = inputFormat.addToSettings(settings);
-    }
+
     return new PreparedProgram(
         name,
-        outputFiles.addToSettings(files.addToSettings(settings.withHeader(hasHeader))).values(),
+        outputFiles.addToSettings(files.addToSettings(inputFiles.addToSettings(settings))).values(),
         parameters,
         files.toArtifacts(commands != null));
   }

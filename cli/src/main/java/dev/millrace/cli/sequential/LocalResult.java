@@ -33,7 +33,7 @@ public record LocalResult(
 
   static LocalResult createFailed(JobDefinition job, String failure) {
     var summary = new Summary(job.program().name(), State.FAILED, job.outputUri(), failure);
-    return new LocalResult(summary, new Totals(0, 0, 0), Map.of(), null, null);
+    return new LocalResult(summary, Totals.ZERO, Map.of(), null, null);
   }
 
   static LocalResult createFinished(
@@ -54,6 +54,9 @@ public record LocalResult(
       text.append("\n  skipped ").append(formatCount(totals.badRecords(), "bad record"));
       text.append(badRecordsUri == null ? "" : ", saved in " + badRecordsUri);
     }
+    totals
+        .skippedLines()
+        .forEach((reason, count) -> text.append("\n  skipped ").append(formatCount(count, reason)));
     counters.forEach(
         (name, value) ->
             text.append("\n  counter ").append(name).append(" = ").append(formatCount(value)));

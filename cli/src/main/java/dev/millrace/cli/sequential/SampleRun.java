@@ -12,6 +12,7 @@ import dev.millrace.engine.format.text.LineCursor;
 import dev.millrace.engine.program.BadRecordSink;
 import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.InputSource;
+import dev.millrace.engine.program.InputTally;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.sequential.SequentialRunner;
@@ -81,6 +82,11 @@ final class SampleRun {
   private InputSource limitInput(InputSource split) {
     return new InputSource() {
       @Override
+      public InputTally getTally() {
+        return split.getTally();
+      }
+
+      @Override
       public @Nullable InputChunk readChunk() {
         return readLimitedChunk(split);
       }
@@ -103,7 +109,8 @@ final class SampleRun {
     if (chunk == null) {
       return null;
     }
-    var lines = new LineCursor(chunk);
+    // The program counts the skipped lines when it reads the chunk.
+    var lines = new LineCursor(chunk.withTally(new InputTally()));
     while (remainingRecordCount > 0 && lines.advance()) {
       remainingRecordCount--;
     }

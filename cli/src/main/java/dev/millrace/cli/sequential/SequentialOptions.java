@@ -56,6 +56,10 @@ public final class SequentialOptions {
     Callable<JobDefinition> definer =
         () -> {
           JobDefinition job = submission.applyPathRules(baseDefiner.call());
+          if (commitsOutput()) {
+            // Starting an HDFS client would delay every submission by seconds.
+            new InputPreflight(job, sequential).checkColumns();
+          }
           return totalOrder ? KeySampler.addKeyRanges(job) : job;
         };
     OptionChecks.requireAtLeast("--sample", sampleRecordCount, 1);

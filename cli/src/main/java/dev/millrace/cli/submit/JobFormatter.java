@@ -146,6 +146,9 @@ public final class JobFormatter {
           status.badRecordsUri() == null ? "" : ", saved in " + status.badRecordsUri();
       table.addRow("Skipped", formatCount(totals.badRecords(), "bad record") + location);
     }
+    totals
+        .skippedLines()
+        .forEach((reason, count) -> table.addRow("Skipped", formatCount(count, reason)));
     table.addRow("Tasks", formatAttempts(status.summary(), status.attempts()));
     if (!status.attempts().inputBytesByHost().isEmpty()) {
       table.addRow("Block reads", formatReads(status.attempts()));

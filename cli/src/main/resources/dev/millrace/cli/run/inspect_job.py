@@ -51,17 +51,32 @@ def describe_type(node, is_output):
     return f"{describe_kind(node, is_output)} required"
 
 
-def print_columns(path, statements, variable_name):
-    is_output = variable_name == "OUTPUT_COLUMNS"
-    values = [
+def list_assigned_values(statements, variable_name):
+    return [
         statement.value
         for statement in statements
         if isinstance(statement, (ast.Assign, ast.AnnAssign))
         for target in getattr(statement, "targets", None) or [statement.target]
         if get_name(target) == variable_name
     ]
+
+
+def find_absent_names(path, statements, optional_names):
+    """Returns the names in MAY_BE_ABSENT."""
+    values = list_assigned_values(statements, "MAY_BE_ABSENT")
     try:
-        (value,) = values
+        names = {name for value in values for name in ast.literal_eval(value)}
+    except (TypeError, ValueError):
+        names = None
+    if names is None or len(values) > 1 or not names <= optional_names:
+        sys.exit(f"{path}: assign MAY_BE_ABSENT once, as a literal list of Optional INPUT_COLUMNS")
+    return names
+
+
+def print_columns(path, statements, variable_name):
+    is_output = variable_name == "OUTPUT_COLUMNS"
+    try:
+        (value,) = list_assigned_values(statements, variable_name)
         if isinstance(value, ast.Dict):
             names, types = value.keys, [describe_type(node, is_output) for node in value.values]
         else:
@@ -73,7 +88,11 @@ def print_columns(path, statements, variable_name):
             raise ValueError
     except (AttributeError, KeyError, ValueError):
         sys.exit(f"{path}: assign {variable_name} once, as {COLUMN_FORMS[variable_name]}")
+    optional_names = {name for name, kind in zip(names, types) if kind.endswith(" optional")}
+    absent_names = set() if is_output else find_absent_names(path, statements, optional_names)
     for name, column_type in zip(names, types):
+        if name in absent_names:
+            column_type = column_type.replace(" optional", " may_be_absent")
         if is_output and (not name or "." in name or names.count(name) > 1):
             sys.exit(f"{path}: the name {name!r} in {variable_name} is empty, repeated or has a dot")
         sys.stdout.buffer.write(f"{variable_name} {column_type} {name}\n".encode())

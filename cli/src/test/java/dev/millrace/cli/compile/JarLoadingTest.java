@@ -8,6 +8,7 @@ import dev.millrace.engine.bytecode.JarClasses;
 import dev.millrace.engine.bytecode.StateAnalysis;
 import dev.millrace.engine.loader.ProgramLoader;
 import dev.millrace.engine.program.InputChunk;
+import dev.millrace.engine.program.InputTally;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.TaskContext;
@@ -69,7 +70,14 @@ class JarLoadingTest {
     var chunks =
         new ArrayDeque<>(
             List.of(
-                new InputChunk("a\n".getBytes(UTF_8), 0, 2, "file:/input", 0, TextLayout.LINES)));
+                new InputChunk(
+                    "a\n".getBytes(UTF_8),
+                    0,
+                    2,
+                    "file:/input",
+                    0,
+                    TextLayout.LINES,
+                    new InputTally())));
     program.map(context, chunks::poll, _ -> {});
     return context.getCounters().getTotals();
   }

@@ -14,28 +14,23 @@ class MultiLineCsvTest extends LocalRunFixture {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {
-        "view\t,\"first\nclick,5\nlast\"\n",
-        "view, \"first\nclick,5\nlast\"\n",
-        "view 5\",\"first\nclick,5\nlast\",7\"\n"
-      })
+      strings = {"view, \"first\nclick,5\nlast\"\n", "view 5\",\"first\nclick,5\nlast\",7\"\n"})
   void unbalancedQuoteIsRefusedInAFileThatIsNotReadAsCsv(String content) throws IOException {
     writeInput("a.log", content);
     for (Path job : writeJobs()) {
       assertThat(captureError(1, job, "--reducers=0"))
-          .contains("a.log", "has an unbalanced quote", "--input-format csv");
+          .contains("a.log", "first rows", "--input-format csv");
     }
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"a.log", "part-00000"})
-  void recordOfSeveralLinesIsRefusedHoweverTheJobParsesIt(String fileName) throws IOException {
+  void recordOfSeveralLinesStaysWholeHoweverTheJobParsesIt(String fileName) throws IOException {
     writeInput(
         fileName, "view\nview,1,2\n" + "view,1\n".repeat(40) + "view,\"a\r\nclick,5\r\nb\"\r\n");
     Path job = writeSplittingJob();
     for (int splitBytes : List.of(300, 1000)) {
-      assertThat(captureError(1, job, "--reducers=0", "--split-size", splitBytes))
-          .contains(fileName, "offset 294", "--input-format csv", "--input-format text");
+      assertThat(computeParts(job, "--reducers=0", "--split-size", splitBytes)).containsOnly("");
     }
     assertThat(computeParts(job, "--reducers=0", "--input-format=csv")).containsExactly("");
     assertThat(computeParts(job, "--reducers=0", "--input-format=text"))
@@ -60,12 +55,24 @@ class MultiLineCsvTest extends LocalRunFixture {
   }
 
   @Test
-  void unbalancedQuoteLongBeforeTheFirstCsvCallIsRefused() throws IOException {
-    String filler = "inner,1\n".repeat(50_000);
-    writeInput("a.log", "view, \"first\n" + filler + "click,5\n");
+  void csvMethodNeedsADeclaredFormatIfTheFirstRowsAreNotCsv() throws IOException {
+    writeInput("a.log", "view\n".repeat(50_000) + "view,\"first\nclick,5\nlast\"\n");
     for (Path job : writeJobs()) {
-      assertThat(captureError(1, job, "--reducers=0")).contains("offset 0 has an unbalanced quote");
+      assertThat(captureError(1, job, "--reducers=0", "--max-bad-records=9"))
+          .contains("--input-format csv");
+      assertThat(computeParts(job, "--reducers=0", "--input-format=csv")).containsExactly("");
+      assertThat(computeParts(job, "--reducers=0", "--input-format=text"))
+          .containsExactly("click\t5\n");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a.csv", "part-00000"})
+  void streamingSplitStartsAtARecord(String fileName) throws IOException {
+    String record = "c1,\"first\nsecond\nthird\",5\n";
+    writeInput(fileName, record.repeat(4));
+    List<String> parts = computeParts("--mapper=cat", "--reducers=0", "--split-size=40");
+    assertThat(parts).containsExactly(record.repeat(2), record.repeat(2), "");
   }
 
   @Test
@@ -80,13 +87,17 @@ class MultiLineCsvTest extends LocalRunFixture {
   }
 
   @Test
-  void strayQuotesInALogAndCompleteRecordsAreAccepted() throws IOException {
+  void declaredTextMayHaveStrayQuotesAndAnyDelimiter() throws IOException {
     writeInput("a.txt", "click,5\nview,\"a;\"\n");
     writeInput("b.log", "view\t,\"first\nview 5\",\"first\nlast\"\n");
     writeInput("c.txt", "sale;\"6,\"\n");
     for (Path job : writeJobs()) {
       for (int splitBytes : SPLIT_BYTES) {
-        assertThat(String.join("", computeParts(job, "--reducers=0", "--split-size", splitBytes)))
+        assertThat(
+                String.join(
+                    "",
+                    computeParts(
+                        job, "--reducers=0", "--input-format=text", "--split-size", splitBytes)))
             .isEqualTo("click\t5\nsale\t6,\n");
       }
     }

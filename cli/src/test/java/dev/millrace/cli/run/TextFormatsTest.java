@@ -22,8 +22,9 @@ class TextFormatsTest extends LocalRunFixture {
           Map.entry("case.csv", "ID,Site Name,COST\n1,é,3\n2,é,4"),
           Map.entry("semicolons.csv", CLEAN.replace(',', ';')),
           Map.entry("tabs.csv", CLEAN.replace(',', '\t')),
-          Map.entry("plain.tsv", "id\tsite_name\tcost\n\"1\té\t3\n2\"\té\t4\n"),
+          Map.entry("plain.tsv", "id\tsite_name\tcost\n\"1\" a\té\t3\n2\"\té\t4\n"),
           Map.entry("quoted.tsv", "\"id\"\t\"site_name\"\t\"cost\"\n\"1\"\t\"é\"\t\"7\"\n"),
+          Map.entry("pandas.tsv", "id\tsite_name\tcost\n\"1\té\t3\n2\"\t\"é\"\t7\n"),
           Map.entry("hint.csv", "sep=|\n" + CLEAN.replace(',', '|')),
           Map.entry(
               "exports.csv",
@@ -66,6 +67,75 @@ class TextFormatsTest extends LocalRunFixture {
           .containsExactly("é\t7\n");
     }
     assertThat(captureError(1, job, "--encoding", "US-ASCII")).contains("not valid US-ASCII");
+  }
+
+  @Test
+  void summaryCountsSkippedLinesByReason() throws IOException {
+    writeInput("a.csv", ("Report\n" + CLEAN + ",,\n\n").repeat(3));
+    for (Path job : writeJobs()) {
+      assertThat(runJob(job, "--header", "--overwrite", "--split-size=50").stdout())
+          .contains(
+              "6 records", "3 title lines", "3 blank rows", "3 empty lines", "2 repeated headers");
+    }
+  }
+
+  @Test
+  void laterQuotedFieldOfTsvIsABadRecordInEveryKindOfJob() throws IOException {
+    writeInput("a.tsv", "site_name\tcost\n" + "é\t1\n".repeat(5000) + "\"é\"\t1\n");
+    for (Path job : writeJobs()) {
+      assertThat(captureError(1, job, "--header")).contains("Bad record", "--quoting");
+      assertThat(computeParts(job, "--header", "--quoting=double")).containsExactly("é\t5001\n");
+    }
+  }
+
+  @Test
+  void missingColumnFailsBeforeAnyRecordIsMapped() throws IOException {
+    writeInput("a.csv", "site_name,cost\né,bad\n");
+    writeInput("b.csv", "site_name,price\né,1\n");
+    assertThat(captureError(1, writeTypedJob())).contains("b.csv", "no column cost");
+  }
+
+  @Test
+  void eachInputOfAPipelineHasItsOwnOptions() throws IOException {
+    writeInput("clicks.json", "{\"city\":\"München\",\"cost\":100}");
+    Path rates =
+        Files.writeString(
+            directory.resolve("rates.json"),
+            "city:cost\nMünchen:2,0",
+            Charset.forName("windows-1252"));
+    Path job =
+        writeFile(
+            "Mixed.java",
+            """
+            import dev.millrace.api.*;
+            public class Mixed implements Pipeline {
+              record Row(Text city, long cost) {}
+              record Total(@Sum long cost) {}
+              public void define(Graph graph) {
+                graph.addJoin("totals", Add.class, graph.getInput(), graph.getInput("rates")).publish();
+              }
+              static class Add implements JoinMapper<Row, Row, Text, Total> {
+                public void mapLeft(Row row, Emitter<Text, Total> output) {
+                  output.emit(row.city(), new Total(row.cost()));
+                }
+                public void mapRight(Row row, Emitter<Text, Total> output) { mapLeft(row, output); }
+              }
+            }
+            """);
+    String namedInput = "--named-input=rates=" + rates;
+    assertThat(captureError(2, job, namedInput, "--encoding=windows-1252"))
+        .contains("--encoding NAME=windows-1252");
+    assertThat(captureError(2, job, namedInput, "--encoding=rate=cp1252"))
+        .contains("[input, rates]");
+    Outcome outcome =
+        runJob(
+            job,
+            namedInput,
+            "--encoding=rates=cp1252",
+            "--input-format=rates=csv",
+            "--delimiter=rates=:",
+            "--decimal-separator=rates=comma");
+    assertThat(output.resolve("totals/part-00000")).as(outcome.stderr()).hasContent("München\t102");
   }
 
   @Test
@@ -114,6 +184,7 @@ class TextFormatsTest extends LocalRunFixture {
             from typing import Optional
             INPUT_COLUMNS = {"n": int, "t": datetime.datetime, "d": datetime.date, "p": Decimal,
                              "b": bool, "any": object, "absent": Optional[float]}
+            MAY_BE_ABSENT = ["absent"]
             def map(row):
                 yield tuple(row.values()), None
             """);

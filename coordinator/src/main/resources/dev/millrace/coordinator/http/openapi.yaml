@@ -351,6 +351,10 @@ components:
         outputRecords: {type: integer, format: int64}
         outputBytes: {type: integer, format: int64}
         badRecords: {type: integer, format: int64}
+        skippedLines:
+          description: The number of input lines that are no records, by reason.
+          type: object
+          additionalProperties: {type: integer, format: int64}
     DrainChange:
       type: object
       required: [draining]

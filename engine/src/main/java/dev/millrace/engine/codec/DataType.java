@@ -1,5 +1,6 @@
 package dev.millrace.engine.codec;
 
+import dev.millrace.api.Column;
 import java.lang.annotation.Annotation;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,9 +41,12 @@ public record DataType(
     RECORD
   }
 
-  /** Returns the last part of {@link #name}: for a record's component, its declared name. */
+  /** Returns the name that {@code @Column} declares, or else the last part of {@link #name}. */
   public String getSimpleName() {
-    return name.substring(name.lastIndexOf('.') + 1);
+    return findAnnotation(Column.class)
+        .map(Column::value)
+        .filter(declared -> !declared.isEmpty())
+        .orElseGet(() -> name.substring(name.lastIndexOf('.') + 1));
   }
 
   public <A extends Annotation> Optional<A> findAnnotation(Class<A> annotationClass) {

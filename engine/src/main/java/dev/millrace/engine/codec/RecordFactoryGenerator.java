@@ -3,6 +3,7 @@ package dev.millrace.engine.codec;
 import dev.millrace.api.Text;
 import dev.millrace.engine.table.Column;
 import dev.millrace.engine.table.Field;
+import dev.millrace.engine.table.Field.Nullability;
 import dev.millrace.engine.table.RecordFactory;
 import java.lang.classfile.ClassBuilder;
 import java.lang.classfile.ClassFile;
@@ -16,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Generates the {@link RecordFactory} of a job's input record as straight-line bytecode. Each
@@ -55,16 +57,44 @@ public final class RecordFactoryGenerator extends ClassGenerator {
           case OPTIONAL -> null;
           case VOID -> throw new IllegalArgumentException(type.name() + " cannot be Void");
         };
+    for (DataType component : type.components()) {
+      if (kind == Field.Kind.RECORD
+          && mayBeAbsent(component)
+          && component.kind() != DataType.Kind.OPTIONAL) {
+        throw new IllegalArgumentException(
+            component.name() + " has mayBeAbsent = true, so it must be an Optional");
+      }
+    }
     List<Field> children =
         type.components().stream().map(RecordFactoryGenerator::describeField).toList();
     if (kind != null) {
-      return new Field(type.getSimpleName(), kind, false, children);
+      if (type.getSimpleName().chars().anyMatch(Character::isISOControl)) {
+        throw new IllegalArgumentException(type.name() + " has a control character in its @Column");
+      }
+      List<String> constants =
+          type.kind() == DataType.Kind.ENUM
+              ? Stream.of(type.javaClass().getEnumConstants())
+                  .map(constant -> ((Enum<?>) constant).name())
+                  .toList()
+              : List.of();
+      return new Field(type.getSimpleName(), kind, Nullability.REQUIRED, children, constants);
     }
     Field element = children.getFirst();
     if (element.isOptional()) {
       throw new IllegalArgumentException(type.name() + " cannot be an Optional of an Optional");
     }
-    return new Field(element.name(), element.kind(), true, element.children());
+    return new Field(
+        element.name(),
+        element.kind(),
+        mayBeAbsent(type) ? Nullability.MAY_BE_ABSENT : Nullability.OPTIONAL,
+        element.children(),
+        element.constants());
+  }
+
+  private static boolean mayBeAbsent(DataType type) {
+    return type.findAnnotation(dev.millrace.api.Column.class)
+        .filter(column -> column.mayBeAbsent())
+        .isPresent();
   }
 
   public static RecordFactory generateFactory(DataType type) {

@@ -67,12 +67,17 @@ public final class RowBuffer {
    * @throws BrokenRowException if the text has a line feed, or a tab without {@code allowsTabs}
    */
   public void appendText(byte[] source, int start, int end, boolean allowsTabs, String name) {
+    checkText(source, start, end, allowsTabs, name);
+    appendBytes(source, start, end - start);
+    bytes[position++] = '\t';
+  }
+
+  /** Throws what {@link #appendText} would. */
+  public static void checkText(byte[] source, int start, int end, boolean allowsTabs, String name) {
     boolean hasLineFeed = Bytes.containsByte(source, start, end, (byte) '\n');
     if (hasLineFeed || (!allowsTabs && Bytes.containsByte(source, start, end, (byte) '\t'))) {
       throw createException(name, hasLineFeed ? "line feed" : "tab", source, start, end);
     }
-    appendBytes(source, start, end - start);
-    bytes[position++] = '\t';
   }
 
   /** Declares that the unfinished row's only column is a scalar text key. */

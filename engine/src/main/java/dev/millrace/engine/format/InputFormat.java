@@ -1,5 +1,6 @@
 package dev.millrace.engine.format;
 
+import dev.millrace.engine.program.InputOption;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.storage.Compression;
 import dev.millrace.storage.FileRange;
@@ -21,7 +22,6 @@ public enum InputFormat {
   JSON(".json", ".jsonl", ".ndjson"),
   PARQUET(".parquet", ".parq", ".pq");
 
-  private static final String SETTING_KEY = "input.format";
   private static final byte[] PARQUET_MAGIC = {'P', 'A', 'R', '1'};
 
   @SuppressWarnings("ImmutableEnumChecker") // The result of List.of.
@@ -33,11 +33,11 @@ public enum InputFormat {
 
   /** Returns the format that the job declares for all of its files. */
   public static Optional<InputFormat> fromSettings(JobSettings settings) {
-    return settings.getValue(SETTING_KEY).map(InputFormat::valueOf);
+    return InputOption.FORMAT.findValue(settings).map(InputFormat::valueOf);
   }
 
   public JobSettings addToSettings(JobSettings settings) {
-    return settings.withValue(SETTING_KEY, name());
+    return InputOption.FORMAT.addToSettings(settings, name());
   }
 
   /** Returns the format that a name's suffix denotes, in either case, before any compression's. */

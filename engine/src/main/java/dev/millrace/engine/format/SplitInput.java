@@ -9,6 +9,7 @@ import dev.millrace.engine.input.RangeSource;
 import dev.millrace.engine.pipeline.ResultReader;
 import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.InputSource;
+import dev.millrace.engine.program.InputTally;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.ResultBlock;
 import dev.millrace.engine.program.TaskFailure;
@@ -18,6 +19,7 @@ import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputSplit;
 import dev.millrace.storage.Storage;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,8 @@ public final class SplitInput implements InputSource, AutoCloseable {
   private final JobSettings settings;
   private final Executor lastCheckExecutor;
   private final SplitReader lines;
+  private final InputTally tally = new InputTally();
+  private @Nullable ColumnEvidence evidence;
   private volatile @Nullable RangeSequence<RowBatch> batches;
   private volatile @Nullable RangeSequence<ResultBlock> results;
 
@@ -49,7 +53,7 @@ public final class SplitInput implements InputSource, AutoCloseable {
             lastCheckExecutor,
             range ->
                 RangeReader.open(
-                    storage, range, TextFormats.getLineOptions(range.file(), settings)));
+                    storage, range, TextFormats.getLineOptions(range.file(), settings), tally));
   }
 
   @Override
@@ -79,8 +83,16 @@ public final class SplitInput implements InputSource, AutoCloseable {
           new RangeSequence<>(
               storage, split, lastCheckExecutor, range -> openRange(range, projection));
       batches = sequence;
+      evidence = new ColumnEvidence(projection.fields(), settings, tally);
     }
-    return sequence.readNext();
+    RowBatch batch = sequence.readNext();
+    Objects.requireNonNull(evidence).startBatch(batch);
+    return batch;
+  }
+
+  @Override
+  public InputTally getTally() {
+    return tally;
   }
 
   @Override
@@ -119,13 +131,13 @@ public final class SplitInput implements InputSource, AutoCloseable {
     }
   }
 
-  private RangeSource<RowBatch> openRange(InputSplit.Range range, Projection projection)
+  RangeSource<RowBatch> openRange(InputSplit.Range range, Projection projection)
       throws IOException {
     InputFormat format = InputFormat.resolveFormat(storage, range.file(), settings);
     if (format == InputFormat.PARQUET) {
       return ParquetReader.open(storage, range, projection);
     }
     return TextRows.open(
-        storage, range, TextFormats.getRowOptions(format, settings, projection), projection);
+        storage, range, TextFormats.getRowOptions(format, settings, projection), projection, tally);
   }
 }

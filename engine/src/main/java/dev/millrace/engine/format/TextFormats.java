@@ -4,7 +4,6 @@ import dev.millrace.engine.format.text.TextOptions;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.Syntax;
 import dev.millrace.engine.streaming.StreamingSettings;
-import dev.millrace.engine.table.Field;
 import dev.millrace.engine.table.Projection;
 import dev.millrace.storage.InputFile;
 import java.util.List;
@@ -14,28 +13,21 @@ import org.jspecify.annotations.Nullable;
 final class TextFormats {
   private TextFormats() {}
 
-  /** A streaming command parses its input itself, so it gets lines in every format. */
   static TextOptions getLineOptions(InputFile file, JobSettings settings) {
     InputFormat format = InputFormat.findNamedFormat(file, settings).orElse(null);
-    boolean isLog =
-        format == null && !settings.hasHeader() && file.path().getName().endsWith(".log");
-    boolean isStreaming = StreamingSettings.isStreamingJob(settings);
-    Syntax syntax =
-        format == InputFormat.TEXT || isLog || isStreaming
-            ? Syntax.LINES
-            : format == null ? null : findSyntax(format);
+    if (format == InputFormat.TEXT || format == InputFormat.JSON) {
+      return new TextOptions(Syntax.LINES, List.of(), true, settings);
+    }
     return new TextOptions(
-        syntax,
-        settings.hasHeader(),
+        format == null ? null : findSyntax(format),
         List.of(),
-        settings.getEncoding(),
-        format == null && !isStreaming);
+        StreamingSettings.isStreamingJob(settings),
+        settings);
   }
 
   static TextOptions getRowOptions(
       InputFormat format, JobSettings settings, Projection projection) {
-    List<String> columnNames = projection.fields().stream().map(Field::name).toList();
-    return new TextOptions(findSyntax(format), true, columnNames, settings.getEncoding());
+    return new TextOptions(findSyntax(format), projection.fields(), false, settings);
   }
 
   private static @Nullable Syntax findSyntax(InputFormat format) {

@@ -10,8 +10,11 @@ import dev.millrace.api.Partitioner;
 import dev.millrace.api.Reducer;
 import dev.millrace.api.SumJob;
 import dev.millrace.engine.codec.DataType;
+import dev.millrace.engine.codec.RecordFactoryGenerator;
 import dev.millrace.engine.codec.TypeResolver;
 import dev.millrace.engine.program.Aggregates;
+import dev.millrace.engine.program.JobSettings;
+import dev.millrace.engine.program.StageSettings;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -83,6 +86,21 @@ public record JobClass(
   /** Returns {@link #inputType}, or the same for the right source of a {@link JoinMapper}. */
   @Nullable DataType getInputType(boolean isRightSource) {
     return isRightSource ? resolveInputType(getJavaClass(), JoinMapper.class, 1) : inputType;
+  }
+
+  /** Adds what must be known without loading the class: its aggregates and input columns. */
+  public JobSettings addToSettings(JobSettings settings) {
+    boolean isJoin = JoinMapper.class.isAssignableFrom(getJavaClass());
+    // Outside a pipeline a join has no sources, and its first task says so.
+    int sourceCount = !isJoin ? 1 : new StageSettings(settings).isStage() ? 2 : 0;
+    for (int index = 0; index < sourceCount; index++) {
+      DataType type = getInputType(index == 1);
+      if (type != null && new StageSettings(settings).readsFiles(index)) {
+        settings =
+            settings.withInputColumns(index, RecordFactoryGenerator.describeField(type).children());
+      }
+    }
+    return aggregates.addToSettings(settings);
   }
 
   public boolean isMapOnly() {

@@ -4,7 +4,6 @@ import dev.millrace.api.Counter;
 import dev.millrace.api.Emitter;
 import dev.millrace.api.Line;
 import dev.millrace.api.Mapper;
-import dev.millrace.api.internal.UnbalancedQuoteException;
 import dev.millrace.engine.codec.Codec;
 import dev.millrace.engine.format.text.LineBlock;
 import dev.millrace.engine.format.text.LineScanner;
@@ -175,12 +174,10 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
 
   private void skipOrFail(LineBlock block, int lineIndex, Throwable thrown) {
     guard.throwIfEngineFault(thrown);
+    block.throwIfFailed();
     Line line = block.getLine(lineIndex);
     // An Error, such as a stack overflow, need not recur for the same record in another attempt.
-    boolean isSkippable =
-        thrown instanceof Exception
-            && (block.hasCsvRecords() || !(thrown instanceof UnbalancedQuoteException));
-    if (!isSkippable
+    if (!(thrown instanceof Exception)
         || !context
             .getBadRecords()
             .trySkipRecord(

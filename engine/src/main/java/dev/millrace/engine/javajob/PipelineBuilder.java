@@ -134,9 +134,7 @@ public final class PipelineBuilder implements Pipeline.Graph {
     PipelineGraph.Stage buildStage() {
       JobClass jobClass = inspectJob();
       var settings =
-          new StageSettings(
-                  jobClass.aggregates().addToSettings(JobSettings.forJavaJob(job.getName())))
-              .withName(name, isPublished);
+          new StageSettings(JobSettings.forJavaJob(job.getName())).withName(name, isPublished);
       if (keepsResult) {
         settings = settings.withResult(keepsKeys);
       }
@@ -151,6 +149,7 @@ public final class PipelineBuilder implements Pipeline.Graph {
           settings = settings.withSourceStage(graphSources.size(), producer.name);
           graphSources.add(PipelineGraph.Source.forStage(producer.name));
         } else if (source instanceof Input input) {
+          settings = settings.withSourceInput(graphSources.size(), input.name());
           graphSources.add(new PipelineGraph.Source(false, input.name()));
         } else {
           throw createError("has a source that the graph did not return");
@@ -167,7 +166,7 @@ public final class PipelineBuilder implements Pipeline.Graph {
           lookups.stream().map(table -> table.name).toList(),
           reducerCount == null && jobClass.isMapOnly() ? Integer.valueOf(0) : reducerCount,
           isPublished,
-          settings.settings().values());
+          jobClass.addToSettings(settings.settings()).values());
     }
 
     private JobClass inspectJob() {

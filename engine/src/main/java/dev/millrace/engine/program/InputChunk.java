@@ -11,10 +11,17 @@ package dev.millrace.engine.program;
  * @param path the file's URI
  * @param fileOffset the offset of {@code bytes[start]} in the file, after decompression and
  *     decoding
+ * @param tally counts the lines that are skipped
  */
 @SuppressWarnings("ArrayRecordComponent") // Chunks are shared without copying and never compared.
 public record InputChunk(
-    byte[] bytes, int start, int end, String path, long fileOffset, TextLayout layout) {
+    byte[] bytes,
+    int start,
+    int end,
+    String path,
+    long fileOffset,
+    TextLayout layout,
+    InputTally tally) {
   /**
    * Programs are fastest when {@code bytes} extends this far past {@code end}, with any content.
    */
@@ -25,19 +32,12 @@ public record InputChunk(
     return fileOffset + (index - start);
   }
 
-  /** Returns the lines from index {@code newStart} to {@code newEnd}. */
-  public InputChunk slice(int newStart, int newEnd) {
-    return new InputChunk(bytes, newStart, newEnd, path, getOffset(newStart), layout);
+  public InputChunk withTally(InputTally newTally) {
+    return new InputChunk(bytes, start, end, path, fileOffset, layout, newTally);
   }
 
-  /**
-   * Returns whether this chunk directly follows a header that was found below a title. The job must
-   * then read a column by name, which proves that no record was taken for the header.
-   */
-  public boolean followsUnconfirmedHeader() {
-    TextLayout.Header header = layout.header();
-    return header != null
-        && header.kind() == TextLayout.HeaderKind.AFTER_TITLE
-        && fileOffset == header.endOffset();
+  /** Returns the lines from index {@code newStart} to {@code newEnd}. */
+  public InputChunk slice(int newStart, int newEnd) {
+    return new InputChunk(bytes, newStart, newEnd, path, getOffset(newStart), layout, tally);
   }
 }

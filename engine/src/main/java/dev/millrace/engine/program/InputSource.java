@@ -9,6 +9,11 @@ public interface InputSource {
   /** Returns the next chunk, or null at the end of the split. */
   @Nullable InputChunk readChunk();
 
+  /** Returns what has been skipped and found so far. */
+  default InputTally getTally() {
+    return new InputTally();
+  }
+
   /** Returns how many stored bytes of the file {@code uri} the split covers, or 0 if unknown. */
   default long getRangeLength(String uri) {
     return 0;

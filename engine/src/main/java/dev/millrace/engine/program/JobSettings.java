@@ -1,5 +1,6 @@
 package dev.millrace.engine.program;
 
+import dev.millrace.engine.table.Field;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.Collections;
@@ -20,7 +21,7 @@ public record JobSettings(Map<String, String> values) {
   private static final String JOB_CLASS = "java.class";
   private static final String MAP_COUNT = "job.mapCount";
   private static final String LIBRARIES = "java.libraries";
-  private static final String ENCODING = "input.encoding";
+  private static final String COLUMNS_PREFIX = "input.columns.";
   private static final String HEADER = "input.header";
 
   public JobSettings {
@@ -66,7 +67,7 @@ public record JobSettings(Map<String, String> values) {
 
   /** Returns whether the first line of each input file holds column names. */
   public boolean hasHeader() {
-    return isEnabled(HEADER);
+    return isEnabled(HEADER) || InputOption.HEADER_LINE.findValue(this).isPresent();
   }
 
   public JobSettings withHeader(boolean hasHeader) {
@@ -75,11 +76,21 @@ public record JobSettings(Map<String, String> values) {
 
   /** Returns the charset of text input. */
   public Charset getEncoding() {
-    return getValue(ENCODING).map(Charset::forName).orElse(StandardCharsets.UTF_8);
+    return InputOption.ENCODING
+        .findValue(this)
+        .map(Charset::forName)
+        .orElse(StandardCharsets.UTF_8);
   }
 
-  public JobSettings withEncoding(Charset encoding) {
-    return withValue(ENCODING, encoding.name());
+  /** Returns the columns that the job reads from a source, or none if it maps lines. */
+  public List<Field> getInputColumns(int sourceIndex) {
+    return Field.parseFields(getValue(COLUMNS_PREFIX + sourceIndex).orElse(""));
+  }
+
+  public JobSettings withInputColumns(int sourceIndex, List<Field> fields) {
+    return fields.isEmpty()
+        ? this
+        : withValue(COLUMNS_PREFIX + sourceIndex, Field.formatFields(fields));
   }
 
   public Optional<String> getValue(String key) {

@@ -11,6 +11,7 @@ public record StageSettings(JobSettings settings) {
   private static final String KEEPS_KEYS = "stage.keeps-keys";
   private static final String RESULT_CLASS = "stage.result-class";
   private static final String SOURCE_PREFIX = "stage.source.";
+  private static final String INPUT_PREFIX = "stage.input.";
   private static final String LOOKUP_TYPE_PREFIX = "stage.lookup-type.";
 
   public StageSettings withName(String name, boolean isPublished) {
@@ -28,6 +29,10 @@ public record StageSettings(JobSettings settings) {
 
   public StageSettings withSourceStage(int sourceIndex, String stageName) {
     return with(SOURCE_PREFIX + sourceIndex, stageName);
+  }
+
+  public StageSettings withSourceInput(int sourceIndex, String inputName) {
+    return with(INPUT_PREFIX + sourceIndex, inputName);
   }
 
   public StageSettings withLookupType(String stageName, String typeSignature) {
@@ -63,6 +68,18 @@ public record StageSettings(JobSettings settings) {
   public Optional<String> findSourceStage(int splitIndex) {
     return settings.getValue(
         SOURCE_PREFIX + StageLayout.getSourceIndex(settings.values(), splitIndex));
+  }
+
+  public boolean readsFiles(int sourceIndex) {
+    return settings.getValue(SOURCE_PREFIX + sourceIndex).isEmpty();
+  }
+
+  /** Returns the settings with the options of the input that a split belongs to. */
+  public JobSettings selectInput(int splitIndex) {
+    return settings
+        .getValue(INPUT_PREFIX + StageLayout.getSourceIndex(settings.values(), splitIndex))
+        .map(name -> InputOption.selectInput(settings, name))
+        .orElse(settings);
   }
 
   public Optional<String> findLookupType(String stageName) {

@@ -2,40 +2,107 @@ package dev.millrace.engine.program;
 
 import dev.millrace.api.internal.CsvParser;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How the records of one file are written. Every split of the file has the same layout.
+ * The dialect of one file. It depends only on the options and the file's first lines, so every
+ * split and every record has the same.
  *
- * @param isPadded whether spaces around a CSV field are not part of it, as after the header's
- *     delimiters
+ * @param csvDelimiter the delimiter of the CSV methods that take none
+ * @param shadowedNames JSON members that appear beside the exact name of a field that they also
+ *     match, and so are other columns
  */
-public record TextLayout(Syntax syntax, char delimiter, boolean isPadded, @Nullable Header header) {
-  public static final TextLayout LINES = new TextLayout(Syntax.LINES, '\t', false, null);
+public record TextLayout(
+    Syntax syntax,
+    char delimiter,
+    char csvDelimiter,
+    Quoting quoting,
+    @Nullable Header header,
+    Set<String> shadowedNames) {
+  public static final TextLayout LINES = forLines(Quoting.NONE);
 
-  /** What identified a header. */
-  public enum HeaderKind {
-    /** It is the first line, or it holds the columns that a typed job reads. */
-    CERTAIN,
-    /** It follows lines that look like a title. Only reading a column by name confirms that. */
-    AFTER_TITLE,
-    /** It is a {@code #Fields:} directive, so that other lines with {@code #} are not records. */
-    DIRECTIVE
+  /** What a quote at the start of a field means. */
+  public enum Quoting {
+    /** It is data. */
+    NONE,
+    /** It opens a field of RFC 4180. */
+    DOUBLE,
+    /** It opens a field in which a backslash escapes a quote or a backslash. */
+    BACKSLASH,
+    /** It opens a field of RFC 4180 without a delimiter or an LF, as in Millrace's TSV. */
+    WITHIN_FIELD,
+    /** Neither an option nor the first rows say, so a quoted field is an error. */
+    UNKNOWN
+  }
+
+  /** The character before a number's fraction. */
+  public enum DecimalSeparator {
+    POINT,
+    COMMA,
+    /** A point, unless it may separate thousands, which is an error. */
+    UNKNOWN
+  }
+
+  /** What a later line that equals the header is. */
+  public enum RepeatedHeader {
+    SKIP,
+    KEEP,
+    /** It is also a valid record, so it fails the job. */
+    UNKNOWN
   }
 
   /**
-   * A file's column names.
+   * A file's column names, and what follows from them and the job's types.
    *
    * @param line the names as the file's delimiter separates them
    * @param endOffset the offset of the next line
-   * @param preamble the lines above it, which concatenation repeats with it
+   * @param titleLines the lines above it
+   * @param isPadded whether spaces around a CSV field are not part of it
    */
   @SuppressWarnings("ArrayRecordComponent") // Never modified or compared.
   public record Header(
-      byte[] line, List<String> names, long endOffset, HeaderKind kind, List<byte[]> preamble) {}
+      byte[] line,
+      List<String> names,
+      long endOffset,
+      List<byte[]> titleLines,
+      boolean isPadded,
+      DecimalSeparator decimalSeparator,
+      LineRules rules) {}
+
+  /**
+   * Which of the lines below a header are records.
+   *
+   * @param repeatedTitles the title lines that cannot be records, which concatenation repeats
+   * @param keepsBlankRows whether a row of the header's width without a value is a record
+   * @param keepsEmptyLines whether an empty line is a null in the file's only column
+   * @param hasDirectives whether the header is a {@code #Fields:} directive, so that no line that
+   *     starts with {@code #} is a record
+   * @param numericColumnIndex a column with numbers in most of the first rows, or -1
+   */
+  public record LineRules(
+      RepeatedHeader repeatedHeader,
+      List<byte[]> repeatedTitles,
+      boolean keepsBlankRows,
+      boolean keepsEmptyLines,
+      boolean hasDirectives,
+      int numericColumnIndex) {}
+
+  /** Returns the layout of lines that only the job interprets. */
+  public static TextLayout forLines(Quoting quoting) {
+    return new TextLayout(Syntax.LINES, '\t', ',', quoting, null, Set.of());
+  }
+
+  public static TextLayout forJson(Set<String> shadowedNames) {
+    return new TextLayout(Syntax.JSON, '\t', ',', Quoting.NONE, null, shadowedNames);
+  }
 
   public boolean isCsv() {
     return syntax == Syntax.CSV;
+  }
+
+  public boolean isPadded() {
+    return header != null && header.isPadded();
   }
 
   /** Returns the header's number of columns, or 0. */
@@ -48,10 +115,23 @@ public record TextLayout(Syntax syntax, char delimiter, boolean isPadded, @Nulla
     return header == null ? 0 : header.endOffset();
   }
 
+  /**
+   * Returns whether a job may parse a record as CSV with {@code fieldDelimiter}. Otherwise the
+   * record may be one line of several that belong together.
+   */
+  public boolean allowsCsv(char fieldDelimiter) {
+    return allowsAnyCsv() || (syntax != Syntax.LINES && fieldDelimiter == delimiter);
+  }
+
+  /** Returns whether {@link #allowsCsv} holds for every delimiter. */
+  public boolean allowsAnyCsv() {
+    return quoting == Quoting.NONE || getColumnCount() == 1;
+  }
+
   /** Returns a new parser of CSV with {@code fieldDelimiter}, which a job may choose itself. */
   public CsvParser createCsvParser(char fieldDelimiter) {
     return fieldDelimiter == delimiter
-        ? new CsvParser(delimiter, isPadded, getColumnCount())
+        ? new CsvParser(delimiter, quoting == Quoting.BACKSLASH, isPadded(), getColumnCount())
         : new CsvParser(fieldDelimiter);
   }
 }

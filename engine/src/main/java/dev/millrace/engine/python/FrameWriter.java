@@ -90,12 +90,14 @@ final class FrameWriter {
     byte[] header = layout.header() == null ? new byte[0] : layout.header().line();
     addPaths(chunk.path());
     addPart(header, 0, header.length);
-    addPart(String.valueOf(layout.delimiter()));
+    addPart(String.valueOf(layout.delimiter()) + layout.csvDelimiter());
     addPart(
-        (layout.getColumnCount() > 1 && layout.syntax() != Syntax.LINES ? "H" : "")
+        (layout.header() != null && layout.syntax() != Syntax.LINES ? "H" : "")
             + (layout.isCsv() ? "C" : "")
             + (layout.isPadded() ? "P" : "")
-            + (chunk.followsUnconfirmedHeader() ? "T" : ""));
+            + (layout.allowsAnyCsv() ? "A" : "")
+            + " "
+            + layout.quoting());
     addPart(Long.toString(chunk.fileOffset()));
     addPart(recordBounds);
     addPart(chunk.bytes(), chunk.start(), chunk.end() - chunk.start());

@@ -30,7 +30,10 @@ public final class PythonProgram implements JobProgram {
 
   private static final String JOB_FILE = "python.file";
   private static final String HAS_COMBINE = "python.combine";
-  private static final String COLUMNS = "python.columns";
+
+  /** Where a job that version 0.2.0 logged has its input columns. */
+  private static final String LOGGED_COLUMNS = "python.columns";
+
   private static final String OUTPUT_COLUMNS = "python.output-columns";
   private static final String INTERPRETER = "python.interpreter";
   private static final String RUNNER_SCRIPT = "millrace_runner.py";
@@ -61,10 +64,10 @@ public final class PythonProgram implements JobProgram {
   /**
    * Returns {@code settings} for a map function that takes a dict.
    *
-   * @param columns for each, a {@link Field.Kind}, "optional" or "required", and its name
+   * @param columns the lines of {@link Field#formatFields}
    */
   public static JobSettings addColumns(JobSettings settings, List<String> columns) {
-    return columns.isEmpty() ? settings : settings.withValue(COLUMNS, String.join("\n", columns));
+    return settings.withInputColumns(0, Field.parseFields(String.join("\n", columns)));
   }
 
   /** Like {@link #addColumns}, for the output. A kind may be {@code DECIMAL,PRECISION,SCALE}. */
@@ -177,16 +180,13 @@ public final class PythonProgram implements JobProgram {
   private PipeProtocol.Producer produceMapInput(TaskContext context, InputSource input) {
     var writer = new FrameWriter(parameters.getValues());
     List<Field> columns =
-        settings.getValue(COLUMNS).orElse("").lines().map(PythonProgram::parseColumn).toList();
+        settings
+            .getValue(LOGGED_COLUMNS)
+            .map(Field::parseFields)
+            .orElseGet(() -> settings.getInputColumns(0));
     return columns.isEmpty()
         ? writer.produceLines(context, input)
         : writer.produceRows(context, input, columns);
-  }
-
-  private static Field parseColumn(String column) {
-    String[] parts = column.split(" ", 3);
-    return new Field(
-        parts[2], Field.Kind.valueOf(parts[0]), parts[1].equals("optional"), List.of());
   }
 
   private void runPhase(

@@ -50,7 +50,7 @@ public final class SequentialPipeline {
   private final Map<String, String> rowDigestsByStage = new TreeMap<>();
   private final Map<String, Long> counters = new TreeMap<>();
   private @Nullable List<String> unreadParameters;
-  private Totals totals = new Totals(0, 0, 0);
+  private Totals totals = Totals.ZERO;
 
   /**
    * Creates a run of the pipeline that {@code settings} describe.
@@ -150,11 +150,7 @@ public final class SequentialPipeline {
         unreadParameters == null
             ? stage.unreadParameters()
             : unreadParameters.stream().filter(stage.unreadParameters()::contains).toList();
-    totals =
-        new Totals(
-            totals.inputRecords() + stage.totals().inputRecords(),
-            totals.outputRecords() + stage.totals().outputRecords(),
-            totals.badRecords() + stage.totals().badRecords());
+    totals = totals.addTotals(stage.totals());
     for (Map.Entry<String, Long> counter : stage.counters().entrySet()) {
       try {
         counters.merge(counter.getKey(), counter.getValue(), Math::addExact);

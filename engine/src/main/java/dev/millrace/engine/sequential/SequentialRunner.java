@@ -4,6 +4,7 @@ import dev.millrace.engine.codec.TableSink;
 import dev.millrace.engine.program.BadRecordSink;
 import dev.millrace.engine.program.FinishedTasks;
 import dev.millrace.engine.program.InputSource;
+import dev.millrace.engine.program.InputTally;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.RangePartitioner;
@@ -20,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +34,20 @@ public final class SequentialRunner implements Closeable {
       Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 8);
 
   /** Record counts. */
-  public record Totals(long inputRecords, long outputRecords, long badRecords) {}
+  public record Totals(
+      long inputRecords, long outputRecords, long badRecords, Map<String, Long> skippedLines) {
+    public static final Totals ZERO = new Totals(0, 0, 0, Map.of());
+
+    Totals addTotals(Totals other) {
+      Map<String, Long> lineCounts = new TreeMap<>(skippedLines);
+      other.skippedLines.forEach((reason, count) -> lineCounts.merge(reason, count, Long::sum));
+      return new Totals(
+          inputRecords + other.inputRecords,
+          outputRecords + other.outputRecords,
+          badRecords + other.badRecords,
+          lineCounts);
+    }
+  }
 
   private final JobProgram program;
   private final int reducerCount;
@@ -40,6 +55,7 @@ public final class SequentialRunner implements Closeable {
   private final Path scratchDirectory;
   private final ReferenceSorter sorter;
   private final FinishedTasks finishedTasks = new FinishedTasks();
+  private final InputTally inputTally = new InputTally();
   private @Nullable ReferenceRecords sortedRecords;
   private long inputRecordCount;
   private long outputRecordCount;
@@ -74,6 +90,7 @@ public final class SequentialRunner implements Closeable {
       program.map(context, input, RangePartitioner.applySettings(settings, sorter));
     }
     finishTask(context);
+    inputTally.addTally(input.getTally());
   }
 
   /** Maps one split of a map-only job. */
@@ -83,6 +100,7 @@ public final class SequentialRunner implements Closeable {
     TaskContext context = startTask(splitIndex, badRecords);
     countRows(output, sink -> program.mapToRows(context, input, sink));
     finishTask(context);
+    inputTally.addTally(input.getTally());
   }
 
   public void reducePartition(int partitionIndex, RowSink output) throws IOException {
@@ -97,7 +115,13 @@ public final class SequentialRunner implements Closeable {
   }
 
   public Totals getTotals() {
-    return new Totals(inputRecordCount, outputRecordCount, badRecordCount);
+    return new Totals(
+        inputRecordCount, outputRecordCount, badRecordCount, inputTally.getSkippedLines());
+  }
+
+  /** Fails the job if its input lacks a column. Requires that every split has been mapped. */
+  public void checkColumnsFound() {
+    inputTally.checkColumnsFound();
   }
 
   /** See {@link JobProgram#listUnreadParameters}. */

@@ -70,6 +70,7 @@ public final class SequentialWriter {
       for (int splitIndex = 0; splitIndex < tasks.splits().size(); splitIndex++) {
         mapSplit(runner, splitIndex);
       }
+      runner.checkColumnsFound();
       for (int partitionIndex = 0; partitionIndex < tasks.reducerCount(); partitionIndex++) {
         try (TaskOutput part = createPart(partitionIndex)) {
           runner.reducePartition(partitionIndex, part.getSink());
@@ -100,7 +101,11 @@ public final class SequentialWriter {
   private void mapSplit(SequentialRunner runner, int splitIndex) throws IOException {
     StoragePath badRecordFile =
         directories.badRecords().resolve(StagingLayout.formatBadRecordName(splitIndex));
-    try (var input = new SplitInput(storage, tasks.splits().get(splitIndex), settings);
+    try (var input =
+            new SplitInput(
+                storage,
+                tasks.splits().get(splitIndex),
+                new StageSettings(settings).selectInput(splitIndex));
         var badRecords = new BadRecordWriter(storage, badRecordFile)) {
       if (tasks.reducerCount() > 0) {
         runner.mapSplit(splitIndex, input, badRecords);

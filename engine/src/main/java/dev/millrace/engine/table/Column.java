@@ -20,6 +20,14 @@ import org.jspecify.annotations.Nullable;
  * removes the object that it returns, as long as one class serves the field in a whole job.
  */
 public abstract class Column {
+  /** Whether the rows so far show that the input has the column, even if only with nulls. */
+  public enum Presence {
+    PRESENT,
+    ABSENT,
+    /** No row had the record that would hold it. */
+    UNKNOWN
+  }
+
   private final String name;
   private final Column[] children;
 
@@ -40,6 +48,14 @@ public abstract class Column {
   /** Returns a child. A record's children share its row indexes. */
   public final Column getChild(int index) {
     return children[index];
+  }
+
+  public final int getChildCount() {
+    return children.length;
+  }
+
+  public Presence getPresence() {
+    return Presence.PRESENT;
   }
 
   public abstract boolean isNull(int row);

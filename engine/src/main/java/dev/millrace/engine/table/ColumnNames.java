@@ -6,18 +6,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.regex.Pattern;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * The names of a file's columns, or of a group's, which match regardless of case and underscores.
  */
 public final class ColumnNames {
-  private static final Pattern IGNORED_CHARACTERS = Pattern.compile("[-_ ()]");
+  private static final String IGNORED_CHARACTERS = "-_ ()\r\n";
   private static final int MAX_LISTED_NAME_COUNT = 50;
 
   private final StoragePath file;
   private final List<String> names;
-  private final List<String> normalizedNames;
+
   private final boolean isTopLevel;
 
   /** Creates the stored column of a field. */
@@ -33,13 +34,37 @@ public final class ColumnNames {
   public ColumnNames(StoragePath file, List<String> names, boolean isTopLevel) {
     this.file = file;
     this.names = List.copyOf(names);
-    this.normalizedNames = names.stream().map(ColumnNames::normalizeName).toList();
+
     this.isTopLevel = isTopLevel;
   }
 
   /** Returns the form in which names are compared. */
   public static String normalizeName(String name) {
-    return IGNORED_CHARACTERS.matcher(name).replaceAll("").toLowerCase(Locale.ROOT);
+    var kept = new StringBuilder(name.length());
+    for (int index = 0; index < name.length(); index++) {
+      if (IGNORED_CHARACTERS.indexOf(name.charAt(index)) < 0) {
+        kept.append(name.charAt(index));
+      }
+    }
+    return kept.toString().toLowerCase(Locale.ROOT);
+  }
+
+  /**
+   * Returns the indexes of the {@code names} that equal the name of {@code field}, or else of those
+   * that match it and equal the name of none of its {@code siblings}.
+   */
+  public static List<Integer> listMatches(Field field, List<Field> siblings, List<String> names) {
+    String normalizedName = normalizeName(field.name());
+    Predicate<String> matches =
+        names.contains(field.name())
+            ? field.name()::equals
+            : name ->
+                normalizeName(name).equals(normalizedName)
+                    && siblings.stream().noneMatch(sibling -> sibling.name().equals(name));
+    return IntStream.range(0, names.size())
+        .filter(index -> matches.test(names.get(index)))
+        .boxed()
+        .toList();
   }
 
   /** Returns the column that the innermost matching directory above {@code file} supplies. */
@@ -50,7 +75,9 @@ public final class ColumnNames {
       String[] parts = segments[index].split("=", 2);
       if (parts.length == 2 && normalizeName(HiveNames.unescape(parts[0])).equals(normalizedName)) {
         String value = HiveNames.parseValue(parts[1]);
-        return Optional.of(new ConstantColumn(field.name(), value == null ? null : Text.of(value)));
+        return Optional.of(
+            new ConstantColumn(
+                field.name(), value == null ? null : Text.of(value), Column.Presence.PRESENT));
       }
     }
     return Optional.empty();
@@ -66,23 +93,22 @@ public final class ColumnNames {
       throws SchemaException {
     List<Column> columns = new ArrayList<>();
     for (Field field : fields) {
-      int index = findIndex(field);
+      int index = findIndex(field, fields);
       columns.add(index >= 0 ? factory.createColumn(field, index) : createAbsentColumn(field));
     }
     return columns;
   }
 
-  private int findIndex(Field field) throws SchemaException {
-    String normalizedName = normalizeName(field.name());
-    int first = normalizedNames.indexOf(normalizedName);
-    int last = normalizedNames.lastIndexOf(normalizedName);
-    if (first != last) {
+  private int findIndex(Field field, List<Field> siblings) throws SchemaException {
+    List<Integer> matches = listMatches(field, siblings, names);
+    if (matches.size() > 1) {
       throw new SchemaException(
           file.toString(),
-          "the column %s is ambiguous: both \"%s\" and \"%s\" match it"
-              .formatted(field.name(), names.get(first), names.get(last)));
+          "the column %s is ambiguous: both \"%s\" and \"%s\" match it; name one exactly, as with @Column"
+              .formatted(
+                  field.name(), names.get(matches.getFirst()), names.get(matches.getLast())));
     }
-    return first;
+    return matches.isEmpty() ? -1 : matches.getFirst();
   }
 
   private Column createAbsentColumn(Field field) throws SchemaException {
@@ -97,6 +123,6 @@ public final class ColumnNames {
                   String.join(", ", names.subList(0, listedCount)),
                   listedCount < names.size() ? ", ..." : ""));
     }
-    return column.orElseGet(() -> new ConstantColumn(field.name(), null));
+    return column.orElseGet(() -> new ConstantColumn(field.name(), null, Column.Presence.ABSENT));
   }
 }

@@ -6,10 +6,17 @@ import org.jspecify.annotations.Nullable;
 /** A column that a file does not store: a partition directory's value, or null. */
 final class ConstantColumn extends TextColumn {
   private final @Nullable Text value;
+  private final Presence presence;
 
-  ConstantColumn(String name, @Nullable Text value) {
+  ConstantColumn(String name, @Nullable Text value, Presence presence) {
     super(name);
+    this.presence = presence;
     this.value = value;
+  }
+
+  @Override
+  public Presence getPresence() {
+    return presence;
   }
 
   @Override

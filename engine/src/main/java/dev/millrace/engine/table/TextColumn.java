@@ -1,12 +1,11 @@
 package dev.millrace.engine.table;
 
 import dev.millrace.api.Text;
-import dev.millrace.api.TextAccess;
-import dev.millrace.api.internal.Numbers;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.format.DateTimeParseException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -26,15 +25,19 @@ public abstract class TextColumn extends Column {
 
   @Override
   public byte[] getBytes(int row) {
-    return getText(row).toByteArray();
+    String digits = getText(row).trim().toString();
+    try {
+      return HexFormat.of().parseHex(digits);
+    } catch (IllegalArgumentException _) {
+      throw createValueError(
+          "bytes in text must be pairs of hexadecimal digits; declare other text as Text");
+    }
   }
 
   @Override
   public long getLong(int row) {
     try {
-      Text text = getText(row).trim();
-      return Numbers.parseExactLong(
-          TextAccess.getBytes(text), TextAccess.getStart(text), TextAccess.getEnd(text));
+      return getText(row).trim().parseLong();
     } catch (NumberFormatException e) {
       throw createParseError(e);
     }
@@ -43,7 +46,8 @@ public abstract class TextColumn extends Column {
   @Override
   public float getFloat(int row) {
     double exact = getDouble(row);
-    float value = Float.parseFloat(getText(row).toString());
+    float value =
+        Double.isFinite(exact) ? Float.parseFloat(getText(row).toString()) : (float) exact;
     if (Float.isInfinite(value) && !Double.isInfinite(exact)) {
       throw createValueError(exact + " is out of the range of float");
     }
@@ -61,10 +65,19 @@ public abstract class TextColumn extends Column {
 
   @Override
   public boolean getBoolean(int row) {
-    return switch (getText(row).trim().toString().toLowerCase(Locale.ROOT)) {
+    Boolean value = parseBoolean(getText(row).trim().toString());
+    if (value == null) {
+      throw createValueError("the value is neither true nor false");
+    }
+    return value;
+  }
+
+  /** Returns null if {@code text} spells neither true nor false. */
+  public static @Nullable Boolean parseBoolean(String text) {
+    return switch (text.toLowerCase(Locale.ROOT)) {
       case "true", "t", "yes", "1" -> true;
       case "false", "f", "no", "0" -> false;
-      default -> throw createValueError("the value is neither true nor false");
+      default -> null;
     };
   }
 

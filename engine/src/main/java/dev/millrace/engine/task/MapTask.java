@@ -7,6 +7,7 @@ import dev.millrace.engine.output.BadRecordWriter;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.RangePartitioner;
 import dev.millrace.engine.program.SortedRecords;
+import dev.millrace.engine.program.StageSettings;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.scratch.ScratchOutput;
 import dev.millrace.engine.scratch.ScratchSpace;
@@ -46,7 +47,12 @@ public final class MapTask implements Task {
     this.outputFile = outputFile;
     badRecordFile = Attempts.appendSuffix(definition.stagedFile(), ".bad");
     badRecords = new BadRecordWriter(resources.storage(), badRecordFile);
-    input = new SplitInput(resources.storage(), split, definition.settings(), inputCheck::start);
+    input =
+        new SplitInput(
+            resources.storage(),
+            split,
+            new StageSettings(definition.settings()).selectInput(definition.taskIndex()),
+            inputCheck::start);
     context =
         new TaskContext(
             definition.taskIndex(),
@@ -158,7 +164,8 @@ public final class MapTask implements Task {
             input.getProcessedBytes(),
             context.getInputRecordCount(),
             segments.length(),
-            skipped);
+            skipped,
+            input.getTally());
     return new PendingResult(summary, rows, context, timer);
   }
 }

@@ -1,5 +1,6 @@
 package dev.millrace.engine.task;
 
+import dev.millrace.engine.program.InputTally;
 import dev.millrace.engine.program.KeyShape;
 import dev.millrace.engine.segment.ShuffleTotals;
 import java.util.List;
@@ -33,7 +34,8 @@ public record TaskResult(
       long inputBytes,
       long inputRecords,
       long storedBytes,
-      @Nullable StagedFile badRecords)
+      @Nullable StagedFile badRecords,
+      InputTally inputTally)
       implements Summary {}
 
   /**

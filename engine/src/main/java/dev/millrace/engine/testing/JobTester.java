@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.millrace.api.Mapper;
 import dev.millrace.api.Pipeline;
+import dev.millrace.engine.format.ColumnCheck;
 import dev.millrace.engine.format.InputFormat;
 import dev.millrace.engine.format.SplitInput;
 import dev.millrace.engine.javajob.JavaProgramLoader;
@@ -11,6 +12,7 @@ import dev.millrace.engine.javajob.JobClass;
 import dev.millrace.engine.javajob.PipelineBuilder;
 import dev.millrace.engine.javajob.RegionalDefaults;
 import dev.millrace.engine.program.BadRecordSink;
+import dev.millrace.engine.program.InputOption;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.RowSink;
@@ -88,7 +90,11 @@ public final class JobTester {
 
   /** Adds a file to the input of a pipeline that {@code --named-input} would give. */
   public JobTester addNamedInputFile(String inputName, String path, String content) {
-    namedInputs.computeIfAbsent(inputName, _ -> new TreeMap<>()).put(path, content.getBytes(UTF_8));
+    return addNamedInputFile(inputName, path, content.getBytes(UTF_8));
+  }
+
+  public JobTester addNamedInputFile(String inputName, String path, byte[] content) {
+    namedInputs.computeIfAbsent(inputName, _ -> new TreeMap<>()).put(path, content.clone());
     return this;
   }
 
@@ -111,6 +117,12 @@ public final class JobTester {
   /** Declares the format of all input files. By default, suffixes and magic numbers decide. */
   public JobTester setInputFormat(InputFormat format) {
     settings = format.addToSettings(settings);
+    return this;
+  }
+
+  /** Sets an option as on the command line: {@code VALUE}, or {@code NAME=VALUE} in a pipeline. */
+  public JobTester setInputOption(InputOption option, String argument) {
+    settings = option.addToSettings(settings, argument);
     return this;
   }
 
@@ -186,8 +198,11 @@ public final class JobTester {
     try (JobProgram program =
             JavaProgramLoader.copyProgram(jobClass, parameters, artifactDirectory);
         var runner = new SequentialRunner(program, partitionCount, maxBadRecords, directory)) {
+      List<InputFile> pinnedFiles = InputManifest.pinInputs(storage, inputPaths).files();
+      new ColumnCheck(storage, _ -> pinnedFiles)
+          .checkJob(JobClass.inspect(jobClass).addToSettings(settings));
       int splitIndex = 0;
-      for (InputFile file : InputManifest.pinInputs(storage, inputPaths).files()) {
+      for (InputFile file : pinnedFiles) {
         var split = new InputSplit(List.of(new InputSplit.Range(file, 0, file.length())));
         try (var input = new SplitInput(storage, split, settings)) {
           if (partitionCount == 0) {
@@ -197,6 +212,7 @@ public final class JobTester {
           }
         }
       }
+      runner.checkColumnsFound();
       for (int partition = 0; partition < partitionCount; partition++) {
         runner.reducePartition(partition, createFile(files));
       }

@@ -2,6 +2,7 @@ package dev.millrace.engine.testing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.millrace.engine.format.ColumnCheck;
 import dev.millrace.engine.javajob.JavaProgramLoader;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.JobSettings;
@@ -49,6 +50,7 @@ final class PipelineTestRun implements SequentialPipeline.Environment {
     PipelineGraph graph =
         PipelineGraph.fromSettings(settings.values())
             .orElseThrow(() -> new IllegalStateException("runPipeline needs forPipeline"));
+    new ColumnCheck(storage, this::pinInput).checkJob(settings);
     Path output = directory.resolve("output");
     Path skipped = directory.resolve("bad-records");
     SequentialWriter.Outcome outcome =

@@ -58,12 +58,12 @@ class Context:
         """Returns the line's fields: a list, or with --header a dict by column name."""
         layout = self.layout
         if delimiter is None and layout.header_delimiter is not None:
-            return layout.parse_line(line, layout.header_delimiter, bool(layout.record_delimiter))
+            return layout.parse_by_header(line)
         return layout.parse_line(line, delimiter or "\t", False)
 
     def parse_csv(self, line, delimiter=None):
         """Like parse_tsv, for quoted CSV. The default delimiter is the header's, or a comma."""
-        return self.layout.parse_line(line, delimiter or self.layout.header_delimiter or ",", True)
+        return self.layout.parse_line(line, delimiter or self.layout.csv_delimiter, True)
 
 
 class Values:

@@ -6,47 +6,38 @@ import re
 
 _create_reader = csv.reader
 _BACKSLASH_ESCAPE = re.compile(r'\\(["\\])')
-_IGNORED_IN_NAMES = re.compile(r"[-_ ()]")
-
-
-class UnbalancedQuoteError(ValueError):
-    """A CSV record ends inside a quoted field."""
+_QUOTED_PREFIX = re.compile('"([^"]*(?:""[^"]*)*)("?)')
+_IGNORED_IN_NAMES = re.compile(r"[-_ ()\r\n]")
 
 
 class FileLayout:
-    """How the engine reads one input file, and how the job has used it in this task.
+    """The dialect of one input file; see TextLayout.java.
 
-    The flags are H if the header has several columns, C if records were assembled as CSV, P if
-    spaces pad the fields, and T if the header was found below a title.
+    delimiters holds the file's, and the default of parse_csv. dialect holds flags, a space and the
+    quoting. The flags are H if the header decides the delimiter, C if records were assembled as
+    CSV, P if spaces pad the fields, and A if the job may parse CSV with any delimiter.
     """
 
-    def __init__(self, header=None, delimiter="\t", flags=""):
+    def __init__(self, header=None, delimiters="\t,", dialect="A NONE"):
+        flags, self._quoting = dialect.split(" ")
+        delimiter, self.csv_delimiter = delimiters
         self.header = header
         self.header_delimiter = delimiter if "H" in flags else None
         self.record_delimiter = delimiter if "C" in flags else None
-        self.is_header_unconfirmed = "T" in flags
-        # A delimiter with which the job parses CSV, although records were not assembled by it.
-        self.unverified_delimiter = None
-        # For each usual delimiter, the first line with an unbalanced quote before that is known.
-        self.fragment_offsets = {}
+        # Fails the task even if the job catches it.
+        self.failure = None
         self._is_padded = "P" in flags
+        self._allows_any_csv = "A" in flags
         self._names_by_dialect = {}
-
-    def split_csv(self, line, delimiter, field_count=0):
-        if delimiter != self.record_delimiter:
-            self.unverified_delimiter = delimiter
-        elif self._is_padded:
-            return split_record(line, delimiter, field_count, True)
-        return split_record(line, delimiter, field_count) if '"' in line else line.split(delimiter)
 
     def parse_line(self, line, delimiter, is_csv):
         """Returns a list of fields, or a Row if the file has a header."""
+        fields = self._split_line(line, delimiter, is_csv)
         if self.header is None:
-            return self.split_csv(line, delimiter) if is_csv else line.split(delimiter)
+            return fields
         names = self._names_by_dialect.get((delimiter, is_csv)) or self._parse_header(
             delimiter, is_csv
         )
-        fields = self.split_csv(line, delimiter, len(names)) if is_csv else line.split(delimiter)
         if len(fields) != len(names):
             raise ValueError(
                 f"the line has {len(fields)} fields separated by {delimiter!r}, "
@@ -54,11 +45,40 @@ class FileLayout:
             )
         return Row(zip(names, fields))
 
+    def parse_by_header(self, line):
+        row = self.parse_line(line, self.header_delimiter, bool(self.record_delimiter))
+        if '"' in line and self._quoting in ("WITHIN_FIELD", "UNKNOWN"):
+            return Row((name, self._remove_quotes(field)) for name, field in row.items())
+        return row
+
+    def _split_line(self, line, delimiter, is_csv):
+        if not is_csv:
+            return line.split(delimiter)
+        if delimiter == self.record_delimiter:
+            return split_record(line, delimiter, self._quoting == "BACKSLASH", self._is_padded)
+        if not self._allows_any_csv and delimiter != self.header_delimiter:
+            self.failure = ValueError(
+                f"the job parses it as CSV with the delimiter {delimiter!r}, which its first rows "
+                f"do not show. Pass --input-format csv --delimiter {delimiter!r}, or "
+                "--input-format text if there are no line breaks inside quoted fields"
+            )
+            raise self.failure
+        return split_record(line, delimiter, False, False)
+
+    def _remove_quotes(self, field):
+        """Follows QuotedFields.java."""
+        match = _QUOTED_PREFIX.match(field)
+        if not match or (match.end() < len(field) and not match[1].endswith("\\")):
+            return field
+        if self._quoting == "WITHIN_FIELD" and match[2] and match.end() == len(field):
+            return match[1].replace('""', '"')
+        raise ValueError(
+            "a field is quoted, unlike the file's first rows; pass --quoting double or backslash "
+            "to remove quotes, or --quoting none to keep them"
+        )
+
     def _parse_header(self, delimiter, is_csv):
-        self.is_header_unconfirmed = False
-        header = self.header
-        fields = split_record(header, delimiter) if is_csv else header.split(delimiter)
-        names = [name.strip() for name in fields]
+        names = [name.strip() for name in self._split_line(self.header, delimiter, is_csv)]
         duplicates = sorted({name for name in names if name and names.count(name) > 1})
         if duplicates:
             raise ValueError(f"the header names column {duplicates[0]!r} twice")
@@ -93,38 +113,15 @@ def _normalize_name(name):
     return _IGNORED_IN_NAMES.sub("", name).lower()
 
 
-def split_record(line, delimiter, field_count=0, is_padded=False):
-    """Reads backslash escapes if the line breaks RFC 4180 and they give field_count fields."""
-    if '\\"' in line and not _compile_rfc_4180(delimiter).fullmatch(line):
-        doubled = _BACKSLASH_ESCAPE.sub(lambda match: '""' if match[1] == '"' else "\\", line)
-        try:
-            fields = _read_fields(doubled, delimiter, is_padded)
-            if field_count in (0, len(fields)):
-                return fields
-        except ValueError:
-            pass
-    return _read_fields(line, delimiter, is_padded)
-
-
-def may_be_fragment(line, delimiter):
-    """Returns whether line may be the first or last of a record of several lines."""
-    if line.count('"') % 2 != 0 and line.replace('\\"', "").count('"') % 2 != 0:
-        return True
-    try:
-        split_record(line, delimiter)
-    except ValueError as error:
-        return isinstance(error, UnbalancedQuoteError)
-    return False
-
-
-@functools.lru_cache(maxsize=None)
-def _compile_field(delimiter):
-    """Matches a field, and captures it without the spaces around it if it is quoted."""
-    separator = re.escape(delimiter)
-    return re.compile(f' *("[^"]*(?:""[^"]*)*(?:"|$)) *|[^{separator}]+')
-
-
-def _read_fields(line, delimiter, is_padded):
+def split_record(line, delimiter, uses_backslash, is_padded):
+    if '"' not in line and not is_padded:
+        return line.split(delimiter)
+    if uses_backslash:
+        line = _compile_field(delimiter, True).sub(_convert_backslashes, line)
+    elif '\\"' in line and _needs_backslash_escapes(line, delimiter):
+        raise ValueError(
+            'malformed CSV; if \\" is an escaped quote in this file, pass --quoting backslash'
+        )
     if is_padded or (delimiter != " " and (' "' in line or '" ' in line)):
         padding = " " if is_padded else ""
         line = _compile_field(delimiter).sub(lambda field: field[1] or field[0].strip(padding), line)
@@ -132,12 +129,29 @@ def _read_fields(line, delimiter, is_padded):
         return next(_create_reader([line], delimiter=delimiter, strict=True))
     except csv.Error as error:
         if "end of data" in str(error):
-            raise UnbalancedQuoteError("a CSV line has an unbalanced quote") from None
+            raise ValueError("a CSV line has an unbalanced quote") from None
         raise ValueError(f"malformed CSV: {error}") from None
 
 
-@functools.lru_cache(maxsize=None)
-def _compile_rfc_4180(delimiter):
+def _convert_backslashes(field):
+    if not field[1]:
+        return field[0]
+    if field.string.startswith('"', field.end()):
+        raise ValueError('malformed CSV; if "" is an escaped quote, pass --quoting double')
+    return _BACKSLASH_ESCAPE.sub(lambda match: '""' if match[1] == '"' else "\\", field[1])
+
+
+def _needs_backslash_escapes(line, delimiter):
+    """Returns whether line breaks RFC 4180, with a backslash before a quote in a quoted field."""
     separator = re.escape(delimiter)
     field = f'(?: *"[^"]*(?:""[^"]*)*" *|[^"{separator}]*)'
-    return re.compile(f"{field}(?:{separator}{field})*")
+    return not re.fullmatch(f"{field}(?:{separator}{field})*", line) and any(
+        '\\"' in quoted for quoted in _compile_field(delimiter).findall(line)
+    )
+
+
+@functools.lru_cache(maxsize=None)
+def _compile_field(delimiter, uses_backslash=False):
+    """Matches a field, and captures it without the spaces around it if it is quoted."""
+    content = r'[^"\\]*(?:\\.?[^"\\]*)*' if uses_backslash else '[^"]*(?:""[^"]*)*'
+    return re.compile(f'(?s) *("{content}(?:"|$)) *|[^{re.escape(delimiter)}]+')

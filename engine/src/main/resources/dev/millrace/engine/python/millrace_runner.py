@@ -21,7 +21,7 @@ import types
 
 from millrace_codec import decode_key, encode_key, format_row
 from millrace_context import Context, Parameters, Values
-from millrace_csv import FileLayout, may_be_fragment
+from millrace_csv import FileLayout
 
 FRAME_HEADER = struct.Struct("<cI")
 RECORD_BOUNDS = struct.Struct("<II")
@@ -94,7 +94,6 @@ class Task:
         if function_name == "map":
             for frame in self.frames:
                 (self.map_rows if len(frame) == 3 else self.map_lines)(function, *frame)
-            self.finish_file()
         else:
             self.reduce_groups(function, phase)
         self.flush_output()
@@ -136,7 +135,7 @@ class Task:
         offset, bounds = int(offset), RECORD_BOUNDS.iter_unpack(bounds)
         lines = [(offset + start, chunk[start:end], None) for start, end in bounds]
         self.map_records(function, lines)
-        self.check_quotes(lines)
+        self.check_layout()
 
     def map_rows(self, function, uri, path, pickled_rows):
         self.start_file(uri, path)
@@ -144,36 +143,12 @@ class Task:
         self.map_records(function, zip(items, items, items))
 
     def start_file(self, uri, path):
-        self.finish_file()
         self.uri = uri
         self.context.input_path = path.decode()
 
-    def finish_file(self):
-        if self.context.layout.is_header_unconfirmed:
-            raise TaskFailure(f"Cannot read {self.uri.decode()}") from ValueError(
-                "its first line may be the header or a title above it. Read columns by name, "
-                "remove the title, or pass --input-format text to take the first line as the header"
-            )
-
-    def check_quotes(self, lines):
-        """Fails at an unbalanced quote, even in an ignored line, unless the file is read as CSV."""
-        layout = self.context.layout
-        delimiter, offsets = layout.unverified_delimiter, layout.fragment_offsets
-        if delimiter or not layout.record_delimiter:
-            for candidate in set(delimiter or ",;") - offsets.keys():
-                for offset, line, _ in lines:
-                    if (
-                        b'"' in line
-                        and (delimiter or line.count(b'"') % 2)
-                        and may_be_fragment(line.decode(errors="replace"), candidate)
-                    ):
-                        offsets[candidate] = offset
-                        break
-        if delimiter in offsets:
-            raise TaskFailure(f"Cannot read {self.uri.decode()}") from ValueError(
-                f"the CSV line at offset {offsets[delimiter]} has an unbalanced quote; "
-                "line breaks inside quoted fields and inch marks need --input-format csv"
-            )
+    def check_layout(self):
+        if self.context.layout.failure:
+            raise TaskFailure(f"Cannot read {self.uri.decode()}") from self.context.layout.failure
 
     def map_records(self, function, records):
         """Each record is an offset, its text, and None, a dict of columns or an error message."""
@@ -208,6 +183,7 @@ class Task:
         self.flush_output()
 
     def skip_record(self, offset, line, error):
+        self.check_layout()
         self.context.pending_counts.clear()
         # A MemoryError may not recur in another attempt.
         if isinstance(error, MemoryError) or not self.remaining_bad_records:

@@ -18,6 +18,7 @@ import dev.millrace.engine.format.InputFormat;
 import dev.millrace.engine.javajob.JobFeaturesTest.Concatenation;
 import dev.millrace.engine.javajob.JobFeaturesTest.Sums;
 import dev.millrace.engine.program.InputChunk;
+import dev.millrace.engine.program.InputTally;
 import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
@@ -96,14 +97,15 @@ class JobFailuresTest {
       strings = {
         "a,\"first\nmiddle,1\nlast\"",
         "a,b\nignored,\"first\nmiddle,1\nignored\"",
-        "ignored,\"first\nmiddle,1\nignored\"",
-        "ignored,\"first\nthe closing quote is in the next split,1"
+        "ignored,\"first\nmiddle,1\nignored\"\na,b,c",
+        "ignored\ttab,\"first\nmiddle,1\nignored\"\na,b",
+        "ignored 5\" disk,\"first\nmiddle,1\nignored\",7\" disk\na,b,c"
       })
-  void lineBreakInCsvFieldIsNeverMisread(String content) {
-    assertThatThrownBy(
-            new JobTester(TolerantCsv.class).addInputFile("a.log", content).setMaxBadRecords(9)
-                ::runJob)
-        .hasMessageContaining("line breaks inside quoted fields");
+  void firstRowsShowThatALogIsCsv(String content) {
+    assertThat(new JobTester(TolerantCsv.class).addInputFile("a.log", content).runJob().getRows())
+        .containsExactly("a");
+    assertThat(new JobTester(IndirectCsv.class).addInputFile("a.log", content).runJob().getRows())
+        .containsExactly("a");
   }
 
   static class CsvParser {
@@ -154,18 +156,16 @@ class JobFailuresTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "ignored\ttab,\"first\nmiddle,1\nignored\"",
+        "ignored,\"first\nthe closing quote is in the next split,1",
         "ignored, \"first\nmiddle,1",
         "ignored,\"a \\\"b\\\"\",\"first\nmiddle,1",
         "ignored 5\" disk,\"first\nmiddle,1\nignored\",7\" disk",
         "the opening quote is in the previous split,1\nignored\""
       })
-  void recordThatBreaksRfc4180IsNeverMisread(String content) {
-    for (JobTester tester :
-        List.of(new JobTester(TolerantCsv.class), new JobTester(IndirectCsv.class))) {
-      assertThatThrownBy(tester.addInputFile("a.log", content)::runJob)
-          .hasMessageContaining("line breaks inside quoted fields");
-    }
+  void csvMethodFailsTheJobIfTheFirstRowsAreNotCsv(String content) {
+    JobTester tester = new JobTester(TolerantCsv.class).addInputFile("a.log", content);
+    assertThatThrownBy(tester.setMaxBadRecords(9)::runJob)
+        .hasMessageContainingAll("--input-format csv", "line breaks inside quoted fields");
   }
 
   @Test
@@ -389,7 +389,15 @@ class JobFailuresTest {
     var context = new TaskContext(0, 1, directory);
     var chunks =
         new ArrayDeque<>(
-            List.of(new InputChunk("a\n".getBytes(UTF_8), 0, 2, "file:/a", 0, TextLayout.LINES)));
+            List.of(
+                new InputChunk(
+                    "a\n".getBytes(UTF_8),
+                    0,
+                    2,
+                    "file:/a",
+                    0,
+                    TextLayout.LINES,
+                    new InputTally())));
     try (var program =
         JavaProgramLoader.copyProgram(CatchesEverything.class, Map.of(), directory)) {
       List<Consumer<TransientFault>> tasks =

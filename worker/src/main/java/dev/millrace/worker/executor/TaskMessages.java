@@ -128,7 +128,9 @@ final class TaskMessages {
             .setProduced(toTotals(map.produced()))
             .setInputBytes(map.inputBytes())
             .setInputRecords(map.inputRecords())
-            .setStoredBytes(map.storedBytes());
+            .setStoredBytes(map.storedBytes())
+            .putAllSkippedLines(map.inputTally().getSkippedLines())
+            .putAllColumnPresence(map.inputTally().getColumnPresence());
     if (map.badRecords() != null) {
       message.setBadRecords(toStagedFile(map.badRecords()));
     }

@@ -279,7 +279,8 @@ public final class JobQueries {
             totals.getStoredShuffleBytes(),
             hasFailed ? 0 : totals.getOutputRecords(),
             hasFailed ? 0 : totals.getOutputBytes(),
-            totals.getBadRecords());
+            totals.getBadRecords(),
+            new TreeMap<>(totals.getSkippedLinesMap()));
     Map<String, Long> phaseMillis = new TreeMap<>();
     totals
         .getPhaseNanosMap()

@@ -219,6 +219,11 @@ record PipelineProgress(JobSubmitted submission) {
         .getCountersMap()
         .forEach((name, value) -> sum.putCounters(name, value + sum.getCountersOrDefault(name, 0)));
     stage
+        .getSkippedLinesMap()
+        .forEach(
+            (reason, count) ->
+                sum.putSkippedLines(reason, count + sum.getSkippedLinesOrDefault(reason, 0)));
+    stage
         .getPhaseNanosMap()
         .forEach(
             (name, value) -> sum.putPhaseNanos(name, value + sum.getPhaseNanosOrDefault(name, 0)));

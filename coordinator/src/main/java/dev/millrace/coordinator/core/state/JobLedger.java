@@ -146,6 +146,15 @@ public final class JobLedger {
     if (keyShapeCheck.getFailure() != null) {
       return keyShapeCheck.getFailure();
     }
+    // An earlier release's winners do not say which columns they found.
+    if (maps.getWinnerCount() == maps.getTaskCount()
+        && !isFromEarlierRelease()
+        && !totals.listAbsentColumns().isEmpty()) {
+      return "No input file or record has the column "
+          + String.join(", ", totals.listAbsentColumns())
+          + ". Correct the name, or declare it with @Column(mayBeAbsent = true) in Java or"
+          + " MAY_BE_ABSENT in Python";
+    }
     if (!isComplete()) {
       return null; // Whether a partial sum overflows depends on the order in which tasks finish.
     }

@@ -34,6 +34,11 @@ final class WinnerTotals {
   private final Map<String, Sum> counters = new TreeMap<>();
   private final Map<String, Sum> phaseNanos = new TreeMap<>();
   private final Map<String, Sum> unreadParameters = new TreeMap<>();
+  private final Map<String, Sum> skippedLines = new TreeMap<>();
+
+  /** For each column, the number of maps that found it. */
+  private final Map<String, Sum> columnPresence = new TreeMap<>();
+
   private long mapFingerprint;
 
   void addWinner(WinnerChosen winner) {
@@ -88,10 +93,19 @@ final class WinnerTotals {
         .toList();
   }
 
+  /** Returns the columns that maps have looked for, and none has found. */
+  List<String> listAbsentColumns() {
+    return columnPresence.entrySet().stream()
+        .filter(entry -> entry.getValue().value().signum() == 0)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   JobTotals.Builder toBuilder() {
     JobTotals.Builder copy = totals.build().toBuilder();
     counters.forEach((name, sum) -> copy.putCounters(name, sum.toSaturatedLong()));
     phaseNanos.forEach((name, sum) -> copy.putPhaseNanos(name, sum.toSaturatedLong()));
+    skippedLines.forEach((reason, sum) -> copy.putSkippedLines(reason, sum.toSaturatedLong()));
     return copy;
   }
 
@@ -108,6 +122,11 @@ final class WinnerTotals {
           .setStoredShuffleBytes(totals.getStoredShuffleBytes() + sign * map.getStoredBytes())
           .setBadRecords(totals.getBadRecords() + sign * map.getBadRecords().getRecordCount());
       accumulateShuffle(totals.getProducedBuilder(), map.getProduced(), sign);
+      map.getSkippedLinesMap()
+          .forEach((reason, count) -> accumulateSum(skippedLines, reason, count, sign));
+      map.getColumnPresenceMap()
+          .forEach(
+              (name, isPresent) -> accumulateSum(columnPresence, name, isPresent ? 1 : 0, sign));
     } else {
       accumulateShuffle(totals.getConsumedBuilder(), result.getReduce().getConsumed(), sign);
     }

@@ -1,5 +1,7 @@
 package dev.millrace.coordinator.core.view;
 
+import java.util.Map;
+
 /** Records and bytes, summed over one winning attempt of each task. */
 public record DataTotals(
     long plannedInputBytes,
@@ -10,4 +12,5 @@ public record DataTotals(
     long storedShuffleBytes,
     long outputRecords,
     long outputBytes,
-    long badRecords) {}
+    long badRecords,
+    Map<String, Long> skippedLines) {}

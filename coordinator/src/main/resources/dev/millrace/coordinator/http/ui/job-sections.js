@@ -114,6 +114,9 @@ export function createNotices(job, attempts) {
         `Bad records skipped: ${formatCount(job.totals.badRecords)}`,
         job.badRecordsUri,
       ),
+    Object.entries(job.totals.skippedLines).map(([reason, count]) =>
+      createNotice("neutral", `Lines skipped: ${formatCount(count)}`, reason),
+    ),
     job.warnings.map((warning) => createNotice("warning", "Warning", warning)),
   ];
 }

@@ -105,8 +105,9 @@ public record OutputOptions(
 
   RowWriter createWriter(TableSchema schema, RowSink file) {
     return switch (format) {
-      case TSV -> new TsvWriter(schema, hasHeader, file);
-      case CSV -> new CsvWriter(schema, hasHeader, file);
+      case TSV ->
+          hasHeader ? new QuotingWriter(format, schema, true, file) : new TsvWriter(schema, file);
+      case CSV -> new QuotingWriter(format, schema, hasHeader, file);
       case JSON -> new JsonWriter(schema, file);
       case PARQUET -> new ParquetWriter(schema, compression, file);
     };

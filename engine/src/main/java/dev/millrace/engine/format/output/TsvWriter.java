@@ -1,7 +1,5 @@
 package dev.millrace.engine.format.output;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.millrace.engine.codec.EncodedColumn;
 import dev.millrace.engine.codec.EncodedRow;
 import dev.millrace.engine.codec.ObjectFormatter;
@@ -11,24 +9,20 @@ import dev.millrace.engine.codec.TableSchema;
 import dev.millrace.engine.program.RowSink;
 import java.util.List;
 
-/** Writes rows as the default format does, after an optional header. */
+/** Writes rows as the default format does, without quotes or a header. */
 final class TsvWriter implements RowWriter {
   private final RowSink file;
   private final RowBuffer rows = new RowBuffer();
 
-  /** Without a header, a value that is one text may hold several columns, such as a whole line. */
+  /** A value that is one text may hold several columns, such as a whole line. */
   private final int tabbedColumnIndex;
 
-  TsvWriter(TableSchema schema, boolean hasHeader, RowSink file) {
+  TsvWriter(TableSchema schema, RowSink file) {
     this.file = file;
     List<EncodedColumn> columns = schema.columns();
     boolean endsWithScalar =
         !columns.isEmpty() && columns.getLast().type().name().equals(ObjectFormatter.VALUE_NAME);
-    tabbedColumnIndex = endsWithScalar && !hasHeader ? columns.size() - 1 : -1;
-    if (hasHeader) {
-      byte[] header = (String.join("\t", schema.names()) + "\n").getBytes(UTF_8);
-      file.writeRows(header, 0, header.length, 0);
-    }
+    tabbedColumnIndex = endsWithScalar ? columns.size() - 1 : -1;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.millrace.engine.format.text;
 
 import dev.millrace.engine.program.TextLayout;
+import dev.millrace.engine.program.TextLayout.DecimalSeparator;
 import dev.millrace.engine.table.Column;
 import dev.millrace.engine.table.ColumnNames;
 import dev.millrace.engine.table.Field;
@@ -24,7 +25,11 @@ final class DelimitedRecordColumn extends BlockColumn {
     return new DelimitedRecordColumn(
         cursor,
         new ColumnNames(file, header.names(), true)
-            .bindColumns(fields, (field, index) -> createColumn(field, cursor, index)));
+            .bindColumns(
+                fields,
+                (field, index) ->
+                    createColumn(
+                        field, new CellColumn(field, cursor, index), header.decimalSeparator())));
   }
 
   @Override
@@ -38,8 +43,10 @@ final class DelimitedRecordColumn extends BlockColumn {
   }
 
   /** A cell holds a list or a record as JSON. */
-  private static Column createColumn(Field field, FieldCursor cursor, int index) {
-    var cell = new CellColumn(field, cursor, index);
+  private static Column createColumn(Field field, CellColumn cell, DecimalSeparator separator) {
+    if (field.kind().isNumeric() && separator != DecimalSeparator.POINT) {
+      return new LocalizedNumberColumn(cell, separator);
+    }
     return field.children().isEmpty() ? cell : JsonColumn.ofText(field, cell);
   }
 }

@@ -6,6 +6,7 @@ import dev.millrace.api.internal.ByteRange;
 import dev.millrace.api.internal.Bytes;
 import dev.millrace.api.internal.CsvParser;
 import dev.millrace.engine.program.TextLayout;
+import dev.millrace.engine.program.TextLayout.Quoting;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -15,10 +16,8 @@ final class FieldCursor {
   private final char delimiter;
   private final int columnCount;
   private final boolean isCsv;
+  private final Quoting quoting;
   private final CsvParser parser;
-
-  /** Unescapes indexed fields, whatever escapes {@link #parser} last found. */
-  private final CsvParser indexedCsv = new CsvParser(',');
 
   /** The separators of the current line of a TSV block without an index. */
   private final int[] scannedPositions;
@@ -28,6 +27,10 @@ final class FieldCursor {
   private int[] positions = {};
   private boolean isIndexed;
   private boolean isIndexedWithoutEscapes;
+
+  /** Whether the content of each field of the current line follows from the index alone. */
+  private boolean isPlainLine;
+
   private int firstSeparator;
   private int lineEnd;
 
@@ -36,6 +39,7 @@ final class FieldCursor {
     delimiter = layout.delimiter();
     columnCount = layout.getColumnCount();
     isCsv = layout.isCsv();
+    quoting = layout.quoting();
     parser = layout.createCsvParser(delimiter);
     scannedPositions = new int[columnCount + 1];
   }
@@ -57,6 +61,10 @@ final class FieldCursor {
         isIndexed
             ? current.getLastSeparator(lineIndex) - firstSeparator
             : scanLine(current.getLineStart(lineIndex));
+    isPlainLine = isIndexedWithoutEscapes;
+    if (!isCsv && quoting != Quoting.NONE) {
+      checkQuotedFields(Math.min(fieldCount, columnCount));
+    }
     if (fieldCount != columnCount) {
       throw createFieldCountError(fieldCount);
     }
@@ -66,7 +74,7 @@ final class FieldCursor {
     byte[] source = bytes;
     int start;
     int end;
-    if (isIndexedWithoutEscapes) {
+    if (isPlainLine) {
       start = positions[firstSeparator + index] + 1;
       end = Math.min(lineEnd, positions[firstSeparator + index + 1]);
       if (isCsv && source[start] == '"') {
@@ -86,12 +94,12 @@ final class FieldCursor {
   boolean isAbsent(int index) {
     long range = getRange(index);
     int end = ByteRange.getEnd(range);
-    return ByteRange.getStart(range) == end && !(isCsv && bytes[end] == '"');
+    return ByteRange.getStart(range) == end && bytes[end] != '"';
   }
 
   private Text scanText(int index) {
     long range = Objects.requireNonNull(block).checkUtf8(getRange(index));
-    return TextAccess.wrapCsvField(bytes, range, isIndexed ? indexedCsv : parser);
+    return TextAccess.wrapCsvField(bytes, range, parser);
   }
 
   private long getRange(int index) {
@@ -102,7 +110,17 @@ final class FieldCursor {
     int end = Math.min(lineEnd, positions[firstSeparator + index + 1]);
     return isCsv
         ? Objects.requireNonNull(block).getCsvContent(start, end)
-        : ByteRange.of(start, end);
+        : QuotedFields.findContent(bytes, start, end, quoting);
+  }
+
+  /** Checks unread fields too, since the next lines may continue one. */
+  private void checkQuotedFields(int fieldCount) {
+    for (int index = 0; index < fieldCount; index++) {
+      if (bytes[positions[firstSeparator + index] + 1] == '"') {
+        var _ = getRange(index);
+        isPlainLine = false;
+      }
+    }
   }
 
   /** Returns the line's number of fields. */

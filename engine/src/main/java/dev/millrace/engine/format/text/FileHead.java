@@ -3,33 +3,37 @@ package dev.millrace.engine.format.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.millrace.api.internal.Bytes;
+import dev.millrace.engine.program.InputOption;
 import dev.millrace.engine.program.Syntax;
 import dev.millrace.engine.program.TextLayout;
+import dev.millrace.engine.program.TextLayout.Quoting;
 import dev.millrace.storage.Compression;
 import dev.millrace.storage.InputFile;
+import dev.millrace.storage.StoragePath;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
 import java.util.Arrays;
-import java.util.Objects;
+import java.util.Set;
 
 /** Reads the start of a file, which shows its compression, its line terminator and its layout. */
 final class FileHead {
   private static final int SAMPLE_BYTES = 16 << 10;
   private static final int MAX_SAMPLE_BYTES = 4 << 20;
 
-  private final String path;
+  private final StoragePath path;
   private final Compression compression;
   private final boolean isTranscoded;
   private InputStream content;
-  private TextLayout layout = TextLayout.LINES;
+  private TextLayout layout;
   private boolean hasCarriageReturnLines;
 
   /**
    * @param stored the file's bytes from offset 0
    */
   FileHead(InputFile file, InputStream stored, TextOptions options) throws IOException {
-    path = file.path().toString();
+    path = file.path();
+    layout = options.getLineLayout();
     content = stored;
     compression =
         file.getCompression() != Compression.NONE
@@ -38,13 +42,13 @@ final class FileHead {
     if (compression != Compression.NONE) {
       content = new DecompressedBytes(file.path(), compression, content);
     }
-    isTranscoded = !options.encoding().equals(UTF_8);
+    isTranscoded = !options.settings().getEncoding().equals(UTF_8);
     try {
       if (isTranscoded) {
-        content = new TranscodedBytes(path, options.encoding(), content);
+        content = new TranscodedBytes(path.toString(), options.settings().getEncoding(), content);
       }
       byte[] prefix = peekBytes(TextFormatCheck.SAMPLE_BYTES);
-      TextFormatCheck.checkPrefix(path, prefix, prefix.length);
+      TextFormatCheck.checkPrefix(path.toString(), prefix, prefix.length);
       if (options.needsFirstLines()) {
         detectLayout(options);
       }
@@ -90,13 +94,14 @@ final class FileHead {
         content = convertTerminators(content);
         prefix = peekBytes(length);
       } else if (lineFeed < prefix.length) {
-        TextFormatCheck.checkLineTerminator(path, prefix, lineFeed, false);
+        TextFormatCheck.checkLineTerminator(path.toString(), prefix, lineFeed, false);
       }
       boolean isWholeFile = prefix.length < length;
       byte[] sample = Arrays.copyOf(prefix, prefix.length + 1);
       sample[prefix.length] = (byte) (isWholeFile ? '\n' : 0);
       int limit = Bytes.findAfterLastByte(sample, 0, sample.length, (byte) '\n');
-      TextLayout detected = LayoutDetector.detectLayout(sample, limit, options);
+      var rows = new FirstRows(sample, limit, isWholeFile || length == MAX_SAMPLE_BYTES);
+      TextLayout detected = LayoutDetector.detectLayout(path, rows, options);
       if (detected != null || isWholeFile) {
         layout = detected == null ? layout : detected;
         return;
@@ -104,11 +109,15 @@ final class FileHead {
     }
     if (options.hasHeader() && options.syntax() != Syntax.JSON) {
       throw new InvalidInputException(
-          path, "no header ends in its first " + MAX_SAMPLE_BYTES + " bytes");
+          path.toString(), "no header ends in its first " + MAX_SAMPLE_BYTES + " bytes");
     }
-    layout =
-        new TextLayout(
-            Objects.requireNonNullElse(options.syntax(), Syntax.LINES), ',', false, null);
+    if (options.declaresCsv()) {
+      char delimiter = options.findValue(InputOption.DELIMITER).orElse(",").charAt(0);
+      Quoting quoting = options.findQuoting().orElse(Quoting.DOUBLE);
+      layout = new TextLayout(Syntax.CSV, delimiter, delimiter, quoting, null, Set.of());
+    } else if (options.syntax() == Syntax.JSON) {
+      layout = TextLayout.forJson(Set.of());
+    }
   }
 
   /**

@@ -1,8 +1,10 @@
 package dev.millrace.engine.format.text;
 
 import dev.millrace.api.internal.CsvParser;
+import dev.millrace.engine.input.StorageFailures;
 import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.Syntax;
+import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.program.TextLayout;
 import dev.millrace.storage.StoragePath;
 import org.jspecify.annotations.Nullable;
@@ -15,13 +17,9 @@ final class FileState {
   final String path;
   final TextLayout layout;
   final RecordFilter filter;
-  final FragmentCheck fragmentCheck = new FragmentCheck();
 
   /** The dialect of the layout, by which a name without a delimiter is looked up. */
   final int namedDialect;
-
-  /** The delimiter of the CSV methods that take none. */
-  final char csvDelimiter;
 
   /** Unescapes the fields of indexed lines, which follow RFC 4180. It never parses. */
   final CsvParser indexedCsv = new CsvParser(',');
@@ -32,10 +30,9 @@ final class FileState {
    */
   int requestedDialect;
 
-  /** The CSV dialect that the job last used without an index, or NONE. */
-  int usedCsvDialect = Dialect.NONE;
+  /** Fails the task even if the job catches it. */
+  private @Nullable TaskFailure failure;
 
-  private final boolean needsHeaderConfirmation;
   private @Nullable Header parsedHeader;
 
   FileState(InputChunk firstChunk, int requestedDialect) {
@@ -44,15 +41,30 @@ final class FileState {
     this.layout = firstChunk.layout();
     this.filter = new RecordFilter(layout);
     this.requestedDialect = requestedDialect;
-    this.needsHeaderConfirmation = firstChunk.followsUnconfirmedHeader();
-    boolean hasColumns = layout.getColumnCount() > 1 && layout.syntax() != Syntax.LINES;
+
+    boolean hasColumns = layout.header() != null && layout.syntax() != Syntax.LINES;
     namedDialect = hasColumns ? Dialect.ofLayout(layout) : Dialect.ofDelimited('\t');
-    csvDelimiter = hasColumns ? layout.delimiter() : ',';
   }
 
-  /** Returns whether a header was found below a title, and no column has been read by name. */
-  boolean isHeaderUnconfirmed() {
-    return needsHeaderConfirmation && parsedHeader == null;
+  /** Fails the task unless the job may parse records as CSV with {@code delimiter}. */
+  void checkCsvAllowed(char delimiter) {
+    if (!layout.allowsCsv(delimiter)) {
+      failure =
+          StorageFailures.toTaskFailure(
+              new InvalidInputException(
+                  uri,
+                  ("the job parses it as CSV with the delimiter '%c', which its first rows do not show."
+                          + " Pass --input-format csv --delimiter '%<c', or --input-format text if there are no"
+                          + " line breaks inside quoted fields")
+                      .formatted(delimiter)));
+    }
+    throwIfFailed();
+  }
+
+  void throwIfFailed() {
+    if (failure != null) {
+      throw failure;
+    }
   }
 
   /** Returns whether the file's records were assembled from lines by {@code dialect}. */
@@ -75,7 +87,7 @@ final class FileState {
       throw new IllegalArgumentException(
           "reading field \"" + name + "\" by name needs the --header option");
     }
-    parsedHeader = new Header(header.line(), dialect);
+    parsedHeader = new Header(header.line(), dialect, layout);
     return parsedHeader;
   }
 }

@@ -4,6 +4,7 @@ import dev.millrace.api.Text;
 import dev.millrace.api.TextAccess;
 import dev.millrace.api.internal.CsvParser;
 import dev.millrace.api.internal.Utf8;
+import dev.millrace.engine.program.TextLayout;
 import dev.millrace.engine.table.ColumnNames;
 import java.util.HashMap;
 import java.util.List;
@@ -27,9 +28,9 @@ final class Header {
   /** Its keys are the job's own strings, which later lookups match by identity. */
   private final Map<String, Integer> indexesByRequestedName = new HashMap<>();
 
-  Header(byte[] line, int dialect) {
+  Header(byte[] line, int dialect, TextLayout layout) {
     Utf8.checkValid(line, 0, line.length);
-    List<Text> names = splitNames(line, dialect);
+    List<Text> names = splitNames(line, dialect, layout);
     for (int index = 0; index < names.size(); index++) {
       String name = names.get(index).trim().toString();
       indexesByExactName.merge(name, index, (_, _) -> AMBIGUOUS);
@@ -59,12 +60,12 @@ final class Header {
     return index;
   }
 
-  private static List<Text> splitNames(byte[] line, int dialect) {
+  private static List<Text> splitNames(byte[] line, int dialect, TextLayout layout) {
     char delimiter = Dialect.getDelimiter(dialect);
     if (!Dialect.isCsv(dialect)) {
       return TextAccess.wrapBytes(line, 0, line.length).split(delimiter);
     }
-    CsvParser record = new CsvParser(delimiter, true, 0).parseRecord(line, 0, line.length);
+    CsvParser record = layout.createCsvParser(delimiter).parseRecord(line, 0, line.length);
     return IntStream.range(0, record.getFieldCount())
         .mapToObj(index -> TextAccess.wrapCsvField(line, record.getField(index), record))
         .toList();

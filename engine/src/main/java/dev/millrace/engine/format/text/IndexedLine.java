@@ -49,7 +49,7 @@ final class IndexedLine implements Line {
     char delimiter = Dialect.getDelimiter(block.file.namedDialect);
     return Dialect.isCsv(block.file.namedDialect)
         ? getCsvField(delimiter, name)
-        : getField(delimiter, name);
+        : removeQuotes(getField(delimiter, name));
   }
 
   @Override
@@ -80,12 +80,12 @@ final class IndexedLine implements Line {
 
   @Override
   public Text getCsvField(int index) {
-    return getCsvField(block.file.csvDelimiter, index);
+    return getCsvField(block.file.layout.csvDelimiter(), index);
   }
 
   @Override
   public Text getCsvField(String name) {
-    return getCsvField(block.file.csvDelimiter, name);
+    return getCsvField(block.file.layout.csvDelimiter(), name);
   }
 
   @Override
@@ -118,6 +118,16 @@ final class IndexedLine implements Line {
     return range == ByteRange.ABSENT
         ? Optional.empty()
         : Optional.of(TextAccess.wrapJsonValue(block.bytes, block.checkUtf8(range)));
+  }
+
+  private Text removeQuotes(Text field) {
+    long range =
+        QuotedFields.findContent(
+            block.bytes,
+            TextAccess.getStart(field),
+            TextAccess.getEnd(field),
+            block.file.layout.quoting());
+    return TextAccess.wrapCsvField(block.bytes, range, block.file.indexedCsv);
   }
 
   private JsonObject getJsonObject() {

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,19 +27,23 @@ final class JsonColumn extends TextColumn {
   private final @Nullable Column fallback;
 
   private final boolean isEmbedded;
+  private final boolean isTextField;
   private byte[] bytes = {};
   private long range = ByteRange.ABSENT;
   private long @Nullable [] elementRanges;
   private boolean isValidUtf8;
   private boolean isAbsent = true;
+  private boolean wasPresent;
+  private boolean wasAbsent;
 
   private JsonColumn(
       Field field, List<JsonColumn> children, @Nullable Column fallback, boolean isEmbedded) {
     super(field.name(), children);
     this.children = children;
-    this.members = new JsonMembers(children);
+    this.members = new JsonMembers(children, Set.of());
     this.fallback = fallback;
     this.isEmbedded = isEmbedded;
+    isTextField = field.kind() == Field.Kind.TEXT;
   }
 
   /**
@@ -65,11 +70,21 @@ final class JsonColumn extends TextColumn {
     range = valueRange;
     isValidUtf8 = isSourceValid;
     isAbsent = false;
+    wasPresent = true;
   }
 
   void setAbsent() {
     range = ByteRange.ABSENT;
     isAbsent = true;
+    wasAbsent = true;
+  }
+
+  @Override
+  public Presence getPresence() {
+    if (wasPresent || fallback != null) {
+      return Presence.PRESENT;
+    }
+    return wasAbsent ? Presence.ABSENT : Presence.UNKNOWN;
   }
 
   @Override
@@ -87,6 +102,10 @@ final class JsonColumn extends TextColumn {
       Text text = getFallbackText(row);
       source = TextAccess.getBytes(text);
       valueRange = ByteRange.of(TextAccess.getStart(text), TextAccess.getEnd(text));
+    } else if (isTextField
+        && source[ByteRange.getEnd(valueRange)] != '"'
+        && source[ByteRange.getEnd(valueRange) - 1] == '0') {
+      valueRange = removeZeroFraction(source, valueRange);
     } else if (!isValidUtf8) {
       Utf8.checkValid(source, ByteRange.getStart(valueRange), ByteRange.getEnd(valueRange));
     }
@@ -120,6 +139,17 @@ final class JsonColumn extends TextColumn {
     }
     Text text = getText(row);
     return isAbsent ? text : convertValue(bytes, getRange(row));
+  }
+
+  /** pandas writes the ID 7 as the number 7.0 in a file where its column has a null. */
+  private static long removeZeroFraction(byte[] source, long numberRange) {
+    int index = ByteRange.getEnd(numberRange) - 1;
+    while (source[index] == '0') {
+      index--;
+    }
+    return source[index] == '.'
+        ? ByteRange.of(ByteRange.getStart(numberRange), index)
+        : numberRange;
   }
 
   private long getRange(int row) {
@@ -181,7 +211,11 @@ final class JsonColumn extends TextColumn {
   }
 
   private static Object convertNumber(Text text) {
-    if (text.contains(".") || text.contains("e") || text.contains("E")) {
+    if (text.contains(".")
+        || text.contains("e")
+        || text.contains("E")
+        || text.endsWith("NaN")
+        || text.endsWith("Infinity")) {
       return text.parseDouble();
     }
     if (text.getByteCount() < String.valueOf(Long.MAX_VALUE).length()) {

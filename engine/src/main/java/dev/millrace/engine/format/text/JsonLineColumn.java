@@ -1,11 +1,13 @@
 package dev.millrace.engine.format.text;
 
 import dev.millrace.api.internal.JsonObject;
+import dev.millrace.engine.program.TextLayout;
 import dev.millrace.engine.table.ColumnNames;
 import dev.millrace.engine.table.Field;
 import dev.millrace.storage.StoragePath;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The records of a file with one JSON object in each line. */
@@ -13,14 +15,15 @@ final class JsonLineColumn extends BlockColumn {
   private final JsonMembers members;
   private @Nullable LineBlock block;
 
-  private JsonLineColumn(List<JsonColumn> children) {
+  private JsonLineColumn(Set<String> shadowedNames, List<JsonColumn> children) {
     super(children);
-    members = new JsonMembers(children);
+    members = new JsonMembers(children, shadowedNames);
   }
 
   /** A {@code COLUMN=VALUE} directory supplies the value of a member that an object lacks. */
-  static JsonLineColumn bindFields(StoragePath file, List<Field> fields) {
+  static JsonLineColumn bindFields(StoragePath file, TextLayout layout, List<Field> fields) {
     return new JsonLineColumn(
+        layout.shadowedNames(),
         fields.stream()
             .map(
                 field ->

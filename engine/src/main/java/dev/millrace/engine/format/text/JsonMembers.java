@@ -5,11 +5,16 @@ import dev.millrace.api.internal.ByteRange;
 import dev.millrace.api.internal.Bytes;
 import dev.millrace.api.internal.JsonObject;
 import dev.millrace.engine.table.ColumnNames;
+import dev.millrace.engine.table.Field;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** Passes the members of JSON objects to the columns whose names they match. */
 final class JsonMembers {
@@ -17,7 +22,9 @@ final class JsonMembers {
   private static final int MAX_CACHED_MEMBER_COUNT = 1024;
 
   private final JsonColumn[] columns;
+  private final List<String> names;
   private final List<String> normalizedNames;
+  private final Set<String> shadowedNames;
 
   /** For each column, the number of the last object that had its member. */
   private final long[] assignmentNumbers;
@@ -33,11 +40,38 @@ final class JsonMembers {
   @SuppressWarnings("ArrayRecordComponent") // Never modified or compared.
   private record CachedName(byte[] bytes, long firstWord, long lastWord, int columnIndex) {}
 
-  JsonMembers(List<JsonColumn> columns) {
+  JsonMembers(List<JsonColumn> columns, Set<String> shadowedNames) {
+    this.shadowedNames = shadowedNames;
     this.columns = columns.toArray(new JsonColumn[0]);
-    normalizedNames =
-        columns.stream().map(column -> ColumnNames.normalizeName(column.getName())).toList();
+    names = columns.stream().map(JsonColumn::getName).toList();
+    normalizedNames = names.stream().map(ColumnNames::normalizeName).toList();
     assignmentNumbers = new long[columns.size()];
+  }
+
+  /** Returns the members in {@code sample} that match a field whose exact name is beside them. */
+  static Set<String> findShadowedNames(FirstRows sample, List<Field> fields) {
+    Set<List<String>> nameLists = new HashSet<>();
+    for (int start : sample.listLineStarts(0, Integer.MAX_VALUE)) {
+      byte[] line = sample.copyLine(start);
+      try {
+        nameLists.add(listNames(line, JsonObject.parse(line, 0, line.length)));
+      } catch (IllegalArgumentException _) {
+        // The split that owns the line reports it as a bad record.
+      }
+    }
+    Set<String> shadowedNames = new HashSet<>();
+    for (List<String> memberNames : nameLists) {
+      Set<String> exactMatches =
+          fields.stream()
+              .map(Field::name)
+              .filter(memberNames::contains)
+              .map(ColumnNames::normalizeName)
+              .collect(Collectors.toSet());
+      memberNames.stream()
+          .filter(name -> exactMatches.contains(ColumnNames.normalizeName(name)))
+          .forEach(shadowedNames::add);
+    }
+    return shadowedNames;
   }
 
   void assignMembers(byte[] bytes, JsonObject object, boolean isValidUtf8) {
@@ -45,11 +79,12 @@ final class JsonMembers {
     for (int memberIndex = 0; memberIndex < object.getMemberCount(); memberIndex++) {
       int index = findColumnIndex(bytes, object.getNameRange(memberIndex), memberIndex);
       if (index >= 0) {
-        if (assignmentNumbers[index] == objectCount) {
-          throw columns[index].createValueError("more than one JSON member matches it");
-        }
+        int valueIndex =
+            assignmentNumbers[index] == objectCount
+                ? findExactMember(bytes, object, columns[index])
+                : memberIndex;
         assignmentNumbers[index] = objectCount;
-        columns[index].setValue(bytes, object.getValueRange(memberIndex), isValidUtf8);
+        columns[index].setValue(bytes, object.getValueRange(valueIndex), isValidUtf8);
       }
     }
     for (int index = 0; index < columns.length; index++) {
@@ -57,6 +92,28 @@ final class JsonMembers {
         columns[index].setAbsent();
       }
     }
+  }
+
+  /** Decides between several members that match {@code column}. */
+  private static int findExactMember(byte[] bytes, JsonObject object, JsonColumn column) {
+    List<String> memberNames = listNames(bytes, object);
+    int index = memberNames.indexOf(column.getName());
+    if (index < 0 || index != memberNames.lastIndexOf(column.getName())) {
+      throw column.createValueError("more than one JSON member matches it");
+    }
+    return index;
+  }
+
+  private static List<String> listNames(byte[] bytes, JsonObject object) {
+    return IntStream.range(0, object.getMemberCount())
+        .mapToObj(index -> TextAccess.wrapJsonValue(bytes, object.getNameRange(index)).toString())
+        .toList();
+  }
+
+  private int findColumnIndex(String name) {
+    return names.contains(name) || shadowedNames.contains(name)
+        ? names.indexOf(name)
+        : normalizedNames.indexOf(ColumnNames.normalizeName(name));
   }
 
   private int findColumnIndex(byte[] bytes, long nameRange, int memberIndex) {
@@ -81,10 +138,7 @@ final class JsonMembers {
     int index =
         indexesByName.computeIfAbsent(
             new String(name, StandardCharsets.ISO_8859_1),
-            _ ->
-                normalizedNames.indexOf(
-                    ColumnNames.normalizeName(
-                        TextAccess.wrapJsonValue(bytes, nameRange).toString())));
+            _ -> findColumnIndex(TextAccess.wrapJsonValue(bytes, nameRange).toString()));
     if (indexesByName.size() > MAX_CACHED_MEMBER_COUNT) {
       indexesByName.clear();
     }

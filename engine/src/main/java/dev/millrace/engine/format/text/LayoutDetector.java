@@ -1,257 +1,395 @@
 package dev.millrace.engine.format.text;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.millrace.api.internal.Bytes;
+import dev.millrace.engine.program.InputOption;
 import dev.millrace.engine.program.Syntax;
 import dev.millrace.engine.program.TextLayout;
-import dev.millrace.engine.program.TextLayout.Header;
-import dev.millrace.engine.program.TextLayout.HeaderKind;
+import dev.millrace.engine.program.TextLayout.DecimalSeparator;
+import dev.millrace.engine.program.TextLayout.LineRules;
+import dev.millrace.engine.program.TextLayout.Quoting;
+import dev.millrace.engine.program.TextLayout.RepeatedHeader;
 import dev.millrace.engine.table.ColumnNames;
+import dev.millrace.storage.Compression;
+import dev.millrace.storage.StoragePath;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Finds a file's header, delimiter and quoting in its first lines. */
-public final class LayoutDetector {
-  /** A header may follow this many lines that are not empty. */
-  private static final int MAX_PREAMBLE_LINE_COUNT = 30;
+/** Completes what the options say about a file's dialect from its first rows. */
+final class LayoutDetector {
+  /** This many lines are searched for the header, and this many rows show the columns' types. */
+  private static final int SAMPLE_ROW_COUNT = 31;
 
-  /** The search for a header ends at a row with more values than this. */
+  /** Without a typed job's names, the search for a header ends at a row with more values. */
   private static final int MAX_TITLE_WIDTH = 2;
 
   private static final Pattern SEPARATOR_HINT =
       Pattern.compile("(?i)\"?sep=([\\x00-\\x7f&&[^\"\\r]])\"?[,;]*");
   private static final Pattern COLUMN_NAME = Pattern.compile("(?s)|[^-+.\\d].*");
+  private static final Pattern JSON_START = Pattern.compile("\\s*(\\{|\\[\\s*(\\{|$))");
+  private static final Pattern DECIMAL_COMMA = Pattern.compile("[-+]?[\\d.]+,\\d+");
 
-  private final byte[] bytes;
-  private final int limit;
+  private final StoragePath path;
+  private final FirstRows sample;
   private final TextOptions options;
   private final Set<String> requestedNames;
-  private final List<Integer> lineStarts = new ArrayList<>();
-  private @Nullable Syntax syntax;
+  private boolean isCsv;
   private String delimiters;
 
-  private LayoutDetector(byte[] bytes, int limit, TextOptions options) {
-    this.bytes = bytes;
-    this.limit = limit;
+  private LayoutDetector(StoragePath path, FirstRows sample, TextOptions options) {
+    this.path = path;
+    this.sample = sample;
     this.options = options;
-    syntax = options.syntax();
-    delimiters = syntax == Syntax.CSV ? ",;\t|" : "\t,;|";
+    isCsv = options.declaresCsv();
+    delimiters =
+        options
+            .findValue(InputOption.DELIMITER)
+            .orElse(options.syntax() == Syntax.CSV ? ",;\t|" : "\t,;|");
     requestedNames =
-        options.columnNames().stream().map(ColumnNames::normalizeName).collect(Collectors.toSet());
-    for (int start = 0; start < limit && lineStarts.size() <= MAX_PREAMBLE_LINE_COUNT; ) {
-      start = RecordFilter.skipNonText(bytes, start);
-      if (findLineEnd(start) > start) {
-        lineStarts.add(start);
-      }
-      start = findLineFeed(start) + 1;
-    }
+        options.fields().stream()
+            .map(field -> ColumnNames.normalizeName(field.name()))
+            .collect(Collectors.toSet());
   }
 
-  /**
-   * Returns the layout of the file that starts with the whole lines in {@code bytes[0, limit)}, or
-   * null if they hold neither a header nor a record.
-   */
-  public static @Nullable TextLayout detectLayout(byte[] bytes, int limit, TextOptions options) {
-    return new LayoutDetector(bytes, limit, options).detect();
+  /** Returns a file's layout, or null if {@code sample} holds neither its header nor a record. */
+  static @Nullable TextLayout detectLayout(StoragePath path, FirstRows sample, TextOptions options)
+      throws InvalidInputException {
+    List<Integer> lineStarts = sample.listLineStarts(0, SAMPLE_ROW_COUNT);
+    return lineStarts.isEmpty()
+        ? null
+        : new LayoutDetector(path, sample, options).detectLayout(lineStarts);
   }
 
-  private @Nullable TextLayout detect() {
-    if (lineStarts.isEmpty()) {
-      return null;
-    }
-    boolean isTyped = !requestedNames.isEmpty();
-    if (isTyped && (syntax == Syntax.JSON || (syntax == null && startsWithJson()))) {
-      return new TextLayout(Syntax.JSON, '\t', false, null);
+  private @Nullable TextLayout detectLayout(List<Integer> lineStarts) throws InvalidInputException {
+    String firstLine = sample.getLineText(lineStarts.getFirst());
+    boolean isJson =
+        options.syntax() == Syntax.JSON
+            || (options.syntax() == null && JSON_START.matcher(firstLine).lookingAt());
+    if (isJson && !requestedNames.isEmpty()) {
+      return TextLayout.forJson(JsonMembers.findShadowedNames(sample, options.fields()));
     }
     if (!options.hasHeader()) {
-      SampleRow row = parseRow(0);
-      return syntax == Syntax.CSV || startsCsvTable(row)
-          ? new TextLayout(Syntax.CSV, row.delimiter(), false, null)
-          : TextLayout.LINES;
+      return isJson && !isCsv ? options.getLineLayout() : detectHeaderlessLayout();
     }
-    if (syntax == Syntax.LINES || syntax == Syntax.JSON) {
-      SampleRow row = parseRow(0);
-      return new TextLayout(
-          Syntax.LINES, row.delimiter(), false, row.toHeader(HeaderKind.CERTAIN, List.of()));
-    }
-    Matcher hint = SEPARATOR_HINT.matcher(getLineText(0));
-    if (hint.matches()) {
-      syntax = Syntax.CSV;
-      delimiters = hint.group(1);
+    Matcher hint = SEPARATOR_HINT.matcher(firstLine);
+    if (!options.isVerbatim() && hint.matches()) {
+      isCsv = true;
+      delimiters = options.findValue(InputOption.DELIMITER).orElse(hint.group(1));
       lineStarts.removeFirst();
     }
-    for (int index = 0; index < lineStarts.size() && isComment(index); index++) {
-      if (RecordFilter.isFieldsDirective(bytes, lineStarts.get(index), limit)) {
-        return detectDirectiveLayout(index);
+    Optional<String> headerLine = options.findValue(InputOption.HEADER_LINE);
+    int start = 0;
+    if (headerLine.isPresent()) {
+      for (int count = Integer.parseInt(headerLine.get());
+          count > 1 && start < sample.limit();
+          count--) {
+        start = sample.findNextLine(start);
+      }
+    } else if (lineStarts.isEmpty()) {
+      return null;
+    } else {
+      start = options.isVerbatim() ? lineStarts.getFirst() : findHeader(lineStarts);
+    }
+    SampleRow header = isDirective(start) ? parseDirective(start) : parseRow(start);
+    if (header == null && sample.isComplete()) {
+      throw new InvalidInputException(
+          path.toString(), "it has no header at --header-line " + headerLine.orElse("1"));
+    }
+    return header == null ? null : createTableLayout(start, header);
+  }
+
+  /** The delimiter is the first of those that split the most rows. */
+  private @Nullable TextLayout detectHeaderlessLayout() {
+    List<SampleRow> rows = List.of();
+    for (int index = 0; index < delimiters.length(); index++) {
+      char delimiter = delimiters.charAt(index);
+      List<SampleRow> candidate =
+          sample.parseRows(0, delimiter, chooseRowQuoting(0, delimiter), 0, SAMPLE_ROW_COUNT);
+      if (candidate.isEmpty()) {
+        return null;
+      }
+      if (rows.isEmpty()
+          || countSplitRows(candidate) * rows.size() > countSplitRows(rows) * candidate.size()
+          || (delimiter == ';'
+              && rows.getFirst().delimiter == ','
+              && hasDecimalCommas(candidate))) {
+        rows = candidate;
       }
     }
-    return lineStarts.isEmpty() ? null : detectTableLayout();
-  }
-
-  private boolean startsWithJson() {
-    String line = getLineText(0).strip();
-    return line.startsWith("{") || line.equals("[") || line.matches("\\[\\s*\\{.*");
-  }
-
-  /** Returns whether {@code first} and the next rows are well-formed CSV of one width. */
-  private boolean startsCsvTable(SampleRow first) {
-    int rowCount = 1;
-    SampleRow row = first;
-    while (row.isCsv() && first.values().size() > 1 && row.nextStart() <= lineStarts.getLast()) {
-      row = splitRow(row.nextStart(), first.delimiter());
-      if (row.line().length > 0 && row.values().size() != first.values().size()) {
-        return false;
-      }
-      rowCount++;
+    char delimiter = rows.getFirst().delimiter;
+    Quoting quoting = chooseRowQuoting(0, delimiter);
+    if (!isCsv && (quoting == Quoting.NONE || !isCsvTable(rows))) {
+      return options.getLineLayout();
     }
-    return rowCount > 1;
+    char csvDelimiter = delimiters.length() == 1 ? delimiter : ',';
+    return new TextLayout(Syntax.CSV, delimiter, csvDelimiter, quoting, null, Set.of());
   }
 
-  private TextLayout detectTableLayout() {
-    SampleRow first = parseRow(0);
-    SampleRow header = first;
-    int maxPreambleWidth = 0;
-    for (int index = 0; index < lineStarts.size(); index++) {
-      SampleRow row = index == 0 ? first : parseRow(index);
-      if (countRequestedNames(row) > countRequestedNames(header)
-          && row.countValues() > maxPreambleWidth) {
-        header = row;
-      } else if (requestedNames.isEmpty()
-          && index > 0
-          && isHeader(row, first, maxPreambleWidth)
-          && isWidthOfMostLaterRows(row)) {
-        return createLayout(row, HeaderKind.AFTER_TITLE);
-      }
-      if (!isComment(index) || isWidthOfNextRow(index, row)) {
-        maxPreambleWidth = Math.max(maxPreambleWidth, row.countValues());
-      }
-      if (maxPreambleWidth > MAX_TITLE_WIDTH
-          && (requestedNames.isEmpty() || countRequestedNames(header) > 0)) {
+  private static long countSplitRows(List<SampleRow> rows) {
+    return rows.stream().filter(row -> row.getWidth() > 1).count();
+  }
+
+  private static boolean hasDecimalCommas(List<SampleRow> rows) {
+    return countSplitRows(rows) == rows.size()
+        && rows.stream()
+            .flatMap(row -> row.values.stream())
+            .allMatch(value -> !value.contains(",") || DECIMAL_COMMA.matcher(value).matches());
+  }
+
+  /** Prose and logs have commas too, but in rows of unequal widths and with spaces after them. */
+  private static boolean isCsvTable(List<SampleRow> rows) {
+    boolean hasOneWidth =
+        rows.size() > 1 && rows.stream().mapToInt(SampleRow::getWidth).distinct().count() == 1;
+    return 2 * countSplitRows(rows) > rows.size()
+        && (hasOneWidth
+            || rows.stream().noneMatch(row -> row.paddedFieldCount > 0 || row.hasStrayQuote));
+  }
+
+  /** Returns the offset of the header, which is one of {@code lineStarts}. */
+  private int findHeader(List<Integer> lineStarts) {
+    for (int start : lineStarts) {
+      if (isDirective(start)) {
+        return start;
+      } else if (!sample.getLineText(start).startsWith("#")) {
         break;
       }
     }
-    return createLayout(header, HeaderKind.CERTAIN);
+    return requestedNames.isEmpty() ? findRowBelowTitle(lineStarts) : findRowWithNames(lineStarts);
+  }
+
+  private int findRowWithNames(List<Integer> lineStarts) {
+    int bestStart = lineStarts.getFirst();
+    int bestCount = 0;
+    for (int start : lineStarts) {
+      SampleRow row = bestCount < requestedNames.size() ? parseRow(start) : null;
+      if (row != null && countRequestedNames(row) > bestCount) {
+        bestStart = start;
+        bestCount = countRequestedNames(row);
+      }
+    }
+    return bestStart;
   }
 
   /** A title has at most half as many values as the header. A pandas index has no name. */
-  private static boolean isHeader(SampleRow row, SampleRow first, int maxPreambleWidth) {
-    boolean isIndexHeader = first.countValues() > 0 && first.values().getFirst().isEmpty();
-    return !isIndexHeader
-        && row.countValues() >= 2 * Math.max(1, maxPreambleWidth)
-        && !row.values().getFirst().startsWith("# ")
-        && row.values().stream().allMatch(value -> COLUMN_NAME.matcher(value).matches());
+  private int findRowBelowTitle(List<Integer> lineStarts) {
+    int firstStart = lineStarts.getFirst();
+    int titleWidth = 1;
+    for (int start : lineStarts) {
+      SampleRow row = titleWidth > MAX_TITLE_WIDTH ? null : parseRow(start);
+      if (row == null
+          || (start == firstStart && row.countValues() > 0 && row.values.getFirst().isEmpty())) {
+        break;
+      }
+      if (start > firstStart
+          && row.countValues() >= 2 * titleWidth
+          && !row.values.getFirst().startsWith("# ")
+          && row.values.stream().allMatch(COLUMN_NAME.asMatchPredicate())
+          && hasWidthOfNextRows(row, SAMPLE_ROW_COUNT)) {
+        return start;
+      }
+      if (!row.isComment() || hasWidthOfNextRows(row, 1)) {
+        titleWidth = Math.max(titleWidth, row.countValues());
+      }
+    }
+    return firstStart;
+  }
+
+  private TextLayout createTableLayout(int start, SampleRow header) throws InvalidInputException {
+    char delimiter = header.delimiter;
+    int width = header.getWidth();
+    Quoting quoting = detectQuoting(start, header);
+    boolean isQuoted = quoting == Quoting.DOUBLE || quoting == Quoting.BACKSLASH;
+
+    List<byte[]> titleLines = new ArrayList<>();
+    for (int offset = 0; offset < start; offset = sample.findNextLine(offset)) {
+      titleLines.add(sample.copyLine(offset));
+    }
+    List<SampleRow> rows =
+        sample.parseRows(header.nextStart, delimiter, quoting, width, SAMPLE_ROW_COUNT);
+    rows.removeIf(row -> titleLines.stream().anyMatch(line -> Arrays.equals(line, row.line)));
+    var types = new ColumnTypes(options.fields(), header, rows);
+    List<SampleRow> titleRows =
+        new FirstRows(sample.bytes(), start, true)
+            .parseRows(0, delimiter, quoting, width, Integer.MAX_VALUE);
+    if (!isDirective(start) && options.findValue(InputOption.HEADER_LINE).isEmpty()) {
+      checkTitle(titleRows, start, header, types);
+    }
+    var rules =
+        new LineRules(
+            options
+                .findValue(InputOption.REPEATED_HEADER)
+                .map(RepeatedHeader::valueOf)
+                .orElse(
+                    types.isValidRecord(header.values)
+                        ? RepeatedHeader.UNKNOWN
+                        : RepeatedHeader.SKIP),
+            titleRows.stream()
+                .filter(row -> !mayBeRecord(row, types))
+                .map(row -> row.line)
+                .toList(),
+            types.isValidRecord(Collections.nCopies(width, "")),
+            types.isEmptyLineNull(),
+            isDirective(start),
+            types.getNumericColumnIndex());
+    // Spreadsheets write semicolons where the comma is the decimal separator.
+    DecimalSeparator separator =
+        options
+            .findValue(InputOption.DECIMAL_SEPARATOR)
+            .map(DecimalSeparator::valueOf)
+            .orElse(delimiter == ';' ? types.detectDecimalSeparator() : DecimalSeparator.POINT);
+    boolean isPadded = isQuoted && width > 1 && header.paddedFieldCount == width - 1;
+    return new TextLayout(
+        isQuoted ? Syntax.CSV : options.declaresLines() ? Syntax.LINES : Syntax.DELIMITED,
+        delimiter,
+        width > 1 && !options.declaresLines() ? delimiter : ',',
+        quoting,
+        new TextLayout.Header(
+            header.line, header.values, header.nextStart, titleLines, isPadded, separator, rules),
+        Set.of());
+  }
+
+  private Quoting detectQuoting(int start, SampleRow header) {
+    if (options.declaresLines()) {
+      return Quoting.NONE;
+    }
+    if (options.findQuoting().isPresent()) {
+      return options.findQuoting().get();
+    }
+    if (impliesQuoting(start, header.delimiter)) {
+      return sample.detectEscapes(start, header.delimiter, header.getWidth());
+    }
+    // TSV without a suffix is what Millrace writes, which quotes only the rare field that needs it.
+    int compressionSuffixCount =
+        Compression.fromFileName(path.getName()) == Compression.NONE ? 0 : 1;
+    boolean hasSuffix =
+        path.getName().chars().filter(character -> character == '.').count()
+            > compressionSuffixCount;
+    return sample.detectOptionalQuoting(
+        start,
+        header.delimiter,
+        header.getWidth(),
+        hasSuffix ? Quoting.UNKNOWN : Quoting.WITHIN_FIELD);
+  }
+
+  /** Fails if a line above the header at {@code start} may be a record, or the real header. */
+  private void checkTitle(List<SampleRow> titleRows, int start, SampleRow header, ColumnTypes types)
+      throws InvalidInputException {
+    // Without names, only numbers below the header or a gap above it tell it from a record.
+    boolean needsGap = requestedNames.isEmpty() && types.isValidRecord(header.values);
+    for (SampleRow row : titleRows) {
+      boolean isGap = row.isComment() || row.countValues() == 0 || isSeparatorHint(row);
+      boolean mayBeHeader =
+          (!isGap && row.nextStart < start && header.values.containsAll(row.values))
+              || (needsGap && row.nextStart == start && !isGap);
+      if (mayBeHeader || mayBeRecord(row, types)) {
+        throw new InvalidInputException(
+            path.toString(),
+            ("line %d looks like the header, but a line above it may be a record, the header or a"
+                    + " title. Pass --header-line N; the lines above line N are then skipped")
+                .formatted(sample.countLines(start) + 1));
+      }
+    }
+  }
+
+  private boolean mayBeRecord(SampleRow titleRow, ColumnTypes types) {
+    return (!requestedNames.isEmpty()
+            || types.getNumericColumnIndex() >= 0
+            || 2 * titleRow.countValues() > titleRow.getWidth())
+        && !isSeparatorHint(titleRow)
+        && types.isValidRecord(titleRow.values);
+  }
+
+  private static boolean isSeparatorHint(SampleRow row) {
+    return SEPARATOR_HINT.matcher(new String(row.line, UTF_8)).matches();
+  }
+
+  private boolean isDirective(int start) {
+    return !options.isVerbatim()
+        && start < sample.limit()
+        && sample.getLineText(start).startsWith(RecordFilter.FIELDS_DIRECTIVE);
   }
 
   /** Logs in the W3C format separate their names by spaces, and their values by spaces or tabs. */
-  private TextLayout detectDirectiveLayout(int lineIndex) {
-    String names = RecordFilter.getDirectiveNames(getLineText(lineIndex));
-    char delimiter = names.contains("\t") ? '\t' : names.contains(",") ? ',' : ' ';
-    for (int index = lineIndex + 1; index < lineStarts.size() && delimiter == ' '; index++) {
-      if (!isComment(index)) {
-        delimiter = getLineText(index).contains("\t") ? '\t' : ' ';
-        break;
-      }
-    }
-    List<String> nameList = RecordFilter.splitDirectiveNames(names);
-    var header =
-        new Header(
-            String.join(String.valueOf(delimiter), nameList).getBytes(ISO_8859_1),
-            nameList.stream().map(name -> new String(name.getBytes(ISO_8859_1), UTF_8)).toList(),
-            findLineFeed(lineStarts.get(lineIndex)) + 1,
-            HeaderKind.DIRECTIVE,
-            List.of());
-    return new TextLayout(
-        delimiter == ',' ? Syntax.CSV : Syntax.DELIMITED, delimiter, false, header);
-  }
-
-  private TextLayout createLayout(SampleRow header, HeaderKind kind) {
-    List<byte[]> preamble = new ArrayList<>();
-    if (header.values().size() > 1) {
-      preamble.add(("sep=" + header.delimiter()).getBytes(ISO_8859_1));
-    }
-    for (int start : lineStarts) {
-      if (findLineFeed(start) + header.line().length + 1 < header.nextStart()) {
-        preamble.add(Arrays.copyOfRange(bytes, start, findLineEnd(start)));
-      }
-    }
-    return new TextLayout(
-        header.isCsv() ? Syntax.CSV : Syntax.DELIMITED,
-        header.delimiter(),
-        header.isCsv() && header.isPadded(),
-        header.toHeader(kind, preamble));
+  private SampleRow parseDirective(int start) {
+    String directive = sample.getLineText(start);
+    String firstRecord =
+        sample.listLineStarts(start, SAMPLE_ROW_COUNT).stream()
+            .map(sample::getLineText)
+            .filter(line -> !line.startsWith("#"))
+            .findFirst()
+            .orElse(directive);
+    char delimiter = directive.contains(",") ? ',' : firstRecord.contains("\t") ? '\t' : ' ';
+    String names =
+        String.join(String.valueOf(delimiter), RecordFilter.splitDirectiveNames(directive));
+    return new SampleRow(names.getBytes(UTF_8), delimiter, null, sample.findNextLine(start));
   }
 
   /** Prefers a delimiter that yields requested names, then one that the next row agrees with. */
-  private SampleRow parseRow(int lineIndex) {
+  private @Nullable SampleRow parseRow(int start) {
     Comparator<SampleRow> preference =
         Comparator.comparingInt(this::countRequestedNames)
-            .thenComparing(row -> isWidthOfNextRow(lineIndex, row))
-            .thenComparing(row -> row.values().size() > 1);
-    SampleRow best = splitRow(lineStarts.get(lineIndex), delimiters.charAt(0));
-    for (char delimiter : delimiters.substring(1).toCharArray()) {
-      SampleRow row = splitRow(lineStarts.get(lineIndex), delimiter);
-      best = preference.compare(row, best) > 0 ? row : best;
+            .thenComparing(row -> hasWidthOfNextRows(row, 1))
+            .thenComparing(row -> row.getWidth() > 1);
+    SampleRow best = null;
+    for (int index = 0; index < delimiters.length(); index++) {
+      char delimiter = delimiters.charAt(index);
+      for (SampleRow row : parseRows(start, delimiter, 1)) {
+        best = best == null || preference.compare(row, best) > 0 ? row : best;
+      }
     }
     return best;
   }
 
-  private boolean isWidthOfNextRow(int lineIndex, SampleRow row) {
-    return row.values().size() > 1
-        && lineIndex + 1 < lineStarts.size()
-        && splitRow(lineStarts.get(lineIndex + 1), row.delimiter()).values().size()
-            == row.values().size();
-  }
-
-  private boolean isWidthOfMostLaterRows(SampleRow row) {
-    int rowCount = 0;
-    int matchCount = 0;
-    for (SampleRow later = row; later.nextStart() <= lineStarts.getLast(); ) {
-      later = splitRow(later.nextStart(), row.delimiter());
-      rowCount += later.line().length > 0 ? 1 : 0;
-      matchCount += later.values().size() == row.values().size() ? 1 : 0;
-    }
-    return 2 * matchCount > rowCount;
-  }
-
-  /** Without a declared syntax, tabs and bars imply quoting only if the row starts with a quote. */
-  private SampleRow splitRow(int start, char delimiter) {
-    boolean isCsv =
-        syntax == Syntax.CSV || delimiter == ',' || delimiter == ';' || bytes[start] == '"';
-    return SampleRow.parseRow(bytes, start, limit, delimiter, isCsv);
-  }
-
   private int countRequestedNames(SampleRow row) {
     return (int)
-        row.values().stream()
+        row.values.stream()
             .map(ColumnNames::normalizeName)
             .filter(requestedNames::contains)
             .distinct()
             .count();
   }
 
-  private boolean isComment(int lineIndex) {
-    return bytes[lineStarts.get(lineIndex)] == '#';
+  /** Returns whether most of the {@code maxCount} rows below {@code row} have its width. */
+  private boolean hasWidthOfNextRows(SampleRow row, int maxCount) {
+    List<SampleRow> rows =
+        row.getWidth() > 1 ? parseRows(row.nextStart, row.delimiter, maxCount) : List.of();
+    return 2 * rows.stream().filter(next -> next.getWidth() == row.getWidth()).count()
+        > rows.size();
   }
 
-  private String getLineText(int lineIndex) {
-    int start = lineStarts.get(lineIndex);
-    return new String(bytes, start, findLineEnd(start) - start, ISO_8859_1);
+  /** Parses rows before the quoting is known: with quotes, unless the first is then malformed. */
+  private List<SampleRow> parseRows(int start, char delimiter, int maxCount) {
+    Quoting quoting = options.findQuoting().orElse(Quoting.DOUBLE);
+    List<SampleRow> rows = sample.parseRows(start, delimiter, quoting, 0, maxCount);
+    return !rows.isEmpty() && rows.getFirst().isMalformed
+        ? sample.parseRows(start, delimiter, chooseRowQuoting(start, delimiter), 0, maxCount)
+        : rows;
   }
 
-  private int findLineEnd(int start) {
-    return RecordFilter.removeCarriageReturn(bytes, start, findLineFeed(start));
+  private Quoting chooseRowQuoting(int start, char delimiter) {
+    return options
+        .findQuoting()
+        .orElseGet(
+            () ->
+                impliesQuoting(start, delimiter)
+                    ? sample.detectEscapes(start, delimiter, 0)
+                    : Quoting.NONE);
   }
 
-  private int findLineFeed(int start) {
-    return Bytes.findByte(bytes, start, limit, (byte) '\n');
+  /** Unless CSV is declared, tabs and bars imply quoting only if the row starts with a quote. */
+  private boolean impliesQuoting(int start, char delimiter) {
+    return isCsv
+        || delimiter == ','
+        || delimiter == ';'
+        || sample.getLineText(start).startsWith("\"");
   }
 }

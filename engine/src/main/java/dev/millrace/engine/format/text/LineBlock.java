@@ -61,9 +61,9 @@ public final class LineBlock {
     return file.uri;
   }
 
-  /** Returns whether the records were assembled as CSV, so that none continues an earlier one. */
-  public boolean hasCsvRecords() {
-    return file.layout.isCsv();
+  /** Fails the task if the job has parsed a line in a way that the file's dialect excludes. */
+  public void throwIfFailed() {
+    file.throwIfFailed();
   }
 
   public Line getLine(int lineIndex) {
@@ -85,10 +85,9 @@ public final class LineBlock {
     return positions[getFirstSeparator(lineIndex)] + 1;
   }
 
-  /** No record is empty, so the byte before its LF is its own. */
   int getLineEnd(int lineIndex) {
     int lineFeed = positions[getLastSeparator(lineIndex)];
-    return bytes[lineFeed - 1] == '\r' ? lineFeed - 1 : lineFeed;
+    return lineFeed > 0 && bytes[lineFeed - 1] == '\r' ? lineFeed - 1 : lineFeed;
   }
 
   /** Returns the {@link ByteRange} of the content of an indexed CSV field. */
@@ -108,7 +107,7 @@ public final class LineBlock {
 
   CsvParser scanCsvFields(int start, int end, char delimiter) {
     CsvParser parser = file.layout.createCsvParser(delimiter);
-    file.usedCsvDialect = Dialect.ofCsv(delimiter);
+    file.checkCsvAllowed(delimiter);
     return parser.parseRecord(bytes, start, end);
   }
 

@@ -5,6 +5,7 @@ import static dev.millrace.engine.program.InputChunk.PADDING_BYTES;
 import dev.millrace.api.internal.Bytes;
 import dev.millrace.api.internal.CsvParser;
 import dev.millrace.engine.program.InputChunk;
+import dev.millrace.engine.program.InputTally;
 import dev.millrace.engine.program.TextLayout;
 import java.io.IOException;
 import java.io.InputStream;
@@ -36,7 +37,7 @@ final class LineChunker {
   private final Limits limits;
   private final TextLayout layout;
   private final @Nullable CsvParser csvParser;
-  private final boolean refusesCsvRecords;
+  private final InputTally tally;
 
   // buffer[position, limit) was read but not handed out, and buffer[0] is at bufferOffset.
   private byte[] buffer = new byte[0];
@@ -50,7 +51,6 @@ final class LineChunker {
 
   /**
    * @param stream positioned at {@link #getStreamOffset getStreamOffset(rangeStart)}
-   * @param mayBeCsv see {@link dev.millrace.engine.format.text.TextOptions}
    */
   LineChunker(
       InputStream stream,
@@ -58,7 +58,7 @@ final class LineChunker {
       long rangeStart,
       long rangeEnd,
       TextLayout layout,
-      boolean mayBeCsv,
+      InputTally tally,
       Limits limits) {
     this.stream = stream;
     this.path = path;
@@ -67,7 +67,7 @@ final class LineChunker {
     this.limits = limits;
     this.layout = layout;
     csvParser = layout.isCsv() ? layout.createCsvParser(layout.delimiter()) : null;
-    refusesCsvRecords = mayBeCsv && !layout.isCsv();
+    this.tally = tally;
     bufferOffset = getStreamOffset(rangeStart);
   }
 
@@ -103,12 +103,8 @@ final class LineChunker {
       return null;
     }
     int end = csvParser == null ? findChunkEnd() : findRecordBoundary(csvParser, findChunkEnd());
-    if (refusesCsvRecords && CsvEvidence.mayBeCsv(buffer, position, end)) {
-      long endOffset = getOffset(end);
-      checkNoMultilineRecord(endOffset);
-      end = getIndex(endOffset);
-    }
-    var chunk = new InputChunk(buffer, position, end, path, getOffset(position), layout);
+
+    var chunk = new InputChunk(buffer, position, end, path, getOffset(position), layout, tally);
     position = end;
     return chunk;
   }
@@ -197,26 +193,6 @@ final class LineChunker {
       }
     }
     return Bytes.findAfterLastByte(buffer, position, limit, LINE_FEED);
-  }
-
-  /** Fails if a line before {@code endOffset} starts a CSV record that later lines complete. */
-  private void checkNoMultilineRecord(long endOffset) throws IOException {
-    for (long offset = getOffset(position); ; ) {
-      int lineStart = CsvEvidence.findIrregularLine(buffer, getIndex(offset), getIndex(endOffset));
-      long lineOffset = getOffset(lineStart);
-      if (lineOffset == endOffset) {
-        return;
-      }
-      offset = getOffset(Bytes.findByte(buffer, lineStart, limit, LINE_FEED) + 1);
-      for (char delimiter : CsvEvidence.DELIMITERS.toCharArray()) {
-        long nextOffset = findNextRecord(new CsvParser(delimiter), lineOffset, false);
-        int start = RecordFilter.skipNonText(buffer, getIndex(lineOffset));
-        int end = RecordFilter.removeCarriageReturn(buffer, start, getIndex(nextOffset) - 1);
-        if (nextOffset > offset && CsvEvidence.isWrittenAsCsv(buffer, start, end, delimiter)) {
-          throw InvalidInputException.forUnbalancedQuote(path, lineOffset);
-        }
-      }
-    }
   }
 
   /** Returns the end of the CSV record that holds the line before index {@code lineEnd}. */

@@ -6,6 +6,7 @@ import dev.millrace.engine.input.StorageFailures;
 import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.program.TextLayout;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +18,7 @@ public final class LineCursor {
   private final byte[] bytes;
   private final RecordFilter filter;
   private final @Nullable CsvParser csvParser;
-  private final boolean keepsEmptyLines;
+  private final boolean isVerbatim;
   private int nextStart;
   private int start;
   private int end;
@@ -26,17 +27,19 @@ public final class LineCursor {
     this(chunk, false);
   }
 
-  private LineCursor(InputChunk chunk, boolean keepsEmptyLines) {
+  private LineCursor(InputChunk chunk, boolean isVerbatim) {
     TextLayout layout = chunk.layout();
     this.chunk = chunk;
-    this.keepsEmptyLines = keepsEmptyLines;
+    this.isVerbatim = isVerbatim;
     bytes = chunk.bytes();
     filter = new RecordFilter(layout);
     csvParser = layout.isCsv() ? layout.createCsvParser(layout.delimiter()) : null;
     nextStart = chunk.start();
   }
 
-  /** Returns a cursor for which an empty line is a record, as in Hadoop Streaming. */
+  /**
+   * Returns a cursor for which an empty line or a blank row is a record, as in Hadoop Streaming.
+   */
   public static LineCursor withEmptyLines(InputChunk chunk) {
     return new LineCursor(chunk, true);
   }
@@ -56,7 +59,7 @@ public final class LineCursor {
               : csvParser.findRecordEnd(bytes, start, chunk.end(), true);
       nextStart = lineFeed + 1;
       end = RecordFilter.removeCarriageReturn(bytes, start, lineFeed);
-      if (end > start ? isRecord() : keepsEmptyLines && start == lineStart) {
+      if (isRecord(start > lineStart)) {
         return true;
       }
     }
@@ -78,28 +81,25 @@ public final class LineCursor {
     return nextStart;
   }
 
-  private boolean isRecord() {
-    return switch (filter.classifyLine(bytes, start, end)) {
-      case RECORD -> true;
-      case SKIPPED -> false;
-      case DIFFERENT_HEADER ->
-          throw createFailure(
-              "is a header with other columns, or another order, than the first; divide the file"
-                  + " there or, if the line is a record, rename the header's columns"
-                  + describeTitleGuess());
-      case HEADER_OR_RECORD ->
-          throw createFailure(
-              "equals the header; with one column it may be a record or a repeated header, so"
-                  + " remove it or rename the column");
-    };
-  }
-
-  private String describeTitleGuess() {
-    TextLayout.Header header = chunk.layout().header();
-    return header != null && header.kind() == TextLayout.HeaderKind.AFTER_TITLE
-        ? ". The file's first line may be the header or a title above it; --input-format text takes"
-            + " it as the header"
-        : "";
+  private boolean isRecord(boolean followsNonText) {
+    RecordFilter.Verdict verdict = filter.classifyLine(bytes, start, end, start);
+    boolean isRecord =
+        switch (verdict) {
+          case RECORD -> true;
+          case EMPTY_LINE, BLANK_ROW -> isVerbatim && !(followsNonText && start == end);
+          case TITLE, DIRECTIVE, REPEATED_HEADER -> false;
+          case DIFFERENT_HEADER ->
+              throw createFailure(
+                  "is a header with other columns, or another order, than the first; divide the file"
+                      + " there or, if the line is a record, pass --repeated-header keep");
+          case HEADER_OR_RECORD ->
+              throw createFailure(
+                  "equals the header, but is also a valid record; pass --repeated-header skip or keep");
+        };
+    if (!isRecord) {
+      chunk.tally().addSkippedLine(Objects.requireNonNull(verdict.skipReason));
+    }
+    return isRecord;
   }
 
   private TaskFailure createFailure(String problem) {

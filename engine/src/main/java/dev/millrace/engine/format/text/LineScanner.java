@@ -3,9 +3,9 @@ package dev.millrace.engine.format.text;
 import dev.millrace.api.internal.Bytes;
 import dev.millrace.api.internal.Utf8;
 import dev.millrace.engine.format.text.CsvMasks.Quoting;
-import dev.millrace.engine.input.StorageFailures;
 import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.InputSource;
+import dev.millrace.engine.program.TextLayout;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +26,7 @@ public final class LineScanner {
   private long[] carriageReturns = {};
   private @Nullable InputChunk chunk;
   private @Nullable FileState file;
-  private @Nullable LineBlock latestBlock;
+
   private byte[] bytes = {};
   private int position;
 
@@ -45,33 +45,25 @@ public final class LineScanner {
 
   /** Returns the next block, or null at the end of the split. */
   public @Nullable LineBlock readBlock() {
-    if (latestBlock != null) {
-      latestBlock.file.fragmentCheck.checkBlock(latestBlock);
-      latestBlock = null;
+    if (file != null) {
+      file.throwIfFailed();
     }
     while (chunk == null || file == null || position == chunk.end()) {
       if (chunk != null && reusesBuffers) {
         input.recycle(chunk);
       }
       chunk = input.readChunk();
-      if (file != null && file.isHeaderUnconfirmed() && !isInFile(chunk, file)) {
-        throw StorageFailures.toTaskFailure(InvalidInputException.forUnconfirmedHeader(file.uri));
-      }
+
       if (chunk == null) {
         return null;
       }
       startChunk(chunk);
     }
-    latestBlock = scanBlock(chunk, file);
-    return latestBlock;
-  }
-
-  private static boolean isInFile(@Nullable InputChunk chunk, FileState file) {
-    return chunk != null && chunk.path().equals(file.uri);
+    return scanBlock(chunk, file);
   }
 
   private void startChunk(InputChunk next) {
-    if (file == null || !isInFile(next, file)) {
+    if (file == null || !next.path().equals(file.uri)) {
       file = new FileState(next, Dialect.ofLayout(next.layout()));
     }
     int paddedEnd = next.end() + InputChunk.PADDING_BYTES;
@@ -96,6 +88,11 @@ public final class LineScanner {
     boolean isValid = isAscii || Utf8.isValid(bytes, start, end);
     int dialect =
         isValid && Dialect.isIndexable(requestedDialect) ? requestedDialect : Dialect.NONE;
+    // The masks know only RFC 4180, which agrees with backslash escapes where neither has one.
+    boolean usesBackslash = file.layout.quoting() == TextLayout.Quoting.BACKSLASH;
+    if (usesBackslash && Bytes.containsByte(bytes, start, end, (byte) '\\')) {
+      return scanRecords(chunk, file, end);
+    }
     // Only regular quoting proves that no record of a CSV file spans lines.
     boolean isCsvFile = file.layout.isCsv();
     if (isCsvFile
@@ -104,7 +101,7 @@ public final class LineScanner {
       return scanRecords(chunk, file, end);
     }
     Quoting quoting = dialect == Dialect.NONE ? Quoting.SIMPLE : matchDelimiters(length, dialect);
-    if (quoting == Quoting.IRREGULAR) {
+    if (quoting == Quoting.IRREGULAR || (usesBackslash && quoting == Quoting.ESCAPED)) {
       return scanRecords(chunk, file, end);
     }
     if (dialect == Dialect.NONE) {
@@ -112,7 +109,7 @@ public final class LineScanner {
     } else {
       index.build(start, lineFeeds, delimiters, Math.ceilDiv(length, Long.SIZE));
     }
-    if (!index.hasOnlyRecords(bytes, file.filter)) {
+    if (!index.hasOnlyRecords(bytes, file.filter, dialect == Dialect.ofLayout(file.layout))) {
       return scanRecords(chunk, file, end);
     }
     position = end;

@@ -3,7 +3,6 @@ package dev.millrace.engine.format.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.millrace.api.internal.Bytes;
-import dev.millrace.engine.program.Syntax;
 
 /**
  * Lets a range inside a file skip reading the file's head, which is usually on another machine's
@@ -18,8 +17,8 @@ final class PlainLines {
   /** Returns whether the options leave plain lines possible, without a header. */
   static boolean isApplicable(TextOptions options) {
     return !options.hasHeader()
-        && options.syntax() != Syntax.CSV
-        && options.encoding().equals(UTF_8);
+        && !options.declaresCsv()
+        && options.settings().getEncoding().equals(UTF_8);
   }
 
   /**
@@ -35,7 +34,7 @@ final class PlainLines {
         return false;
       }
     }
-    return options.syntax() != null || hasOnlyTsvOrJsonLines(sample);
+    return !options.needsFirstLines() || hasOnlyTsvOrJsonLines(sample);
   }
 
   private static boolean hasOnlyTsvOrJsonLines(byte[] sample) {

@@ -2,6 +2,8 @@ package dev.millrace.engine.format.text;
 
 import dev.millrace.engine.input.RangeSource;
 import dev.millrace.engine.program.InputChunk;
+import dev.millrace.engine.program.InputTally;
+import dev.millrace.engine.program.InputTally.SkipReason;
 import dev.millrace.engine.program.TextLayout;
 import dev.millrace.storage.FileRange;
 import dev.millrace.storage.InputFile;
@@ -30,31 +32,37 @@ public final class RangeReader implements RangeSource<InputChunk> {
   private final InputSplit.Range range;
   private final PinnedFile file;
   private final LineChunker.Limits limits;
-  private final boolean hasSparkFileName;
+  private final InputTally tally;
   private TextLayout layout = TextLayout.LINES;
-  private boolean mayBeCsv;
+
   private @Nullable StoredBytes stored;
   private InputStream content = InputStream.nullInputStream();
 
   /** Null when the range has no further record. */
   private @Nullable LineChunker chunker;
 
-  private RangeReader(InputSplit.Range range, PinnedFile file, LineChunker.Limits limits) {
+  private RangeReader(
+      InputSplit.Range range, PinnedFile file, InputTally tally, LineChunker.Limits limits) {
     this.range = range;
     this.file = file;
     this.limits = limits;
-    hasSparkFileName = SparkEscapeCheck.isSparkFileName(range.file().path().getName());
+    this.tally = tally;
   }
 
-  public static RangeReader open(Storage storage, InputSplit.Range range, TextOptions options)
+  public static RangeReader open(
+      Storage storage, InputSplit.Range range, TextOptions options, InputTally tally)
       throws IOException {
-    return open(storage, range, options, DEFAULT_LIMITS);
+    return open(storage, range, options, tally, DEFAULT_LIMITS);
   }
 
   static RangeReader open(
-      Storage storage, InputSplit.Range range, TextOptions options, LineChunker.Limits limits)
+      Storage storage,
+      InputSplit.Range range,
+      TextOptions options,
+      InputTally tally,
+      LineChunker.Limits limits)
       throws IOException {
-    var reader = new RangeReader(range, storage.openPinnedFile(range.file()), limits);
+    var reader = new RangeReader(range, storage.openPinnedFile(range.file()), tally, limits);
     try {
       reader.openContent(options);
     } catch (IOException | RuntimeException e) {
@@ -73,8 +81,6 @@ public final class RangeReader implements RangeSource<InputChunk> {
     InputChunk chunk = chunker == null ? null : chunker.readChunk();
     if (chunk == null) {
       chunker = null;
-    } else if (layout.isCsv() && hasSparkFileName) {
-      SparkEscapeCheck.checkChunk(chunk);
     }
     return chunk;
   }
@@ -100,7 +106,7 @@ public final class RangeReader implements RangeSource<InputChunk> {
 
   private void openContent(TextOptions options) throws IOException {
     InputFile input = range.file();
-    mayBeCsv = options.mayBeCsv();
+    layout = options.getLineLayout();
     if (range.offset() > 0 && PlainLines.isApplicable(options)) {
       byte[] sample = openStoredBytes(range.offset()).readNBytes(PlainLines.SAMPLE_BYTES);
       if (PlainLines.matchesSample(sample, options)) {
@@ -121,10 +127,21 @@ public final class RangeReader implements RangeSource<InputChunk> {
     if (PlainLines.isApplicable(options) && (head.isReadWhole() || layout.isCsv())) {
       checkLaterRanges(head, options);
     }
+    countTitleLines();
     long startOffset = layout.getDataOffset();
     content.skipNBytes(LineChunker.getStreamOffset(startOffset));
     chunker =
         createChunker(content, startOffset, head.isReadWhole() ? Long.MAX_VALUE : getEndOffset());
+  }
+
+  private void countTitleLines() {
+    TextLayout.Header header = layout.header();
+    if (header != null) {
+      SkipReason reason = header.rules().hasDirectives() ? SkipReason.DIRECTIVE : SkipReason.TITLE;
+      header
+          .titleLines()
+          .forEach(line -> tally.addSkippedLine(line.length == 0 ? SkipReason.EMPTY_LINE : reason));
+    }
   }
 
   /** Fails if a later range would take this file for plain lines. All have this one's length. */
@@ -176,7 +193,7 @@ public final class RangeReader implements RangeSource<InputChunk> {
 
   private LineChunker createChunker(InputStream stream, long startOffset, long endOffset) {
     return new LineChunker(
-        stream, range.file().path().toString(), startOffset, endOffset, layout, mayBeCsv, limits);
+        stream, range.file().path().toString(), startOffset, endOffset, layout, tally, limits);
   }
 
   private long getEndOffset() {

@@ -3,48 +3,53 @@ package dev.millrace.engine.format.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.millrace.api.TextAccess;
-import dev.millrace.api.internal.Bytes;
+import dev.millrace.api.internal.ByteRange;
 import dev.millrace.api.internal.CsvParser;
-import dev.millrace.engine.program.TextLayout.Header;
-import dev.millrace.engine.program.TextLayout.HeaderKind;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/**
- * A row that may be a header, as one delimiter splits it.
- *
- * @param values without surrounding spaces; a row that is not well-formed has one
- * @param isPadded whether a space follows each delimiter
- * @param nextStart the index after the row's LF
- */
-@SuppressWarnings("ArrayRecordComponent") // Never modified or compared.
-record SampleRow(
-    byte[] line,
-    List<String> values,
-    char delimiter,
-    boolean isCsv,
-    boolean isPadded,
-    int nextStart) {
-  /** Parses the row at {@code start} of the whole lines before {@code limit}. */
-  static SampleRow parseRow(byte[] bytes, int start, int limit, char delimiter, boolean isCsv) {
-    var parser = new CsvParser(delimiter, true, 0);
-    int lineFeed =
-        isCsv
-            ? parser.findRecordEnd(bytes, start, limit, true)
-            : Bytes.findByte(bytes, start, limit, (byte) '\n');
-    byte[] line =
-        Arrays.copyOfRange(bytes, start, RecordFilter.removeCarriageReturn(bytes, start, lineFeed));
-    String text = new String(line, UTF_8);
-    List<String> values =
-        isCsv
-            ? splitCsv(line, parser)
-            : List.of(text.split(Pattern.quote(String.valueOf(delimiter)), -1));
-    boolean isPadded =
-        values.size() > 1 && text.split(Pattern.quote(delimiter + " "), -1).length >= values.size();
-    return new SampleRow(
-        line, values.stream().map(String::trim).toList(), delimiter, isCsv, isPadded, lineFeed + 1);
+/** A row that may be a header or a title, as one delimiter and one kind of quoting split it. */
+final class SampleRow {
+  final byte[] line;
+  final char delimiter;
+
+  /** The offset after the row's LF. */
+  final int nextStart;
+
+  /** Without surrounding spaces. A malformed row has one. */
+  final List<String> values = new ArrayList<>();
+
+  boolean isMalformed;
+  boolean hasQuotedField;
+  boolean hasStrayQuote;
+
+  /** The number of delimiters that a space follows. */
+  int paddedFieldCount;
+
+  /**
+   * @param parser null if quotes are data
+   */
+  SampleRow(byte[] line, char delimiter, @Nullable CsvParser parser, int nextStart) {
+    this.line = line;
+    this.delimiter = delimiter;
+    this.nextStart = nextStart;
+    if (parser == null) {
+      TextAccess.wrapBytes(line, 0, line.length)
+          .split(delimiter)
+          .forEach(value -> values.add(value.toString().trim()));
+      return;
+    }
+    try {
+      addFields(parser.parseRecord(line, 0, line.length));
+    } catch (IllegalArgumentException _) {
+      isMalformed = true;
+      values.add(new String(line, UTF_8));
+    }
+  }
+
+  int getWidth() {
+    return values.size();
   }
 
   /** Returns the number of values that are not empty. */
@@ -52,20 +57,22 @@ record SampleRow(
     return (int) values.stream().filter(value -> !value.isEmpty()).count();
   }
 
-  Header toHeader(HeaderKind kind, List<byte[]> preamble) {
-    return new Header(line, values, nextStart, kind, preamble);
+  boolean isComment() {
+    return line.length > 0 && line[0] == '#';
   }
 
-  private static List<String> splitCsv(byte[] line, CsvParser parser) {
-    try {
-      parser.parseRecord(line, 0, line.length);
-    } catch (IllegalArgumentException _) {
-      return List.of(new String(line, UTF_8));
-    }
-    List<String> values = new ArrayList<>();
+  private void addFields(CsvParser parser) {
+    hasStrayQuote = parser.hasStrayQuote();
     for (int index = 0; index < parser.getFieldCount(); index++) {
-      values.add(TextAccess.wrapCsvField(line, parser.getField(index), parser).toString());
+      long range = parser.getField(index);
+      int start = ByteRange.getStart(range);
+      boolean isQuoted = start > 0 && line[start - 1] == '"';
+      int paddingIndex = isQuoted ? start - 2 : start;
+      hasQuotedField |= isQuoted;
+      if (index > 0 && paddingIndex < line.length && line[paddingIndex] == ' ') {
+        paddedFieldCount++;
+      }
+      values.add(TextAccess.wrapCsvField(line, range, parser).toString().trim());
     }
-    return values;
   }
 }

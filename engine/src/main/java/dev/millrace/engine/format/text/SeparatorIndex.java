@@ -46,11 +46,17 @@ final class SeparatorIndex {
   }
 
   /** Returns whether each line of a block that {@link #build} indexed is one whole record. */
-  boolean hasOnlyRecords(byte[] bytes, RecordFilter filter) {
+  boolean hasOnlyRecords(byte[] bytes, RecordFilter filter, boolean hasFileDelimiters) {
+    int columnIndex = hasFileDelimiters ? Math.max(0, filter.numericColumnIndex) : 0;
     int start = positions[0] + 1;
     for (int lineIndex = 1; lineIndex <= lineCount; lineIndex++) {
-      int lineFeed = positions[lineBoundaries[lineIndex]];
-      if (!filter.isWholeRecord(bytes, start, lineFeed)) {
+      int boundary = lineBoundaries[lineIndex];
+      int lineFeed = positions[boundary];
+      int fieldStart =
+          columnIndex == 0
+              ? start
+              : positions[Math.min(lineBoundaries[lineIndex - 1] + columnIndex, boundary - 1)] + 1;
+      if (!filter.isWholeRecord(bytes, start, lineFeed, fieldStart)) {
         return false;
       }
       start = lineFeed + 1;

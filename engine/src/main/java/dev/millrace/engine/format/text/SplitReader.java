@@ -3,6 +3,7 @@ package dev.millrace.engine.format.text;
 import dev.millrace.engine.input.RangeSequence;
 import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.InputSource;
+import dev.millrace.engine.program.InputTally;
 import dev.millrace.storage.InputSplit;
 import dev.millrace.storage.Storage;
 import java.util.concurrent.Executor;
@@ -18,7 +19,8 @@ public final class SplitReader implements InputSource, AutoCloseable {
         storage,
         split,
         Runnable::run,
-        range -> RangeReader.open(storage, range, TextOptions.forLines(hasHeader)));
+        range ->
+            RangeReader.open(storage, range, TextOptions.forLines(hasHeader), new InputTally()));
   }
 
   /** See {@link RangeSequence} for {@code lastCheckExecutor}. */

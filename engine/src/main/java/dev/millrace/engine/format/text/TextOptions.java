@@ -1,38 +1,65 @@
 package dev.millrace.engine.format.text;
 
+import dev.millrace.engine.program.InputOption;
+import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.Syntax;
-import java.nio.charset.Charset;
-import java.nio.charset.StandardCharsets;
+import dev.millrace.engine.program.TextLayout;
+import dev.millrace.engine.program.TextLayout.Quoting;
+import dev.millrace.engine.table.Field;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a job's options and a file's name say about the file.
+ * What a job and a file's suffix say about the file.
  *
  * @param syntax null if the file's first lines decide
- * @param hasHeader whether the file, unless it is JSON, starts with column names
- * @param columnNames the columns that a typed job reads; empty for a job that reads lines
- * @param mayBeCsv whether nothing declares the format, so that a file which is divided into lines
- *     must hold no CSV record of several
+ * @param fields the columns that a typed job reads; empty for a job that reads lines
+ * @param isVerbatim whether the job gets titles and blank rows too
  */
 public record TextOptions(
-    @Nullable Syntax syntax,
-    boolean hasHeader,
-    List<String> columnNames,
-    Charset encoding,
-    boolean mayBeCsv) {
-  public TextOptions(
-      @Nullable Syntax syntax, boolean hasHeader, List<String> columnNames, Charset encoding) {
-    this(syntax, hasHeader, columnNames, encoding, false);
-  }
-
+    @Nullable Syntax syntax, List<Field> fields, boolean isVerbatim, JobSettings settings) {
   /** Returns the options of UTF-8 lines that only the job interprets. */
   public static TextOptions forLines(boolean hasHeader) {
-    return new TextOptions(Syntax.LINES, hasHeader, List.of(), StandardCharsets.UTF_8);
+    return new TextOptions(
+        Syntax.LINES, List.of(), true, new JobSettings(Map.of()).withHeader(hasHeader));
+  }
+
+  /** Returns whether the file, unless it is JSON, has column names. */
+  boolean hasHeader() {
+    return !fields.isEmpty() || settings.hasHeader();
+  }
+
+  Optional<String> findValue(InputOption option) {
+    return option.findValue(settings);
+  }
+
+  Optional<Quoting> findQuoting() {
+    return findValue(InputOption.QUOTING).map(Quoting::valueOf);
+  }
+
+  /** Returns whether the format makes each line a record, whatever the other options say. */
+  boolean declaresLines() {
+    return syntax == Syntax.LINES || syntax == Syntax.JSON;
+  }
+
+  /** Returns whether fields are declared to have CSV's quotes. */
+  boolean declaresCsv() {
+    boolean hasDelimiter = findValue(InputOption.DELIMITER).isPresent();
+    return !declaresLines()
+        && findQuoting()
+            .map(quoting -> quoting != Quoting.NONE)
+            .orElse(syntax == Syntax.CSV || (syntax == null && hasDelimiter && !hasHeader()));
   }
 
   /** Returns whether the file's layout depends on its first lines. */
-  public boolean needsFirstLines() {
-    return hasHeader || syntax == null || syntax == Syntax.CSV;
+  boolean needsFirstLines() {
+    return hasHeader() || declaresCsv() || (syntax == null && findQuoting().isEmpty());
+  }
+
+  /** Returns the layout of a file that has no header and is not CSV. */
+  TextLayout getLineLayout() {
+    return TextLayout.forLines(needsFirstLines() ? Quoting.UNKNOWN : Quoting.NONE);
   }
 }

@@ -3,6 +3,7 @@ package dev.millrace.engine.format.text;
 import dev.millrace.engine.input.RangeSource;
 import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.InputSource;
+import dev.millrace.engine.program.InputTally;
 import dev.millrace.engine.program.Syntax;
 import dev.millrace.engine.program.TextLayout;
 import dev.millrace.engine.table.Column;
@@ -33,7 +34,7 @@ public final class TextRows implements RangeSource<RowBatch>, RowBatch {
     scanner = new LineScanner(new ChunkSource(reader), !projection.mayRetainViews());
     dialect = Dialect.ofLayout(layout);
     if (layout.syntax() == Syntax.JSON) {
-      records = JsonLineColumn.bindFields(file, projection.fields());
+      records = JsonLineColumn.bindFields(file, layout, projection.fields());
     } else {
       records =
           layout.header() == null
@@ -49,9 +50,13 @@ public final class TextRows implements RangeSource<RowBatch>, RowBatch {
    * @throws dev.millrace.engine.table.SchemaException if its header lacks a column
    */
   public static TextRows open(
-      Storage storage, InputSplit.Range range, TextOptions options, Projection projection)
+      Storage storage,
+      InputSplit.Range range,
+      TextOptions options,
+      Projection projection,
+      InputTally tally)
       throws IOException {
-    RangeReader reader = RangeReader.open(storage, range, options);
+    RangeReader reader = RangeReader.open(storage, range, options, tally);
     try {
       return new TextRows(reader, range.file().path(), projection);
     } catch (IOException e) {

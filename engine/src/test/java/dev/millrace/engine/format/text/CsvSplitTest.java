@@ -2,15 +2,16 @@ package dev.millrace.engine.format.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.engine.format.text.InputFixture.InputRecord;
+import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.Syntax;
 import dev.millrace.storage.InputFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -66,7 +67,7 @@ class CsvSplitTest {
   @Test
   void rfc4180TakesPrecedenceOverBackslashEscapes() throws IOException {
     List<String> records =
-        List.of("1,2,\"say \\\"\"\n4,5,inner\"", "1,2,\"27\\\"\"", "1,\"\",3", "1,2,\"29\\\"\"");
+        List.of("1,2,\"say \\\"\"\n4,5,inner\"", "1,2,\"27\\\"\"\"", "1,\"\",3", "1,2,\"C:\\\"");
     InputFile file = writeFile(HEADER + String.join("\n", records));
     for (int splitBytes = 1; splitBytes <= file.length(); splitBytes++) {
       assertThat(readRecords(file, splitBytes, 3, true)).isEqualTo(records);
@@ -74,16 +75,16 @@ class CsvSplitTest {
   }
 
   @Test
-  void refusesAmbiguousBackslashesOnlyInAFileOfSpark() throws IOException {
-    Path path = directory.resolve("part-00000-0b7e3a52-6c1d-4f0e-9a47-5d2c8e1f7b36-c000.csv");
-    String content = HEADER + "1,x\\\\y,3\n1,\"x\\\\y \\\"z\\\"\",3\n";
-    assertThat(readRecords(InputFixture.writeFile(path, content.getBytes(UTF_8)), 9, 3, true))
-        .hasSize(2);
-    String ambiguous = content + "1,\"x\\\\y,\",3\n";
-    assertThat(readRecords(writeFile(ambiguous), 9, 3, true)).hasSize(3);
-    InputFile file = InputFixture.writeFile(path, ambiguous.getBytes(UTF_8));
-    assertThatThrownBy(() -> readRecords(file, 9, 3, true))
-        .hasMessageContainingAll("offset " + content.length(), "Spark");
+  void readsWhatAWriterOfBackslashEscapesWrote() throws IOException {
+    for (int trial = 0; trial < 200; trial++) {
+      List<String> records = new ArrayList<>(List.of("1,2,\"27\\\" screen\""));
+      for (int count = random.nextInt(30); count > 0; count--) {
+        records.add("1,\"" + generateText(FRAGMENTS, 5).replaceAll("[\"\\\\]", "\\\\$0") + "\",3");
+      }
+      InputFile file = writeFile(HEADER + String.join("\n", records));
+      assertThat(readRecords(file, random.nextInt(1, 60), random.nextInt(1, 40), true))
+          .isEqualTo(records);
+    }
   }
 
   @Test
@@ -117,7 +118,9 @@ class CsvSplitTest {
 
   private static List<String> readRecords(
       InputFile file, int splitBytes, int chunkBytes, boolean hasHeader) {
-    var options = new TextOptions(Syntax.CSV, hasHeader, List.of(), UTF_8);
+    var options =
+        new TextOptions(
+            Syntax.CSV, List.of(), false, new JobSettings(Map.of()).withHeader(hasHeader));
     return InputFixture.readInSplits(file, splitBytes, chunkBytes, options).stream()
         .map(InputRecord::text)
         .toList();

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.engine.program.InputChunk;
+import dev.millrace.engine.program.InputTally;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputManifest;
 import dev.millrace.storage.InputSplit;
@@ -53,7 +54,7 @@ final class InputFixture {
               STORAGE,
               split,
               Runnable::run,
-              range -> RangeReader.open(STORAGE, range, options, limits))) {
+              range -> RangeReader.open(STORAGE, range, options, new InputTally(), limits))) {
         records.addAll(readRecords(reader, chunkBytes % 2 == 0));
         assertThat(reader.getProcessedBytes()).isEqualTo(split.getLength());
       }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.millrace.api.Line;
 import dev.millrace.api.Text;
 import dev.millrace.engine.program.InputChunk;
+import dev.millrace.engine.program.InputTally;
 import dev.millrace.engine.program.TextLayout;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -49,7 +50,8 @@ class LineScannerTest {
               2 + (int) (offset - chunkOffset),
               "hdfs://name:1/a b",
               chunkOffset,
-              TextLayout.LINES));
+              TextLayout.LINES,
+              new InputTally()));
     }
     var scanner = new LineScanner(chunks::poll, reusesBuffers);
     for (LineBlock block = scanner.readBlock(); block != null; block = scanner.readBlock()) {

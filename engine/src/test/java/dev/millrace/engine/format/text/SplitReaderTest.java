@@ -130,8 +130,15 @@ class SplitReaderTest {
         List.of(
             "site,campaign,-5", "site,a,b", "site,,", "site,site,", "a,\"site,cost\",b", "site");
     InputFile file =
-        writeText("site,campaign,cost\n" + String.join("\n", records) + "\nSite, Campaign, (Cost)");
-    assertThat(readInSplits(file, 7, 4, true)).extracting(InputRecord::text).isEqualTo(records);
+        writeText(
+            "site,campaign,cost\n"
+                + "a,b,1\n".repeat(9)
+                + String.join("\n", records)
+                + "\nSite, Campaign, (Cost)");
+    assertThat(readInSplits(file, 7, 4, true))
+        .extracting(InputRecord::text)
+        .hasSize(9 + records.size())
+        .containsSequence(records);
   }
 
   @Test

@@ -91,7 +91,7 @@ class TextRowsTest {
         "a.tsv | `id\tcount\n1\t5\n\n2` | field count is 1",
         "a.json | `{\"count\":5}\n{\"count\":null}` | the value is null",
         "a.json | `{\"count\":5}\n{\"id\":1}` | no such member",
-        "a.json | `{\"count\":5}\n{\"count\":1,\"Count\":2}` | more than one",
+        "a.json | `{\"count\":5}\n{\"COUNT\":1,\"Count\":2}` | more than one",
         "a.json | `{\"count\":5}\n{\"count\":1` | invalid JSON"
       })
   void valueThatDoesNotFitIsABadRecord(String name, String content, String cause) {
@@ -109,8 +109,8 @@ class TextRowsTest {
       quoteCharacter = '`',
       value = {
         "`id,total\n1,5` | no column count",
-        "`count,Count\n1,5` | ambiguous",
-        "`1,5\nid,count\n1,5` | no column count"
+        "`COUNT,Count\n1,5` | ambiguous",
+        "`1,5\nid,count\n1,5` | --header-line"
       })
   void missingOrAmbiguousColumnCannotBeSkipped(String content, String cause) {
     JobTester tester = new JobTester(PrintCounts.class).addInputFile("a.csv", content);

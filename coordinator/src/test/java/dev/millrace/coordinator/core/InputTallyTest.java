@@ -1,0 +1,64 @@
+package dev.millrace.coordinator.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.coordinator.core.model.ModelCluster;
+import dev.millrace.coordinator.core.model.ModelJob;
+import dev.millrace.coordinator.core.view.JobStatus;
+import dev.millrace.protocol.message.TaskKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The columns that maps found and the lines that they skipped are combined across a restart. */
+class InputTallyTest {
+  private static final int MAP_COUNT = 40;
+
+  private final ModelCluster cluster = ModelCluster.withWorkers(1);
+  private final List<Integer> finishedMapIndexes = new ArrayList<>();
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void columnThatOnlyAMapBeforeTheRestartFoundIsPresent(int reducerCount) {
+    JobStatus status = runAcrossRestart(reducerCount, true);
+
+    assertThat(status.summary().failure()).isNull();
+    assertThat(finishedMapIndexes).containsOnlyOnce(finishedMapIndexes.getFirst());
+    assertThat(status.totals().skippedLines()).isEqualTo(Map.of("blank row", 2L * MAP_COUNT));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void columnThatNoMapFoundFailsTheJobBeforeTheCommit(int reducerCount) {
+    assertThat(runAcrossRestart(reducerCount, false).summary().failure())
+        .contains("has the column discount.");
+    assertThat(cluster.storageOperations)
+        .extracting(operation -> operation.getClass().getSimpleName())
+        .contains("CreateStaging")
+        .doesNotContain("AssembleOutput", "PublishOutput");
+  }
+
+  private JobStatus runAcrossRestart(int reducerCount, boolean firstMapFindsColumn) {
+    var job = new ModelJob("job", MAP_COUNT, reducerCount);
+    job.outcomeEditor =
+        (_, ended) -> {
+          if (ended.getAttempt().getKind() == TaskKind.MAP) {
+            int mapIndex = ended.getAttempt().getTaskIndex();
+            finishedMapIndexes.add(mapIndex);
+            ended
+                .getResultBuilder()
+                .getMapBuilder()
+                .putSkippedLines("blank row", 2)
+                .putColumnPresence("site", true)
+                .putColumnPresence(
+                    "discount", firstMapFindsColumn && mapIndex == finishedMapIndexes.getFirst());
+          }
+        };
+    cluster.submitJob(job);
+    cluster.runUntil(() -> finishedMapIndexes.size() >= MAP_COUNT / 2);
+    cluster.restartCoordinator();
+    return cluster.awaitEnd(job);
+  }
+}

@@ -1,0 +1,86 @@
+package dev.millrace.engine.format;
+
+import dev.millrace.engine.input.RangeSource;
+import dev.millrace.engine.input.StorageFailures;
+import dev.millrace.engine.program.InputOption;
+import dev.millrace.engine.program.JobSettings;
+import dev.millrace.engine.table.Projection;
+import dev.millrace.engine.table.RowBatch;
+import dev.millrace.engine.table.SchemaException;
+import dev.millrace.storage.InputFile;
+import dev.millrace.storage.InputSplit;
+import dev.millrace.storage.Storage;
+import dev.millrace.storage.pipeline.PipelineGraph;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import org.apache.commons.io.function.IOFunction;
+
+/** Compares a typed job's columns with every file's header or footer, before the job starts. */
+public final class ColumnCheck {
+  private final Storage storage;
+  private final IOFunction<String, List<InputFile>> inputLister;
+
+  /**
+   * @param inputLister returns the files of the input with a given name
+   */
+  public ColumnCheck(Storage storage, IOFunction<String, List<InputFile>> inputLister) {
+    this.storage = storage;
+    this.inputLister = inputLister;
+  }
+
+  /**
+   * Checks a job, or each stage of a pipeline.
+   *
+   * @throws dev.millrace.engine.program.TaskFailure if a column is missing or ambiguous
+   */
+  public void checkJob(JobSettings settings) throws IOException {
+    Optional<PipelineGraph> graph = PipelineGraph.fromSettings(settings.values());
+    if (graph.isEmpty()) {
+      checkSource(settings, 0, PipelineGraph.DEFAULT_INPUT);
+      return;
+    }
+    for (PipelineGraph.Stage stage : graph.get().stages()) {
+      var merged =
+          new JobSettings(PipelineGraph.mergeSettings(settings.values(), stage.settings()));
+      for (int index = 0; index < stage.sources().size(); index++) {
+        PipelineGraph.Source source = stage.sources().get(index);
+        if (!source.isStage()) {
+          checkSource(InputOption.selectInput(merged, source.name()), index, source.name());
+        }
+      }
+    }
+  }
+
+  private void checkSource(JobSettings settings, int sourceIndex, String inputName)
+      throws IOException {
+    var projection = new Projection(settings.getInputColumns(sourceIndex), false);
+    if (projection.fields().isEmpty()) {
+      return;
+    }
+    Optional<SchemaException> mismatch =
+        inputLister.apply(inputName).parallelStream()
+            .flatMap(file -> findMismatch(file, settings, projection).stream())
+            .findFirst();
+    if (mismatch.isPresent()) {
+      throw StorageFailures.toTaskFailure(mismatch.get());
+    }
+  }
+
+  private Optional<SchemaException> findMismatch(
+      InputFile file, JobSettings settings, Projection projection) {
+    if (file.length() == 0
+        || InputFormat.findNamedFormat(file, settings).orElse(null) == InputFormat.JSON) {
+      return Optional.empty();
+    }
+    var firstByte = new InputSplit.Range(file, 0, 1);
+    try (var input = new SplitInput(storage, new InputSplit(List.of(firstByte)), settings);
+        RangeSource<RowBatch> _ = input.openRange(firstByte, projection)) {
+      return Optional.empty();
+    } catch (SchemaException e) {
+      return Optional.of(e);
+    } catch (IOException _) {
+      return Optional.empty(); // The file's own task retries or reports it.
+    }
+  }
+}

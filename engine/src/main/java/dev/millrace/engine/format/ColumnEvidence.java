@@ -1,0 +1,66 @@
+package dev.millrace.engine.format;
+
+import dev.millrace.engine.program.InputOption;
+import dev.millrace.engine.program.InputTally;
+import dev.millrace.engine.program.JobSettings;
+import dev.millrace.engine.table.Column;
+import dev.millrace.engine.table.Column.Presence;
+import dev.millrace.engine.table.Field;
+import dev.millrace.engine.table.RowBatch;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Adds to a tally which of a job's columns the records of one split have, in any format. */
+final class ColumnEvidence {
+  private final List<Field> fields;
+  private final InputTally tally;
+
+  /** Tells apart the columns of a join's two inputs. */
+  private final String nameSuffix;
+
+  private @Nullable Column records;
+
+  ColumnEvidence(List<Field> fields, JobSettings settings, InputTally tally) {
+    this.fields = fields;
+    this.tally = tally;
+    nameSuffix = InputOption.findSelectedInput(settings).map(name -> " of " + name).orElse("");
+  }
+
+  /**
+   * Tallies a reader's columns once all of its rows have been read.
+   *
+   * @param batch null at the end of the split
+   */
+  @SuppressWarnings("ReferenceEquality") // A reader keeps one column for all of its batches.
+  void startBatch(@Nullable RowBatch batch) {
+    Column next = batch == null || batch.getRowCount() == 0 ? null : batch.getRecordColumn();
+    if (records != null && records != next) {
+      addMembers("", fields, records);
+    }
+    records = next;
+  }
+
+  private void addMembers(String prefix, List<Field> members, Column parent) {
+    for (int index = 0; index < members.size(); index++) {
+      Field field = members.get(index);
+      Column column = parent.getChild(index);
+      if (field.nullability() != Field.Nullability.MAY_BE_ABSENT
+          && column.getPresence() != Presence.UNKNOWN) {
+        tally.addColumn(
+            prefix + field.name() + nameSuffix, column.getPresence() == Presence.PRESENT);
+      }
+      addDescendants(prefix + field.name() + ".", field, column);
+    }
+  }
+
+  private void addDescendants(String prefix, Field field, Column column) {
+    if (column.getChildCount() == 0) {
+      return;
+    }
+    if (field.kind() == Field.Kind.LIST) {
+      addDescendants(prefix, field.children().getFirst(), column.getChild(0));
+    } else {
+      addMembers(prefix, field.children(), column);
+    }
+  }
+}

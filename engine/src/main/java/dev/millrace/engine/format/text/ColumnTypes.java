@@ -1,0 +1,145 @@
+package dev.millrace.engine.format.text;
+
+import dev.millrace.api.Text;
+import dev.millrace.engine.program.TextLayout.DecimalSeparator;
+import dev.millrace.engine.table.ColumnNames;
+import dev.millrace.engine.table.Field;
+import dev.millrace.engine.table.TextColumn;
+import java.time.format.DateTimeParseException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/**
+ * Says which rows can be records of a table. A typed job's fields decide. For a job that declares
+ * no types, a record has a number in the column where most of the first rows have one.
+ */
+final class ColumnTypes {
+  private static final Pattern NUMBER =
+      Pattern.compile("(?i)[-+]?(\\.?\\d[\\d.,]*(e[-+]?\\d+)?|nan|inf|infinity)");
+  private static final Pattern NUMBER_OR_TIME = Pattern.compile("[-+]?\\.?\\d[-+\\d.,:/ TZEe]*");
+  private static final Pattern HEXADECIMAL = Pattern.compile("\\p{XDigit}*");
+  private static final Pattern POINT_FRACTION = Pattern.compile("[-+]?\\d*\\.\\d+");
+  private static final Pattern COMMA_FRACTION = Pattern.compile("[-+]?[\\d.]+,\\d+");
+
+  private final int width;
+  private final boolean isTyped;
+  private final List<SampleRow> rows;
+  private final Map<Field, Integer> columnIndexes = new HashMap<>();
+  private final int numericColumnIndex;
+
+  /**
+   * @param firstRows the rows below {@code header}
+   */
+  ColumnTypes(List<Field> fields, SampleRow header, List<SampleRow> firstRows) {
+    width = header.getWidth();
+    isTyped = fields.stream().anyMatch(field -> field.kind() != Field.Kind.ANY);
+    List<String> names = RecordFilter.normalizeNames(header.values);
+    rows =
+        firstRows.stream()
+            .filter(row -> row.getWidth() == width && row.countValues() > 0)
+            .filter(row -> !RecordFilter.normalizeNames(row.values).equals(names))
+            .takeWhile(
+                row -> !RecordFilter.isOtherHeader(RecordFilter.normalizeNames(row.values), names))
+            .toList();
+    for (Field field : fields) {
+      ColumnNames.listMatches(field, fields, header.values)
+          .forEach(index -> columnIndexes.put(field, index));
+    }
+    numericColumnIndex = findNumericColumn(header);
+  }
+
+  /**
+   * Returns the first of the columns with the most numbers, or -1 if none has one in half of the
+   * rows.
+   */
+  int getNumericColumnIndex() {
+    return numericColumnIndex;
+  }
+
+  boolean isValidRecord(List<String> values) {
+    if (values.size() != width) {
+      return false;
+    }
+    if (isTyped) {
+      return columnIndexes.entrySet().stream()
+          .allMatch(column -> fitsType(values.get(column.getValue()), column.getKey()));
+    }
+    return numericColumnIndex < 0
+        ? !rows.isEmpty() || width == 1
+        : NUMBER_OR_TIME.matcher(values.get(numericColumnIndex)).matches();
+  }
+
+  /** Returns whether the table has one column, in which the job admits nulls. */
+  boolean isEmptyLineNull() {
+    return width == 1 && columnIndexes.keySet().stream().anyMatch(Field::isOptional);
+  }
+
+  /**
+   * Returns the separator that the first rows show in the columns which the job reads as numbers.
+   */
+  DecimalSeparator detectDecimalSeparator() {
+    boolean hasPoint = hasFraction(POINT_FRACTION);
+    if (hasPoint == hasFraction(COMMA_FRACTION)) {
+      return DecimalSeparator.UNKNOWN;
+    }
+    return hasPoint ? DecimalSeparator.POINT : DecimalSeparator.COMMA;
+  }
+
+  private boolean hasFraction(Pattern fraction) {
+    return columnIndexes.entrySet().stream()
+        .filter(column -> column.getKey().kind().isNumeric())
+        .flatMap(column -> rows.stream().map(row -> row.values.get(column.getValue())))
+        .anyMatch(
+            value ->
+                fraction.matcher(value).matches()
+                    && !LocalizedNumberColumn.mayBeThousands(value.replace(',', '.')));
+  }
+
+  private int findNumericColumn(SampleRow header) {
+    int bestIndex = -1;
+    int bestCount = (rows.size() - 1) / 2;
+    for (int index = 0; index < width && bestCount < rows.size(); index++) {
+      int count = 0;
+      for (SampleRow row : rows) {
+        count += NUMBER_OR_TIME.matcher(row.values.get(index)).matches() ? 1 : 0;
+      }
+      if (count > bestCount && !NUMBER_OR_TIME.matcher(header.values.get(index)).matches()) {
+        bestIndex = index;
+        bestCount = count;
+      }
+    }
+    return bestIndex;
+  }
+
+  /** Does not use a column's getters, whose call sites must see one class for the JIT to inline. */
+  private static boolean fitsType(String value, Field field) {
+    if (field.isOptional() && CellColumn.isNullSpelling(Text.of(value))) {
+      return true;
+    }
+    return switch (field.kind()) {
+      case TEXT, ANY ->
+          field.constants().isEmpty()
+              || field.constants().stream().anyMatch(value::equalsIgnoreCase);
+      case BYTES -> HEXADECIMAL.matcher(value).matches() && value.length() % 2 == 0;
+      case INT, LONG, FLOAT, DOUBLE, DECIMAL -> NUMBER.matcher(value).matches();
+      case BOOLEAN -> TextColumn.parseBoolean(value) != null;
+      case INSTANT, DATE -> isTimestamp(value);
+      case RECORD -> value.startsWith("{");
+      case LIST -> value.startsWith("[");
+    };
+  }
+
+  private static boolean isTimestamp(String value) {
+    if (value.chars().noneMatch(Character::isDigit)) {
+      return false;
+    }
+    try {
+      var _ = Text.of(value).parseInstant();
+      return true;
+    } catch (DateTimeParseException _) {
+      return false;
+    }
+  }
+}

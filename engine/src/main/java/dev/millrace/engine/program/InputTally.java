@@ -1,0 +1,72 @@
+package dev.millrace.engine.program;
+
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The lines that readers skipped and the columns that they found. One thread updates it. */
+public final class InputTally {
+  /** Why a line is not a record. */
+  public enum SkipReason {
+    EMPTY_LINE("empty line"),
+    BLANK_ROW("blank row"),
+    TITLE("title line"),
+    DIRECTIVE("directive"),
+    REPEATED_HEADER("repeated header");
+
+    /** The name in summaries, reports and the coordinator's log. */
+    private final String label;
+
+    SkipReason(String label) {
+      this.label = label;
+    }
+  }
+
+  private final Map<SkipReason, Long> skippedLineCounts = new EnumMap<>(SkipReason.class);
+  private final Map<String, Boolean> columnPresence = new TreeMap<>();
+
+  public void addSkippedLine(SkipReason reason) {
+    skippedLineCounts.merge(reason, 1L, Long::sum);
+  }
+
+  /** Records whether some records have the column {@code name}, which the input must have. */
+  public void addColumn(String name, boolean isPresent) {
+    columnPresence.merge(name, isPresent, Boolean::logicalOr);
+  }
+
+  public void addTally(InputTally other) {
+    other.skippedLineCounts.forEach(
+        (reason, count) -> skippedLineCounts.merge(reason, count, Long::sum));
+    other.columnPresence.forEach(this::addColumn);
+  }
+
+  /** Returns the number of skipped lines by the label of their reason. */
+  public Map<String, Long> getSkippedLines() {
+    Map<String, Long> counts = new TreeMap<>();
+    skippedLineCounts.forEach((reason, count) -> counts.put(reason.label, count));
+    return counts;
+  }
+
+  /** Returns, for each column that was looked for, whether any file or record has it. */
+  public Map<String, Boolean> getColumnPresence() {
+    return new TreeMap<>(columnPresence);
+  }
+
+  /** Fails the job if this tally of its whole input lacks a column, as the coordinator does. */
+  public void checkColumnsFound() {
+    List<String> absentNames =
+        columnPresence.entrySet().stream()
+            .filter(entry -> !entry.getValue())
+            .map(Map.Entry::getKey)
+            .toList();
+    if (!absentNames.isEmpty()) {
+      throw new TaskFailure(
+          TaskFailure.Kind.INVALID_JOB,
+          "No input file or record has the column "
+              + String.join(", ", absentNames)
+              + ". Correct the name, or declare it with @Column(mayBeAbsent = true) in Java or"
+              + " MAY_BE_ABSENT in Python");
+    }
+  }
+}

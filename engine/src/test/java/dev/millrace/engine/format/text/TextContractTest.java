@@ -1,0 +1,243 @@
+package dev.millrace.engine.format.text;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.api.Column;
+import dev.millrace.api.Emitter;
+import dev.millrace.api.Mapper;
+import dev.millrace.engine.program.InputOption;
+import dev.millrace.engine.testing.JobTester;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A file has one dialect, a valid record is a record, and a null needs evidence. */
+class TextContractTest {
+  /** More rows than the sample that decides a dialect. */
+  private static final int FILLER_ROW_COUNT = 5000;
+
+  /** Prints a record's components. */
+  abstract static class Print<T> implements Mapper<T, String, Void> {
+    @Override
+    public void map(T row, Emitter<String, Void> output) {
+      output.emit(
+          row.toString().replaceAll("\\w+=|^\\w+|Optional\\.?", "").replace('\n', '/'), null);
+    }
+  }
+
+  record Search(String query, Optional<String> country) {}
+
+  static class PrintSearches extends Print<Search> {}
+
+  record Sale(String site, BigDecimal price) {}
+
+  static class PrintSales extends Print<Sale> {}
+
+  @Test
+  void firstRowsDecideTheEscapesOfEveryRecord() {
+    String rows = "query,country\n\"a\\\\b\",US\n";
+    String escapedRow = "\"a\\\\b\",\"27\\\" screen\"\n";
+    assertThat(readRows(PrintSearches.class, "a.csv", rows + escapedRow))
+        .containsExactly("[a\\b, [US]]", "[a\\b, [27\" screen]]");
+    assertThat(readRows(PrintSearches.class, "a.csv", rows)).containsExactly("[a\\\\b, [US]]");
+
+    JobTester late =
+        createTester(
+            PrintSearches.class, "a.csv", rows + "x,US\n".repeat(FILLER_ROW_COUNT) + escapedRow);
+    assertThatThrownBy(late::runJob).hasMessageContainingAll("Bad record", "--quoting backslash");
+    assertThat(late.setInputOption(InputOption.QUOTING, "backslash").runJob().getRows())
+        .startsWith("[a\\b, [US]]")
+        .endsWith("[a\\b, [27\" screen]]");
+  }
+
+  @Test
+  void tsvIsQuotedIfItsFirstRowsAre() {
+    String content = "query\tcountry\n\"27\"\" screen\"\t\"\"\n\"a\tb\nc\"\t\n";
+    assertThat(readRows(PrintSearches.class, "a.tsv", content))
+        .containsExactly("[27\" screen, []]", "[a\tb/c, empty]");
+    assertThat(readRows(PrintSearches.class, "a.tsv", "query\tcountry\n\"a\" or b\t5\"\n"))
+        .containsExactly("[\"a\" or b, [5\"]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"last\"\tUS\t", "last\tUS\t\"first\ninner\tUS\tsecond\""})
+  void laterQuotedFieldInTsvIsABadRecord(String lastRecord) {
+    String content = "query\tcountry\tnote\n" + "x\tUS\t\n".repeat(FILLER_ROW_COUNT) + lastRecord;
+    JobTester tester = createTester(PrintSearches.class, "a.tsv", content);
+    assertThatThrownBy(tester::runJob).hasMessageContainingAll("Bad record", "--quoting");
+    assertThat(tester.setInputOption(InputOption.QUOTING, "double").runJob().getRows())
+        .hasSize(FILLER_ROW_COUNT + 1)
+        .endsWith("[last, [US]]");
+    assertThat(tester.setInputOption(InputOption.QUOTING, "none").runJob().getRows().getLast())
+        .isIn("[\"last\", [US]]", "[inner, [US]]");
+  }
+
+  @Test
+  void validRecordIsARecordWhateverItResembles() {
+    String content =
+        "query,country\ncountry,US\ncountry,query\n,\n\"query\",country\nQUERY,COUNTRY";
+    assertThat(readRows(PrintSearches.class, "a.csv", content))
+        .containsExactly(
+            "[country, [US]]",
+            "[country, [query]]",
+            "[, empty]",
+            "[query, [country]]",
+            "[QUERY, [COUNTRY]]");
+  }
+
+  enum Country {
+    US
+  }
+
+  record Visit(String query, Country country) {}
+
+  static class PrintVisits extends Print<Visit> {}
+
+  @Test
+  void linesThatCannotBeRecordsNeedNoOption() {
+    String sales = "Exported by,Ana\n,\nsite,price\na,1\n,\n";
+    assertThat(readRows(PrintSales.class, "a.csv", sales + sales))
+        .containsExactly("[a, 1]", "[a, 1]");
+    String visits = "Report,\nquery,country\na,US\n,\n";
+    assertThat(readRows(PrintVisits.class, "a.csv", visits + visits))
+        .containsExactly("[a, US]", "[a, US]");
+  }
+
+  @Test
+  void validRecordAboveTheHeaderNeedsAnOption() {
+    JobTester tester =
+        createTester(PrintSearches.class, "a.csv", "shoes,\nhats,\nquery,country\nboots,DE\nhats,")
+            .setMaxBadRecords(9);
+    assertThatThrownBy(tester::runJob).hasMessageContainingAll("line 3", "--header-line");
+    assertThat(tester.setInputOption(InputOption.HEADER_LINE, "3").runJob().getRows())
+        .containsExactly("[boots, [DE]]", "[hats, empty]");
+    assertThatThrownBy(tester.setInputOption(InputOption.HEADER_LINE, "9")::runJob)
+        .hasMessageContaining("no header at --header-line 9");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"query,id\na,1\nquery,id,country\nb,2,US", "query\na\nb\nquery,country\nb,US"})
+  void earlierTableWithFewerColumnsIsNoTitle(String content) {
+    assertThatThrownBy(createTester(PrintSearches.class, "a.csv", content)::runJob)
+        .hasMessageContaining("--header-line");
+  }
+
+  @Test
+  void validRecordThatEqualsTheHeaderNeedsAnOption() {
+    JobTester tester =
+        createTester(PrintSearches.class, "a.csv", "query,country\na,US\nquery,country")
+            .setMaxBadRecords(9);
+    assertThatThrownBy(tester::runJob).hasMessageContainingAll("offset 19", "--repeated-header");
+    assertThat(tester.setInputOption(InputOption.REPEATED_HEADER, "skip").runJob().getRows())
+        .containsExactly("[a, [US]]");
+    assertThat(tester.setInputOption(InputOption.REPEATED_HEADER, "keep").runJob().getRows())
+        .containsExactly("[a, [US]]", "[query, [country]]");
+  }
+
+  @Test
+  void pointThatMaySeparateThousandsNeedsEvidence() {
+    String content = "site;price\na;1.250\n";
+    JobTester tester = createTester(PrintSales.class, "a.csv", content);
+    assertThatThrownBy(tester::runJob).hasMessageContainingAll("thousands", "--decimal-separator");
+    assertThat(tester.setInputOption(InputOption.DECIMAL_SEPARATOR, "comma").runJob().getRows())
+        .containsExactly("[a, 1250]");
+    assertThat(readRows(PrintSales.class, "a.csv", content + "b;0.5"))
+        .containsExactly("[a, 1.250]", "[b, 0.5]");
+    assertThat(readRows(PrintSales.class, "a.csv", content + "b;2.000,5"))
+        .containsExactly("[a, 1250]", "[b, 2000.5]");
+  }
+
+  record Ratio(double wide, float narrow) {}
+
+  static class PrintRatios extends Print<Ratio> {}
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "wide,narrow\ninf,-inf\nnan,NAN",
+        "{\"wide\":Infinity,\"narrow\":-Infinity}\n{\"wide\": NaN, \"narrow\":\"NaN\"}"
+      })
+  void nonFiniteNumbersHaveTheSpellingsOfOtherTools(String content) {
+    assertThat(readRows(PrintRatios.class, "a", content))
+        .containsExactly("[Infinity, -Infinity]", "[NaN, NaN]");
+  }
+
+  record Document(Optional<Long> id, @Column("@timestamp") long time) {}
+
+  static class PrintDocuments extends Print<Document> {}
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "_id,id,ID,@timestamp\n1,,3,4\n1,2,3,4",
+        "{\"_id\":1,\"@timestamp\":4}\n{\"_id\":1,\"ID\":3,\"id\":2,\"@timestamp\":4}"
+      })
+  void exactNameWinsOverANormalizedOne(String content) {
+    assertThat(readRows(PrintDocuments.class, "a", content))
+        .containsExactly("[empty, 4]", "[[2], 4]");
+  }
+
+  record Item(Optional<Long> size) {}
+
+  record Order(
+      Optional<Long> discount,
+      List<Item> items,
+      @Column(value = "_discount", mayBeAbsent = true) Optional<Long> extra) {}
+
+  static class PrintOrders extends Print<Order> {}
+
+  @ParameterizedTest
+  @ValueSource(strings = {"discount_amount,items\n5,[]", "{\"discount_amount\":5,\"items\":[]}"})
+  void optionalColumnMustBeInSomeFileOrRecord(String content) {
+    JobTester tester = createTester(PrintOrders.class, "a", content);
+    assertThatThrownBy(tester::runJob)
+        .hasMessageContainingAll("the column discount.", "mayBeAbsent");
+    tester.addInputFile("b", "{\"discount\":null,\"items\":[{\"sise\":1}]}");
+    assertThatThrownBy(tester::runJob).hasMessageContaining("the column items.size.");
+    tester.addInputFile("b", "discount,items\n7,[]");
+    assertThat(tester.runJob().getRows()).containsExactly("[empty, [], empty]", "[[7], [], empty]");
+  }
+
+  @Test
+  void inputWithoutRecordsNeedsNoEvidence() {
+    assertThat(readRows(PrintSearches.class, "a.csv", "query\n")).isEmpty();
+  }
+
+  @Test
+  void requiredMemberThatNoRecordHasCannotBeSkipped() {
+    JobTester tester =
+        createTester(PrintSales.class, "a.json", "{\"site\":\"a\"}").setMaxBadRecords(9);
+    assertThatThrownBy(tester::runJob)
+        .hasMessageContaining("No input file or record has the column price");
+  }
+
+  @Test
+  void missingColumnFailsBeforeAnyRecordIsMapped() {
+    JobTester tester =
+        createTester(PrintSales.class, "a.csv", "site,price\na,bad")
+            .addInputFile("b.csv", "site,cost\na,1");
+    assertThatThrownBy(tester::runJob).hasMessageContainingAll("b.csv", "no column price");
+  }
+
+  @Test
+  void wholeJsonNumberIsOneText() {
+    String content = "{\"query\":70.0,\"country\":\"1.0\"}\n{\"query\":70,\"country\":1.50}";
+    assertThat(readRows(PrintSearches.class, "a.json", content))
+        .containsExactly("[70, [1.0]]", "[70, [1.50]]");
+  }
+
+  private static JobTester createTester(
+      Class<? extends Print<?>> job, String fileName, String content) {
+    return new JobTester(job).addInputFile(fileName, content);
+  }
+
+  private static List<String> readRows(
+      Class<? extends Print<?>> job, String fileName, String content) {
+    return createTester(job, fileName, content).runJob().getRows();
+  }
+}
