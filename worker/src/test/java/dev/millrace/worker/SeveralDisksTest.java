@@ -7,6 +7,7 @@ import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.DefineJob;
+import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.protocol.message.WorkerMessage;
 import dev.millrace.worker.disk.JobPaths;
@@ -99,6 +100,26 @@ final class SeveralDisksTest {
       sendLocation(rerun);
     }
     assertRowsAreRight(worker.startAttempt(reduce.toBuilder().setNumber(1000).build()));
+  }
+
+  @Test
+  void blamesTheDiskForAScriptThatFailsWithIt() throws Exception {
+    Path root = directory.resolve("extra");
+    DefineJob failing = worker.defineJob(worker.createStreamingJob("exit 1"));
+    assertThat(worker.runMap(failing, 0, "a").getFailure().getCause())
+        .isEqualTo(FailureCause.USER_CODE);
+
+    String script =
+        "case $PWD in %1$s/*) mv %1$s %1$s-detached; ln -s %1$s %1$s; exit 1;; esac"
+            .formatted(root);
+    DefineJob breaking = worker.defineJob(worker.createStreamingJob(script).setMapCount(2));
+    List<AttemptEnded> ends =
+        List.of(worker.runMap(breaking, 0, "a"), worker.runMap(breaking, 1, "a"));
+
+    assertThat(ends)
+        .filteredOn(AttemptEnded::hasFailure)
+        .extracting(ended -> ended.getFailure().getCause())
+        .containsExactly(FailureCause.WORKER_FAULT);
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.millrace.protocol.message.Register;
 import dev.millrace.protocol.message.StartAttempt;
 import dev.millrace.protocol.message.TransferKind;
 import dev.millrace.protocol.message.TransferTotal;
+import dev.millrace.worker.disk.DiskHealth;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -70,8 +71,17 @@ final class AttemptQueue implements Slot.Listener {
   }
 
   void advanceTime(long elapsedMillis) {
+    stopMembers((group, _) -> isBlockedByDisk(group), Failures.DISK_HUNG);
     slots.forEach(slot -> slot.advanceTime(elapsedMillis));
     assignGroups(); // A slot may have been detached.
+  }
+
+  /** Until a group has reached its executor, nothing else enforces the task timeout. */
+  private static boolean isBlockedByDisk(LocalGroup group) {
+    long timeoutMillis = group.isSent ? 0 : group.job.definition.getNoProgressTimeoutMillis();
+    return group.job.disks.usesDisk(
+        group.getId(),
+        disk -> disk.isHung() || (timeoutMillis > 0 && disk.blockedMillis() > timeoutMillis));
   }
 
   /** Adds what the running attempts have transferred since the previous call to the meter. */
@@ -169,8 +179,13 @@ final class AttemptQueue implements Slot.Listener {
         ended.getTransfersList().stream()
             .filter(total -> total.getKind() == TransferKind.BLOCK_READ)
             .toList();
-    jobs.recordEndedAttempt(
-        group.job, ended.toBuilder().clearTransfers().addAllTransfers(reads).build());
+    AttemptEnded.Builder report = ended.toBuilder().clearTransfers().addAllTransfers(reads);
+    if (ended.hasFailure()
+        && Failures.isPossibleDiskFailure(ended.getFailure())
+        && group.job.disks.usesDisk(group.getId(), DiskHealth::isSuspect)) {
+      report.setFailure(Failures.attributeToDisk(ended.getFailure()));
+    }
+    jobs.recordEndedAttempt(group.job, report.build());
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.millrace.worker.core;
 
 import dev.millrace.protocol.message.JobKey;
+import dev.millrace.worker.disk.DiskHealth;
 import dev.millrace.worker.disk.JobPaths;
 import java.nio.file.Path;
 import java.util.List;
@@ -14,6 +15,8 @@ public interface Disks {
   List<JobPaths> listAllPaths(JobKey job);
 
   boolean isOnFailedDisk(Path file);
+
+  DiskHealth getHealth(JobPaths paths);
 
   void submitActions(List<DiskAction> actions);
 

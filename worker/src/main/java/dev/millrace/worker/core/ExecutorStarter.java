@@ -39,6 +39,9 @@ public interface ExecutorStarter {
 
     void handleReport(ExecutorReport report);
 
+    /** Returns whether an exit of the executor would now fail an attempt. */
+    boolean isRunningAttempt();
+
     /** Called exactly once, last. */
     void handleExit(int exitCode, String nativeOutput);
   }

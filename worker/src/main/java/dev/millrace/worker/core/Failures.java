@@ -9,7 +9,9 @@ import java.util.regex.Pattern;
 
 /** Describes the failures that the daemon observes itself. */
 public final class Failures {
-  static final AttemptFailure DISK_FAILED =
+  static final AttemptFailure DISK_HUNG =
+      create(FailureCause.WORKER_FAULT, "the disk with the job's files does not respond");
+  public static final AttemptFailure DISK_FAILED =
       create(FailureCause.WORKER_FAULT, "the disk with the job's files has failed");
   static final AttemptFailure TOO_MANY_RESULTS =
       create(
@@ -32,6 +34,21 @@ public final class Failures {
 
   public static AttemptFailure create(FailureCause cause, String message) {
     return AttemptFailure.newBuilder().setCause(cause).setMessage(message).build();
+  }
+
+  /**
+   * Returns whether {@code failure} blames the task, although a failed disk has the same symptom.
+   */
+  public static boolean isPossibleDiskFailure(AttemptFailure failure) {
+    return switch (failure.getCause()) {
+      case USER_CODE, EXECUTOR_EXIT, NO_PROGRESS, INVALID_JOB, ARTIFACT_MODIFIED -> true;
+      default -> false;
+    };
+  }
+
+  static AttemptFailure attributeToDisk(AttemptFailure symptom) {
+    return create(
+        FailureCause.WORKER_FAULT, DISK_FAILED.getMessage() + "; " + symptom.getMessage());
   }
 
   /** Appends to a memory failure what the executor last reported of the attempt's data. */

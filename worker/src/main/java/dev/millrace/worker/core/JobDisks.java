@@ -2,10 +2,12 @@ package dev.millrace.worker.core;
 
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.JobKey;
+import dev.millrace.worker.disk.DiskHealth;
 import dev.millrace.worker.disk.JobPaths;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Which data directory holds the files of each of a job's attempts. */
 final class JobDisks {
@@ -46,6 +48,13 @@ final class JobDisks {
   /** Returns the directory of {@code attempt}, which the first call selects. */
   JobPaths assignPaths(AttemptId attempt) {
     return pathsByAttempt.computeIfAbsent(attempt, _ -> selectPaths());
+  }
+
+  /** Returns whether the home disk, or the one that {@code attempt} has been assigned, matches. */
+  boolean usesDisk(AttemptId attempt, Predicate<DiskHealth> condition) {
+    JobPaths paths = pathsByAttempt.get(attempt);
+    return condition.test(disks.getHealth(getHomePaths()))
+        || (paths != null && condition.test(disks.getHealth(paths)));
   }
 
   void setPaths(AttemptId attempt, JobPaths paths) {

@@ -282,6 +282,11 @@ final class Slot implements ExecutorStarter.Listener {
   }
 
   @Override
+  public boolean isRunningAttempt() {
+    return group != null && group.isSent && !group.isCancelled();
+  }
+
+  @Override
   public void handleReport(ExecutorReport report) {
     if (state == State.KILLED) {
       return;

@@ -6,6 +6,7 @@ import dev.millrace.protocol.message.JobKey;
 import dev.millrace.worker.core.DiskAction;
 import dev.millrace.worker.core.Disks;
 import dev.millrace.worker.disk.DataDirectories;
+import dev.millrace.worker.disk.DiskHealth;
 import dev.millrace.worker.disk.InventoryFile;
 import dev.millrace.worker.disk.JobPaths;
 import dev.millrace.worker.disk.LocalFiles;
@@ -13,13 +14,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Executes disk actions in order on one thread. */
+/** Executes disk actions in order. Those for a hung disk are left to run later. */
 final class DiskDriver implements Disks {
   private static final Logger LOG = LoggerFactory.getLogger(DiskDriver.class);
 
@@ -52,6 +54,11 @@ final class DiskDriver implements Disks {
   }
 
   @Override
+  public DiskHealth getHealth(JobPaths paths) {
+    return disks.getHealth(paths.directory());
+  }
+
+  @Override
   public void submitActions(List<DiskAction> actions) {
     diskThread.execute(() -> executeActions(actions));
   }
@@ -67,19 +74,46 @@ final class DiskDriver implements Disks {
     for (DiskAction action : actions) {
       switch (action) {
         case DiskAction.AppendToInventory(JobPaths paths, ByteString entry) ->
-            appendToInventory(paths, entry);
-        case DiskAction.Delete(Path path) -> LocalFiles.deleteRecursively(path);
-        case DiskAction.DeleteScratch(Path directory) -> {
-          if (Files.exists(directory)) {
-            LocalFiles.deleteRecursively(directory);
-          }
-        }
-        case DiskAction.Rename(Path source, Path target) -> succeeded &= tryRename(source, target);
+            runOnDisk(paths.directory(), () -> appendToInventory(paths, entry));
+        case DiskAction.Delete(Path path) ->
+            runOnDisk(path, () -> LocalFiles.deleteRecursively(path));
+        case DiskAction.DeleteScratch(Path directory) ->
+            runOnDisk(directory, () -> deleteScratch(directory));
+        case DiskAction.Rename(Path source, Path target) ->
+            succeeded &= disks.runUnlessHung(source, () -> tryRename(source, target));
         case DiskAction.RemoveOutput(AttemptId attempt) -> shuffle.removeOutput(attempt);
-        case DiskAction.UnregisterJob(JobKey job) -> shuffle.unregisterJob(job);
+        case DiskAction.UnregisterJob(JobKey job) -> unregisterJob(job);
       }
     }
     return succeeded;
+  }
+
+  private void runOnDisk(Path file, Runnable operation) {
+    disks.runUnlessHung(
+        file,
+        () -> {
+          operation.run();
+          return true;
+        });
+  }
+
+  /** The job's merges may be writing to any disk. */
+  private void unregisterJob(JobKey job) {
+    Thread thread = Thread.startVirtualThread(() -> shuffle.unregisterJob(job));
+    try {
+      boolean hasEnded;
+      do {
+        hasEnded = thread.join(Duration.ofSeconds(1));
+      } while (!hasEnded && !disks.hasHungDisk());
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private static void deleteScratch(Path directory) {
+    if (Files.exists(directory)) {
+      LocalFiles.deleteRecursively(directory);
+    }
   }
 
   private static void appendToInventory(JobPaths paths, ByteString entry) {

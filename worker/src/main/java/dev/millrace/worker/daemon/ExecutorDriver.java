@@ -6,6 +6,7 @@ import dev.millrace.storage.IoErrors;
 import dev.millrace.storage.identity.OsAccount;
 import dev.millrace.worker.core.ExecutorStarter;
 import dev.millrace.worker.core.Failures;
+import dev.millrace.worker.disk.DataDirectories;
 import dev.millrace.worker.disk.UserDirectories;
 import dev.millrace.worker.process.ExecutorLauncher;
 import dev.millrace.worker.process.ExecutorProcess;
@@ -13,6 +14,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.StandardCopyOption;
 import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,9 +25,11 @@ final class ExecutorDriver implements ExecutorStarter {
 
   private final EventDispatcher events;
   private final ExecutorLauncher launcher;
+  private final DataDirectories disks;
 
-  ExecutorDriver(EventDispatcher events, ExecutorLauncher launcher) {
+  ExecutorDriver(EventDispatcher events, ExecutorLauncher launcher, DataDirectories disks) {
     this.events = events;
+    this.disks = disks;
     this.launcher = launcher;
   }
 
@@ -34,17 +39,34 @@ final class ExecutorDriver implements ExecutorStarter {
     process.start(
         launcher,
         new ExecutorProcess.Listener() {
+          private volatile boolean hasExited;
+
           @Override
           public void onReport(ExecutorReport report) {
             if (!report.getReplacementReason().isEmpty()) {
               LOG.info("Replacing an executor: {}", report.getReplacementReason());
             }
-            ExecutorReport accepted = report.hasResult() ? takeMapOutput(report, listener) : report;
-            events.runEvent(() -> listener.handleReport(accepted));
+            if (report.hasFailure() && Failures.isPossibleDiskFailure(report.getFailure())) {
+              disks.refreshHealth();
+            }
+            ExecutorReport accepted =
+                report.hasResult()
+                    ? takeMapOutput(report, () -> hasExited ? null : listener.planOutputMove())
+                    : report;
+            events.runEvent(
+                () -> {
+                  if (!hasExited) {
+                    listener.handleReport(accepted);
+                  }
+                });
           }
 
           @Override
           public void onExit(int exitCode) {
+            hasExited = true;
+            if (events.callEvent(listener::isRunningAttempt)) {
+              disks.refreshHealth();
+            }
             String output = process.takeNativeOutput().toStringUtf8();
             events.runEvent(() -> listener.handleExit(exitCode, output));
             LOG.info(
@@ -57,9 +79,9 @@ final class ExecutorDriver implements ExecutorStarter {
   }
 
   /** Returns {@code report}, or a failure if its output file cannot be moved. */
-  private ExecutorReport takeMapOutput(ExecutorReport report, Listener listener) {
-    OutputMove move =
-        events.callEvent(() -> Optional.ofNullable(listener.planOutputMove())).orElse(null);
+  private ExecutorReport takeMapOutput(
+      ExecutorReport report, Supplier<@Nullable OutputMove> planner) {
+    OutputMove move = events.callEvent(() -> Optional.ofNullable(planner.get())).orElse(null);
     if (move == null) {
       return report;
     }

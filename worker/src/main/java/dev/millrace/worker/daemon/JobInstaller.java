@@ -22,6 +22,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,6 +38,7 @@ final class JobInstaller implements Installer {
   private final DataDirectories disks;
   private final ArtifactDownloader downloader;
   private final @Nullable UserDirectories userDirectories;
+  private final Map<Consumer<Outcome>, JobPaths> installations = new ConcurrentHashMap<>();
 
   JobInstaller(
       EventDispatcher events,
@@ -60,13 +63,24 @@ final class JobInstaller implements Installer {
                 artifact,
                 usePeer ? ArtifactRelay.downloadFromPeer(job, keys, artifact, output) : 0,
                 output);
+    Consumer<Outcome> listener = events.wrapCallback(callback);
+    installations.put(listener, homePaths);
     Thread thread =
         Thread.ofPlatform()
             .daemon()
             .name("job-preparation")
-            .start(
-                () -> events.wrapCallback(callback).accept(installFiles(job, homePaths, source)));
+            .start(() -> finishInstallation(listener, installFiles(job, homePaths, source)));
     return thread::interrupt;
+  }
+
+  /** Reports them as failed, because their threads may never return. */
+  void abandonInstallationsOnFailedDisks() {
+    installations.forEach(
+        (listener, paths) -> {
+          if (disks.isOnFailedDisk(paths.directory())) {
+            finishInstallation(listener, new Failed(Failures.DISK_FAILED));
+          }
+        });
   }
 
   @Override
@@ -77,6 +91,12 @@ final class JobInstaller implements Installer {
   @Override
   public void resendRequests() {
     downloader.resendRequests();
+  }
+
+  private void finishInstallation(Consumer<Outcome> listener, Outcome outcome) {
+    if (installations.remove(listener) != null) {
+      listener.accept(outcome);
+    }
   }
 
   private Outcome installFiles(DefineJob job, JobPaths paths, ArtifactCache.Source artifactSource) {
@@ -118,19 +138,25 @@ final class JobInstaller implements Installer {
     List<JobPaths> installedPaths = new ArrayList<>();
     for (DataDirectory disk : disks.listHealthy()) {
       JobPaths paths = disk.getJobPaths(job.getJob());
-      try {
-        if (!disk.equals(home)) {
-          createDirectories(job, paths);
-          if (userDirectories != null) {
-            userDirectories.shareJob(paths, job.getUser());
-          }
-        }
+      if (disk.equals(home)
+          || disks.runUnlessHung(paths.directory(), () -> tryInstallDirectories(job, paths))) {
         installedPaths.add(paths);
-      } catch (IOException e) {
-        LOG.warn("Cannot use {}: {}", paths.directory(), IoErrors.describeFailure(e));
       }
     }
     return installedPaths;
+  }
+
+  private boolean tryInstallDirectories(DefineJob job, JobPaths paths) {
+    try {
+      createDirectories(job, paths);
+      if (userDirectories != null) {
+        userDirectories.shareJob(paths, job.getUser());
+      }
+      return true;
+    } catch (IOException | UncheckedIOException e) {
+      LOG.warn("Cannot use {}: {}", paths.directory(), IoErrors.describeFailure(e));
+      return false;
+    }
   }
 
   /** An executor would report the absent file as a worker fault, which is retried without limit. */

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Connects a {@link WorkerCore} to the clock, disks, executors and network. Thread-safe. */
 public final class WorkerDaemon implements AutoCloseable {
-  private static final int HEARTBEATS_PER_MAINTENANCE = 5;
+  private static final long MAINTENANCE_INTERVAL_MILLIS = 1_000;
   private static final int HEARTBEATS_PER_BUSY_TRIM = 50;
   private static final long HEAP_SLACK_BYTES = 16L << 20;
 
@@ -47,7 +47,7 @@ public final class WorkerDaemon implements AutoCloseable {
   private final ShuffleDriver shuffle;
   private final WorkerCore core;
   private final CoordinatorLink link;
-  private volatile long freeDiskBytes;
+  private final JobInstaller installer;
   private volatile boolean closed;
 
   /** Creates a daemon. {@code identity} holds the fields of a registration that never change. */
@@ -66,14 +66,15 @@ public final class WorkerDaemon implements AutoCloseable {
         new ShuffleDriver(
             events, disks, diskThread, shuffleServer, launcher.getSettings().getOffLoopback());
     ArtifactDownloader downloader = new ArtifactDownloader(this::requestArtifact);
+    installer = new JobInstaller(events, shuffle, disks, downloader, userDirectories);
     core =
         new WorkerCore(
             identity,
             new Environment(
                 time,
                 new DiskDriver(events, disks, diskThread, shuffle),
-                new ExecutorDriver(events, launcher),
-                new JobInstaller(events, shuffle, disks, downloader, userDirectories),
+                new ExecutorDriver(events, launcher, disks),
+                installer,
                 shuffle));
     link = new CoordinatorLink(events, core, disks);
   }
@@ -86,7 +87,7 @@ public final class WorkerDaemon implements AutoCloseable {
         events.runEvent(() -> core.restoreJob(job.definition(), job.mapAttempts(), paths));
       }
     }
-    freeDiskBytes = disks.getFreeBytes();
+    Thread.ofPlatform().daemon().name("maintenance").start(this::runMaintenance);
     shuffleServer.startAccepting(shuffle::answerPeer);
     link.start(coordinators, keys);
   }
@@ -97,21 +98,12 @@ public final class WorkerDaemon implements AutoCloseable {
       int intervalMillis = events.callEvent(core::getHeartbeatIntervalMillis);
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(intervalMillis));
       link.checkCluster();
-      int attemptCount = events.callEvent(() -> core.sendHeartbeat(intervalMillis, freeDiskBytes));
+      int attemptCount =
+          events.callEvent(() -> core.sendHeartbeat(intervalMillis, disks.getFreeBytes()));
       link.searchIfLeaderIsNeeded();
       // A full collection would stall every reducer that fetches from this worker.
       if (attemptCount == 0 || count % HEARTBEATS_PER_BUSY_TRIM == 0) {
         heapTrimmer.collectIfGrown();
-      }
-      if (count % HEARTBEATS_PER_MAINTENANCE == 0) {
-        diskThread.execute(
-            () -> {
-              if (disks.probeDisks()) {
-                events.runEvent(this::moveHomeDirectory);
-              }
-              freeDiskBytes = disks.getFreeBytes();
-              shuffleServer.closeIdleConnections();
-            });
       }
     }
   }
@@ -122,6 +114,21 @@ public final class WorkerDaemon implements AutoCloseable {
     link.close();
     events.runEvent(core::close);
     diskThread.close();
+  }
+
+  /** Outlasts the disk thread, which would otherwise wait forever for a disk that has just hung. */
+  private void runMaintenance() {
+    try {
+      while (!diskThread.awaitTermination(MAINTENANCE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
+        if (disks.probeDisks(MAINTENANCE_INTERVAL_MILLIS)) {
+          events.runEvent(this::moveHomeDirectory);
+          installer.abandonInstallationsOnFailedDisks();
+        }
+        shuffleServer.closeIdleConnections();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private void moveHomeDirectory() {

@@ -4,8 +4,9 @@ import dev.millrace.storage.IoErrors;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,16 +17,15 @@ import org.slf4j.LoggerFactory;
  */
 public final class DataDirectories implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DataDirectories.class);
-  private static final int FAILED_PROBES_UNTIL_FAILURE = 2;
 
   private final List<DataDirectory> directories;
-  private final int[] failedProbeCounts;
+  private List<DataDirectory> failedDirectories = List.of();
   private volatile List<DataDirectory> healthyDirectories;
   private volatile DataDirectory home;
 
   private DataDirectories(List<DataDirectory> directories) {
     this.directories = List.copyOf(directories);
-    failedProbeCounts = new int[directories.size()];
+
     healthyDirectories = this.directories;
     home = directories.getFirst();
   }
@@ -67,29 +67,51 @@ public final class DataDirectories implements AutoCloseable {
     return healthyDirectories.stream().noneMatch(healthy -> file.startsWith(healthy.getRoot()));
   }
 
+  public DiskHealth getHealth(Path file) {
+    return findQueue(file).getHealth();
+  }
+
+  /** Makes {@link #getHealth} reflect the present. It may block for some seconds for each disk. */
+  public void refreshHealth() {
+    directories.forEach(directory -> directory.getQueue().refreshHealth());
+  }
+
   /**
-   * Tests each directory with a write, and returns whether the home directory has changed. If all
-   * fail, the cause is unlikely to be their disks, and nothing changes.
+   * Runs {@code operation} after the earlier ones for the disk of {@code file}. Returns its result,
+   * or false as soon as that disk is hung; it then runs if the disk recovers.
    */
-  public synchronized boolean probeDisks() {
-    if (directories.size() == 1) {
-      return false;
-    }
+  public boolean runUnlessHung(Path file, BooleanSupplier operation) {
+    return findQueue(file).runUnlessHung(operation);
+  }
+
+  public boolean hasHungDisk() {
+    return directories.stream().anyMatch(directory -> directory.getQueue().getHealth().isHung());
+  }
+
+  /**
+   * Judges each directory by its earlier write probes, starts the next ones, and returns whether
+   * the home directory has changed. If all fail, the cause is unlikely to be their disks, and
+   * nothing changes. Does not block.
+   */
+  public synchronized boolean probeDisks(long elapsedMillis) {
     List<DataDirectory> healthy = new ArrayList<>();
-    for (int index = 0; index < directories.size(); index++) {
-      try {
-        directories.get(index).writeProbeFile();
-        failedProbeCounts[index] = 0;
-      } catch (IOException e) {
-        if (++failedProbeCounts[index] == FAILED_PROBES_UNTIL_FAILURE) {
-          LOG.warn("A data directory has failed: {}", IoErrors.describeFailure(e));
-        }
-      }
-      if (failedProbeCounts[index] < FAILED_PROBES_UNTIL_FAILURE) {
-        healthy.add(directories.get(index));
+    List<DataDirectory> failed = new ArrayList<>();
+    boolean allSuspect = true;
+    for (DataDirectory directory : directories) {
+      directory.getQueue().advanceTime(elapsedMillis);
+      DiskHealth health = directory.getQueue().getHealth();
+      directory.getQueue().startProbe();
+      allSuspect &= health.isSuspect();
+      (health.isFailed() ? failed : healthy).add(directory);
+      if (health.isFailed() && !failedDirectories.contains(directory)) {
+        LOG.warn(
+            "The data directory {} {}",
+            directory.getRoot(),
+            health.isHung() ? "is hung" : "has failed");
       }
     }
-    if (Arrays.stream(failedProbeCounts).noneMatch(count -> count == 0)) {
+    failedDirectories = failed;
+    if (allSuspect) {
       return false;
     }
     healthyDirectories = List.copyOf(healthy);
@@ -123,5 +145,13 @@ public final class DataDirectories implements AutoCloseable {
   @Override
   public void close() {
     directories.forEach(DataDirectory::close);
+  }
+
+  private DiskQueue findQueue(Path file) {
+    return directories.stream()
+        .filter(directory -> file.startsWith(directory.getRoot()))
+        .max(Comparator.comparingInt(directory -> directory.getRoot().getNameCount()))
+        .orElseThrow()
+        .getQueue();
   }
 }

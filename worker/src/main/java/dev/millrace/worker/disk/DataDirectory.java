@@ -6,6 +6,7 @@ import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.security.Digests;
 import dev.millrace.protocol.security.PrivateFiles;
 import dev.millrace.protocol.transport.Closeables;
+import dev.millrace.storage.IoErrors;
 import dev.millrace.storage.file.LocalTrees;
 import java.io.File;
 import java.io.IOException;
@@ -40,12 +41,16 @@ public final class DataDirectory implements AutoCloseable {
   private final Path root;
   private final FileChannel lockChannel;
   private final ArtifactCache artifactCache;
+  private final DiskQueue queue;
   private volatile String clusterId = "";
+  private volatile long freeBytes;
 
-  private DataDirectory(Path root, FileChannel lockChannel) {
+  private DataDirectory(Path root, FileChannel lockChannel) throws IOException {
     this.root = root;
     this.lockChannel = lockChannel;
     artifactCache = new ArtifactCache(getArtifactDirectory(root));
+    queue = new DiskQueue(this::tryWriteProbeFile, DeviceActivity.of(root)::countCompletedRequests);
+    freeBytes = root.toFile().getUsableSpace();
   }
 
   /** Creates {@code root} if necessary, and locks it. */
@@ -124,13 +129,13 @@ public final class DataDirectory implements AutoCloseable {
     return root;
   }
 
-  /** Fails if the file system is full, read-only, shut down or gone. */
-  void writeProbeFile() throws IOException {
-    Files.delete(Files.write(root.resolve("probe"), new byte[1]));
+  DiskQueue getQueue() {
+    return queue;
   }
 
+  /** Returns the value at the latest write probe. */
   public long getFreeBytes() {
-    return root.toFile().getUsableSpace();
+    return freeBytes;
   }
 
   /** Has a minimum, so that a small disk counts as the worker's fault and not as the task's. */
@@ -161,6 +166,20 @@ public final class DataDirectory implements AutoCloseable {
   @Override
   public void close() {
     Closeables.closeQuietly(lockChannel);
+  }
+
+  /** Fails if the file system is full, read-only, shut down or gone. */
+  private boolean tryWriteProbeFile() {
+    freeBytes = root.toFile().getUsableSpace();
+    try {
+      Files.delete(Files.write(root.resolve("probe"), new byte[1]));
+      return true;
+    } catch (IOException e) {
+      if (queue.getHealth().failedProbeCount() == 0) {
+        LOG.warn("Cannot write to a data directory: {}", IoErrors.describeFailure(e));
+      }
+      return false;
+    }
   }
 
   /** A running worker recreates a deleted directory's content, but not the lock file. */

@@ -20,6 +20,9 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -28,12 +31,18 @@ public final class ExecutorProcess implements ExecutorStarter.Handle {
   private static final Duration FAILED_START_DELAY = Duration.ofSeconds(1);
   private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(2);
 
-  /** Called on the executor's reader thread. */
+  /** SIGKILL does not end a system call that waits for a hung disk. No further one follows it. */
+  private static final long KILL_TIMEOUT_SECONDS = 5;
+
+  /** Called on the executor's reader thread, unless that hangs after a kill. */
   public interface Listener {
     /** The first report is {@code ready}, after which commands may be sent. */
     void onReport(ExecutorReport report);
 
-    /** Called exactly once, last. {@code exitCode} is -1 if no process could be started. */
+    /**
+     * Called exactly once. {@code exitCode} is -1 if no process could be started, or if a kill has
+     * timed out. Only in that case can reports follow.
+     */
     void onExit(int exitCode);
   }
 
@@ -44,6 +53,7 @@ public final class ExecutorProcess implements ExecutorStarter.Handle {
   private volatile @Nullable MessageSender<ExecutorCommand> sender;
   private @Nullable Process process;
   private boolean killed;
+  private final AtomicReference<@Nullable Listener> exitListener = new AtomicReference<>();
 
   public ExecutorProcess(long heapBytes) {
     this.heapBytes = heapBytes;
@@ -51,10 +61,11 @@ public final class ExecutorProcess implements ExecutorStarter.Handle {
 
   /** Starts the process in the background. */
   public void start(ExecutorLauncher launcher, Listener listener) {
+    exitListener.set(listener);
     Thread.ofPlatform()
         .daemon()
         .name("executor-reader")
-        .start(() -> listener.onExit(superviseProcess(launcher, listener)));
+        .start(() -> reportExit(superviseProcess(launcher, listener)));
   }
 
   @Override
@@ -65,6 +76,10 @@ public final class ExecutorProcess implements ExecutorStarter.Handle {
   /** Kills the JVM, whose watchdog then kills its child processes. */
   @Override
   public synchronized void kill() {
+    if (!killed) {
+      CompletableFuture.delayedExecutor(KILL_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+          .execute(() -> reportExit(-1));
+    }
     killed = true;
     if (process != null) {
       process.toHandle().destroyForcibly(); // Process.destroyForcibly would discard unread output.
@@ -79,6 +94,13 @@ public final class ExecutorProcess implements ExecutorStarter.Handle {
   @Override
   public ByteString takeNativeOutput() {
     return nativeOutput.takeAll();
+  }
+
+  private void reportExit(int exitCode) {
+    Listener listener = exitListener.getAndSet(null);
+    if (listener != null) {
+      listener.onExit(exitCode);
+    }
   }
 
   /** Returns the exit code. */

@@ -295,7 +295,9 @@ final class SimulatedLeader {
       case ATTEMPT_ENDED -> {
         AttemptId attempt = message.getAttemptEnded().getAttempt();
         ENDED_EXACTLY_ONCE.check(runningAttempts.remove(attempt), message);
-        if (cancelledAttempts.contains(attempt)) {
+        // The worker itself cancels the attempts on a hung disk.
+        if (cancelledAttempts.contains(attempt)
+            || message.getAttemptEnded().getFailure().equals(Failures.DISK_HUNG)) {
           groupsWithCancellation.add(requireNonNull(firstMembers.get(attempt)));
         }
         if (groupsWithCancellation.contains(firstMembers.get(attempt))) {

@@ -18,6 +18,7 @@ import dev.millrace.protocol.message.LocationQuery;
 import dev.millrace.protocol.message.OutputLost;
 import dev.millrace.protocol.message.TransferTotal;
 import dev.millrace.storage.identity.OsAccount;
+import dev.millrace.worker.disk.DiskHealth;
 import dev.millrace.worker.disk.JobPaths;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -94,6 +95,11 @@ final class SimulatedMachine implements Disks, Installer, Shuffle {
   @Override
   public List<JobPaths> listAllPaths(JobKey job) {
     return ROOTS.stream().map(root -> JobPaths.of(root, job)).toList();
+  }
+
+  @Override
+  public DiskHealth getHealth(JobPaths paths) {
+    return new DiskHealth(0, 0, isOnFailedDisk(paths.directory()));
   }
 
   @Override

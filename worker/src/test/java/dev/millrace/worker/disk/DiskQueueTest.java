@@ -1,0 +1,82 @@
+package dev.millrace.worker.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class DiskQueueTest {
+  private final CompletableFuture<Boolean> probeResult = new CompletableFuture<>();
+  private final AtomicLong deviceRequestCount = new AtomicLong();
+  private final DiskQueue queue = new DiskQueue(probeResult::join, deviceRequestCount::get);
+
+  @AfterEach
+  void releaseProbe() {
+    probeResult.complete(true);
+  }
+
+  @Test
+  void releasesCallersWhileAnIdleDeviceBlocksAndRecoversAfterwards() throws Exception {
+    var operationStarted = new CompletableFuture<Boolean>();
+    queue.startProbe();
+    CompletableFuture<Boolean> caller =
+        CompletableFuture.supplyAsync(
+            () -> queue.runUnlessHung(() -> operationStarted.complete(true)));
+
+    advanceSeconds(9, 0);
+    assertThat(queue.getHealth().isHung()).isFalse();
+    advanceSeconds(1, 0);
+    assertThat(queue.getHealth().isHung()).isTrue();
+    assertThat(caller.get()).isFalse();
+
+    probeResult.complete(true);
+    while (queue.getHealth().isHung()) {
+      Thread.sleep(1);
+    }
+    assertThat(operationStarted).isDone();
+    assertThat(queue.getHealth()).isEqualTo(DiskHealth.HEALTHY);
+  }
+
+  @Test
+  void saturatedDeviceIsHungOnlyAfterTwoMinutes() {
+    queue.startProbe();
+
+    advanceSeconds(119, 1);
+    assertThat(queue.getHealth().isFailed()).isFalse();
+    advanceSeconds(1, 1);
+    assertThat(queue.getHealth().isHung()).isTrue();
+  }
+
+  @Test
+  void oneFailedProbeMakesTheDiskSuspectButNotFailed() {
+    probeResult.complete(false);
+
+    queue.refreshHealth();
+
+    assertThat(queue.getHealth().isSuspect()).isTrue();
+    assertThat(queue.getHealth().isFailed()).isFalse();
+  }
+
+  @Test
+  void countsTheRequestsOfOneDeviceOrElseOfAll() {
+    List<String> lines =
+        List.of(
+            "   7       0 loop0 1 90 90 90 2 90 90 90 0 90 90",
+            " 254      16 vdb 10 90 90 90 20 90 90 90 0 90 90");
+
+    assertThat(new DeviceActivity(254, 16).countCompletedRequests(lines)).isEqualTo(30);
+    assertThat(new DeviceActivity(0, 45).countCompletedRequests(lines)).isEqualTo(33);
+  }
+
+  private void advanceSeconds(int secondCount, int requestsPerSecond) {
+    for (int second = 0; second < secondCount; second++) {
+      deviceRequestCount.addAndGet(requestsPerSecond);
+      queue.advanceTime(1_000);
+    }
+  }
+}
