@@ -1,5 +1,11 @@
 package dev.millrace.coordinator.core;
 
+import dev.millrace.coordinator.core.view.AttemptState;
+import dev.millrace.protocol.message.AttemptPhase;
+import java.util.List;
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.millrace.protocol.message.TaskKind;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.coordinator.core.event.RejectionReason;
@@ -8,6 +14,7 @@ import dev.millrace.coordinator.core.model.ModelJob;
 import dev.millrace.coordinator.core.model.ModelWorker;
 import dev.millrace.coordinator.core.state.CoreConfig;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** Jobs whose tasks need the memory of several slots. */
 class TaskMemoryTest {
@@ -41,6 +48,48 @@ class TaskMemoryTest {
     assertThat(cluster.runJob(job).summary().elapsedMillis()).isLessThan(30_000);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, 2, 2, alice, 1", "2, 2, 2, bob, 1", "4, 3, 2, alice, 1", "4, 4, 1, bob, 1", "6, 2, 4, bob, 1",
+    "2, 2, 2, alice, 67108864", "4, 3, 1, bob, 67108864"})
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void twoJobsOfOnePriorityDoNotPreemptEachOtherRepeatedly(
+      int workerSlotCount, int firstSlotCount, int secondSlotCount, String secondUser, long splitBytes) {
+    cluster.addWorkers(1, workerSlotCount);
+    ModelJob second = new ModelJob("second", 12, 3);
+    job.request.setTaskMemoryBytes(firstSlotCount * ModelWorker.SLOT_MEMORY_BYTES);
+    second.request.setTaskMemoryBytes(secondSlotCount * ModelWorker.SLOT_MEMORY_BYTES).setUser(secondUser);
+    for (ModelJob each : List.of(job, second)) {
+      each.splitBytes = splitBytes;
+      each.mapCpuMillis = 8_000;
+      cluster.submitJob(each);
+    }
+
+    for (ModelJob each : List.of(job, second)) {
+      cluster.awaitCommit(each);
+      assertThat(cluster.getTimeline(each))
+          .filteredOn(attempt -> attempt.kind() == TaskKind.MAP && attempt.state() == AttemptState.PREEMPTED)
+          .hasSizeLessThanOrEqualTo(workerSlotCount);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 2, 6", "1, 3, 3", "1, 4, 3", "3, 1, 12", "3, 2, 6"})
+  void aHigherPriorityPreemptsAllSlotsThatItNeeds(int lowSlotCount, int highSlotCount, int expectedMapCount) {
+    cluster.addWorkers(3, 4);
+    ModelJob low = new ModelJob("low", 100, 1);
+    low.mapCpuMillis = 100_000;
+    low.request.setPriority(1).setTaskMemoryBytes(lowSlotCount * ModelWorker.SLOT_MEMORY_BYTES);
+    cluster.submitJob(low);
+    cluster.runFor(500);
+    job.request.setTaskMemoryBytes(highSlotCount * ModelWorker.SLOT_MEMORY_BYTES);
+    cluster.submitJob(job);
+    cluster.runFor(500);
+
+    assertThat(cluster.getTimeline(job))
+        .filteredOn(attempt -> attempt.phase() == AttemptPhase.MAPPING)
+        .hasSize(expectedMapCount);
+  }
+
   @Test
   void aLostMapDisplacesTheOnlyReducer() {
     cluster.addWorkers(2, 4);
@@ -67,5 +116,17 @@ class TaskMemoryTest {
 
     assertThat(cluster.awaitEnd(job).summary().failure())
         .startsWith("No worker can hold --task-memory");
+  }
+
+@Test
+  void anAdmittedJobWaitsForTheReturnOfItsOnlyLargeWorker() {
+    cluster.addWorkers(1, 4);
+    cluster.addWorkers(1, 2);
+    cluster.submitJob(job);
+    cluster.workers.getFirst().killProcess();
+    cluster.runFor(60_000);
+    cluster.workers.getFirst().restartProcess(false);
+
+    cluster.awaitCommit(job);
   }
 }

@@ -84,7 +84,7 @@ final class FaultInjector {
 
   /**
    * Ends the injection of new faults. Some runs keep their shuffle partitions and slow workers
-   * forever, and some keep only one worker with one slot.
+   * forever, and some keep only one worker with the slots for one task.
    */
   void stopFaults() {
     boolean small = active && scenario.workerCount() < 10;
@@ -99,7 +99,7 @@ final class FaultInjector {
     if (small && loop.drawBoolean(0.2)) {
       simulation.workers.forEach(SimulatedWorker::killProcess);
       SimulatedWorker survivor = loop.drawElement(simulation.workers);
-      survivor.slotCount = 1;
+      survivor.slotCount = simulation.getMaxSlotsPerTask();
       survivor.startProcess();
     } else {
       simulation.workers.stream()

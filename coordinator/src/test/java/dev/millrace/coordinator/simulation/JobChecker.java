@@ -45,7 +45,8 @@ final class JobChecker {
 
   private final SimulatedJob job;
   private final Map<Integer, Integer> winnerEpochsByTask = new HashMap<>();
-  private boolean decided;
+  private boolean hasStartedAttempt;
+private boolean decided;
   private boolean published;
   private long stampSum;
   private Node publishedDirectory;
@@ -69,7 +70,8 @@ final class JobChecker {
   }
 
   void onAttemptStarted(AttemptId attempt) {
-    int index = job.getOutputTaskNumber(attempt);
+    hasStartedAttempt = true;
+int index = job.getOutputTaskNumber(attempt);
     Invariant.P4_COMMITTED_TASKS_ARE_NOT_RERUN.check(
         !job.writesOutput(attempt)
             || mayRerun(index)
@@ -224,8 +226,9 @@ final class JobChecker {
       boolean retriesExhausted =
           (job.alwaysFailing || job.nondeterministic)
               && failure.contains("failed " + SimulatedJob.MAX_ATTEMPTS + " times");
-      Invariant.P5_JOBS_FINISH.check(
-          failureProvoked || retriesExhausted || isDetected, () -> job.id + " failed: " + failure);
+      // The job was accepted while no worker was connected, and only small ones have registered.
+      boolean isRefused = job.slotsPerTask > 1 && !hasStartedAttempt && failure.startsWith("No worker can hold");
+      Invariant.P5_JOBS_FINISH.check(failureProvoked || isRefused || retriesExhausted || isDetected, () -> job.id + " failed: " + failure);
       return;
     }
     Map<String, Long> expected =

@@ -27,7 +27,8 @@ final class SimulatedJob {
   final String id;
   final int mapCount;
   final int reducerCount;
-  final long taskMillis;
+  final int slotsPerTask;
+final long taskMillis;
   final boolean nondeterministic;
   final boolean alwaysFailing;
   final boolean skipsRecords;
@@ -61,7 +62,8 @@ final class SimulatedJob {
     mapCount = 1 + loop.random.nextInt(4 + 2 * scenario.getMapFactor() * workerCount);
     reducerCount = loop.random.nextInt((scenario.contended() ? 40 : 5) + workerCount / 10);
     taskMillis = loop.drawMillis(scenario.largeJobs() ? 1_000 : 20, 1_500);
-    extraOutputBytes = scenario.largeJobs() ? 1 << 20 : 0;
+    slotsPerTask = scenario.contended() ? loop.drawElement(simulation.workers).slotCount : 1;
+extraOutputBytes = scenario.largeJobs() ? 1 << 20 : 0;
     nondeterministic = loop.drawBoolean(0.25);
     alwaysFailing = loop.drawBoolean(0.05);
     skipsRecords = loop.drawBoolean(0.2);
@@ -96,7 +98,7 @@ final class SimulatedJob {
             .setSplitBytes(1)
             .setReducerCount(reducerCount)
             .setPriority(loop.random.nextInt(3))
-            .setMaxAttempts(MAX_ATTEMPTS)
+            .setMaxAttempts(MAX_ATTEMPTS).setTaskMemoryBytes(slotsPerTask * SimulatedWorker.SLOT_MEMORY_BYTES)
             .setVerify(
                 loop.drawElement(
                     List.of(

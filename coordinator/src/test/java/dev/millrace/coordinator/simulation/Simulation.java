@@ -82,6 +82,10 @@ final class Simulation {
     return jobsById.get(submissions.get(key).getRequest().getJobId());
   }
 
+  int getMaxSlotsPerTask() {
+    return jobsById.values().stream().mapToInt(job -> job.slotsPerTask).max().orElseThrow();
+  }
+
   int getStageIndex(JobKey key) {
     return submissions.get(key).getPlan().getPipeline().getFinishedStagesCount();
   }

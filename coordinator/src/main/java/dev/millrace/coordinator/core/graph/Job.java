@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core.graph;
 
+import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.coordinator.core.cluster.BoundedScan;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.Worker;
@@ -139,6 +140,11 @@ public final class Job {
 
   public @Nullable AttemptFailure getInfrastructureFailure() {
     return infrastructureFailure;
+  }
+
+  public boolean isStorageUnavailable() {
+    return infrastructureFailure != null
+        && infrastructureFailure.getCause() == FailureCause.STORAGE_UNAVAILABLE;
   }
 
   public int getExcludedWorkerCount() {

@@ -54,7 +54,7 @@ public final class RetryPolicy {
     /** Since when every worker is known to lack the job's paths, or -1. */
     private long unsharedSinceMillis = -1;
 
-    private long oversizedSinceMillis = Long.MAX_VALUE;
+    
   }
 
   private final Outbox outbox;
@@ -63,6 +63,9 @@ public final class RetryPolicy {
   private final TaskGraph graph;
   private final Map<Job, JobFailures> failuresByJob = new HashMap<>();
 
+  /** The jobs whose task memory is unchecked, and since when too small workers are connected. */
+  private final Map<Job, Long> oversizedSinceMillisByJob = new HashMap<>();
+
   public RetryPolicy(Outbox outbox, LogicalClock clock, Cluster cluster, TaskGraph graph) {
     this.outbox = outbox;
     this.clock = clock;
@@ -70,7 +73,14 @@ public final class RetryPolicy {
     this.graph = graph;
   }
 
+  public void addSubmittedJob(Job job) {
+    if (cluster.getWorkerCount() == 0) {
+      oversizedSinceMillisByJob.put(job, clock.getActiveMillis());
+    }
+  }
+
   public void removeJob(Job job) {
+    oversizedSinceMillisByJob.remove(job);
     failuresByJob.remove(job);
   }
 
@@ -162,22 +172,19 @@ public final class RetryPolicy {
     }
   }
 
-  /** Fails a job that was admitted before any worker had registered, if none can hold a task. */
+    /** Fails a job that was admitted before any worker had registered, if none can hold a task. */
   public void checkTaskMemory(Job job) {
-    JobLedger ledger = job.getLedger();
-    boolean hasNeverRun =
-        job.getMaps().getWinners().getWinnerCount() == 0 && job.countRunningAttempts() == 0;
-    String refusal =
-        hasNeverRun && ledger.getRequest().getTaskMemoryBytes() > 0
-            ? cluster.findMemoryRefusal(ledger.getRequest())
-            : null;
-    if (refusal != null) {
-      JobFailures failures = failuresByJob.computeIfAbsent(job, _ -> new JobFailures());
-      failures.oversizedSinceMillis =
-          Math.min(failures.oversizedSinceMillis, clock.getActiveMillis());
-      if (clock.getActiveMillis() - failures.oversizedSinceMillis > OVERSIZED_TIMEOUT_MILLIS) {
-        job.getListener().onFailure(refusal);
-      }
+    Long sinceMillis = oversizedSinceMillisByJob.get(job);
+    if (sinceMillis == null) {
+      return;
+    }
+    String refusal = cluster.findMemoryRefusal(job.getLedger().getRequest());
+    if (cluster.getWorkerCount() == 0) {
+      oversizedSinceMillisByJob.put(job, clock.getActiveMillis());
+    } else if (refusal == null) {
+      oversizedSinceMillisByJob.remove(job);
+    } else if (clock.getActiveMillis() - sinceMillis > OVERSIZED_TIMEOUT_MILLIS) {
+      job.getListener().onFailure(refusal);
     }
   }
 

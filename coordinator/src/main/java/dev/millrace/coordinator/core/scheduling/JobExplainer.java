@@ -57,8 +57,7 @@ final class JobExplainer {
   }
 
   private boolean isStalled(Job job) {
-    if (job.getInfrastructureFailure() != null
-        && job.getInfrastructureFailure().getCause() == FailureCause.STORAGE_UNAVAILABLE) {
+    if (job.isStorageUnavailable()) {
       return true;
     }
     return job.findRunnableStage() != null
@@ -106,9 +105,7 @@ final class JobExplainer {
       return "workers to register with the new leading coordinator";
     }
     if (job.getInfrastructureFailure() != null) {
-      boolean isStorage =
-          job.getInfrastructureFailure().getCause() == FailureCause.STORAGE_UNAVAILABLE;
-      return (isStorage ? "storage, which is unavailable: " : "a retry after a worker fault: ")
+      return (job.isStorageUnavailable() ? "storage, which is unavailable: " : "a retry after a worker fault: ")
           + job.getInfrastructureFailure().getMessage().lines().findFirst().orElse("");
     }
     if (job.getExcludedWorkerCount() == cluster.getWorkerCount()) {

@@ -96,7 +96,16 @@ final class Placement {
         match = idle.scanHealthyWorkers(this::matchWorker);
       }
     }
-    return match;
+    Match immediate =
+        match == null || hasEnoughFreeSlots(match.worker())
+            ? null
+            : idle.scanHealthyWorkers(other -> hasEnoughFreeSlots(other) ? matchWorker(other) : null);
+    return immediate != null ? immediate : match;
+  }
+
+  boolean hasEnoughFreeSlots(Worker worker) {
+    return worker.getAssignedSlotCount() + worker.countSlots(job.getLedger().getRequest())
+        <= worker.getSlotCount();
   }
 
   /** Returns the best pending task for a worker, whether or not it has a free slot. */

@@ -1,23 +1,30 @@
 package dev.millrace.coordinator.core.scheduling;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.millrace.coordinator.core.cluster.BoundedScan;
-import dev.millrace.coordinator.core.graph.Attempt;
-import dev.millrace.coordinator.core.graph.Job;
-import dev.millrace.coordinator.core.graph.Stage;
-import dev.millrace.coordinator.core.graph.TaskGraph;
+import java.util.Collections;
 import dev.millrace.coordinator.core.state.LogicalClock;
-import dev.millrace.protocol.message.FailureCause;
-import java.util.List;
+import dev.millrace.coordinator.core.cluster.Worker;
+import dev.millrace.coordinator.core.graph.Assignment;
+import dev.millrace.coordinator.core.graph.TaskGraph;
+import dev.millrace.coordinator.core.cluster.BoundedScan;
+import java.util.function.Function;
+import java.util.Comparator;
+import static java.util.Objects.requireNonNull;
+import dev.millrace.coordinator.core.view.AttemptState;
 import org.jspecify.annotations.Nullable;
-
-/** Chooses the attempt that gives up its slot when a job finds no free one. */
+import java.util.SequencedSet;
+import dev.millrace.coordinator.core.graph.Task;
+import dev.millrace.coordinator.core.graph.Attempt;
+import java.util.stream.Stream;
+import java.util.List;
+/**
+ * Cancels assignments to give their slots to other work. Nothing else does that.
+ *
+ * <p>An assignment is never preempted in the pass that started it. Tasks therefore return to the
+ * queue at most once in a pass, which bounds the pass whatever the rules are.
+ */
 final class Preemptor {
-  /** An attempt to cancel, and the task that takes its slot. */
-  record Preemption(Attempt victim, Placement.Match match, boolean forFairShare) {}
-
-  private static final int MAX_SCANNED_JOBS = 8;
+  private static final int MAX_SCANNED_JOBS = 32;
+  private static final int MAX_SCANNED_LISTS = 8;
   private static final long SMALL_JOB_TIMEOUT_MILLIS = 30;
   private static final long FAIR_SHARE_TIMEOUT_MILLIS = 5_000;
 
@@ -25,131 +32,175 @@ final class Preemptor {
   private final TaskGraph graph;
   private final LogicalClock clock;
 
+  /** The lowest rank first, and then the youngest, which loses the least work. */
+  private final Comparator<Assignment> victimOrder =
+      Comparator.comparingInt(this::getRank).thenComparingLong(victim -> -victim.getSequence());
+
+  private long passStartSequence;
+
   Preemptor(JobQueue queue, TaskGraph graph, LogicalClock clock) {
     this.graph = graph;
     this.queue = queue;
     this.clock = clock;
   }
 
-  @Nullable Preemption findPreemption(JobQueue.Entry preemptingJob, Placement placement) {
-    Job job = preemptingJob.job();
-    if (!preemptingJob.isRunnable() && job.isOutputMissing()) {
-      return null;
-    }
-    // A job whose attempts fail on storage would only waste the slots that it takes.
-    boolean mayPreemptOthers =
-        job.getInfrastructureFailure() == null
-            || job.getInfrastructureFailure().getCause() != FailureCause.STORAGE_UNAVAILABLE;
-    Preemption preemption =
-        mayPreemptOthers ? findLowerRank(preemptingJob.demandRank(), placement) : null;
-    if (preemption == null
-        && mayPreemptOthers
-        && queue.hasAttemptsBelow(preemptingJob.demandRank())) {
-      preemption = findLocalVictim(job, placement);
-    }
-    if (preemption == null && placement.getStage().feedsReducers()) {
-      preemption = findOwnReducer(job, placement);
-    }
-    if (preemption == null
-        && mayPreemptOthers
-        && preemptingJob.isRunnable()
-        && isStarved(preemptingJob)) {
-      preemption = findFairShareVictim(preemptingJob, placement);
-    }
-    return preemption;
+  void onPassStarted() {
+    passStartSequence = graph.getNextAssignmentSequence();
   }
 
-  private @Nullable Preemption findFairShareVictim(
-      JobQueue.Entry preemptingJob, Placement placement) {
-    Job holder = queue.findJobAboveFairShare(preemptingJob);
-    if (holder == null) {
-      holder = queue.findLargeJob(preemptingJob, MAX_SCANNED_JOBS);
+    /**
+   * If a map is queued at {@code worker}, and the head of that queue needs the slots of reducers
+   * that wait for maps, cancels the lowest in rank of the head and those reducers.
+   */
+  void resolveDeadlock(Worker worker) {
+    List<Assignment> running = listRunning(worker);
+    if (running.stream().noneMatch(other -> other.isQueued() && other.getStage().isMap())) {
+      return;
     }
-    if (holder != null && !queue.isProtected(holder, preemptingJob.job())) {
-      return findYoungestAttempt(holder, placement, true);
-    }
-    return BoundedScan.findFirst(
-        queue.listExpressVictims(preemptingJob, MAX_SCANNED_JOBS),
-        job -> findNoncriticalAttempt(job, placement));
-  }
-
-  /** Spares a stage's last wave, in which each restart would delay the end of {@code job}. */
-  private static @Nullable Preemption findNoncriticalAttempt(Job job, Placement placement) {
-    if (job.countAwaitedMaps() > 0 && !job.getFetchingReducers().isEmpty()) {
-      return findVictim(job.getFetchingReducers().reversed(), placement, true);
-    }
-    Stage stage = job.findRunnableStage();
-    return stage == null ? null : findVictim(stage.getRunning().reversed(), placement, true);
-  }
-
-  private @Nullable Preemption findLowerRank(int rank, Placement placement) {
-    if (!queue.hasAttemptsBelow(rank)) {
-      return null;
-    }
-    Preemption preemption = findWaitingReducer(rank - 1, placement);
-    if (preemption == null) {
-      preemption =
-          BoundedScan.findFirst(
-              queue.listJobsBelow(rank, placement.getStage().getJob(), MAX_SCANNED_JOBS),
-              job -> findYoungestAttempt(job, placement, false));
-    }
-    return preemption != null ? preemption : findWaitingReducer(rank, placement);
-  }
-
-  private @Nullable Preemption findWaitingReducer(int rank, Placement placement) {
-    return BoundedScan.findFirst(
-        queue.listWaitingJobsBelow(rank, MAX_SCANNED_JOBS),
-        job -> findVictim(job.getFetchingReducers().reversed(), placement, false));
-  }
-
-  /** Searches the hosts that store the next map's input, which a search by age can miss. */
-  private @Nullable Preemption findLocalVictim(Job job, Placement placement) {
-    List<Attempt> candidates =
-        requireNonNull(placement.getStage().getPending().getAll().findFirst())
-            .getLocalHosts()
-            .stream()
-            .flatMap(host -> host.getWorkers().stream())
-            .flatMap(worker -> graph.listAttempts(worker).stream())
-            .limit(BoundedScan.LIMIT)
-            .filter(
-                attempt ->
-                    job.getFetchingReducers().contains(attempt)
-                        || (attempt.isRunning()
-                            && !queue.isProtected(attempt.getJob(), job)
-                            && attempt.getJob().getLedger().getPriority()
-                                < job.getLedger().getPriority()))
+    Assignment head = running.stream().filter(Assignment::isQueued).findFirst().orElseThrow();
+    List<Assignment> blocked =
+        running.stream()
+            .filter(other -> other.equals(head) || (!other.isQueued() && isWaitingForMaps(other)))
             .toList();
-    return findVictim(candidates, placement, false);
+    if (countSlots(blocked) > worker.getSlotCount()) {
+      queue.updateEntries();
+      graph.cancelAssignment(
+          Collections.min(blocked, victimOrder),
+          AttemptState.PREEMPTED,
+          "A map was queued behind reducers that wait for maps");
+    }
   }
 
-  /** Unlike the searches by age, this one reaches every reducer in time, so a map always runs. */
-  private static @Nullable Preemption findOwnReducer(Job job, Placement placement) {
-    return job.scanFetchingReducers(victim -> matchVictim(victim, placement, false));
+  /** Frees all slots that one task of {@code entry} needs and returns that match, or returns null. */
+  Placement.@Nullable Match tryPreempt(JobQueue.Entry entry, Placement placement) {
+    if (!queue.hasAttemptsBelow(entry.demandRank()) && !isStarved(entry)) {
+      return null;
+    }
+    Function<Worker, Placement.@Nullable Match> workerProbe =
+        worker -> tryPreemptOn(worker, entry, placement);
+    Function<Attempt, Placement.@Nullable Match> probe =
+        attempt -> workerProbe.apply(attempt.getWorker());
+    Placement.Match match =
+        BoundedScan.findFirst(
+            listCandidates(entry), attempts -> BoundedScan.findFirst(attempts.reversed(), probe));
+    if (match == null) {
+      // The search by age can miss the hosts that store the next map's input.
+      Task next = requireNonNull(placement.getStage().getPending().getAll().findFirst());
+      match =
+          BoundedScan.findFirst(
+              next.getLocalHosts(), host -> BoundedScan.findFirst(host.getWorkers(), workerProbe));
+    }
+    // This search reaches each of the job's reducers in time, so a lost map always runs.
+    return match == null && entry.waitingCount() > 0 && entry.isRunnable()
+        ? entry.job().scanFetchingReducers(probe)
+        : match;
   }
 
-  private boolean isStarved(JobQueue.Entry preemptingJob) {
-    return preemptingJob.state().getBlockedMillis(clock.getActiveMillis())
-        >= (preemptingJob.job().isSmall() ? SMALL_JOB_TIMEOUT_MILLIS : FAIR_SHARE_TIMEOUT_MILLIS);
+  /** Lists sets of attempts, each in start order, whose youngest {@code entry} may preempt. */
+  private List<SequencedSet<Attempt>> listCandidates(JobQueue.Entry entry) {
+    return queue
+        .streamHolders()
+        .limit(MAX_SCANNED_JOBS)
+        .takeWhile(holder -> holder.getLowestHeldRank() < entry.demandRank() || isStarved(entry))
+        .map(JobQueue.Entry::job)
+        .flatMap(
+            job ->
+                Stream.of(
+                    job.getFetchingReducers(),
+                    job.getMaps().getRunning(),
+                    job.getReduces().getRunning()))
+        .filter(set -> !set.isEmpty() && mayPreempt(entry, set.getLast().getAssignment()))
+        .sorted(Comparator.comparing(set -> set.getLast().getAssignment(), victimOrder))
+        .limit(MAX_SCANNED_LISTS)
+        .toList();
   }
 
-  private static @Nullable Preemption findYoungestAttempt(
-      Job job, Placement placement, boolean forFairShare) {
-    Preemption preemption =
-        findVictim(job.getMaps().getRunning().reversed(), placement, forFairShare);
-    return preemption != null
-        ? preemption
-        : findVictim(job.getReduces().getRunning().reversed(), placement, forFairShare);
+  private Placement.@Nullable Match tryPreemptOn(
+      Worker worker, JobQueue.Entry entry, Placement placement) {
+    // Queued assignments count too, because the worker would give the freed slots to them.
+    List<Assignment> running = listRunning(worker);
+    int missingCount =
+        countSlots(running)
+            + worker.countSlots(entry.job().getLedger().getRequest())
+            - worker.getSlotCount();
+    List<Assignment> candidates =
+        running.stream().filter(other -> mayPreempt(entry, other)).sorted(victimOrder).toList();
+    Placement.Match match =
+        candidates.isEmpty() || countSlots(candidates) < missingCount
+            ? null
+            : placement.matchWorker(worker);
+    if (match != null) {
+      String message = "The slot went to job " + entry.job().getLedger().getId();
+      for (int index = 0; missingCount > 0; index++) {
+        missingCount -= candidates.get(index).getSlotCount();
+        graph.cancelAssignment(candidates.get(index), AttemptState.PREEMPTED, message);
+      }
+    }
+    return match;
   }
 
-  private static @Nullable Preemption findVictim(
-      Iterable<Attempt> candidates, Placement placement, boolean forFairShare) {
-    return BoundedScan.findFirst(
-        candidates, victim -> matchVictim(victim, placement, forFairShare));
+  private boolean mayPreempt(JobQueue.Entry entry, Assignment victim) {
+    JobQueue.Entry holder = requireNonNull(queue.findEntry(victim.getJob()));
+    if (victim.getSequence() >= passStartSequence) {
+      return false;
+    }
+    if (holder.job().equals(entry.job())) {
+      return getRank(victim) < entry.demandRank();
+    }
+    boolean isInQuota = holder.usesQuota() && queue.countFreeQuotaSlots() >= 0;
+    // A job whose attempts fail on storage would only waste the slots that it takes.
+    if (entry.job().isStorageUnavailable()
+        || (isInQuota && !entry.usesQuota() && !isWaitingForMaps(victim))) {
+      return false;
+    }
+    return getRank(victim) < entry.demandRank()
+        || (isStarved(entry) && exceedsShare(holder, victim, entry));
   }
 
-  private static @Nullable Preemption matchVictim(
-      Attempt victim, Placement placement, boolean forFairShare) {
-    Placement.Match match = victim.isQueued() ? null : placement.matchWorker(victim.getWorker());
-    return match == null ? null : new Preemption(victim, match, forFairShare);
+  /** Returns whether {@code holder} has slots in {@code victim} that are due to {@code entry}. */
+  private boolean exceedsShare(JobQueue.Entry holder, Assignment victim, JobQueue.Entry entry) {
+    int neededCount = victim.getWorker().countSlots(entry.job().getLedger().getRequest());
+    // In a stage's last wave, each restart would delay the end of the job.
+    if (entry.usesQuota()
+        && !holder.usesQuota()
+        && queue.countFreeQuotaSlots() >= neededCount
+        && (isWaitingForMaps(victim) || !victim.getStage().getPending().isEmpty())) {
+      return true;
+    }
+    if (holder.getRank() != entry.getRank()) {
+      return false;
+    }
+    if (entry.isFirstSmallJob() && !holder.job().isSmall()) {
+      return true;
+    }
+    // The holder keeps at least as many slots as the other gets, so it cannot take them back.
+    int surplusCount =
+        holder.share().equals(entry.share())
+            ? holder.slotCount() - 2 * entry.slotCount()
+            : holder.getUserSlotCount() - 2 * entry.getUserSlotCount();
+    return surplusCount >= neededCount + Math.max(neededCount, victim.getSlotCount());
+  }
+
+  private boolean isStarved(JobQueue.Entry entry) {
+    return entry.isRunnable()
+        && entry.state().getBlockedMillis(clock.getActiveMillis())
+            >= (entry.job().isSmall() ? SMALL_JOB_TIMEOUT_MILLIS : FAIR_SHARE_TIMEOUT_MILLIS);
+  }
+
+  private List<Assignment> listRunning(Worker worker) {
+    return graph.listAssignments(worker).stream().filter(Assignment::isRunning).toList();
+  }
+
+  private int getRank(Assignment assignment) {
+    JobQueue.Entry holder = requireNonNull(queue.findEntry(assignment.getJob()));
+    return isWaitingForMaps(assignment) ? holder.waitingRank() : holder.getRank();
+  }
+
+  private static boolean isWaitingForMaps(Assignment assignment) {
+    return assignment.getJob().countAwaitedMaps() > 0 && assignment.isFetching();
+  }
+
+  private static int countSlots(List<Assignment> assignments) {
+    return assignments.stream().mapToInt(Assignment::getSlotCount).sum();
   }
 }

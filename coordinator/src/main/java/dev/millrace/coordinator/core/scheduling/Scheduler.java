@@ -113,7 +113,9 @@ public final class Scheduler {
     scans.addJob(job);
     if (recovered) {
       grace.addJob(job);
-    }
+} else {
+retries.addSubmittedJob(job);
+}
     passDue = true;
   }
 

@@ -23,7 +23,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The scheduling pass, which gives slots to jobs in the order of the {@link JobQueue}. */
-public final class TaskAssigner {
+final class TaskAssigner {
   /** A pass that follows an event gives up after this many jobs that cannot use a slot. */
   private static final int MAX_SKIPPED_JOBS = 8;
 
@@ -48,7 +48,7 @@ public final class TaskAssigner {
   /** Jobs that have started or finished an attempt since the previous pass. */
   private final Set<Job> sampleCandidates = new LinkedHashSet<>();
 
-  public TaskAssigner(
+  TaskAssigner(
       LogicalClock clock,
       Cluster cluster,
       HostEstimator estimator,
@@ -67,7 +67,7 @@ public final class TaskAssigner {
   }
 
   /** Notes that an attempt's executor is now warm for its job. */
-  public void onSuccess(Attempt attempt) {
+  void onSuccess(Attempt attempt) {
     queue.getState(attempt.getJob()).addWarmWorker(attempt.getWorker());
     sampleCandidates.add(attempt.getJob());
     if (attempt.getStage().isMap()) {
@@ -76,32 +76,17 @@ public final class TaskAssigner {
     }
   }
 
-  /** Also preempts a reducer if maps are queued at a worker whose slots may all wait for maps. */
-  public void onHeartbeat(Worker worker) {
-    List<Attempt> attempts = graph.listAttempts(worker);
-    List<Attempt> maps =
-        attempts.stream()
-            .filter(attempt -> attempt.isRunning() && attempt.getStage().isMap())
-            .toList();
-    if (maps.isEmpty()) {
-      return;
-    }
-    sendAheadCandidates.add(worker);
-    List<Attempt> reducers = attempts.stream().filter(Attempt::isFetching).toList();
-    boolean areMapsQueued = maps.getFirst().isQueued();
-    if (areMapsQueued
-        && !reducers.isEmpty()
-        && reducers.stream().map(Attempt::getAssignment).mapToInt(Assignment::getSlotCount).sum()
-                + maps.getFirst().getAssignment().getSlotCount()
-            > worker.getSlotCount()) {
-      graph.cancelAssignment(
-          reducers.getLast().getAssignment(), AttemptState.PREEMPTED, "A map was queued behind it");
+    void onHeartbeat(Worker worker) {
+    if (!worker.hasFreeSlot()) {
+      sendAheadCandidates.add(worker);
+      preemptor.resolveDeadlock(worker);
     }
   }
 
   /** Starts attempts. Only an {@code exhaustive} pass visits every job that needs a slot. */
-  public void runPass(boolean exhaustive) {
-    List<Job> skippedJobs = new ArrayList<>();
+  void runPass(boolean exhaustive) {
+    preemptor.onPassStarted();
+List<Job> skippedJobs = new ArrayList<>();
     for (JobQueue.Entry entry = queue.findFirst(); entry != null; entry = queue.findFirst()) {
       if (tryStartIsolated(entry, skippedJobs.isEmpty())) {
         continue;
@@ -114,10 +99,10 @@ public final class TaskAssigner {
       if (!exhaustive && (!slotsRemain || skippedJobs.size() == MAX_SKIPPED_JOBS)) {
         break;
       }
-      queue.skipJob(entry);
+      queue.removeDemand(entry);
       skippedJobs.add(entry.job());
     }
-    skippedJobs.forEach(queue::onJobChanged);
+    skippedJobs.stream().filter(job -> !job.isRemoved()).forEach(queue::onJobChanged);
     sendAheadCandidates.clear();
     for (Job job : List.copyOf(sampleCandidates)) {
       job.runIsolated(
@@ -223,34 +208,27 @@ public final class TaskAssigner {
     return null;
   }
 
-  /** Starts {@code idleMatch}, or without one preempts an attempt. */
+    /**
+   * Starts {@code idleMatch} if its worker has all the slots that it needs, and otherwise preempts.
+   * Failing that, a task of several slots waits at the idle worker, which reserves them.
+   */
   private boolean tryTakeSlot(
       JobQueue.Entry entry, Placement placement, Placement.@Nullable Match idleMatch) {
-    Preemptor.Preemption preemption =
-        idleMatch == null ? preemptor.findPreemption(entry, placement) : null;
-    Placement.Match match = preemption == null ? idleMatch : preemption.match();
+    boolean hasLowerRank = queue.hasAttemptsBelow(entry.demandRank());
+    Placement.Match preempted =
+        idleMatch != null && placement.hasEnoughFreeSlots(idleMatch.worker())
+            ? null
+            : preemptor.tryPreempt(entry, placement);
+    Placement.Match match = preempted != null ? preempted : idleMatch;
     if (match == null) {
       return false;
-    }
-    if (preemption != null) {
-      String message = "The slot went to job " + entry.job().getLedger().getId();
-      for (Attempt attempt : graph.listAttempts(match.worker())) {
-        // Otherwise the worker would give the slot to the map that waits there.
-        if (attempt.isRunning()
-            && attempt.isQueued()
-            && attempt.getStage().isMap()
-            && !attempt.getJob().equals(entry.job())) {
-          graph.cancelAttempt(attempt, AttemptState.PREEMPTED, message);
-        }
-      }
-      graph.cancelAssignment(preemption.victim().getAssignment(), AttemptState.PREEMPTED, message);
     }
     startMatch(entry, placement, match, false);
     // A job that has to preempt for its fair share, or to use suspect or cold workers, is still
     // blocked.
     if (match.worker().isHealthy()
         && !placement.getFilter().isColdStart(match.worker())
-        && (preemption == null || !preemption.forFairShare())) {
+        && (preempted == null || hasLowerRank)) {
       entry.state().restartBlockedTimer(clock.getActiveMillis());
     }
     return true;

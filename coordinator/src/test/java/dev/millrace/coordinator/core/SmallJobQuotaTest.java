@@ -9,7 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-class ExpressQuotaTest {
+class SmallJobQuotaTest {
   private final ModelCluster cluster = ModelCluster.withWorkers(24);
   private final ModelJob billing = new ModelJob("billing", 48, 1);
 
@@ -57,7 +57,7 @@ class ExpressQuotaTest {
   }
 
   @Test
-  void aTinyJobDoesNotQueueBehindLargerExpressJobs() {
+  void aTinyJobDoesNotQueueBehindLargerSmallJobs() {
     for (String user : List.of("alice", "bob", "carol")) {
       ModelJob medium = new ModelJob("medium-" + user, 10, 1);
       medium.splitBytes = 4 << 20;
