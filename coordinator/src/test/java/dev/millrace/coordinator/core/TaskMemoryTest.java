@@ -1,11 +1,5 @@
 package dev.millrace.coordinator.core;
 
-import dev.millrace.coordinator.core.view.AttemptState;
-import dev.millrace.protocol.message.AttemptPhase;
-import java.util.List;
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.millrace.protocol.message.TaskKind;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.coordinator.core.event.RejectionReason;
@@ -13,8 +7,14 @@ import dev.millrace.coordinator.core.model.ModelCluster;
 import dev.millrace.coordinator.core.model.ModelJob;
 import dev.millrace.coordinator.core.model.ModelWorker;
 import dev.millrace.coordinator.core.state.CoreConfig;
+import dev.millrace.coordinator.core.view.AttemptState;
+import dev.millrace.protocol.message.AttemptPhase;
+import dev.millrace.protocol.message.TaskKind;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Jobs whose tasks need the memory of several slots. */
 class TaskMemoryTest {
@@ -49,15 +49,29 @@ class TaskMemoryTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, 2, 2, alice, 1", "2, 2, 2, bob, 1", "4, 3, 2, alice, 1", "4, 4, 1, bob, 1", "6, 2, 4, bob, 1",
-    "2, 2, 2, alice, 67108864", "4, 3, 1, bob, 67108864"})
+  @CsvSource({
+    "2, 2, 2, alice, 1",
+    "2, 2, 2, bob, 1",
+    "4, 3, 2, alice, 1",
+    "4, 4, 1, bob, 1",
+    "6, 2, 4, bob, 1",
+    "2, 2, 2, alice, 67108864",
+    "4, 3, 1, bob, 67108864"
+  })
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void twoJobsOfOnePriorityDoNotPreemptEachOtherRepeatedly(
-      int workerSlotCount, int firstSlotCount, int secondSlotCount, String secondUser, long splitBytes) {
+      int workerSlotCount,
+      int firstSlotCount,
+      int secondSlotCount,
+      String secondUser,
+      long splitBytes) {
     cluster.addWorkers(1, workerSlotCount);
     ModelJob second = new ModelJob("second", 12, 3);
     job.request.setTaskMemoryBytes(firstSlotCount * ModelWorker.SLOT_MEMORY_BYTES);
-    second.request.setTaskMemoryBytes(secondSlotCount * ModelWorker.SLOT_MEMORY_BYTES).setUser(secondUser);
+    second
+        .request
+        .setTaskMemoryBytes(secondSlotCount * ModelWorker.SLOT_MEMORY_BYTES)
+        .setUser(secondUser);
     for (ModelJob each : List.of(job, second)) {
       each.splitBytes = splitBytes;
       each.mapCpuMillis = 8_000;
@@ -67,14 +81,17 @@ class TaskMemoryTest {
     for (ModelJob each : List.of(job, second)) {
       cluster.awaitCommit(each);
       assertThat(cluster.getTimeline(each))
-          .filteredOn(attempt -> attempt.kind() == TaskKind.MAP && attempt.state() == AttemptState.PREEMPTED)
+          .filteredOn(
+              attempt ->
+                  attempt.kind() == TaskKind.MAP && attempt.state() == AttemptState.PREEMPTED)
           .hasSizeLessThanOrEqualTo(workerSlotCount);
     }
   }
 
   @ParameterizedTest
   @CsvSource({"1, 2, 6", "1, 3, 3", "1, 4, 3", "3, 1, 12", "3, 2, 6"})
-  void aHigherPriorityPreemptsAllSlotsThatItNeeds(int lowSlotCount, int highSlotCount, int expectedMapCount) {
+  void aHigherPriorityPreemptsAllSlotsThatItNeeds(
+      int lowSlotCount, int highSlotCount, int expectedMapCount) {
     cluster.addWorkers(3, 4);
     ModelJob low = new ModelJob("low", 100, 1);
     low.mapCpuMillis = 100_000;
@@ -118,7 +135,7 @@ class TaskMemoryTest {
         .startsWith("No worker can hold --task-memory");
   }
 
-@Test
+  @Test
   void anAdmittedJobWaitsForTheReturnOfItsOnlyLargeWorker() {
     cluster.addWorkers(1, 4);
     cluster.addWorkers(1, 2);

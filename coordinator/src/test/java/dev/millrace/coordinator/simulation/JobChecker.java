@@ -46,7 +46,7 @@ final class JobChecker {
   private final SimulatedJob job;
   private final Map<Integer, Integer> winnerEpochsByTask = new HashMap<>();
   private boolean hasStartedAttempt;
-private boolean decided;
+  private boolean decided;
   private boolean published;
   private long stampSum;
   private Node publishedDirectory;
@@ -71,7 +71,7 @@ private boolean decided;
 
   void onAttemptStarted(AttemptId attempt) {
     hasStartedAttempt = true;
-int index = job.getOutputTaskNumber(attempt);
+    int index = job.getOutputTaskNumber(attempt);
     Invariant.P4_COMMITTED_TASKS_ARE_NOT_RERUN.check(
         !job.writesOutput(attempt)
             || mayRerun(index)
@@ -227,8 +227,11 @@ int index = job.getOutputTaskNumber(attempt);
           (job.alwaysFailing || job.nondeterministic)
               && failure.contains("failed " + SimulatedJob.MAX_ATTEMPTS + " times");
       // The job was accepted while no worker was connected, and only small ones have registered.
-      boolean isRefused = job.slotsPerTask > 1 && !hasStartedAttempt && failure.startsWith("No worker can hold");
-      Invariant.P5_JOBS_FINISH.check(failureProvoked || isRefused || retriesExhausted || isDetected, () -> job.id + " failed: " + failure);
+      boolean isRefused =
+          job.slotsPerTask > 1 && !hasStartedAttempt && failure.startsWith("No worker can hold");
+      Invariant.P5_JOBS_FINISH.check(
+          failureProvoked || isRefused || retriesExhausted || isDetected,
+          () -> job.id + " failed: " + failure);
       return;
     }
     Map<String, Long> expected =

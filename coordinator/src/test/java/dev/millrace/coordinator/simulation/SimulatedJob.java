@@ -28,7 +28,7 @@ final class SimulatedJob {
   final int mapCount;
   final int reducerCount;
   final int slotsPerTask;
-final long taskMillis;
+  final long taskMillis;
   final boolean nondeterministic;
   final boolean alwaysFailing;
   final boolean skipsRecords;
@@ -63,7 +63,7 @@ final long taskMillis;
     reducerCount = loop.random.nextInt((scenario.contended() ? 40 : 5) + workerCount / 10);
     taskMillis = loop.drawMillis(scenario.largeJobs() ? 1_000 : 20, 1_500);
     slotsPerTask = scenario.contended() ? loop.drawElement(simulation.workers).slotCount : 1;
-extraOutputBytes = scenario.largeJobs() ? 1 << 20 : 0;
+    extraOutputBytes = scenario.largeJobs() ? 1 << 20 : 0;
     nondeterministic = loop.drawBoolean(0.25);
     alwaysFailing = loop.drawBoolean(0.05);
     skipsRecords = loop.drawBoolean(0.2);
@@ -98,7 +98,8 @@ extraOutputBytes = scenario.largeJobs() ? 1 << 20 : 0;
             .setSplitBytes(1)
             .setReducerCount(reducerCount)
             .setPriority(loop.random.nextInt(3))
-            .setMaxAttempts(MAX_ATTEMPTS).setTaskMemoryBytes(slotsPerTask * SimulatedWorker.SLOT_MEMORY_BYTES)
+            .setMaxAttempts(MAX_ATTEMPTS)
+            .setTaskMemoryBytes(slotsPerTask * SimulatedWorker.SLOT_MEMORY_BYTES)
             .setVerify(
                 loop.drawElement(
                     List.of(

@@ -97,7 +97,7 @@ class SimulationTest {
             .mapToObj(seed -> runScenario(Scenario.fromSeed(seed).withContention()))
             .flatMap(simulation -> simulation.eventCounts.keySet().stream())
             .collect(Collectors.toSet());
-    assertThat(events).contains("jobs COMMITTED");
+    assertThat(events).contains("aborted groups", "cancelled group members", "registered groups");
   }
 
   @Test

@@ -1,12 +1,12 @@
 package dev.millrace.coordinator.core.graph;
 
-import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.coordinator.core.cluster.BoundedScan;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.protocol.message.VerifyMode;
 import java.util.Collection;

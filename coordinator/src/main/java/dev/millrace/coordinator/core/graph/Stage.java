@@ -30,13 +30,11 @@ public final class Stage {
   private final boolean feedsReducers;
   private int durableWinnerCount;
   private int assignmentCount;
-  private boolean allowsGroups;
 
   Stage(Job job, JobLedger ledger, InputLayout input, TaskKind kind) {
     this.job = job;
     this.kind = kind;
     winners = ledger.getWinners(kind);
-    allowsGroups = false; // Workers do not run groups yet.
     feedsReducers = kind != ledger.getOutputKind();
     durableWinnerCount = winners.getWinnerCount();
     tasks =
@@ -89,14 +87,6 @@ public final class Stage {
   /** Returns whether its tasks write map output, as opposed to files of the job's output. */
   public boolean feedsReducers() {
     return feedsReducers;
-  }
-
-  public boolean allowsGroups() {
-    return allowsGroups;
-  }
-
-  public void disableGroups() {
-    allowsGroups = false;
   }
 
   public int getTaskCount() {

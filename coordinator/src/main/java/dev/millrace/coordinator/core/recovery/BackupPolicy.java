@@ -77,7 +77,8 @@ public final class BackupPolicy {
     attempt.markStraggling();
     if (task.getRunning().size() < MAX_CONCURRENT_ATTEMPTS
         && task.getRunning().stream().allMatch(Attempt::isStraggling)
-        && costs.trySpend(attempt.getJob(), backupMillis)) {
+        && (cluster.getIdleWorkers().getHostCount() > 0
+            || costs.trySpend(attempt.getJob(), backupMillis))) {
       if (needsRestart(attempt)) {
         graph.cancelAssignment(
             attempt.getAssignment(),

@@ -6,7 +6,6 @@ import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
-import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.coordinator.core.view.AttemptState;
@@ -53,8 +52,6 @@ public final class RetryPolicy {
 
     /** Since when every worker is known to lack the job's paths, or -1. */
     private long unsharedSinceMillis = -1;
-
-    
   }
 
   private final Outbox outbox;
@@ -96,12 +93,6 @@ public final class RetryPolicy {
     attempt.getJobWorker().recordFailure(clock.getActiveMillis());
     if (!attempt.getTask().needsResult()) {
       return; // It only verified a winner.
-    }
-    if (attempt.getAssignment().getInitialMemberCount() > 1
-        && (failure.getCause() == FailureCause.MEMORY_LIMIT
-            || failure.getCause() == FailureCause.SCRATCH_LIMIT)) {
-      attempt.getStage().disableGroups(); // The other members' input may have caused it.
-      return;
     }
     switch (failure.getCause()) {
       case MEMORY_LIMIT -> {
@@ -172,7 +163,7 @@ public final class RetryPolicy {
     }
   }
 
-    /** Fails a job that was admitted before any worker had registered, if none can hold a task. */
+  /** Fails a job that was admitted before any worker had registered, if none can hold a task. */
   public void checkTaskMemory(Job job) {
     Long sinceMillis = oversizedSinceMillisByJob.get(job);
     if (sinceMillis == null) {

@@ -11,7 +11,6 @@ import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.coordinator.core.view.TaskCounts;
 import dev.millrace.coordinator.core.view.UnfinishedPartition;
-import dev.millrace.protocol.message.FailureCause;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Locale;
@@ -105,7 +104,9 @@ final class JobExplainer {
       return "workers to register with the new leading coordinator";
     }
     if (job.getInfrastructureFailure() != null) {
-      return (job.isStorageUnavailable() ? "storage, which is unavailable: " : "a retry after a worker fault: ")
+      return (job.isStorageUnavailable()
+              ? "storage, which is unavailable: "
+              : "a retry after a worker fault: ")
           + job.getInfrastructureFailure().getMessage().lines().findFirst().orElse("");
     }
     if (job.getExcludedWorkerCount() == cluster.getWorkerCount()) {

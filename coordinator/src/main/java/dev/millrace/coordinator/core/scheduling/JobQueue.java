@@ -1,22 +1,23 @@
 package dev.millrace.coordinator.core.scheduling;
 
-import dev.millrace.coordinator.core.graph.Stage;
-import dev.millrace.coordinator.core.state.LogicalClock;
-import java.util.LinkedHashMap;
-import java.util.TreeSet;
 import dev.millrace.coordinator.core.cluster.Cluster;
-import java.util.HashMap;
-import dev.millrace.coordinator.core.state.JobLedger;
-import java.util.function.Function;
-import java.util.Comparator;
-import java.util.NavigableSet;
-import org.jspecify.annotations.Nullable;
-import java.util.SequencedSet;
 import dev.millrace.coordinator.core.graph.GraphListener;
+import dev.millrace.coordinator.core.graph.Job;
+import dev.millrace.coordinator.core.graph.Stage;
+import dev.millrace.coordinator.core.state.JobLedger;
+import dev.millrace.coordinator.core.state.LogicalClock;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.SequencedSet;
+import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Stream;
-import dev.millrace.coordinator.core.graph.Job;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Orders jobs for free slots and for preemption, as {@code docs/scheduling.md} lists.
  *
@@ -112,7 +113,9 @@ final class JobQueue implements GraphListener {
           .thenComparingInt(Entry::getUserSlotCount)
           .thenComparing(BY_ORDER);
   private static final Comparator<Entry> BY_QUOTA_SHARE =
-      BY_DEMAND_RANK.thenComparingInt(entry -> entry.share().smallJobSlotCount).thenComparing(BY_SIZE);
+      BY_DEMAND_RANK
+          .thenComparingInt(entry -> entry.share().smallJobSlotCount)
+          .thenComparing(BY_SIZE);
 
   private final LogicalClock clock;
   private final Cluster cluster;
@@ -178,7 +181,9 @@ final class JobQueue implements GraphListener {
   }
 
   void updateEntries() {
-  while (!changedJobs.isEmpty()) { updateEntry(changedJobs.removeFirst()); }
+    while (!changedJobs.isEmpty()) {
+      updateEntry(changedJobs.removeFirst());
+    }
   }
 
   /** Returns the job that is next in line for a slot. */

@@ -1,10 +1,13 @@
 package dev.millrace.coordinator.core.scheduling;
 
+import dev.millrace.coordinator.core.cluster.BoundedScan;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.Worker;
+import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.graph.Task;
+import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.protocol.PartitionGroups;
 import dev.millrace.protocol.message.JobRequest;
 import java.util.List;
@@ -16,7 +19,7 @@ import java.util.function.Predicate;
  */
 final class PartitionGrouper {
   /** The part of a task's heap that holds fetched segments. */
-  private static final double SEGMENT_HEAP_FRACTION = 0.3;
+  private static final double SEGMENT_HEAP_FRACTION = 0.42;
 
   /** Reading less than this of each map's output costs more disk time than spilling the group. */
   private static final long MIN_READ_BYTES = 512 << 10;
@@ -51,7 +54,7 @@ final class PartitionGrouper {
    * therefore shrink as a stage ends, which divides retries and backups among the idle slots.
    */
   static int computeGroupSize(Stage stage, Worker worker, Cluster cluster) {
-    if (!stage.allowsGroups()) {
+    if (stage.isMap()) {
       return 1;
     }
     JobRequest request = stage.getJob().getLedger().getRequest();
@@ -69,6 +72,24 @@ final class PartitionGrouper {
     long waveCount =
         Math.ceilDiv(unfinishedCount, groupsPerWave * computeMaxSize(stage.getJob(), heapBytes));
     return (int) Math.ceilDiv(unfinishedCount, groupsPerWave * waveCount);
+  }
+
+  /**
+   * Returns members to the queue if slots have joined the cluster since their groups were formed,
+   * while those still wait for maps. The oldest groups are the largest.
+   */
+  static void shrinkOversizedGroups(Job job, Cluster cluster, TaskGraph graph) {
+    if (!job.isOutputMissing() || job.getReduces().getWinners().getWinnerCount() > 0) {
+      return;
+    }
+    for (Attempt reducer : job.getFetchingReducers().stream().limit(BoundedScan.LIMIT).toList()) {
+      int size = computeGroupSize(job.getReduces(), reducer.getWorker(), cluster);
+      List<Attempt> members = reducer.getGroupMembers();
+      if (members.size() >= 2 * size) {
+        graph.cancelAttempts(
+            members.subList(size, members.size()).reversed(), "More slots have joined the cluster");
+      }
+    }
   }
 
   /** Until a map has finished, the shuffle is assumed to be as large as the input. */

@@ -99,7 +99,8 @@ final class Placement {
     Match immediate =
         match == null || hasEnoughFreeSlots(match.worker())
             ? null
-            : idle.scanHealthyWorkers(other -> hasEnoughFreeSlots(other) ? matchWorker(other) : null);
+            : idle.scanHealthyWorkers(
+                other -> hasEnoughFreeSlots(other) ? matchWorker(other) : null);
     return immediate != null ? immediate : match;
   }
 

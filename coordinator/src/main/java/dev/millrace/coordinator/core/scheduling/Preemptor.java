@@ -1,21 +1,23 @@
 package dev.millrace.coordinator.core.scheduling;
 
-import java.util.Collections;
-import dev.millrace.coordinator.core.state.LogicalClock;
+import static java.util.Objects.requireNonNull;
+
+import dev.millrace.coordinator.core.cluster.BoundedScan;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.Assignment;
-import dev.millrace.coordinator.core.graph.TaskGraph;
-import dev.millrace.coordinator.core.cluster.BoundedScan;
-import java.util.function.Function;
-import java.util.Comparator;
-import static java.util.Objects.requireNonNull;
-import dev.millrace.coordinator.core.view.AttemptState;
-import org.jspecify.annotations.Nullable;
-import java.util.SequencedSet;
-import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.Attempt;
-import java.util.stream.Stream;
+import dev.millrace.coordinator.core.graph.Task;
+import dev.millrace.coordinator.core.graph.TaskGraph;
+import dev.millrace.coordinator.core.state.LogicalClock;
+import dev.millrace.coordinator.core.view.AttemptState;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.SequencedSet;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Cancels assignments to give their slots to other work. Nothing else does that.
  *
@@ -48,7 +50,7 @@ final class Preemptor {
     passStartSequence = graph.getNextAssignmentSequence();
   }
 
-    /**
+  /**
    * If a map is queued at {@code worker}, and the head of that queue needs the slots of reducers
    * that wait for maps, cancels the lowest in rank of the head and those reducers.
    */
@@ -71,7 +73,9 @@ final class Preemptor {
     }
   }
 
-  /** Frees all slots that one task of {@code entry} needs and returns that match, or returns null. */
+  /**
+   * Frees all slots that one task of {@code entry} needs and returns that match, or returns null.
+   */
   Placement.@Nullable Match tryPreempt(JobQueue.Entry entry, Placement placement) {
     if (!queue.hasAttemptsBelow(entry.demandRank()) && !isStarved(entry)) {
       return null;

@@ -76,6 +76,7 @@ public final class Scheduler {
   private final WorkerMembership membership;
   private final JobExplainer explainer;
   private long lastSweepMillis;
+  private boolean hasNewWorkers;
   private boolean passDue;
   private boolean exhaustivePassDue;
 
@@ -113,9 +114,9 @@ public final class Scheduler {
     scans.addJob(job);
     if (recovered) {
       grace.addJob(job);
-} else {
-retries.addSubmittedJob(job);
-}
+    } else {
+      retries.addSubmittedJob(job);
+    }
     passDue = true;
   }
 
@@ -169,6 +170,7 @@ retries.addSubmittedJob(job);
       if (admitted != null) {
         inventories.adoptInventory(admitted, message.getRegister());
         grace.onRegistration(admitted);
+        hasNewWorkers = true;
       }
       return;
     }
@@ -292,7 +294,11 @@ retries.addSubmittedJob(job);
       job.runIsolated(() -> retries.checkTaskMemory(job));
       job.runIsolated(() -> winners.checkCompletion(job));
       job.runIsolated(() -> checkDeadline(job));
+      if (hasNewWorkers) {
+        job.runIsolated(() -> PartitionGrouper.shrinkOversizedGroups(job, cluster, graph));
+      }
     }
+    hasNewWorkers = false;
   }
 
   /** A job that was at risk stays ahead until its deadline, or it would soon be at risk again. */

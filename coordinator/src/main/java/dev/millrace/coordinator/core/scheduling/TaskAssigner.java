@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.HostEstimator;
 import dev.millrace.coordinator.core.cluster.Worker;
-import dev.millrace.coordinator.core.graph.Assignment;
 import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.Stage;
@@ -14,7 +13,6 @@ import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.view.AttemptReason;
-import dev.millrace.coordinator.core.view.AttemptState;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -76,7 +74,7 @@ final class TaskAssigner {
     }
   }
 
-    void onHeartbeat(Worker worker) {
+  void onHeartbeat(Worker worker) {
     if (!worker.hasFreeSlot()) {
       sendAheadCandidates.add(worker);
       preemptor.resolveDeadlock(worker);
@@ -86,7 +84,7 @@ final class TaskAssigner {
   /** Starts attempts. Only an {@code exhaustive} pass visits every job that needs a slot. */
   void runPass(boolean exhaustive) {
     preemptor.onPassStarted();
-List<Job> skippedJobs = new ArrayList<>();
+    List<Job> skippedJobs = new ArrayList<>();
     for (JobQueue.Entry entry = queue.findFirst(); entry != null; entry = queue.findFirst()) {
       if (tryStartIsolated(entry, skippedJobs.isEmpty())) {
         continue;
@@ -208,7 +206,7 @@ List<Job> skippedJobs = new ArrayList<>();
     return null;
   }
 
-    /**
+  /**
    * Starts {@code idleMatch} if its worker has all the slots that it needs, and otherwise preempts.
    * Failing that, a task of several slots waits at the idle worker, which reserves them.
    */
