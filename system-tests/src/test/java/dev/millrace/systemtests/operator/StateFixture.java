@@ -1,4 +1,7 @@
 package dev.millrace.systemtests.operator;
+import dev.millrace.storage.file.FileStorage;
+import dev.millrace.storage.StoragePath;
+import java.util.HashMap;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
@@ -19,8 +22,7 @@ import java.util.zip.ZipInputStream;
  * Unpacks a state directory that an earlier release wrote. Its log pins absolute paths, inodes and
  * modification times, which are replaced without a schema, so that nothing else changes.
  */
-record StateFixture(Path root) {
-  static final Path SOURCE = Path.of("src/test/resources/state-version-1");
+record StateFixture(Path root, int version) {
 
   private static final String PLACEHOLDER = "/placeholder/of/the/test/directory";
   private static final int HEADER_BYTES = 12;
@@ -31,12 +33,16 @@ record StateFixture(Path root) {
   private static final int FILE_ID_FIELD = 2;
   private static final int MODIFICATION_TIME_FIELD = 4;
 
-  void unpackFiles() throws IOException {
-    try (var archive = new ZipInputStream(Files.newInputStream(SOURCE.resolve("files.zip")))) {
+  Path getSource() {
+ return Path.of("src/test/resources/state-version-" + version);
+ }
+
+ void unpackFiles() throws IOException {
+    try (var archive = new ZipInputStream(Files.newInputStream(getSource().resolve("files.zip")))) {
       for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
         Path file = root.resolve(entry.getName());
-        Files.createDirectories(file.getParent());
-        Files.copy(archive, file);
+        Files.createDirectories(entry.isDirectory() ? file : file.getParent());
+ if (!entry.isDirectory()) { Files.copy(archive, file); }
       }
     }
     for (Path file : FileTrees.listFiles(root.resolve("state/log"))) {
@@ -59,9 +65,25 @@ record StateFixture(Path root) {
     return text.replace(PLACEHOLDER, root.toString());
   }
 
+  /** Maps the identities of directories in the log to those of the unpacked directories. */
+  private Map<String, String> relocateIdentities() throws IOException {
+    Map<String, String> identities = new HashMap<>();
+    if (version >= 2) {
+      for (String line : Files.readAllLines(root.resolve("identities.txt"))) {
+        String[] columns = line.split(" ", 2);
+        identities.put(columns[0], new FileStorage().findIdentity(StoragePath.of(root.resolve(columns[1]))).orElseThrow());
+      }
+    }
+    return identities;
+  }
+
   private ByteString relocateValue(ByteString value) throws IOException {
     String text = value.toStringUtf8();
-    if (!text.contains(PLACEHOLDER)) {
+    Map<String, String> identities = relocateIdentities();
+    if (identities.containsKey(text)) {
+      return ByteString.copyFromUtf8(identities.get(text));
+    }
+    if (!text.contains(PLACEHOLDER) && identities.keySet().stream().noneMatch(text::contains)) {
       return value;
     }
     if (text.startsWith("/") || text.startsWith("file:") || text.startsWith("Map 0 failed")) {
@@ -78,13 +100,10 @@ record StateFixture(Path root) {
         relocated.addField(field.getKey(), values.build());
       }
     }
-    Path input = root.resolve("input/events.tsv");
-    if (message.hasField(MODIFICATION_TIME_FIELD)
-        && relocated
-            .build()
-            .getField(URI_FIELD)
-            .getLengthDelimitedList()
-            .equals(List.of(ByteString.copyFromUtf8("file://" + input)))) {
+    List<ByteString> uris = relocated.build().getField(URI_FIELD).getLengthDelimitedList();
+    if (!message.getField(MODIFICATION_TIME_FIELD).getVarintList().isEmpty()
+        && uris.size() == 1 && uris.getFirst().toStringUtf8().startsWith("file://")) {
+      Path input = Path.of(StoragePath.parse(uris.getFirst().toStringUtf8()).path());
       ByteString fileId = ByteString.copyFromUtf8(Files.getAttribute(input, "unix:ino").toString());
       relocated.addField(FILE_ID_FIELD, Field.newBuilder().addLengthDelimited(fileId).build());
       relocated.addField(

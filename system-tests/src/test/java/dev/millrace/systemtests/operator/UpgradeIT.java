@@ -1,4 +1,7 @@
 package dev.millrace.systemtests.operator;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Map;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,18 +17,17 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Starts a cluster on the state directory of release 0.1.0. */
+/** Starts a cluster on the state directories of releases 0.1.0 and 0.2.0. */
 class UpgradeIT {
-  private static final String TOKEN_OF_ANA =
-      "millrace_da62c880763fad78efec3660045c2b8ad6f1caed771886a4e70e86c5e34c8cea";
-  private static final String REVOKED_TOKEN =
-      "millrace_c94716b8cc78aaa477279375e58bd08bd9243d26bcc0de1a44538bfe9c9f6679";
+  private static final Map<Integer, String> VALID_TOKENS_BY_VERSION = Map.of(1, "millrace_da62c880763fad78efec3660045c2b8ad6f1caed771886a4e70e86c5e34c8cea", 2, "millrace_9d753607c0be52fd86d4dc743c984b7ec250d2c31524d2a2c31c5957c58a32e0");
+  private static final Map<Integer, String> REVOKED_TOKENS_BY_VERSION = Map.of(1, "millrace_c94716b8cc78aaa477279375e58bd08bd9243d26bcc0de1a44538bfe9c9f6679", 2, "millrace_b6d0767acad77587f313a322ce8a2f801afd680cdc49aec4700614bca9a757db");
 
   @TempDir private Path directory;
 
-  @Test
-  void opensVersion1WholeAndResumesItsJobs() throws Exception {
-    var fixture = new StateFixture(directory);
+  @ParameterizedTest
+ @ValueSource(ints = {1, 2})
+ void opensTheStateWholeAndResumesItsJobs(int version) throws Exception {
+    var fixture = new StateFixture(directory, version);
     fixture.unpackFiles();
     Files.createFile(directory.resolve("gate"));
     try (var cluster = new StartedCluster(directory.resolve("cluster"))) {
@@ -43,8 +45,11 @@ class UpgradeIT {
       assertThat(SharedCluster.readRows(directory.resolve("output/mapping")))
           .containsExactlyInAnyOrderElementsOf(
               IntStream.range(0, 8).mapToObj(key -> "key" + key + "\t" + (324 + 3 * key)).toList());
+      if (version >= 2) {
+        assertPipelineResumes(cluster);
+      }
       assertThat(SharedCluster.listNames(directory.resolve("output")))
-          .containsExactly("committed", "mapping", "reducing");
+          .isEqualTo(version == 1 ? List.of("committed", "mapping", "reducing") : List.of("committed", "mapping", "pipeline", "reducing"));
       assertThat(cluster.runCommand("logs", "reducing").stdout())
           .as("finished reducers do not run again")
           .containsOnlyOnce("started REDUCE 0");
@@ -57,13 +62,23 @@ class UpgradeIT {
     }
   }
 
+  private void assertPipelineResumes(StartedCluster cluster) throws IOException {
+    assertThat(cluster.queryJson("wait", "pipeline").at("/stages/0/elapsedMillis").asLong())
+        .as("the duration under the earlier release, because the stage does not run again")
+        .isEqualTo(918);
+    assertThat(SharedCluster.readRows(directory.resolve("output/pipeline/keys")))
+        .containsExactlyInAnyOrderElementsOf(SharedCluster.readRows(directory.resolve("output/mapping")));
+    assertThat(SharedCluster.readRows(directory.resolve("output/pipeline/parities")))
+        .containsExactly("0\t" + (324 + 330 + 336 + 342), "1\t" + (327 + 333 + 339 + 345));
+  }
+
   private void assertHistoryIsWhole(StartedCluster cluster, StateFixture fixture)
       throws IOException {
     JsonNode expected =
         new ObjectMapper()
             .readTree(
                 fixture.relocateText(
-                    Files.readString(StateFixture.SOURCE.resolve("committed-report.json"))));
+                    Files.readString(fixture.getSource().resolve("committed-report.json"))));
     JsonNode actual = cluster.queryJson("report", "committed");
     for (String pointer :
         List.of(
@@ -80,8 +95,8 @@ class UpgradeIT {
     assertThat(cluster.runCommand("logs", "committed").stdout()).contains("started REDUCE 2");
     assertThat(cluster.runCommand("status", "failed").stdout()).contains("exited with status 7");
     assertThat(cluster.runCommand("logs", "failed").stdout()).contains("rejected");
-    assertThat(listJobsWithToken(cluster, TOKEN_OF_ANA).exitCode()).isZero();
-    assertThat(listJobsWithToken(cluster, REVOKED_TOKEN).exitCode()).isNotZero();
+    assertThat(listJobsWithToken(cluster, VALID_TOKENS_BY_VERSION.get(fixture.version())).exitCode()).isZero();
+    assertThat(listJobsWithToken(cluster, REVOKED_TOKENS_BY_VERSION.get(fixture.version())).exitCode()).isNotZero();
   }
 
   /** Later releases may add members to an object. */
