@@ -1,7 +1,9 @@
 import dev.millrace.api.*;
 import java.nio.file.*;
 
-/** Sums each key's amounts, and then the even and the odd sums. The second stage waits for "gate". */
+/**
+ * Sums each key's amounts, and then the even and the odd sums. The second stage waits for "gate".
+ */
 public class SumByParity implements Pipeline {
   record Total(@Sum long amount) {}
 

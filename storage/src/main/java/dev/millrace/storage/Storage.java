@@ -139,9 +139,14 @@ public interface Storage extends AutoCloseable {
     publishFile(file, content);
   }
 
-  /** Returns the content of an inline file, or of a small ordinary one. */
+  /**
+   * Returns the content of an inline file, or of a small ordinary one. It has no bytes if a tool
+   * has copied an inline file as a plain directory.
+   */
   default byte[] readInlineFile(StoragePath file) throws StorageException {
-    return readFile(file);
+    return findStatus(file).filter(FileStatus::isDirectory).isPresent()
+        ? new byte[0]
+        : readFile(file);
   }
 
   /**

@@ -36,9 +36,7 @@ class InlineFileTest {
 
       StoragePath copyWithoutAttributes = hdfs.getRoot().resolve("copy");
       storage.createDirectory(copyWithoutAttributes);
-      assertThatThrownBy(() -> storage.readInlineFile(copyWithoutAttributes))
-          .isExactlyInstanceOf(StorageException.class)
-          .hasMessageContaining("-px");
+      assertThat(storage.readInlineFile(copyWithoutAttributes)).isEmpty();
     }
   }
 

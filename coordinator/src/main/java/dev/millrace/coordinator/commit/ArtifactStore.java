@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.LoggerFactory;
 
 /**
  * One leader's view of the jars, scripts and side files in storage, addressed by SHA-256.
@@ -45,7 +46,10 @@ public final class ArtifactStore {
 
   // Bounds on what the NameNode holds in memory; see Storage.publishInlineFile.
   private static final int MAX_INLINE_BYTES = 4 << 20;
-  private static final long INLINE_BYTES_PER_CLEANUP = 32 << 20;
+  private static final long MAX_TOTAL_INLINE_BYTES = 64 << 20;
+
+  /** An ordinary file inside an inline artifact, for tools that copy no extended attributes. */
+  private static final String BLOCK_COPY_NAME = "content";
 
   private final Storage storage;
   private final StoragePath directory;
@@ -58,7 +62,9 @@ public final class ArtifactStore {
   /** Hides the moment in which an upload replaces a damaged file. */
   private final Object replacementLock = new Object();
 
-  private final AtomicLong recentInlineBytes = new AtomicLong();
+  /** Counted by each clean-up, and increased by each upload. */
+  private final AtomicLong inlineBytes = new AtomicLong();
+
   private volatile boolean directoryCreated;
 
   /** Creates the store of the leader that fenced the log at {@code leaderPosition}. */
@@ -189,7 +195,7 @@ public final class ArtifactStore {
 
   /** Deletes what no job needs and nobody has used since the previous call. */
   public void deleteUnusedArtifacts(Set<String> liveHashes) throws StorageException {
-    recentInlineBytes.set(0);
+
     for (StoragePath predecessor : listPredecessors()) {
       for (FileStatus entry : storage.listDirectory(predecessor)) {
         adoptFile(entry.path());
@@ -208,12 +214,36 @@ public final class ArtifactStore {
       }
     }
     recentNames.keySet().removeAll(unmatchedNames);
+    long remainingBytes = 0;
+    for (FileStatus entry : storage.listDirectory(directory)) {
+      if (entry.isDirectory() && Digests.isSha256(entry.path().getName())) {
+        remainingBytes += readInlineArtifact(entry).length;
+        copyToBlocks(entry.path().getName());
+      }
+    }
+    inlineBytes.set(remainingBytes);
+  }
+
+  /**
+   * Makes an inline artifact survive a plain copy. The next clean-up repeats it after a failure.
+   */
+  public void copyToBlocks(String sha256) {
+    StoragePath file = directory.resolve(sha256);
+    StoragePath copy = file.resolve(BLOCK_COPY_NAME);
+    try {
+      if (storage.findStatus(file).filter(FileStatus::isDirectory).isPresent()
+          && !storage.exists(copy)) {
+        storage.publishFile(copy, storage.readInlineFile(file));
+      }
+    } catch (StorageException e) {
+      LoggerFactory.getLogger(ArtifactStore.class).debug("Cannot write {}", copy, e);
+    }
   }
 
   private String writeAndHash(InputStream content, StoragePath file) throws IOException {
     byte[] prefix = content.readNBytes(MAX_INLINE_BYTES + 1);
     if (prefix.length <= MAX_INLINE_BYTES
-        && recentInlineBytes.addAndGet(prefix.length) <= INLINE_BYTES_PER_CLEANUP) {
+        && inlineBytes.addAndGet(prefix.length) <= MAX_TOTAL_INLINE_BYTES) {
       storage.publishInlineFile(file, prefix);
       return copyAndHash(new ByteArrayInputStream(prefix), OutputStream.nullOutputStream());
     }
@@ -228,8 +258,9 @@ public final class ArtifactStore {
   /** Returns no bytes for a damaged file, which then fails the check of its hash. */
   private byte[] readInlineArtifact(FileStatus file) throws StorageException {
     try {
-      return storage.readInlineFile(file.path());
-    } catch (StorageUnavailableException | PathNotFoundException e) {
+      byte[] content = storage.readInlineFile(file.path());
+      return content.length > 0 ? content : storage.readFile(file.path().resolve(BLOCK_COPY_NAME));
+    } catch (StorageUnavailableException e) {
       throw e;
     } catch (StorageException _) {
       return new byte[0];

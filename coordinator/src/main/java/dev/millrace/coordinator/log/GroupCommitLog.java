@@ -38,10 +38,13 @@ public final class GroupCommitLog {
 
   // Written by the writer thread.
   private long durableCount;
-  private long generationCostBytes;
+  private volatile long generationCostBytes;
   private long cleanupBatchCount = -1;
   private final List<ByteString> tail = new ArrayList<>();
   private volatile boolean generationFull;
+
+  /** The number of records that the current generation's snapshot covers. */
+  private volatile long compactedCount;
 
   /** The number of records that the snapshot in progress covers, or -1 if there is none. */
   private volatile long snapshotRecordCount = -1;
@@ -73,17 +76,36 @@ public final class GroupCommitLog {
    */
   public void submitRecords(
       List<LogRecord> records, Supplier<Iterable<ByteString>> snapshotSource) {
-    long recordCount;
     synchronized (this) {
       queuedRecords.addAll(records);
       submittedCount += records.size();
-      recordCount = submittedCount;
     }
     if (snapshotRecordCount < 0 && generationFull) {
+      startCompaction(snapshotSource);
+    }
+  }
+
+  /** Starts a compaction before it is due, unless one is in progress. For the event loop only. */
+  public void startCompaction(Supplier<Iterable<ByteString>> snapshotSource) {
+    if (snapshotRecordCount < 0) {
       Iterable<ByteString> snapshot = snapshotSource.get();
-      snapshotRecordCount = recordCount;
+      synchronized (this) {
+        snapshotRecordCount = submittedCount;
+      }
       background.execute(() -> prepareGeneration(snapshot));
     }
+  }
+
+  /** Returns whether the current generation's snapshot covers all submitted records. */
+  public synchronized boolean isCompacted() {
+    return compactedCount == submittedCount;
+  }
+
+  /**
+   * Returns whether a compaction would write no more than the batches that it replaces have cost.
+   */
+  public boolean isCompactionAmortized() {
+    return generationCostBytes >= snapshotBytes;
   }
 
   /** Writes all queued records as one batch. An empty batch is the leader's heartbeat. */
@@ -94,7 +116,8 @@ public final class GroupCommitLog {
     // Read first, so that this batch completes the records that the snapshot covers.
     LogPosition prepared = preparedGeneration;
     List<ByteString> records = takeQueuedRecords().stream().map(LogRecord::toByteString).toList();
-    generationCostBytes += writer.appendBatch(records) + BATCH_COST_BYTES;
+    long costBytes = generationCostBytes + writer.appendBatch(records) + BATCH_COST_BYTES;
+    generationCostBytes = costBytes;
     long coveredCount = snapshotRecordCount;
     if (coveredCount >= 0) {
       tail.addAll(
@@ -105,9 +128,8 @@ public final class GroupCommitLog {
     durabilityListener.accept(durableCount);
 
     if (prepared == null) {
-      // Compaction writes no more than the batches that it replaces have cost.
       generationFull =
-          generationCostBytes >= Math.max(minGenerationBatches * BATCH_COST_BYTES, snapshotBytes);
+          generationCostBytes >= minGenerationBatches * BATCH_COST_BYTES && isCompactionAmortized();
     } else {
       switchGeneration(prepared);
     }
@@ -122,6 +144,7 @@ public final class GroupCommitLog {
     generationCostBytes = 0;
     generationFull = false;
     preparedGeneration = null;
+    compactedCount = snapshotRecordCount;
     snapshotRecordCount = -1;
     // A standby that has not read the seal by then must replay the snapshot.
     cleanupBatchCount = writer.getBatchCount() + minGenerationBatches / 8;
@@ -134,6 +157,7 @@ public final class GroupCommitLog {
   }
 
   private void prepareGeneration(Iterable<ByteString> snapshot) {
+    deleteObsoleteGenerations();
     try {
       List<ByteString> records = new ArrayList<>();
       snapshot.forEach(records::add);

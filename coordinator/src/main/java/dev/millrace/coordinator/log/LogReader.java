@@ -6,6 +6,7 @@ import dev.millrace.protocol.log.LogBatch;
 import dev.millrace.protocol.log.LogPosition;
 import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.storage.ConcurrentCalls;
+import dev.millrace.storage.FileStatus;
 import dev.millrace.storage.PathNotFoundException;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
@@ -14,9 +15,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Replays the log from its newest snapshot, and then follows it. For one thread. */
 public final class LogReader {
+  private static final Logger LOG = LoggerFactory.getLogger(LogReader.class);
   private static final int PREFETCH_BATCH_COUNT = 32;
 
   private final LogDirectory directory;
@@ -25,6 +29,9 @@ public final class LogReader {
   private LogPosition position;
   private long lastListedIndex;
   private @Nullable LeaderInfo leader;
+
+  /** Whether a batch without content has occurred since the last fence. */
+  private boolean isSkipping;
 
   /** Positions a reader that passes each record once, in order, to {@code consumer}. */
   public LogReader(LogDirectory directory, Consumer<LogRecord> consumer) throws StorageException {
@@ -113,11 +120,17 @@ public final class LogReader {
     return continuation.toBuilder().setIndex(0).build();
   }
 
+  /** Returns a batch without a position if a copy of the log has dropped its content. */
   private LogBatch readBatch(LogPosition expected) throws StorageException {
     StoragePath file = directory.getBatchFile(expected);
     LogBatch batch;
     try {
-      batch = BatchFormat.decodeBatch(file, storage.readInlineFile(file));
+      byte[] content = storage.readInlineFile(file);
+      if (content.length == 0
+          && storage.findStatus(file).filter(FileStatus::isDirectory).isPresent()) {
+        return LogBatch.getDefaultInstance();
+      }
+      batch = BatchFormat.decodeBatch(file, content);
     } catch (PathNotFoundException e) {
       boolean superseded =
           directory
@@ -133,7 +146,15 @@ public final class LogReader {
   }
 
   private void applyBatch(LogBatch batch) throws StorageException {
-    if (batch.hasContinuation()) {
+    if (!batch.hasPosition() && !isSkipping) {
+      LOG.warn(
+          "The log was copied without extended attributes, so its records from {} on are ignored",
+          directory.getBatchFile(position));
+    }
+    isSkipping = !batch.hasPosition() || (isSkipping && !batch.getFence());
+    if (isSkipping) {
+      position = LogDirectory.advancePosition(position, 1);
+    } else if (batch.hasContinuation()) {
       directory.activateGeneration(directory.getBatchFile(position), batch.getContinuation());
       position = batch.getContinuation();
       lastListedIndex = -1;

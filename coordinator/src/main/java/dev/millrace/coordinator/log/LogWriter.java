@@ -22,6 +22,9 @@ public final class LogWriter {
   private static final int SNAPSHOT_BATCH_BYTES = 4 << 20;
   private static final int MAX_BLAMED_JOBS = 32;
 
+  /** See {@link Storage#publishInlineFile}. */
+  private static final long MAX_INLINE_BYTES_PER_GENERATION = 64 << 20;
+
   /** Delays the next try of a failed write. */
   @FunctionalInterface
   public interface Backoff {
@@ -35,6 +38,7 @@ public final class LogWriter {
   private final Backoff backoff;
   private volatile LeaderInfo leader;
   private volatile LogPosition position;
+  private long inlineBytes;
 
   LogWriter(LogDirectory directory, LogPosition position, LeaderInfo leader, Backoff backoff) {
     this.directory = directory;
@@ -81,9 +85,12 @@ public final class LogWriter {
     LogPosition current = position;
     int length =
         publishBatch(
-            storage::publishInlineFile,
+            this::publishInlineIfAllowed,
             directory.getBatchFile(current),
-            createBatch(current).addAllRecords(records).build());
+            createBatch(current)
+                .setFence(current.equals(firstPosition))
+                .addAllRecords(records)
+                .build());
     position = LogDirectory.advancePosition(current, 1);
     return length;
   }
@@ -107,11 +114,14 @@ public final class LogWriter {
    */
   void switchGeneration(LogPosition prepared, List<ByteString> tail)
       throws LeadershipLostException {
+    inlineBytes = 0;
     LogPosition continuation =
-        tail.isEmpty() ? prepared : writePendingBatches(storage::publishInlineFile, prepared, tail);
+        tail.isEmpty()
+            ? prepared
+            : writePendingBatches(this::publishInlineIfAllowed, prepared, tail);
     StoragePath sealFile = directory.getBatchFile(position);
     publishBatch(
-        storage::publishInlineFile,
+        this::publishInlineIfAllowed,
         sealFile,
         createBatch(position).setContinuation(continuation).build());
     retryStep(() -> directory.activateGeneration(sealFile, continuation));
@@ -161,6 +171,15 @@ public final class LogWriter {
           directory.verifyNotRetired(position);
         });
     return content.length;
+  }
+
+  private void publishInlineIfAllowed(StoragePath file, byte[] content) throws StorageException {
+    if (inlineBytes + content.length > MAX_INLINE_BYTES_PER_GENERATION) {
+      storage.publishFile(file, content);
+    } else {
+      storage.publishInlineFile(file, content);
+      inlineBytes += content.length;
+    }
   }
 
   private interface Publisher {

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 /** A running coordinator, which alternates between following the log and leading. */
 public final class CoordinatorServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorServer.class);
-  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration STOP_TIMEOUT = Duration.ofSeconds(4);
 
   /** A hung thread cannot be stopped, and may hold a processor and a copy of the state. */
   private static final int MAX_HUNG_THREADS = 3;

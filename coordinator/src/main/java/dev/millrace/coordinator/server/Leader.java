@@ -23,6 +23,8 @@ import dev.millrace.protocol.transport.MessageConnection;
 import dev.millrace.storage.HostPreferences;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
+import java.io.IOException;
+import java.io.InputStream;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +49,7 @@ import org.slf4j.LoggerFactory;
 /** One period of leadership: the event loop, and all that is discarded when it ends. */
 final class Leader implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
+  private static final long FINAL_COMPACTION_TIMEOUT_MILLIS = 2_000;
   private static final int MAX_EVENTS_PER_STEP = 256;
   private static final int MAX_QUEUED_MESSAGES = 16_384;
   private static final long MAX_JOB_LOG_BYTES = 8L << 20;
@@ -115,19 +118,28 @@ final class Leader implements AutoCloseable {
     Thread.ofPlatform().daemon().name("log-writer").start(() -> writeLog(isolated));
     taskLogThread.start();
     eventLoopThread.start();
-    if (watchdog.awaitHang(eventLoopThread)) {
-      Throwable hang = new Throwable("The stack of the event loop");
-      hang.setStackTrace(eventLoopThread.getStackTrace());
-      Optional<JobKey> job = watchdog.findBlamedJob();
-      if (job.isPresent()) {
-        log.blameJob(job.get());
+    try {
+      if (watchdog.awaitHang(eventLoopThread)) {
+        resignAfterHang();
       }
-      ended = true; // Before the message, because the logger may be what blocks the event loop.
-      LOG.error(
-          "Resigning, because the event loop has hung for {} ms",
-          config.getHangTimeoutMillis(),
-          hang);
+    } catch (InterruptedException e) { // The process is stopping.
+      log.compactBeforeStop(FINAL_COMPACTION_TIMEOUT_MILLIS);
+      throw e;
     }
+  }
+
+  private void resignAfterHang() throws InterruptedException {
+    Throwable hang = new Throwable("The stack of the event loop");
+    hang.setStackTrace(eventLoopThread.getStackTrace());
+    Optional<JobKey> job = watchdog.findBlamedJob();
+    if (job.isPresent()) {
+      log.blameJob(job.get());
+    }
+    ended = true; // Before the message, because the logger may be what blocks the event loop.
+    LOG.error(
+        "Resigning, because the event loop has hung for {} ms",
+        config.getHangTimeoutMillis(),
+        hang);
   }
 
   /** Returns the thread, which outlives this leader if it hangs. */
@@ -261,6 +273,12 @@ final class Leader implements AutoCloseable {
 
   ArtifactStore getArtifacts() {
     return artifacts;
+  }
+
+  /** See {@link CoordinatorService#storeArtifact}. */
+  void storeArtifact(String user, String sha256, InputStream content) throws IOException {
+    artifacts.storeArtifact(user, sha256, content);
+    runInBackground(() -> artifacts.copyToBlocks(sha256));
   }
 
   ArtifactServer getArtifactServer() {

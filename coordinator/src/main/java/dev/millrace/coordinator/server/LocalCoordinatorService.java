@@ -38,7 +38,7 @@ final class LocalCoordinatorService implements CoordinatorService {
   @Override
   public void storeArtifact(String user, String sha256, InputStream content) {
     try {
-      role.awaitLeader().getArtifacts().storeArtifact(user, sha256, content);
+      role.awaitLeader().storeArtifact(user, sha256, content);
     } catch (IOException | IllegalArgumentException e) {
       throw createRejection(e);
     }

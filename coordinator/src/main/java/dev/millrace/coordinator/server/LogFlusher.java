@@ -20,6 +20,8 @@ final class LogFlusher {
   /** Nothing waits for a map's winner, so those records are collected into fewer batches. */
   private static final long MAP_WINNER_DELAY_MILLIS = 200;
 
+  private static final long IDLE_COMPACTION_DELAY_MILLIS = 2_000;
+  private static final long FINAL_BATCH_INTERVAL_MILLIS = 20;
   private static final int RECENT_BATCH_COUNT = 60;
 
   private final ServerConfig config;
@@ -34,6 +36,14 @@ final class LogFlusher {
   private long stallDeadlineMillis;
   private boolean stopped;
 
+  /** Whether a plain copy of the log has only its snapshot, because batches are inline files. */
+  private final boolean needsRecentSnapshot;
+
+  private volatile boolean isFinalCompactionRequested;
+
+  // For the event loop only.
+  private long lastRecordMillis;
+
   /** A time at which this process is known to have been the leader. */
   private volatile long confirmedMillis = MonotonicClock.getMillis();
 
@@ -41,6 +51,7 @@ final class LogFlusher {
       ServerConfig config, LogWriter writer, Executor background, LongConsumer durabilityListener) {
     this.config = config;
     this.writer = writer;
+    needsRecentSnapshot = !config.stateDirectory().isLocal();
     log =
         new GroupCommitLog(
             writer, GroupCommitLog.DEFAULT_MIN_GENERATION_BATCHES, background, durabilityListener);
@@ -50,6 +61,7 @@ final class LogFlusher {
   void submitRecords(List<LogRecord> records, Supplier<Iterable<ByteString>> snapshotSource) {
     log.submitRecords(records, snapshotSource);
     if (!records.isEmpty()) {
+      lastRecordMillis = MonotonicClock.getMillis();
       boolean deferrable =
           records.stream()
               .allMatch(
@@ -58,6 +70,20 @@ final class LogFlusher {
                           && record.getWinnerChosen().getResult().hasMap()
                           && record.getWinnerChosen().getResult().getOutputsCount() == 0);
       scheduleBatch(MonotonicClock.getMillis() + (deferrable ? MAP_WINNER_DELAY_MILLIS : 0));
+    } else if (needsRecentSnapshot && isEarlyCompactionDue()) {
+      log.startCompaction(snapshotSource);
+    }
+  }
+
+  /** Waits until a plain copy of the log would be complete, for at most {@code timeoutMillis}. */
+  synchronized void compactBeforeStop(long timeoutMillis) throws InterruptedException {
+    isFinalCompactionRequested = true;
+    long deadlineMillis = MonotonicClock.getMillis() + timeoutMillis;
+    while (needsRecentSnapshot
+        && !log.isCompacted()
+        && MonotonicClock.getMillis() < deadlineMillis) {
+      scheduleBatch(MonotonicClock.getMillis() + FINAL_BATCH_INTERVAL_MILLIS);
+      wait(FINAL_BATCH_INTERVAL_MILLIS);
     }
   }
 
@@ -127,6 +153,12 @@ final class LogFlusher {
   synchronized void stop() {
     stopped = true;
     notifyAll();
+  }
+
+  private boolean isEarlyCompactionDue() {
+    boolean isIdle = MonotonicClock.getMillis() - lastRecordMillis >= IDLE_COMPACTION_DELAY_MILLIS;
+    return (isFinalCompactionRequested || (isIdle && log.isCompactionAmortized()))
+        && !log.isCompacted();
   }
 
   private synchronized void scheduleBatch(long timeMillis) {

@@ -100,6 +100,23 @@ class LogTest {
   }
 
   @Test
+  void copyWithoutInlineContentEndsAtTheFirstDroppedBatchAndContinues() throws Exception {
+    LogWriter writer = takeOver();
+    for (String name : List.of("kept", "inline", "large", "inline")) {
+      writer.appendBatch(createRecords(name));
+    }
+    for (int offset : List.of(2, 4)) {
+      Path file = getFile(LogDirectory.advancePosition(writer.getFirstPosition(), offset));
+      Files.delete(file);
+      Files.createDirectory(file);
+    }
+
+    takeOver().appendBatch(createRecords("new"));
+
+    assertThat(replayLog()).isEqualTo(createRecords("kept", "new"));
+  }
+
+  @Test
   void detectsAGap() throws Exception {
     LogWriter writer = takeOver();
     writer.appendBatch(createRecords("a"));

@@ -39,8 +39,6 @@ final class InlineFiles {
   private static final int ATTRIBUTE_BYTES = 16_000;
   private static final int ATTRIBUTES_PER_INODE = 32;
 
-  private static final int MAX_CONTENT_BYTES = 32 << 20;
-
   private final Storage storage;
   private final DFSClient client;
 
@@ -54,7 +52,7 @@ final class InlineFiles {
 
   /** Returns false, and publishes nothing, if {@code content} must be stored in blocks. */
   boolean tryPublishFile(StoragePath file, byte[] content) throws StorageException {
-    if (content.length > MAX_CONTENT_BYTES || isInEncryptionZone(file.getParent())) {
+    if (isInEncryptionZone(file.getParent())) {
       return false;
     }
     byte[] compressed = callHadoop(file, () -> compressBytes(content));
@@ -100,16 +98,14 @@ final class InlineFiles {
       }
       compressed.writeBytes(value);
     }
+    if (compressed.size() == 0) {
+      return new byte[0];
+    }
     try (InputStream input =
         new InflaterInputStream(new ByteArrayInputStream(compressed.toByteArray()))) {
       return input.readAllBytes();
     } catch (IOException e) {
-      throw new StorageException(
-          "The extended attributes of "
-              + file
-              + " are missing or damaged. A copy keeps them only with \"hdfs dfs -cp -px\" or"
-              + " \"hadoop distcp -px\"; see \"Copying the state directory\" in docs/operations.md",
-          e);
+      throw new StorageException("The extended attributes of " + file + " are damaged", e);
     }
   }
 

@@ -1,16 +1,16 @@
 package dev.millrace.systemtests.operator;
-import dev.millrace.storage.file.FileStorage;
-import dev.millrace.storage.StoragePath;
-import java.util.HashMap;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.UnknownFieldSet.Field;
+import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.file.FileStorage;
 import dev.millrace.systemtests.support.FileTrees;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -34,15 +34,17 @@ record StateFixture(Path root, int version) {
   private static final int MODIFICATION_TIME_FIELD = 4;
 
   Path getSource() {
- return Path.of("src/test/resources/state-version-" + version);
- }
+    return Path.of("src/test/resources/state-version-" + version);
+  }
 
- void unpackFiles() throws IOException {
+  void unpackFiles() throws IOException {
     try (var archive = new ZipInputStream(Files.newInputStream(getSource().resolve("files.zip")))) {
       for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
         Path file = root.resolve(entry.getName());
         Files.createDirectories(entry.isDirectory() ? file : file.getParent());
- if (!entry.isDirectory()) { Files.copy(archive, file); }
+        if (!entry.isDirectory()) {
+          Files.copy(archive, file);
+        }
       }
     }
     for (Path file : FileTrees.listFiles(root.resolve("state/log"))) {
@@ -71,7 +73,9 @@ record StateFixture(Path root, int version) {
     if (version >= 2) {
       for (String line : Files.readAllLines(root.resolve("identities.txt"))) {
         String[] columns = line.split(" ", 2);
-        identities.put(columns[0], new FileStorage().findIdentity(StoragePath.of(root.resolve(columns[1]))).orElseThrow());
+        identities.put(
+            columns[0],
+            new FileStorage().findIdentity(StoragePath.of(root.resolve(columns[1]))).orElseThrow());
       }
     }
     return identities;
@@ -102,7 +106,8 @@ record StateFixture(Path root, int version) {
     }
     List<ByteString> uris = relocated.build().getField(URI_FIELD).getLengthDelimitedList();
     if (!message.getField(MODIFICATION_TIME_FIELD).getVarintList().isEmpty()
-        && uris.size() == 1 && uris.getFirst().toStringUtf8().startsWith("file://")) {
+        && uris.size() == 1
+        && uris.getFirst().toStringUtf8().startsWith("file://")) {
       Path input = Path.of(StoragePath.parse(uris.getFirst().toStringUtf8()).path());
       ByteString fileId = ByteString.copyFromUtf8(Files.getAttribute(input, "unix:ino").toString());
       relocated.addField(FILE_ID_FIELD, Field.newBuilder().addLengthDelimited(fileId).build());

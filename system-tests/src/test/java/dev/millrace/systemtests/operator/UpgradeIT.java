@@ -1,7 +1,4 @@
 package dev.millrace.systemtests.operator;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Map;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,20 +10,32 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Starts a cluster on the state directories of releases 0.1.0 and 0.2.0. */
 class UpgradeIT {
-  private static final Map<Integer, String> VALID_TOKENS_BY_VERSION = Map.of(1, "millrace_da62c880763fad78efec3660045c2b8ad6f1caed771886a4e70e86c5e34c8cea", 2, "millrace_9d753607c0be52fd86d4dc743c984b7ec250d2c31524d2a2c31c5957c58a32e0");
-  private static final Map<Integer, String> REVOKED_TOKENS_BY_VERSION = Map.of(1, "millrace_c94716b8cc78aaa477279375e58bd08bd9243d26bcc0de1a44538bfe9c9f6679", 2, "millrace_b6d0767acad77587f313a322ce8a2f801afd680cdc49aec4700614bca9a757db");
+  private static final Map<Integer, String> VALID_TOKENS_BY_VERSION =
+      Map.of(
+          1,
+          "millrace_da62c880763fad78efec3660045c2b8ad6f1caed771886a4e70e86c5e34c8cea",
+          2,
+          "millrace_9d753607c0be52fd86d4dc743c984b7ec250d2c31524d2a2c31c5957c58a32e0");
+  private static final Map<Integer, String> REVOKED_TOKENS_BY_VERSION =
+      Map.of(
+          1,
+          "millrace_c94716b8cc78aaa477279375e58bd08bd9243d26bcc0de1a44538bfe9c9f6679",
+          2,
+          "millrace_b6d0767acad77587f313a322ce8a2f801afd680cdc49aec4700614bca9a757db");
 
   @TempDir private Path directory;
 
   @ParameterizedTest
- @ValueSource(ints = {1, 2})
- void opensTheStateWholeAndResumesItsJobs(int version) throws Exception {
+  @ValueSource(ints = {1, 2})
+  void opensTheStateWholeAndResumesItsJobs(int version) throws Exception {
     var fixture = new StateFixture(directory, version);
     fixture.unpackFiles();
     Files.createFile(directory.resolve("gate"));
@@ -49,7 +58,10 @@ class UpgradeIT {
         assertPipelineResumes(cluster);
       }
       assertThat(SharedCluster.listNames(directory.resolve("output")))
-          .isEqualTo(version == 1 ? List.of("committed", "mapping", "reducing") : List.of("committed", "mapping", "pipeline", "reducing"));
+          .isEqualTo(
+              version == 1
+                  ? List.of("committed", "mapping", "reducing")
+                  : List.of("committed", "mapping", "pipeline", "reducing"));
       assertThat(cluster.runCommand("logs", "reducing").stdout())
           .as("finished reducers do not run again")
           .containsOnlyOnce("started REDUCE 0");
@@ -67,7 +79,8 @@ class UpgradeIT {
         .as("the duration under the earlier release, because the stage does not run again")
         .isEqualTo(918);
     assertThat(SharedCluster.readRows(directory.resolve("output/pipeline/keys")))
-        .containsExactlyInAnyOrderElementsOf(SharedCluster.readRows(directory.resolve("output/mapping")));
+        .containsExactlyInAnyOrderElementsOf(
+            SharedCluster.readRows(directory.resolve("output/mapping")));
     assertThat(SharedCluster.readRows(directory.resolve("output/pipeline/parities")))
         .containsExactly("0\t" + (324 + 330 + 336 + 342), "1\t" + (327 + 333 + 339 + 345));
   }
@@ -95,8 +108,12 @@ class UpgradeIT {
     assertThat(cluster.runCommand("logs", "committed").stdout()).contains("started REDUCE 2");
     assertThat(cluster.runCommand("status", "failed").stdout()).contains("exited with status 7");
     assertThat(cluster.runCommand("logs", "failed").stdout()).contains("rejected");
-    assertThat(listJobsWithToken(cluster, VALID_TOKENS_BY_VERSION.get(fixture.version())).exitCode()).isZero();
-    assertThat(listJobsWithToken(cluster, REVOKED_TOKENS_BY_VERSION.get(fixture.version())).exitCode()).isNotZero();
+    assertThat(
+            listJobsWithToken(cluster, VALID_TOKENS_BY_VERSION.get(fixture.version())).exitCode())
+        .isZero();
+    assertThat(
+            listJobsWithToken(cluster, REVOKED_TOKENS_BY_VERSION.get(fixture.version())).exitCode())
+        .isNotZero();
   }
 
   /** Later releases may add members to an object. */
