@@ -12,12 +12,17 @@ public final class Utf8 {
 
   /** Encodes {@code string}, or throws if it contains an unpaired surrogate. */
   public static byte[] encode(String string) {
-    for (int index = 0; index < string.length(); index++) {
+    byte[] encoded = string.getBytes(StandardCharsets.UTF_8);
+    // The JDK writes a question mark for an unpaired surrogate. The check starts at or before the
+    // first.
+    int index = Bytes.findByte(encoded, 0, encoded.length, (byte) '?');
+    index = Math.max(0, index - (encoded.length - string.length()));
+    for (; index < string.length(); index++) {
       if (Character.isSurrogate(string.charAt(index))) {
         checkSurrogate(string, index);
       }
     }
-    return string.getBytes(StandardCharsets.UTF_8);
+    return encoded;
   }
 
   private static void checkSurrogate(String string, int index) {

@@ -3,6 +3,7 @@ package dev.millrace.engine.aggregate;
 import dev.millrace.engine.codec.Decoder;
 import dev.millrace.engine.codec.Encoders;
 import dev.millrace.engine.codec.Encoding;
+import dev.millrace.engine.codec.RowBuffer;
 import dev.millrace.engine.program.Aggregates;
 import dev.millrace.engine.program.Aggregates.Column;
 import dev.millrace.engine.program.Aggregates.ColumnType;
@@ -89,6 +90,14 @@ public final class ValueAggregator {
   /** Like {@link #finishValue}, but in {@link Encoding#VALUE}; requires that no sum overflows. */
   public int finishTotal() {
     return encodeResult(Encoding.VALUE);
+  }
+
+  /** Like {@link #finishTotal}, but formats the columns, which must all be integers. */
+  public void finishIntegers(RowBuffer row) {
+    for (long total : lows) {
+      row.appendLong(total);
+    }
+    isEmpty = true;
   }
 
   /** Returns a padded array. */

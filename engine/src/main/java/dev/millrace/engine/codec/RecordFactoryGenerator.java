@@ -117,9 +117,7 @@ public final class RecordFactoryGenerator extends ClassGenerator {
   private void readObject(CodeBuilder code, DataType type, int slot) {
     switch (type.kind()) {
       case TEXT -> invokeGetter(code, slot, "getText", Text.class);
-      case STRING ->
-          invokeGetter(code, slot, "getText", Text.class)
-              .invokevirtual(describeClass(Text.class), "toString", describeMethod(String.class));
+      case STRING -> invokeGetter(code, slot, "getString", String.class);
       case BYTES -> invokeGetter(code, slot, "getBytes", byte[].class);
       case INT -> invokeGetter(code, slot, "getInt", int.class);
       case LONG -> invokeGetter(code, slot, "getLong", long.class);

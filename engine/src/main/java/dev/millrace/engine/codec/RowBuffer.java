@@ -6,8 +6,7 @@ import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.program.TaskContext;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
+import java.time.LocalDate;
 import java.util.Arrays;
 import java.util.Optional;
 
@@ -21,11 +20,19 @@ public final class RowBuffer {
   private static final int MAX_INSTANT_BYTES = 30;
   private static final long YEAR_10000_EPOCH_SECOND = 253_402_300_800L;
   private static final long EIGHT_DIGITS = 100_000_000;
+  private static final long SECONDS_PER_DAY = 86_400;
+
+  // "0000-00-", "00T" and "00:00:00" as little-endian words.
+  private static final long MONTH_TEMPLATE = 0x2D30302D30303030L;
+  private static final long DAY_TEMPLATE = 0x543030;
+  private static final long TIME_TEMPLATE = 0x30303A30303A3030L;
 
   private byte[] bytes = new byte[INITIAL_BYTES];
   private int rowStart;
   private int position;
   private int rowCount;
+  private long formattedEpochDay = -1;
+  private long dateDigits;
 
   /** For each text that has not been checked: the start of its row, its start and its end. */
   private int[] uncheckedOffsets = new int[0];
@@ -164,14 +171,24 @@ public final class RowBuffer {
       appendToken(Instant.ofEpochSecond(epochSecond, nanos).toString());
       return;
     }
-    var time = LocalDateTime.ofEpochSecond(epochSecond, 0, ZoneOffset.UTC);
+    if (epochSecond / SECONDS_PER_DAY != formattedEpochDay) {
+      formattedEpochDay = epochSecond / SECONDS_PER_DAY;
+      LocalDate date = LocalDate.ofEpochDay(formattedEpochDay);
+      dateDigits =
+          spreadDigits(
+              date.getYear() * 10_000L + date.getMonthValue() * 100L + date.getDayOfMonth());
+    }
+    long second = epochSecond % SECONDS_PER_DAY;
     reserveBytes(MAX_INSTANT_BYTES);
-    appendDigits(time.getYear(), 4, '-');
-    appendDigits(time.getMonthValue(), 2, '-');
-    appendDigits(time.getDayOfMonth(), 2, 'T');
-    appendDigits(time.getHour(), 2, ':');
-    appendDigits(time.getMinute(), 2, ':');
-    appendDigits(time.getSecond(), 2, nanos == 0 ? 'Z' : '.');
+    Bytes.writeWord(bytes, position, Long.expand(dateDigits, 0x00FFFF00FFFFFFFFL) | MONTH_TEMPLATE);
+    Bytes.writeWord(bytes, position + 8, dateDigits >>> 48 | DAY_TEMPLATE);
+    Bytes.writeWord(
+        bytes,
+        position + 11,
+        spreadDigits(second / 3600 * 1_000_000 + second / 60 % 60 * 1000 + second % 60)
+            | TIME_TEMPLATE);
+    position += 19;
+    bytes[position++] = (byte) (nanos == 0 ? 'Z' : '.');
     if (nanos % 1000 != 0) {
       appendDigits(nanos, 9, 'Z');
     } else if (nanos % 1_000_000 != 0) {

@@ -1,6 +1,8 @@
 package dev.millrace.engine.javajob;
 
+import dev.millrace.engine.aggregate.ValueAggregator;
 import dev.millrace.engine.codec.ColumnFormatter;
+import dev.millrace.engine.codec.DataType.Kind;
 import dev.millrace.engine.codec.Decoder;
 import dev.millrace.engine.codec.EncodedRow;
 import dev.millrace.engine.codec.Encoding;
@@ -20,6 +22,11 @@ final class AggregateLoop implements Runnable {
   private final @Nullable KeyPartitioner partitioner;
   private final ColumnFormatter valueFormatter;
   private final RowBuffer rows;
+  private final Decoder value = new Decoder();
+
+  /** Whether totals are only written as the text of integers, and so need no encoding. */
+  private final boolean writesOnlyIntegers;
+
   private final EncodedRow tableRow = new EncodedRow();
 
   AggregateLoop(JobInstance instance, SortedRecords input, RowSink output) {
@@ -34,6 +41,11 @@ final class AggregateLoop implements Runnable {
         output instanceof ResultSink result
             ? new ResultOutput(instance, cursor, result.records(), null)
             : null;
+    this.writesOnlyIntegers =
+        results == null
+            && !(sink instanceof TableSink)
+            && code.jobClass.valueType().getColumns().stream()
+                .allMatch(column -> column.kind() == Kind.LONG || column.kind() == Kind.INT);
   }
 
   @Override
@@ -57,27 +69,36 @@ final class AggregateLoop implements Runnable {
   }
 
   private void writeGroup() {
-    Decoder value = cursor.foldGroup();
+    ValueAggregator totals = cursor.foldGroup();
     checkPartition();
-    if (results != null) {
-      results.addEncodedRecord(value);
-    }
     try {
-      if (sink instanceof TableSink table) {
-        instance.context.checkCancelled();
-        tableRow.clear();
-        cursor.addGroupColumns(tableRow);
-        valueFormatter.addColumns(
-            value.getBytes(), value.getPosition(), value.getRemainingLength(), tableRow);
-        table.writeRow(tableRow);
-      } else if (sink != null) {
+      if (writesOnlyIntegers) {
         cursor.appendGroupColumns(rows);
-        valueFormatter.appendColumns(
-            value.getBytes(), value.getPosition(), value.getRemainingLength(), rows);
+        totals.finishIntegers(rows);
         rows.endRow();
+      } else {
+        int length = totals.finishTotal();
+        writeEncodedTotals(totals.getValueBytes(), length);
       }
     } catch (IllegalArgumentException exception) {
       throw UserErrors.createRowFailure(cursor.describeKey(), exception);
+    }
+  }
+
+  private void writeEncodedTotals(byte[] bytes, int length) {
+    if (results != null) {
+      results.addEncodedRecord(value.reset(bytes, 0, length));
+    }
+    if (sink instanceof TableSink table) {
+      instance.context.checkCancelled();
+      tableRow.clear();
+      cursor.addGroupColumns(tableRow);
+      valueFormatter.addColumns(bytes, 0, length, tableRow);
+      table.writeRow(tableRow);
+    } else if (sink != null) {
+      cursor.appendGroupColumns(rows);
+      valueFormatter.appendColumns(bytes, 0, length, rows);
+      rows.endRow();
     }
   }
 

@@ -87,7 +87,8 @@ final class GroupCursor {
         if (input.nextValue()) {
           if (aggregator != null) {
             foldKey(aggregator);
-            finishFold(aggregator);
+            checkOverflow(aggregator);
+            foldedLength = aggregator.finishTotal();
           }
           return true;
         }
@@ -100,8 +101,8 @@ final class GroupCursor {
     }
   }
 
-  /** Folds the values of all keys of the group, and opens the result. */
-  Decoder foldGroup() {
+  /** Folds the values of all keys of the group. The caller finishes the returned fold. */
+  ValueAggregator foldGroup() {
     ValueAggregator groupAggregator = Objects.requireNonNull(aggregator);
     while (!isGroupEnded) {
       if (input.nextValue()) {
@@ -109,8 +110,8 @@ final class GroupCursor {
       }
       isGroupEnded = !(groupsByPrefix && nextKeyOfGroup());
     }
-    finishFold(groupAggregator);
-    return openValue();
+    checkOverflow(groupAggregator);
+    return groupAggregator;
   }
 
   /** Adds the current value and the key's remaining ones. */
@@ -120,7 +121,7 @@ final class GroupCursor {
     } while (input.nextValue());
   }
 
-  private void finishFold(ValueAggregator source) {
+  private void checkOverflow(ValueAggregator source) {
     ValueAggregator.Overflow overflow = source.findOverflow();
     if (overflow != null) {
       DataType column = valueColumns.get(overflow.columnIndex());
@@ -133,7 +134,6 @@ final class GroupCursor {
                   overflow.total(),
                   column.kind() == DataType.Kind.INT ? "an int" : "a long"));
     }
-    foldedLength = source.finishTotal();
   }
 
   private boolean nextKeyOfGroup() {

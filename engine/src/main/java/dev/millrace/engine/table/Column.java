@@ -76,6 +76,10 @@ public abstract class Column {
     throw createTypeError(row, "text");
   }
 
+  public String getString(int row) {
+    return getText(row).toString();
+  }
+
   /** Returns an array that the caller owns. */
   public byte[] getBytes(int row) {
     throw createTypeError(row, "bytes");

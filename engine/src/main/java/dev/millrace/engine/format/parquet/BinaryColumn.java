@@ -38,6 +38,14 @@ final class BinaryColumn extends TextColumn {
   }
 
   @Override
+  public String getString(int row) {
+    StringCache strings = reader.dictionaryStrings;
+    return strings == null
+        ? getText(row).toString()
+        : strings.getString(reader.bytes, readRange(row));
+  }
+
+  @Override
   public byte[] getBytes(int row) {
     long range = readRange(row);
     return Arrays.copyOfRange(reader.bytes, ByteRange.getStart(range), ByteRange.getEnd(range));

@@ -4,6 +4,7 @@ import dev.millrace.api.internal.ByteRange;
 import java.io.IOException;
 import java.util.Arrays;
 import org.apache.parquet.format.Type;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decodes one leaf column a batch at a time.
@@ -23,6 +24,9 @@ final class LeafReader {
 
   /** Whether each value is known to be valid UTF-8. */
   boolean isValidUtf8;
+
+  /** Present if the batch's values come from a dictionary of valid UTF-8. */
+  @Nullable StringCache dictionaryStrings;
 
   /** The number of entries whose levels are in the arrays; 0 if each row has one value. */
   int entryCount;
@@ -73,10 +77,11 @@ final class LeafReader {
 
   void readRows(int rowCount) throws IOException {
     int valueCount = leaf.repetitionLevel == 0 ? readFlatRows(rowCount) : readLists(rowCount);
+    dictionaryStrings =
+        checksUtf8 && leaf.repetitionLevel == 0 ? pages.findDictionaryStrings() : null;
     isValidUtf8 =
-        checksUtf8
-            && ((leaf.repetitionLevel == 0 && pages.hasUtf8Dictionary())
-                || PageSequence.areValidUtf8(bytes, values, valueCount));
+        dictionaryStrings != null
+            || (checksUtf8 && PageSequence.areValidUtf8(bytes, values, valueCount));
     hasNulls = valueCount < entryCount;
     if (hasNulls) {
       moveValuesToSlots(valueCount);

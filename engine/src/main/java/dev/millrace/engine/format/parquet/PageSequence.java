@@ -32,7 +32,8 @@ final class PageSequence {
   private byte[] dictionaryBytes = NO_BYTES;
   private long[] dictionary = {};
   private int dictionarySize;
-  private @Nullable Boolean isDictionaryUtf8;
+  private boolean isDictionaryChecked;
+  private @Nullable StringCache dictionaryStrings;
 
   PageSequence(SchemaNode leaf, ChunkReader chunk, boolean reusesBuffers) {
     this.leaf = leaf;
@@ -76,15 +77,17 @@ final class PageSequence {
     return valueDecoder;
   }
 
-  /** Returns whether the page's values come from a dictionary that holds only valid UTF-8. */
-  boolean hasUtf8Dictionary() {
+  /** Returns null unless the page's values come from a dictionary that holds only valid UTF-8. */
+  @Nullable StringCache findDictionaryStrings() {
     if (!(valueDecoder instanceof DictionaryDecoder)) {
-      return false;
+      return null;
     }
-    if (isDictionaryUtf8 == null) {
-      isDictionaryUtf8 = areValidUtf8(dictionaryBytes, dictionary, dictionarySize);
+    if (!isDictionaryChecked) {
+      isDictionaryChecked = true;
+      dictionaryStrings =
+          areValidUtf8(dictionaryBytes, dictionary, dictionarySize) ? new StringCache() : null;
     }
-    return isDictionaryUtf8;
+    return dictionaryStrings;
   }
 
   private void readDictionary(PageHeader header) throws IOException {
@@ -98,7 +101,7 @@ final class PageSequence {
     }
     new PlainDecoder(new PageCursor(dictionaryBytes, 0, length), leaf.element)
         .decodeValues(dictionary, 0, dictionarySize);
-    isDictionaryUtf8 = null;
+    isDictionaryChecked = false;
   }
 
   private void readDataPage(PageHeader header) throws IOException {

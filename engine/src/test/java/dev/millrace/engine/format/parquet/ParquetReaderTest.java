@@ -100,6 +100,24 @@ final class ParquetReaderTest {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "pyarrow-default",
+        "pyarrow-plain",
+        "pyarrow-dictionary-overflow",
+        "spark-default"
+      })
+  void stringsEqualTextsInEveryDictionary(String fixtureName) throws IOException {
+    record StringName(Optional<String> name) {}
+
+    assertThat(readRecords(copyFixture(fixtureName), StringName.class))
+        .isEqualTo(
+            FixtureRows.createRows().stream()
+                .map(row -> new StringName(row.name().map(Text::toString)))
+                .toList());
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {97, 1000, 9001})
   void eachRowGroupBelongsToOneSplit(int splitBytes) throws IOException {
     List<Integer> ids = new ArrayList<>();
