@@ -44,5 +44,31 @@ them read 59 GB, which was the whole remaining excess of the map stage.
 ## What it costs
 
 One more copy of each byte, from a pooled 256 KiB chunk into the map's buffer, and one round trip for each block. A read in the middle of a
-block still triggers the DataNode's kernel read-ahead: 500 KB cost 3.3 MiB and 2 MiB cost 7.3 MiB. That matters for Parquet's column chunks, and only the
-operator can change it.
+block still triggers the DataNode's kernel read-ahead: 500 KB cost 3.3 MiB and 2 MiB cost 7.3 MiB. That matters for Parquet's column chunks.
+
+## Stopping the kernel's read-ahead
+
+We believed that only the operator could change that, which is wrong for local block files. Pages that `POSIX_FADV_WILLNEED` has read start no read-ahead. Hadoop's local reader hides the file's
+path and reads up to 128 KiB past a range, so `LocalBlockStream` replaces it. A range that ends with its block gets no advice, which leaves scans of whole blocks as they were.
+
+The typed rollup on 1.9 GiB of cold Parquet, on five machines with `read_ahead_kb` = 8192, where tasks requested 40 to 70 MiB from each host:
+
+| | MiB that the five disks read |
+|---|---|
+| Before | 687, 693 |
+| With the advice | 300, 272, 270, 270, 270, 281 |
+
+Between 94% and 97% of the requested bytes were local. Reads over TCP still read ahead.
+
+## No races on disks that are all busy
+
+The limit of 1.4 s made every request a race once all disks were that late. It exists because a slow local disk would otherwise set its own timeout.
+The limit now rises with the longest request to any *other* server in the last minute, and a race that turns out to be needless supplies that sample.
+Unit tests show this; it has not been timed on machines.
+
+## Encryption zones and corrupt replicas
+
+Encrypted files went through Hadoop's stream, which was opened for each 4 MiB on a pooled thread. That called the KMS each time, as the process's user. The key is now
+decrypted once for each opened file, as the client's user, and the ciphertext is read like any other block.
+
+Each checksum error was reported at once, so a reader with faulty memory could make the NameNode count a block as missing. As in `DFSInputStream`, a replica is now reported only after another was read.

@@ -57,11 +57,6 @@ public final class OverflowDetector extends StorageOutput {
   }
 
   @Override
-  public void flush() throws IOException {
-    output.flush();
-  }
-
-  @Override
   public void close() {
     output.close();
   }

@@ -4,12 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.millrace.storage.hdfs.HdfsUser;
 import dev.millrace.storage.routing.RoutingStorage;
 import java.io.InputStream;
 import java.net.URI;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.crypto.key.KeyProvider;
 import org.apache.hadoop.crypto.key.KeyProviderFactory;
@@ -66,6 +69,44 @@ class EncryptionZoneTest {
           .hasMessageContaining("is the root of an encryption zone");
       assertThatThrownBy(() -> storage.moveFile(file, hdfs.getRoot().resolve("outside")))
           .isExactlyInstanceOf(StorageException.class);
+
+      assertAsksTheKmsOnceAsTheSubmitter(storage, zone, directory);
+    }
+  }
+
+  private static void assertAsksTheKmsOnceAsTheSubmitter(
+      Storage superuser, StoragePath zone, Path configuration) throws Exception {
+    superuser.setOwner(zone, "submitter", "submitter");
+    StoragePath file = zone.resolve("large");
+    byte[] content = new byte[9_000_001];
+    new Random(1).nextBytes(content);
+    try (var kms = new FakeKms()) {
+      HdfsProcesses.writeSiteFile(
+          configuration,
+          Map.of(
+              "dfs.client.ignore.namenode.default.kms.uri",
+              "true",
+              "hadoop.security.key.provider.path",
+              kms.getUri()));
+      var environment = Map.of("HADOOP_CONF_DIR", configuration.toString());
+      try (Storage storage =
+          HdfsUser.ofTokens("submitter", environment, new byte[0]).connect(zone)) {
+        storage.publishFile(file, content);
+        InputFile pinned = InputManifest.pinInputs(storage, List.of(file)).files().getFirst();
+        List<FileRange> ranges = List.of(new FileRange(0, 7), new FileRange(7, content.length - 7));
+        kms.decryptingUsers.clear();
+        try (InputStream input = storage.openPinnedFile(pinned).openRanges(ranges)) {
+          assertThat(Arrays.mismatch(input.readAllBytes(), content)).isNegative();
+        }
+        assertThat(kms.decryptingUsers).containsExactly("submitter");
+        assertThat(Arrays.mismatch(storage.readFile(file), content)).isNegative();
+
+        kms.deniesAccess = true;
+        assertThatThrownBy(() -> storage.openPinnedFile(pinned).openRanges(ranges).readAllBytes())
+            .isExactlyInstanceOf(StorageException.class);
+        assertThatThrownBy(() -> storage.publishFile(zone.resolve("denied"), content))
+            .isExactlyInstanceOf(StorageException.class);
+      }
     }
   }
 }

@@ -142,7 +142,7 @@ class HdfsStorageTest extends StorageContract {
   }
 
   @Test
-  void chargesAWriteToTheHostsOfItsPipeline() throws IOException {
+  void chargesEachReplicaOfAWriteToItsHost() throws IOException {
     var meter = new TransferMeter();
     storage.setTransferMeter(meter);
     try (StorageOutput output = storage.createFile(root.resolve("large"))) {
@@ -153,8 +153,20 @@ class HdfsStorageTest extends StorageContract {
     }
     TransferMeter.HostTotal total = meter.writes.listTotals().getFirst();
     assertThat(total.host()).isEqualTo("127.0.0.1");
-    assertThat(total.byteCount()).isBetween(1L << 20, 3L << 20);
+    assertThat(total.byteCount()).isEqualTo(2 * (3L << 20));
     assertThat(total.waitNanos()).isPositive();
+  }
+
+  @Test
+  void settingsThatTheNameNodeRefusesFailPermanently(@TempDir Path configuration)
+      throws IOException {
+    for (String key : List.of("dfs.blocksize", "dfs.replication")) {
+      HdfsProcesses.writeSiteFile(configuration, Map.of(key, "1024"));
+      try (var client = new RoutingStorage(Map.of("HADOOP_CONF_DIR", configuration.toString()))) {
+        assertThatThrownBy(() -> client.createFile(root.resolve("file")))
+            .isExactlyInstanceOf(StorageException.class);
+      }
+    }
   }
 
   @Test

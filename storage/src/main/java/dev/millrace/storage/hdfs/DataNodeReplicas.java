@@ -2,58 +2,62 @@ package dev.millrace.storage.hdfs;
 
 import dev.millrace.storage.BulkInputStream;
 import dev.millrace.storage.FileRange;
+import dev.millrace.storage.replica.CorruptReplicaException;
 import dev.millrace.storage.replica.Replica;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import org.apache.hadoop.conf.Configuration;
+import java.util.Optional;
 import org.apache.hadoop.fs.ChecksumException;
-import org.apache.hadoop.fs.StorageType;
 import org.apache.hadoop.hdfs.BlockReader;
-import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.DFSUtilClient;
-import org.apache.hadoop.hdfs.client.impl.BlockReaderFactory;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfoWithStorage;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
-import org.apache.hadoop.net.NetUtils;
-import org.apache.hadoop.security.UserGroupInformation;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/**
- * Reads a block from one chosen DataNode, which Hadoop's public streams cannot do. This is the only
- * user of Hadoop's private block reader. Thread-safe.
- */
+/** Reads a block from one chosen DataNode, which Hadoop's public streams cannot do. Thread-safe. */
 final class DataNodeReplicas {
+  private static final Logger LOG = LoggerFactory.getLogger(DataNodeReplicas.class);
+
   /** A DataNode whose latest heartbeat is this much older than another's may be stale. */
   private static final long MAX_HEARTBEAT_LAG_MILLIS = 4_000;
 
-  private final DFSClient client;
-  private final Configuration configuration;
-  private final UserGroupInformation user = UserGroupInformation.getCurrentUser();
+  private final HdfsClient client;
+  private final LocalBlocks localBlocks;
 
   /** Known once a DataNode of this host has appeared among a block's locations. */
   private volatile @Nullable String localRack;
 
-  DataNodeReplicas(DFSClient client, Configuration configuration) throws IOException {
+  DataNodeReplicas(HdfsClient client) {
     this.client = client;
-    this.configuration = configuration;
+    localBlocks = new LocalBlocks(client);
   }
 
-  /** Returns the replicas in random order, so that readers of one block start on different ones. */
-  List<Replica> listReplicas(String path, LocatedBlock block, List<String> avoidedHosts)
+  /**
+   * Returns the replicas in random order, so that readers of one block start on different ones.
+   *
+   * @param endOffset the offset in the file at which the reader will stop
+   */
+  List<Replica> listReplicas(
+      LocatedBlock block,
+      List<DatanodeInfoWithStorage> nodes,
+      long endOffset,
+      List<String> avoidedHosts)
       throws IOException {
-    DatanodeInfo[] nodes = block.getLocations();
+    boolean allowsReadAhead = endOffset == block.getStartOffset() + block.getBlockSize();
     long latestHeartbeatMillis = Long.MIN_VALUE;
     for (DatanodeInfo node : nodes) {
       latestHeartbeatMillis = Math.max(latestHeartbeatMillis, node.getLastUpdateMonotonic());
     }
     List<Replica> replicas = new ArrayList<>();
-    for (int index = 0; index < nodes.length; index++) {
-      DatanodeInfo node = nodes[index];
-      StorageType storageType = block.getStorageTypes()[index];
+    for (DatanodeInfoWithStorage node : nodes) {
       boolean isAvoided =
           avoidedHosts.contains(node.getHostName())
               || avoidedHosts.contains(node.getIpAddr())
@@ -64,14 +68,14 @@ final class DataNodeReplicas {
               node.getHostName(),
               node.getXferAddr(),
               isAvoided ? Replica.Tier.AVOIDED : getDistanceTier(node),
-              range -> openReplica(path, block, node, storageType, range)));
+              range -> openReplica(block, node, range, allowsReadAhead)));
     }
     Collections.shuffle(replicas);
     return replicas;
   }
 
   private Replica.Tier getDistanceTier(DatanodeInfo node) throws IOException {
-    if (DFSUtilClient.isLocalAddress(new InetSocketAddress(node.getIpAddr(), 0))) {
+    if (isLocal(node)) {
       localRack = node.getNetworkLocation();
       return Replica.Tier.LOCAL;
     }
@@ -80,39 +84,45 @@ final class DataNodeReplicas {
         : Replica.Tier.REMOTE;
   }
 
+  private static boolean isLocal(DatanodeInfo node) throws IOException {
+    return DFSUtilClient.isLocalAddress(new InetSocketAddress(node.getIpAddr(), 0));
+  }
+
   private InputStream openReplica(
-      String path, LocatedBlock block, DatanodeInfo node, StorageType storageType, FileRange range)
+      LocatedBlock block, DatanodeInfoWithStorage node, FileRange range, boolean allowsReadAhead)
       throws IOException {
-    String address = node.getXferAddr(client.getConf().isConnectToDnViaHostname());
-    BlockReader reader =
-        new BlockReaderFactory(client.getConf())
-            .setConfiguration(configuration)
-            .setUserGroupInformation(user)
-            .setClientName(client.getClientName())
-            .setClientCacheContext(client.getClientContext())
-            .setCachingStrategy(client.getDefaultReadCachingStrategy())
-            .setRemotePeerFactory(client)
-            .setInetSocketAddress(NetUtils.createSocketAddr(address))
-            .setDatanodeInfo(node)
-            .setStorageType(storageType)
-            .setFileName(path)
-            .setBlock(block.getBlock())
-            .setBlockToken(block.getBlockToken())
-            .setStartOffset(range.offset() - block.getStartOffset())
-            .setLength(range.length())
-            .setVerifyChecksum(true)
-            .setAllowShortCircuitLocalReads(true)
-            .build();
-    return new BulkInputStream() {
+    var blockRange = new FileRange(range.offset() - block.getStartOffset(), range.length());
+    Optional<InputStream> local =
+        isLocal(node) && !node.getStorageType().isTransient() // Those have no checksums.
+            ? localBlocks.tryOpenRange(block, node, blockRange, allowsReadAhead)
+            : Optional.empty();
+    InputStream input =
+        local.isPresent() ? local.get() : asStream(client.openReplica(block, node, blockRange));
+    return new FilterInputStream(input) {
       @Override
       public int read(byte[] bytes, int offset, int length) throws IOException {
         try {
-          return reader.read(bytes, offset, length);
+          return input.read(bytes, offset, length);
         } catch (ChecksumException e) {
-          client.reportBadBlocks(
-              new LocatedBlock[] {new LocatedBlock(block.getBlock(), new DatanodeInfo[] {node})});
-          throw e;
+          throw new CorruptReplicaException(e, () -> reportReplica(block, node));
         }
+      }
+    };
+  }
+
+  private void reportReplica(LocatedBlock block, DatanodeInfo node) {
+    try {
+      client.reportCorruptReplica(block.getBlock(), node);
+    } catch (IOException e) {
+      LOG.warn("Cannot report the corrupt replica of {} on {}", block.getBlock(), node, e);
+    }
+  }
+
+  private static InputStream asStream(BlockReader reader) {
+    return new BulkInputStream() {
+      @Override
+      public int read(byte[] bytes, int offset, int length) throws IOException {
+        return reader.read(bytes, offset, length);
       }
 
       @Override

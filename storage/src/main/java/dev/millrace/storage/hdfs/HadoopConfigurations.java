@@ -21,14 +21,7 @@ final class HadoopConfigurations {
   private static final Map<String, String> DEFAULTS =
       Map.ofEntries(
           entry("dfs.client.socket-timeout", "6000"),
-          entry("dfs.datanode.socket.write.timeout", "10000"),
           entry("dfs.client.retry.window.base", "200"),
-          // close() polls the NameNode: from 2 ms instead of 400 ms, for about 20 s in all.
-          entry("dfs.client.block.write.locateFollowingBlock.initial.delay.ms", "2"),
-          entry("dfs.client.block.write.locateFollowingBlock.max.delay.ms", "500"),
-          entry("dfs.client.block.write.locateFollowingBlock.retries", "48"),
-          // A write continues on two DataNodes if no third is available.
-          entry("dfs.client.block.write.replace-datanode-on-failure.min-replication", "2"),
           entry("ipc.client.connect.timeout", "3000"),
           entry("ipc.client.connect.max.retries", "1"),
           entry("ipc.client.connect.max.retries.on.timeouts", "1"),
@@ -46,8 +39,7 @@ final class HadoopConfigurations {
   private static final Map<String, String> SHORT_CIRCUIT_DEFAULTS =
       Map.of(
           "dfs.client.read.shortcircuit", "true",
-          "dfs.client.use.legacy.blockreader.local", "true",
-          "dfs.client.read.shortcircuit.buffer.size", "131072");
+          "dfs.client.use.legacy.blockreader.local", "true");
 
   private static boolean loggedIn;
 

@@ -12,6 +12,8 @@ import java.util.Objects;
 import java.util.regex.Pattern;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.ParentNotDirectoryException;
+import org.apache.hadoop.hdfs.UnknownCipherSuiteException;
+import org.apache.hadoop.hdfs.UnknownCryptoProtocolVersionException;
 import org.apache.hadoop.hdfs.protocol.AclException;
 import org.apache.hadoop.ipc.RemoteException;
 import org.apache.hadoop.ipc.RpcNoSuchMethodException;
@@ -22,7 +24,8 @@ final class HdfsErrors {
   /** Refusals of the NameNode and the KMS that have no exception class of their own. */
   private static final Pattern PERMANENT_REASON =
       Pattern.compile(
-          "can't be moved (from|into) (an )?encryption zone|No KeyProvider is configured|HTTP status \\[403\\]");
+          "can't be moved (from|into) (an )?encryption zone|No KeyProvider is configured|HTTP status \\[403\\]"
+              + "|Specified block size|Requested replication factor");
 
   /** Remote exceptions that the client cannot unwrap. */
   private static final Pattern PERMANENT_REMOTE_CLASS =
@@ -92,7 +95,11 @@ final class HdfsErrors {
           new StorageException(message, cause);
       case RpcNoSuchMethodException _ ->
           new StorageException(message + "; this version of HDFS is not supported", cause);
-      case ParentNotDirectoryException _, AclException _ -> new StorageException(message, cause);
+      case ParentNotDirectoryException _,
+          AclException _,
+          UnknownCipherSuiteException _,
+          UnknownCryptoProtocolVersionException _ ->
+          new StorageException(message, cause);
       case IOException _ when PERMANENT_REASON.matcher(reason).find() ->
           new StorageException(message, cause);
       case RemoteException remote

@@ -8,22 +8,20 @@ import dev.millrace.storage.InputFile;
 import dev.millrace.storage.PinnedFile;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
+import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.TransferMeter;
 import dev.millrace.storage.replica.Extent;
 import dev.millrace.storage.replica.Replica;
 import dev.millrace.storage.replica.ReplicaReader;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import org.apache.hadoop.conf.Configuration;
-import org.apache.hadoop.hdfs.DFSClient;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfoWithStorage;
 import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
-import org.apache.hadoop.ipc.RemoteException;
-import org.apache.hadoop.ipc.RpcNoSuchMethodException;
 import org.jspecify.annotations.Nullable;
 
 /** Opens pinned input files, and resolves their ranges to blocks and replicas. Thread-safe. */
@@ -32,25 +30,56 @@ final class HdfsInputFiles implements AutoCloseable {
   private static final long MAX_LOCATED_FILE_BYTES = 2L << 30;
 
   private final Storage storage;
-  private final DFSClient client;
+  private final HdfsClient client;
   private final DataNodeReplicas dataNodes;
   private final ReplicaReader reader = new ReplicaReader();
 
-  HdfsInputFiles(Storage storage, DFSClient client, Configuration configuration)
-      throws IOException {
+  HdfsInputFiles(Storage storage, HdfsClient client) {
     this.storage = storage;
     this.client = client;
-    dataNodes = new DataNodeReplicas(client, configuration);
+    dataNodes = new DataNodeReplicas(client);
   }
 
   PinnedFile openPinnedFile(InputFile file, List<String> avoidedHosts, TransferMeter meter)
       throws StorageException {
     LocatedBlocks allBlocks = verifyAndLocateFile(file);
-    return ranges ->
-        reader.openExtents(
-            file.path(),
-            callHadoop(file.path(), () -> listExtents(file, allBlocks, ranges, avoidedHosts)),
-            meter);
+    return new PinnedFile() {
+      private volatile @Nullable FileCipher cipher;
+
+      @Override
+      public InputStream openRanges(List<FileRange> ranges) throws StorageException {
+        return ranges.isEmpty()
+            ? InputStream.nullInputStream()
+            : reader.openExtents(
+                file.path(), callHadoop(file.path(), () -> resolveRanges(ranges)), meter);
+      }
+
+      private List<Extent> resolveRanges(List<FileRange> ranges) throws IOException {
+        LocatedBlocks blocks = allBlocks == null ? locateRanges(file, ranges) : allBlocks;
+        if (cipher == null && blocks.getFileEncryptionInfo() != null) {
+          cipher = client.decryptKey(blocks.getFileEncryptionInfo());
+        }
+        return listExtents(file, blocks, ranges, cipher, avoidedHosts);
+      }
+    };
+  }
+
+  /** Reads the end of one block of an open file from {@code nodes}, without decrypting it. */
+  InputStream openStoredRange(
+      StoragePath path, FileRange range, List<DatanodeInfoWithStorage> nodes)
+      throws StorageException {
+    List<Replica> replicas =
+        callHadoop(
+            path,
+            () -> {
+              // This call issues a token for reading. The last block has no length yet.
+              LocatedBlocks blocks = client.locateBlocks(path.path(), range);
+              LocatedBlock last = blocks.getLastLocatedBlock();
+              LocatedBlock block = last.getStartOffset() <= range.offset() ? last : blocks.get(0);
+              block.getBlock().setNumBytes(range.getEnd() - block.getStartOffset());
+              return dataNodes.listReplicas(block, nodes, range.getEnd(), List.of());
+            });
+    return reader.openExtents(path, List.of(new Extent(range, replicas)), new TransferMeter());
   }
 
   @Override
@@ -61,7 +90,8 @@ final class HdfsInputFiles implements AutoCloseable {
   /** Compares the file with the manifest. Returns its blocks if the same call could list them. */
   private @Nullable LocatedBlocks verifyAndLocateFile(InputFile file) throws StorageException {
     if (file.length() <= MAX_LOCATED_FILE_BYTES) {
-      HdfsLocatedFileStatus status = callHadoop(file.path(), () -> locateFile(file)).orElse(null);
+      HdfsLocatedFileStatus status =
+          callHadoop(file.path(), () -> client.findLocatedStatus(file.path().path())).orElse(null);
       if (status != null
           && Long.toString(status.getFileId()).equals(file.fileId())
           && status.getLen() == file.length()
@@ -74,33 +104,15 @@ final class HdfsInputFiles implements AutoCloseable {
     return null;
   }
 
-  private Optional<HdfsLocatedFileStatus> locateFile(InputFile file) throws IOException {
-    try {
-      return Optional.ofNullable(client.getLocatedFileInfo(file.path().path(), true));
-    } catch (RemoteException e) {
-      if (e.unwrapRemoteException() instanceof RpcNoSuchMethodException) {
-        return Optional.empty(); // HDFS has this call since 3.1.
-      }
-      throw e;
-    }
-  }
-
   private List<Extent> listExtents(
       InputFile file,
-      @Nullable LocatedBlocks allBlocks,
+      LocatedBlocks blocks,
       List<FileRange> ranges,
+      @Nullable FileCipher cipher,
       List<String> avoidedHosts)
       throws IOException {
-    if (ranges.isEmpty()) {
-      return List.of();
-    }
-    LocatedBlocks blocks = allBlocks == null ? locateRanges(file, ranges) : allBlocks;
-    // Hadoop's own stream renews tokens and locations, decrypts, and decodes erasure-coded blocks.
     var fallback =
-        new Replica(
-            "", "", Replica.Tier.FALLBACK, range -> storage.openFile(file.path(), range.offset()));
-    boolean isPlain =
-        blocks.getFileEncryptionInfo() == null && blocks.getErasureCodingPolicy() == null;
+        new Replica("", "", Replica.Tier.FALLBACK, range -> openFallback(file.path(), range));
     List<Extent> extents = new ArrayList<>();
     for (FileRange range : ranges) {
       for (long offset = range.offset(); offset < range.getEnd(); ) {
@@ -111,10 +123,15 @@ final class HdfsInputFiles implements AutoCloseable {
         LocatedBlock block = blocks.get(blockIndex);
         long endOffset = Math.min(range.getEnd(), block.getStartOffset() + block.getBlockSize());
         List<Replica> replicas = new ArrayList<>();
-        if (isPlain) {
-          replicas.addAll(dataNodes.listReplicas(file.path().path(), block, avoidedHosts));
+        if (blocks.getErasureCodingPolicy() == null) {
+          replicas.addAll(
+              dataNodes.listReplicas(
+                  block, List.of(block.getLocations()), endOffset, avoidedHosts));
         }
         replicas.add(fallback);
+        if (cipher != null) {
+          replicas.replaceAll(replica -> decryptReplica(replica, cipher));
+        }
         extents.add(new Extent(new FileRange(offset, endOffset - offset), replicas));
         offset = endOffset;
       }
@@ -122,9 +139,23 @@ final class HdfsInputFiles implements AutoCloseable {
     return extents;
   }
 
+  /** Hadoop's own stream renews tokens and locations, and decodes erasure-coded blocks. */
+  private InputStream openFallback(StoragePath path, FileRange range) throws StorageException {
+    return new HdfsInput(
+        path, callHadoop(path, () -> client.openStoredBytes(path.path(), range.offset())));
+  }
+
+  private static Replica decryptReplica(Replica stored, FileCipher cipher) {
+    return new Replica(
+        stored.host(),
+        stored.server(),
+        stored.tier(),
+        range -> cipher.decryptInput(stored.opener().openRange(range), range.offset()));
+  }
+
   private LocatedBlocks locateRanges(InputFile file, List<FileRange> ranges) throws IOException {
     long offset = ranges.stream().mapToLong(FileRange::offset).min().orElseThrow();
     long endOffset = ranges.stream().mapToLong(FileRange::getEnd).max().orElseThrow();
-    return client.getLocatedBlocks(file.path().path(), offset, endOffset - offset);
+    return client.locateBlocks(file.path().path(), new FileRange(offset, endOffset - offset));
   }
 }

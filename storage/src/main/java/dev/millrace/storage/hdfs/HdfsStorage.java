@@ -9,7 +9,6 @@ import dev.millrace.storage.HostPreferences;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.LocatedStatus;
 import dev.millrace.storage.OverflowDetector;
-import dev.millrace.storage.PathExistsException;
 import dev.millrace.storage.PathNotFoundException;
 import dev.millrace.storage.Permissions;
 import dev.millrace.storage.PinnedFile;
@@ -20,7 +19,6 @@ import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.TransferMeter;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,11 +27,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.apache.hadoop.conf.Configuration;
-import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileSystem;
-import org.apache.hadoop.fs.FsServerDefaults;
 import org.apache.hadoop.fs.LocatedFileStatus;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
@@ -42,11 +39,9 @@ import org.apache.hadoop.fs.permission.AclEntry;
 import org.apache.hadoop.fs.permission.AclStatus;
 import org.apache.hadoop.fs.permission.AclUtil;
 import org.apache.hadoop.fs.permission.FsPermission;
-import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
-import org.apache.hadoop.hdfs.protocol.HdfsConstants;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
@@ -54,21 +49,22 @@ import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
 
 /** Storage on one HDFS name service. */
 public final class HdfsStorage implements Storage {
-  private static final int BUFFER_BYTES = 64 << 10;
-  private static final int DEFAULT_DATANODE_PORT = 9866;
 
-  private final HedgedFileWriter smallFiles = new HedgedFileWriter(this);
   private final InlineFiles inlineFiles;
   private final DistributedFileSystem fileSystem;
+  private final HdfsClient client;
   private final Configuration site;
   private final HdfsInputFiles inputFiles;
+  private final HdfsOutputFiles outputFiles;
   private volatile HostPreferences preferences = HostPreferences.NONE;
   private volatile TransferMeter meter = new TransferMeter();
 
   private HdfsStorage(DistributedFileSystem fileSystem, Configuration site) throws IOException {
     this.fileSystem = fileSystem;
-    inlineFiles = new InlineFiles(this, fileSystem.getClient());
-    inputFiles = new HdfsInputFiles(this, fileSystem.getClient(), fileSystem.getConf());
+    client = new HdfsClient(fileSystem);
+    inlineFiles = new InlineFiles(this, client);
+    inputFiles = new HdfsInputFiles(this, client);
+    outputFiles = new HdfsOutputFiles(fileSystem, client, inputFiles, site);
     this.site = site;
   }
 
@@ -115,9 +111,7 @@ public final class HdfsStorage implements Storage {
   public Optional<FileStatus> findStatus(StoragePath path) throws StorageException {
     return callHadoop(
         path,
-        () ->
-            Optional.ofNullable(fileSystem.getClient().getFileInfo(validatePath(path)))
-                .map(status -> convertStatus(path, status)));
+        () -> client.findStatus(validatePath(path)).map(status -> convertStatus(path, status)));
   }
 
   @Override
@@ -141,7 +135,7 @@ public final class HdfsStorage implements Storage {
             return entries;
           }
           // A restarted NameNode lists intact blocks without locations until it leaves safe mode.
-          if (fileSystem.getClient().setSafeMode(HdfsConstants.SafeModeAction.SAFEMODE_GET, true)) {
+          if (fileSystem.isInSafeMode()) {
             throw new IOException("the NameNode is in safe mode");
           }
           return readLocatedListing(path);
@@ -161,9 +155,7 @@ public final class HdfsStorage implements Storage {
     return callHadoop(
         file,
         () -> {
-          DFSClient client = fileSystem.getClient();
-          HdfsDataInputStream stream =
-              client.createWrappedInputStream(client.open(validatePath(file)));
+          var stream = (HdfsDataInputStream) fileSystem.open(toHadoopPath(file));
           stream.seek(Math.min(offset, stream.getVisibleLength()));
           return new HdfsInput(file, stream);
         });
@@ -176,45 +168,11 @@ public final class HdfsStorage implements Storage {
 
   @Override
   public StorageOutput createFile(StoragePath file) throws StorageException {
+    validatePath(file);
     return OverflowDetector.createFile(
-        () -> createOutput(file),
+        () -> outputFiles.createFile(file, () -> preferences.writeHosts(), meter),
         failure ->
-            callHadoop(
-                file,
-                () -> HdfsUsage.measureUsage(fileSystem.getClient(), file.getParent(), failure)));
-  }
-
-  private StorageOutput createOutput(StoragePath file) throws StorageException {
-    // If no DataNode has this port, the NameNode matches the host alone.
-    InetSocketAddress[] favoredNodes =
-        preferences.writeHosts().stream()
-            .map(host -> InetSocketAddress.createUnresolved(host, DEFAULT_DATANODE_PORT))
-            .toArray(InetSocketAddress[]::new);
-    return callHadoop(
-        file,
-        () -> {
-          FsServerDefaults defaults = fileSystem.getServerDefaults();
-          short replication = (short) site.getInt("dfs.replication", defaults.getReplication());
-          long blockBytes = site.getLongBytes("dfs.blocksize", defaults.getBlockSize());
-          // replicate() overrides erasure coding, whose streams cannot be synced.
-          FSDataOutputStream stream =
-              fileSystem
-                  .createFile(toHadoopPath(file))
-                  .overwrite(false)
-                  .syncBlock()
-                  .replicate()
-                  .bufferSize(BUFFER_BYTES)
-                  .replication(replication)
-                  .blockSize(blockBytes)
-                  .favoredNodes(favoredNodes)
-                  .build();
-          return new HdfsOutput(
-              file,
-              stream,
-              blockBytes,
-              new DurabilityCheck(fileSystem.getClient(), file.path(), replication),
-              meter);
-        });
+            callHadoop(file, () -> HdfsUsage.measureUsage(fileSystem, file.getParent(), failure)));
   }
 
   @Override
@@ -284,10 +242,13 @@ public final class HdfsStorage implements Storage {
 
   @Override
   public void publishFile(StoragePath file, byte[] content) throws StorageException {
-    StoragePath temporary = smallFiles.writeTemporaryFile(file.getParent(), content);
-    try {
+    StoragePath temporary = file.getParent().resolve(".temporary-" + UUID.randomUUID());
+    StorageOutput output = createFile(temporary);
+    try (output) {
+      output.write(content);
+      output.finish();
       publishIfAbsent(temporary, file);
-    } catch (PathExistsException e) {
+    } catch (StorageException e) {
       deleteRecursively(temporary);
       throw e;
     }
@@ -352,7 +313,9 @@ public final class HdfsStorage implements Storage {
 
   @Override
   public void close() {
-    try (inputFiles) {
+    try (client;
+        inputFiles;
+        outputFiles) {
       fileSystem.close();
     } catch (IOException _) {
       // Only abandoned files were still open.

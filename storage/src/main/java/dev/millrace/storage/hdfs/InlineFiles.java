@@ -13,15 +13,12 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
-import java.util.EnumSet;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
-import org.apache.hadoop.fs.XAttrSetFlag;
-import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.ipc.RemoteException;
 import org.slf4j.Logger;
@@ -40,12 +37,12 @@ final class InlineFiles {
   private static final int ATTRIBUTES_PER_INODE = 32;
 
   private final Storage storage;
-  private final DFSClient client;
+  private final HdfsClient client;
 
   /** The smallest compressed length that the NameNode's settings do not allow. */
   private final AtomicInteger minRefusedBytes = new AtomicInteger(Integer.MAX_VALUE);
 
-  InlineFiles(Storage storage, DFSClient client) {
+  InlineFiles(Storage storage, HdfsClient client) {
     this.storage = storage;
     this.client = client;
   }
@@ -90,7 +87,7 @@ final class InlineFiles {
     for (int index = 0; ; index++) {
       if (index % ATTRIBUTES_PER_INODE == 0) {
         StoragePath inode = resolveInode(file, index / ATTRIBUTES_PER_INODE);
-        attributes = callHadoop(inode, () -> client.getXAttrs(inode.path()));
+        attributes = callHadoop(inode, () -> client.getAttributes(inode.path()));
       }
       byte[] value = attributes.get(formatAttributeName(index));
       if (value == null) {
@@ -113,10 +110,7 @@ final class InlineFiles {
   private boolean isInEncryptionZone(StoragePath directory) throws StorageException {
     return callHadoop(
         directory,
-        () -> {
-          HdfsFileStatus status = client.getFileInfo(directory.path());
-          return status != null && status.isEncrypted();
-        });
+        () -> client.findStatus(directory.path()).filter(HdfsFileStatus::isEncrypted).isPresent());
   }
 
   /** Lowers {@link #minRefusedBytes} if the NameNode's settings do not allow the attribute. */
@@ -124,12 +118,11 @@ final class InlineFiles {
       throws IOException {
     int start = index * ATTRIBUTE_BYTES;
     try {
-      client.setXAttr(
+      client.setAttribute(
           resolveInode(directory, index / ATTRIBUTES_PER_INODE).path(),
           formatAttributeName(index),
           Arrays.copyOfRange(
-              compressed, start, Math.min(compressed.length, start + ATTRIBUTE_BYTES)),
-          EnumSet.of(XAttrSetFlag.CREATE, XAttrSetFlag.REPLACE));
+              compressed, start, Math.min(compressed.length, start + ATTRIBUTE_BYTES)));
     } catch (RemoteException e) {
       // These refusals have no exception class of their own.
       String reason = String.valueOf(e.getMessage()).lines().findFirst().orElse("");

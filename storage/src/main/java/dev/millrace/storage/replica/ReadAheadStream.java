@@ -128,7 +128,12 @@ final class ReadAheadStream extends BulkInputStream {
     byte[] next;
     while ((next = unit.takeChunk(nextChunkIndex)) == null) {
       if (unit.latestFailure != null && unit.replicas.isEmpty()) {
-        throw StorageException.wrap(path, unit.latestFailure);
+        throw unit.corruptions.isEmpty() || unit.hasUnavailableReplica
+            ? StorageException.wrap(path, unit.latestFailure)
+            : new StorageException(
+                "Cannot read %s: every replica fails its checksum between offsets %d and %d"
+                    .formatted(path, unit.range.offset(), unit.range.getEnd()),
+                unit.corruptions.getFirst());
       }
       startRequests();
       meter.blockedTime.startInterval();
@@ -172,7 +177,8 @@ final class ReadAheadStream extends BulkInputStream {
   }
 
   private boolean isOverdue(ReadRequest request, long nowNanos) {
-    return reader.history.isOverdue(nowNanos - request.startNanos);
+    return reader.history.isOverdue(
+        request.replica.server(), nowNanos - request.startNanos, nowNanos);
   }
 
   /**
@@ -204,7 +210,7 @@ final class ReadAheadStream extends BulkInputStream {
   private Replica.Tier getCurrentTier(Replica replica, long nowNanos) {
     ReadRequest running = requestsByServer.get(replica.server());
     boolean isSlow =
-        reader.history.isAvoided(replica.server(), nowNanos)
+        reader.avoidedServers.listServers(nowNanos).contains(replica.server())
             || (running != null && isOverdue(running, nowNanos));
     return isSlow && replica.tier() != Replica.Tier.FALLBACK
         ? Replica.Tier.AVOIDED
@@ -248,15 +254,18 @@ final class ReadAheadStream extends BulkInputStream {
     notifyAll();
     long nowNanos = System.nanoTime();
     if (unit.isComplete()) {
-      reader.history.recordFinishedRequest(nowNanos - request.startNanos);
+      recordDuration(request, nowNanos);
+      unit.corruptions.forEach(corruption -> reader.runInBackground(corruption::reportReplica));
       unit.extent.currentReplica = request.replica;
       removeRequest(request);
     }
     for (ReadRequest other : List.copyOf(unit.requests)) {
       if (unit.isComplete() || other.getLagChunkCount() > MAX_LAG_CHUNK_COUNT) {
         removeRequest(other);
-        if (isOverdue(other, nowNanos)) {
-          reader.history.recordSlowServer(other.replica.server(), nowNanos);
+        other.isNeedless = other.startNanos - request.startNanos > 0;
+        if (!other.isNeedless && isOverdue(other, nowNanos)) {
+          reader.avoidedServers.addServer(other.replica.server(), nowNanos);
+          reader.history.removeServer(other.replica.server());
         }
       }
     }
@@ -267,15 +276,26 @@ final class ReadAheadStream extends BulkInputStream {
   private synchronized void endRequest(ReadRequest request, @Nullable IOException failure) {
     requestsByServer.remove(request.replica.server());
     if (failure != null) {
-      reader.history.recordSlowServer(request.replica.server(), System.nanoTime());
+      reader.avoidedServers.addServer(request.replica.server(), System.nanoTime());
       if (request.unit.requests.contains(request)) {
         removeRequest(request);
         request.unit.replicas.remove(request.replica);
         request.unit.latestFailure = failure;
+        if (failure instanceof CorruptReplicaException corruption) {
+          request.unit.corruptions.add(corruption);
+        } else if (request.replica.tier() != Replica.Tier.FALLBACK) {
+          request.unit.hasUnavailableReplica = true;
+        }
         notifyAll();
       }
+    } else if (request.isNeedless) {
+      recordDuration(request, System.nanoTime());
     }
     startRequests();
+  }
+
+  private void recordDuration(ReadRequest request, long nowNanos) {
+    reader.history.recordRequest(request.replica.server(), nowNanos - request.startNanos, nowNanos);
   }
 
   private void removeRequest(ReadRequest request) {

@@ -8,6 +8,9 @@ final class ReadRequest {
   final long startNanos;
   long byteCount;
 
+  /** Whether it raced an overdue request, which then won. */
+  boolean isNeedless;
+
   ReadRequest(ReadUnit unit, Replica replica, long startNanos) {
     this.unit = unit;
     this.replica = replica;

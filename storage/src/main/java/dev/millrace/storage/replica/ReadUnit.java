@@ -26,6 +26,11 @@ final class ReadUnit {
 
   @Nullable IOException latestFailure;
 
+  final List<CorruptReplicaException> corruptions = new ArrayList<>();
+
+  /** Whether a replica has failed that may be intact. */
+  boolean hasUnavailableReplica;
+
   ReadUnit(
       ExtentCursor extent,
       FileRange range,

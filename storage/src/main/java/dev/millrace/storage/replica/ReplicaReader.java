@@ -3,11 +3,11 @@ package dev.millrace.storage.replica;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.TransferMeter;
 import java.io.InputStream;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 
 /** Opens read-ahead streams, and holds the threads, buffers and history that they share. */
 public final class ReplicaReader implements AutoCloseable {
@@ -21,11 +21,11 @@ public final class ReplicaReader implements AutoCloseable {
   private static final int HEAP_TO_WINDOW_RATIO = 24;
 
   final ReadHistory history = new ReadHistory();
+  final AvoidedServers avoidedServers = new AvoidedServers(Duration.ofSeconds(5));
   final int windowBytes;
   final int unitBytes;
   private final BlockingQueue<byte[]> freeChunks;
-  private final ExecutorService threads =
-      Executors.newCachedThreadPool(ReplicaReader::createThread);
+  private final ExecutorService threads = ReplicaThreads.createPool("replica-read");
 
   /** Creates a reader whose window suits this process's heap. */
   public ReplicaReader() {
@@ -68,22 +68,5 @@ public final class ReplicaReader implements AutoCloseable {
     if (chunk.length == CHUNK_BYTES) {
       freeChunks.offer(chunk);
     }
-  }
-
-  /** The thread inherits nothing from its creator, which may be running a job's code. */
-  private static Thread createThread(Runnable body) {
-    ThreadGroup rootGroup = Thread.currentThread().getThreadGroup();
-    while (rootGroup.getParent() != null) {
-      rootGroup = rootGroup.getParent();
-    }
-    Thread thread =
-        Thread.ofPlatform()
-            .group(rootGroup)
-            .name("replica-read")
-            .daemon()
-            .inheritInheritableThreadLocals(false)
-            .unstarted(body);
-    thread.setContextClassLoader(ReplicaReader.class.getClassLoader());
-    return thread;
   }
 }

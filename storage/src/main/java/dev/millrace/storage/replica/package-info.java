@@ -1,7 +1,7 @@
 /**
- * Reads replicated blocks ahead of their consumer, and leaves a slow replica in mid-block. One
- * thread consumes each stream, and each request to a replica runs on a pooled daemon thread. {@code
- * journal/replica-reads.md} has the measurements.
+ * Reads and writes replicated blocks, and leaves a slow or failed server in mid-block. It does not
+ * depend on Hadoop. One thread uses each stream, and each transfer runs on a pooled daemon thread.
+ * {@code journal/replica-reads.md} and {@code journal/replica-writes.md} have the measurements.
  */
 @NullMarked
 package dev.millrace.storage.replica;

@@ -43,7 +43,8 @@ class HdfsInputFilesTest {
     var configuration = new Configuration();
     try (var files =
         new HdfsInputFiles(
-            storage, new DFSClient(null, protocol, configuration, null), configuration)) {
+            storage,
+            new HdfsClient(new DFSClient(null, protocol, configuration, null), configuration))) {
       PinnedFile pinned = files.openPinnedFile(file, List.of(), new TransferMeter());
       // A call without a substitute fails the job, instead of making it wait for ever.
       assertThatThrownBy(() -> pinned.openRanges(List.of(new FileRange(0, 1))))

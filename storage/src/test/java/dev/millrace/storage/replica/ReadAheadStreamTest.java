@@ -125,6 +125,48 @@ class ReadAheadStreamTest {
   }
 
   @Test
+  void corruptionIsTransientWhileAReplicaIsUnavailable() {
+    var reportCount = new AtomicLong();
+    ReadHook corrupt =
+        (_, _) -> {
+          throw new CorruptReplicaException(
+              new IOException("checksum error"), reportCount::incrementAndGet);
+        };
+    ReadHook fail =
+        (_, _) -> {
+          throw new IOException("connection refused");
+        };
+    assertThatThrownBy(
+            () ->
+                assertReadsContent(
+                    createReplica("a", Tier.LOCAL, fail), createReplica("b", Tier.REMOTE, corrupt)))
+        .isInstanceOf(StorageUnavailableException.class);
+    assertThat(reportCount).hasValue(0);
+  }
+
+  @Test
+  void stopsRacingOnceAnotherReplicaHasBeenAsLate() throws IOException {
+    var raceCount = new AtomicLong();
+    ReadHook busy = (_, _) -> LockSupport.parkNanos(1_500_000_000);
+    Replica local = createReplica("local", Tier.LOCAL, busy);
+    Replica remote =
+        createReplica(
+            "remote",
+            Tier.REMOTE,
+            (_, _) -> {
+              raceCount.incrementAndGet();
+              LockSupport.parkNanos(900_000_000);
+            });
+    var extent = new Extent(new FileRange(0, 1), List.of(local, remote));
+    for (int index = 0; index < 2; index++) {
+      try (var input = reader.openExtents(StoragePath.parse("file:/a"), List.of(extent), meter)) {
+        assertThat(input.readAllBytes()).containsExactly(CONTENT[0]);
+      }
+    }
+    assertThat(raceCount).hasValueLessThanOrEqualTo(1);
+  }
+
+  @Test
   void readsNoFurtherAheadThanItsWindow() throws Exception {
     var readBytes = new AtomicLong();
     Replica replica =

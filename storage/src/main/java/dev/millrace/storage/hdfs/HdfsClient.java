@@ -1,0 +1,314 @@
+package dev.millrace.storage.hdfs;
+
+import dev.millrace.storage.FileRange;
+import dev.millrace.storage.replica.ReplicaChannel;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetSocketAddress;
+import java.security.GeneralSecurityException;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.crypto.CryptoProtocolVersion;
+import org.apache.hadoop.crypto.key.KeyProvider;
+import org.apache.hadoop.crypto.key.KeyProviderCryptoExtension;
+import org.apache.hadoop.crypto.key.KeyProviderCryptoExtension.EncryptedKeyVersion;
+import org.apache.hadoop.fs.CreateFlag;
+import org.apache.hadoop.fs.FileEncryptionInfo;
+import org.apache.hadoop.fs.StorageType;
+import org.apache.hadoop.fs.XAttrSetFlag;
+import org.apache.hadoop.fs.permission.FsCreateModes;
+import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.hdfs.BlockReader;
+import org.apache.hadoop.hdfs.DFSClient;
+import org.apache.hadoop.hdfs.DFSInputStream;
+import org.apache.hadoop.hdfs.DFSUtilClient;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.client.impl.BlockReaderFactory;
+import org.apache.hadoop.hdfs.net.Peer;
+import org.apache.hadoop.hdfs.protocol.BlockLocalPathInfo;
+import org.apache.hadoop.hdfs.protocol.ClientDatanodeProtocol;
+import org.apache.hadoop.hdfs.protocol.DatanodeID;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfoWithStorage;
+import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
+import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
+import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
+import org.apache.hadoop.hdfs.protocol.datatransfer.InvalidEncryptionKeyException;
+import org.apache.hadoop.hdfs.security.token.block.BlockTokenIdentifier;
+import org.apache.hadoop.io.EnumSetWritable;
+import org.apache.hadoop.ipc.RPC;
+import org.apache.hadoop.ipc.RemoteException;
+import org.apache.hadoop.ipc.RpcNoSuchMethodException;
+import org.apache.hadoop.net.NetUtils;
+import org.apache.hadoop.security.UserGroupInformation;
+import org.apache.hadoop.security.token.Token;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operations that Hadoop's public file system lacks. This is the only user of its private
+ * {@code DFSClient}. Thread-safe.
+ */
+final class HdfsClient implements AutoCloseable {
+  /**
+   * Ends a transfer without any progress. A slow replica is raced long before, so this can exceed
+   * any wait for a busy disk.
+   */
+  private static final int MIN_TRANSFER_TIMEOUT_MILLIS = 60_000;
+
+  private final DFSClient client;
+  private final Configuration configuration;
+  private final UserGroupInformation user = UserGroupInformation.getCurrentUser();
+
+  /** Guarded by itself. */
+  private final Map<String, ClientDatanodeProtocol> localDataNodesByAddress = new HashMap<>();
+
+  /** Must be called with the Hadoop identity that created {@code fileSystem}. */
+  HdfsClient(DistributedFileSystem fileSystem) throws IOException {
+    this(fileSystem.getClient(), fileSystem.getConf());
+  }
+
+  HdfsClient(DFSClient client, Configuration configuration) throws IOException {
+    this.client = client;
+    this.configuration = configuration;
+  }
+
+  Optional<HdfsFileStatus> findStatus(String path) throws IOException {
+    return Optional.ofNullable(client.getFileInfo(path));
+  }
+
+  /** Returns a status with all blocks. It is also empty before HDFS 3.1, which added the call. */
+  Optional<HdfsLocatedFileStatus> findLocatedStatus(String path) throws IOException {
+    try {
+      return Optional.ofNullable(client.getLocatedFileInfo(path, /* needBlockToken= */ true));
+    } catch (RemoteException e) {
+      if (e.unwrapRemoteException() instanceof RpcNoSuchMethodException) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
+  Map<String, byte[]> getAttributes(String path) throws IOException {
+    return client.getXAttrs(path);
+  }
+
+  void setAttribute(String path, String name, byte[] value) throws IOException {
+    client.setXAttr(path, name, value, EnumSet.of(XAttrSetFlag.CREATE, XAttrSetFlag.REPLACE));
+  }
+
+  LocatedBlocks locateBlocks(String path, FileRange range) throws IOException {
+    return client.getLocatedBlocks(path, range.offset(), range.length());
+  }
+
+  /** Opens Hadoop's own stream, which does not decrypt, at {@code offset}. */
+  InputStream openStoredBytes(String path, long offset) throws IOException {
+    DFSInputStream stream = client.open(path);
+    stream.seek(offset);
+    return stream;
+  }
+
+  /** Asks the KMS as this client's user, whichever thread calls. */
+  FileCipher decryptKey(FileEncryptionInfo encryption) throws IOException {
+    var encryptedKey =
+        EncryptedKeyVersion.createForDecryption(
+            encryption.getKeyName(),
+            encryption.getEzKeyVersionName(),
+            encryption.getIV(),
+            encryption.getEncryptedDataEncryptionKey());
+    return HdfsUser.callAs(
+        user,
+        () -> {
+          KeyProvider provider = client.getKeyProvider();
+          if (provider == null) {
+            throw new IOException("No KeyProvider is configured, so its key cannot be decrypted");
+          }
+          try {
+            KeyProvider.KeyVersion key =
+                KeyProviderCryptoExtension.createKeyProviderCryptoExtension(provider)
+                    .decryptEncryptedKey(encryptedKey);
+            return new FileCipher(configuration, encryption, key.getMaterial());
+          } catch (GeneralSecurityException e) {
+            throw new IllegalArgumentException("its key cannot be decrypted: " + e, e);
+          }
+        });
+  }
+
+  /** Returns whether the configuration selects the legacy kind of short-circuit reads. */
+  boolean opensBlockFilesByPath() {
+    return client.getConf().getShortCircuitConf().isShortCircuitLocalReads()
+        && client.getConf().getShortCircuitConf().isUseLegacyBlockReaderLocal();
+  }
+
+  /** Asks a DataNode of this host for the files of a replica. */
+  BlockLocalPathInfo getLocalPaths(LocatedBlock block, DatanodeInfo node) throws IOException {
+    ClientDatanodeProtocol dataNode;
+    synchronized (localDataNodesByAddress) {
+      dataNode = localDataNodesByAddress.get(node.getIpcAddr(false));
+      if (dataNode == null) {
+        dataNode =
+            HdfsUser.callAs(
+                user,
+                () ->
+                    DFSUtilClient.createClientDatanodeProtocolProxy(
+                        node,
+                        configuration,
+                        client.getConf().getSocketTimeout(),
+                        client.getConf().isConnectToDnViaHostname()));
+        localDataNodesByAddress.put(node.getIpcAddr(false), dataNode);
+      }
+    }
+    return dataNode.getBlockLocalPathInfo(block.getBlock(), block.getBlockToken());
+  }
+
+  /** Opens {@code range}, relative to the block's start, on one DataNode. It verifies checksums. */
+  BlockReader openReplica(LocatedBlock block, DatanodeInfoWithStorage node, FileRange range)
+      throws IOException {
+    return new BlockReaderFactory(client.getConf())
+        .setConfiguration(configuration)
+        .setUserGroupInformation(user)
+        .setClientName(client.getClientName())
+        .setClientCacheContext(client.getClientContext())
+        .setCachingStrategy(client.getDefaultReadCachingStrategy())
+        .setRemotePeerFactory(this::connectToDataNode)
+        .setInetSocketAddress(getAddress(node))
+        .setDatanodeInfo(node)
+        .setStorageType(node.getStorageType())
+        .setFileName(block.getBlock().getBlockName())
+        .setBlock(block.getBlock())
+        .setBlockToken(block.getBlockToken())
+        .setStartOffset(range.offset())
+        .setLength(range.length())
+        .setVerifyChecksum(true)
+        .setAllowShortCircuitLocalReads(!opensBlockFilesByPath())
+        .build();
+  }
+
+  void reportCorruptReplica(ExtendedBlock block, DatanodeInfo node) throws IOException {
+    client.reportBadBlocks(new LocatedBlock[] {new LocatedBlock(block, new DatanodeInfo[] {node})});
+  }
+
+  /** Creates an empty file under this client's lease. Its parent must exist. */
+  HdfsFileStatus createFile(String path, short replication, long blockBytes) throws IOException {
+    // SHOULD_REPLICATE overrides erasure coding, whose blocks cannot be synced.
+    return client
+        .getNamenode()
+        .create(
+            path,
+            FsCreateModes.applyUMask(FsPermission.getFileDefault(), client.getConf().getUMask()),
+            client.getClientName(),
+            new EnumSetWritable<>(EnumSet.of(CreateFlag.CREATE, CreateFlag.SHOULD_REPLICATE)),
+            /* createParent= */ false,
+            replication,
+            blockBytes,
+            CryptoProtocolVersion.supported(),
+            /* ecPolicyName= */ null,
+            /* storagePolicy= */ null);
+  }
+
+  /** Fixes the length of {@code previous}, and allocates the block after it. */
+  LocatedBlock addBlock(
+      String path,
+      long fileId,
+      @Nullable ExtendedBlock previous,
+      List<? extends DatanodeInfo> excludedNodes,
+      List<String> favoredAddresses)
+      throws IOException {
+    return client
+        .getNamenode()
+        .addBlock(
+            path,
+            client.getClientName(),
+            previous,
+            excludedNodes.toArray(DatanodeInfo[]::new),
+            fileId,
+            favoredAddresses.toArray(String[]::new),
+            /* addBlockFlags= */ null);
+  }
+
+  /** Returns {@code keptNodes}, and one more DataNode if the placement policy finds one. */
+  List<DatanodeInfoWithStorage> chooseAdditionalNode(
+      String path,
+      long fileId,
+      ExtendedBlock block,
+      List<DatanodeInfoWithStorage> keptNodes,
+      List<? extends DatanodeInfo> excludedNodes)
+      throws IOException {
+    return List.of(
+        client
+            .getNamenode()
+            .getAdditionalDatanode(
+                path,
+                fileId,
+                block,
+                keptNodes.toArray(DatanodeInfo[]::new),
+                keptNodes.stream()
+                    .map(DatanodeInfoWithStorage::getStorageID)
+                    .toArray(String[]::new),
+                excludedNodes.toArray(DatanodeInfo[]::new),
+                /* numAdditionalNodes= */ 1,
+                client.getClientName())
+            .getLocations());
+  }
+
+  /** Closes the file. Returns false while a block has no replica that the NameNode knows of. */
+  boolean tryCompleteFile(String path, long fileId, @Nullable ExtendedBlock lastBlock)
+      throws IOException {
+    return client.getNamenode().complete(path, client.getClientName(), lastBlock, fileId);
+  }
+
+  /** Renews the lease on all open files of this client in the namespace of {@code file}. */
+  void renewLease(HdfsFileStatus file) throws IOException {
+    String namespace = file.getNamespace();
+    client
+        .getNamenode()
+        .renewLease(client.getClientName(), namespace == null ? null : List.of(namespace));
+  }
+
+  ReplicaChannel createReplica(LocatedBlock block, DatanodeInfo node, StorageType storageType)
+      throws IOException {
+    Peer peer = connectToDataNode(getAddress(node), block.getBlockToken(), node);
+    try {
+      var channel = new DataNodeChannel(peer, client.getConf().createChecksum(null));
+      channel.createReplica(
+          block, storageType, client.getClientName(), client.getDefaultWriteCachingStrategy());
+      return channel;
+    } catch (IOException | RuntimeException e) {
+      peer.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public void close() {
+    synchronized (localDataNodesByAddress) {
+      localDataNodesByAddress.values().forEach(RPC::stopProxy);
+      localDataNodesByAddress.clear();
+    }
+  }
+
+  private InetSocketAddress getAddress(DatanodeID node) {
+    return NetUtils.createSocketAddr(node.getXferAddr(client.getConf().isConnectToDnViaHostname()));
+  }
+
+  private Peer connectToDataNode(
+      InetSocketAddress address, Token<BlockTokenIdentifier> token, DatanodeID node)
+      throws IOException {
+    Peer peer;
+    try {
+      peer = client.newConnectedPeer(address, token, node);
+    } catch (InvalidEncryptionKeyException _) {
+      client.clearDataEncryptionKey(); // The key for encrypted transfers has expired.
+      peer = client.newConnectedPeer(address, token, node);
+    }
+    int timeoutMillis = Math.max(MIN_TRANSFER_TIMEOUT_MILLIS, client.getConf().getSocketTimeout());
+    peer.setReadTimeout(timeoutMillis);
+    peer.setWriteTimeout(timeoutMillis);
+    return peer;
+  }
+}

@@ -1,0 +1,195 @@
+package dev.millrace.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.millrace.storage.routing.RoutingStorage;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hdfs.DFSClient;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Runs every private call of Hadoop against four DataNodes that demand block tokens and encrypted
+ * transfers, so it also fails on an incompatible Hadoop version. Hadoop's own client and the block
+ * files show what was stored.
+ */
+@Timeout(180)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class DataNodeFaultTest {
+  /** Larger than the writer's window, so that a new replica has to copy from another. */
+  private static final int BLOCK_BYTES = 20 << 20;
+
+  private static final List<String> DATANODES =
+      List.of("datanode0", "datanode1", "datanode2", "datanode3");
+  private static final byte[] CONTENT = new byte[2 * BLOCK_BYTES - 1];
+
+  @TempDir static Path directory;
+  private static HdfsProcesses hdfs;
+  private static DFSClient hadoop;
+
+  private final Storage storage =
+      new RoutingStorage(Map.of("HADOOP_CONF_DIR", directory.toString()));
+  private final StoragePath file = hdfs.getRoot().resolve(UUID.randomUUID().toString());
+
+  @BeforeAll
+  @Timeout(180)
+  static void startHdfs() throws Exception {
+    new Random(1).nextBytes(CONTENT);
+    Map<String, String> settings =
+        Map.of(
+            "dfs.blocksize", Integer.toString(BLOCK_BYTES),
+            "dfs.block.access.token.enable", "true",
+            "dfs.encrypt.data.transfer", "true",
+            "dfs.encrypt.data.transfer.cipher.suites", "AES/CTR/NoPadding",
+            "dfs.namenode.avoid.write.stale.datanode", "false",
+            "dfs.client.socket-timeout", "600000");
+    HdfsProcesses.writeSiteFile(directory, settings);
+    hdfs = new HdfsProcesses(directory, List.of(), settings);
+    hdfs.startDaemons("namenode", "datanode0", "datanode1", "datanode2", "datanode3");
+    var configuration = new Configuration();
+    settings.forEach(configuration::set);
+    hadoop = new DFSClient(URI.create(hdfs.getRoot().toString()), configuration);
+  }
+
+  @AfterAll
+  static void stopHdfs() throws IOException {
+    hdfs.close();
+    hadoop.close();
+  }
+
+  @AfterEach
+  void closeStorage() {
+    storage.close();
+  }
+
+  @Test
+  void replacesADataNodeThatIsPausedInTheFirstBlock() throws Exception {
+    int faultOffset = BLOCK_BYTES - 1;
+    try (StorageOutput output = storage.createFile(file)) {
+      output.write(CONTENT, 0, faultOffset);
+      String dataNode = waitForWritingDataNode();
+      hdfs.signalDaemon(dataNode, "STOP");
+      try {
+        output.write(CONTENT, faultOffset, CONTENT.length - faultOffset);
+        output.finish();
+      } finally {
+        hdfs.signalDaemon(dataNode, "CONT");
+      }
+    }
+    assertStoresThreeReplicas();
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void replacesADataNodeThatIsKilledAsTheLastBlockEnds() throws Exception {
+    try (StorageOutput output = storage.createFile(file)) {
+      output.write(CONTENT);
+      waitForReplicaCount(0, 3);
+      hdfs.killDaemon(waitForWritingDataNode());
+      output.finish();
+    }
+    assertStoresThreeReplicas();
+  }
+
+  @Test
+  void reportsCorruptReplicasAfterAnIntactOneWasRead() throws Exception {
+    InputFile input = writeCorruptFile(2);
+    // Each reader starts on a random replica.
+    while (listBlocks().getFirst().getLocations().length == 3) {
+      assertThat(readInput(input)).isEqualTo(Arrays.copyOf(CONTENT, 1_000));
+    }
+  }
+
+  @Test
+  void failsPermanentlyAndReportsNothingIfAllReplicasAreCorrupt() throws Exception {
+    InputFile input = writeCorruptFile(3);
+    assertThatThrownBy(() -> readInput(input))
+        .isExactlyInstanceOf(StorageException.class)
+        .hasMessageContaining("every replica fails its checksum");
+    assertThat(listBlocks().getFirst().isCorrupt()).isFalse();
+    assertThat(listBlocks().getFirst().getLocations()).hasSize(3);
+  }
+
+  private InputFile writeCorruptFile(int corruptReplicaCount) throws Exception {
+    storage.publishFile(file, Arrays.copyOf(CONTENT, 1_000));
+    waitForReplicaCount(0, 3);
+    List<Path> blockFiles = findBlockFiles(listBlocks().getFirst(), "finalized/subdir0/subdir0");
+    for (Path blockFile : blockFiles.subList(0, corruptReplicaCount)) {
+      Files.write(blockFile, new byte[1_000]);
+    }
+    return InputManifest.pinInputs(storage, List.of(file)).files().getFirst();
+  }
+
+  private byte[] readInput(InputFile input) throws IOException {
+    try (InputStream stream =
+        storage.openPinnedFile(input).openRanges(List.of(new FileRange(0, input.length())))) {
+      return stream.readAllBytes();
+    }
+  }
+
+  private void assertStoresThreeReplicas() throws Exception {
+    assertThat(listBlocks()).hasSize(2);
+    for (int index = 0; index < 2; index++) {
+      waitForReplicaCount(index, 3); // The NameNode itself would wait five minutes to copy one.
+      LocatedBlock block = listBlocks().get(index);
+      byte[] expected =
+          Arrays.copyOfRange(
+              CONTENT, index * BLOCK_BYTES, Math.min(CONTENT.length, (index + 1) * BLOCK_BYTES));
+      assertThat(findBlockFiles(block, "finalized/subdir0/subdir0"))
+          .hasSizeGreaterThanOrEqualTo(3)
+          .allSatisfy(
+              path -> assertThat(Arrays.mismatch(Files.readAllBytes(path), expected)).isNegative());
+    }
+    try (InputStream input = hadoop.open(file.path())) {
+      assertThat(Arrays.mismatch(input.readAllBytes(), CONTENT)).isNegative();
+    }
+  }
+
+  private void waitForReplicaCount(int blockIndex, int minCount) throws Exception {
+    while (listBlocks().get(blockIndex).getLocations().length < minCount) {
+      Thread.sleep(10);
+    }
+  }
+
+  private List<LocatedBlock> listBlocks() throws IOException {
+    return hadoop.getLocatedBlocks(file.path(), 0, Long.MAX_VALUE).getLocatedBlocks();
+  }
+
+  /** Returns the name of a DataNode that is receiving the file's last block. */
+  private String waitForWritingDataNode() throws Exception {
+    LocatedBlock block = hadoop.getLocatedBlocks(file.path(), 0, 1).getLastLocatedBlock();
+    while (findBlockFiles(block, "rbw").isEmpty()) {
+      Thread.sleep(10);
+    }
+    return directory.relativize(findBlockFiles(block, "rbw").getFirst()).getName(0).toString();
+  }
+
+  private static List<Path> findBlockFiles(LocatedBlock block, String subdirectory) {
+    List<Path> paths = new ArrayList<>();
+    for (String dataNode : DATANODES) {
+      Path pool = directory.resolve(dataNode, "data/current", block.getBlock().getBlockPoolId());
+      paths.add(pool.resolve("current", subdirectory, block.getBlock().getBlockName()));
+    }
+    return paths.stream().filter(Files::exists).toList();
+  }
+}
