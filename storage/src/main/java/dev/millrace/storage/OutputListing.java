@@ -7,9 +7,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 
@@ -121,18 +119,6 @@ public record OutputListing(
         .map(LocatedStatus::status)
         .filter(OutputListing::isPart)
         .toList();
-  }
-
-  /** Returns the relative paths of the subdirectories that hold part files. */
-  public NavigableSet<String> listPartitions() {
-    NavigableSet<String> partitions = new TreeSet<>();
-    files.forEach(
-        (path, entry) -> {
-          if (isPart(entry.status()) && path.contains("/")) {
-            partitions.add(path.substring(0, path.lastIndexOf('/')));
-          }
-        });
-    return partitions;
   }
 
   static boolean isPart(FileStatus file) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 
 /** An existing output directory that {@code --overwrite} may replace. */
@@ -65,14 +66,32 @@ record ReplacedOutput(FileStatus root, OutputListing listing) {
   }
 
   void checkNoPartitionDropped(OutputListing replacement) throws StorageException {
-    NavigableSet<String> dropped = listing.listPartitions();
-    dropped.removeAll(replacement.listPartitions());
+    NavigableSet<String> dropped = listPartitions(listing);
+    dropped.removeAll(listPartitions(replacement));
     if (!dropped.isEmpty()) {
       throw new StorageException(
           ("Overwriting %s would drop %d partition(s), such as %s; name one partition's directory as the output"
                   + " and keep --partition-by, or pass --overwrite=all")
               .formatted(root.path(), dropped.size(), dropped.first()));
     }
+  }
+
+  /**
+   * Returns the subdirectories that hold parts, and the output's own name if it is a partition that
+   * does.
+   */
+  private NavigableSet<String> listPartitions(OutputListing output) {
+    NavigableSet<String> partitions = new TreeSet<>();
+    output
+        .files()
+        .forEach(
+            (path, entry) -> {
+              int end = path.lastIndexOf('/');
+              if (OutputListing.isPart(entry.status()) && (end >= 0 || root.path().isPartition())) {
+                partitions.add(end >= 0 ? path.substring(0, end) : root.path().getName());
+              }
+            });
+    return partitions;
   }
 
   private static void checkOrdinaryDirectory(

@@ -71,6 +71,20 @@ class OutputCommitTest {
   }
 
   @Test
+  void aBackfillWithoutRowsOrWithAnotherLayoutDropsItsPartition() throws IOException {
+    createFiles("day=1", "part-00000");
+    createFiles("new", "stage/part-00000");
+    Files.createDirectory(directory.resolve("empty"));
+    ReplacedOutput old = ReplacedOutput.listReplaceable(storage, getPath("day=1"));
+
+    for (String name : List.of("new", "empty")) {
+      assertThatThrownBy(
+              () -> old.checkNoPartitionDropped(OutputListing.listOutput(storage, getPath(name))))
+          .hasMessageContaining("would drop 1 partition(s), such as day=1");
+    }
+  }
+
+  @Test
   void anAbortAfterACrashAtAnyStepLeavesOneWholeVersion() throws IOException {
     Set<Outcome> outcomes = new HashSet<>();
     var remainingCallCount = new AtomicInteger(-1);

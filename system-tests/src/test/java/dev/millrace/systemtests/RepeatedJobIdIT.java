@@ -11,6 +11,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -18,6 +19,12 @@ import org.junit.jupiter.api.io.TempDir;
 class RepeatedJobIdIT {
   private final String jobId = "day-" + UUID.randomUUID();
   @TempDir private Path directory;
+  private Path output;
+
+  @BeforeEach
+  void chooseOutput() {
+    output = directory.resolve("output");
+  }
 
   @Test
   void reattachesOnlyWhileInputAndOutputAreUnchanged() throws IOException {
@@ -25,7 +32,7 @@ class RepeatedJobIdIT {
     assertThat(runJob("cat").requireSuccess().stderr()).doesNotContain("Reattached");
     assertThat(runJob("cat").requireSuccess().stderr()).contains("Reattached");
 
-    Path part = getOutput().resolve("part-00000");
+    Path part = output.resolve("part-00000");
     FileTime originalTime = Files.getLastModifiedTime(part);
     Files.setLastModifiedTime(part, FileTime.from(Instant.now().plusSeconds(60)));
     assertRefused(runJob("cat"), "has been changed or replaced");
@@ -33,11 +40,11 @@ class RepeatedJobIdIT {
 
     addInput("late");
     assertRefused(runJob("cat"), "its input has changed");
-    FileTrees.deleteContents(getOutput());
+    FileTrees.deleteContents(output);
     assertRefused(runJob("cat"), "has been changed or replaced");
-    Files.delete(getOutput());
+    Files.delete(output);
     runJob("cat").requireSuccess();
-    assertThat(SharedCluster.readRows(getOutput())).containsExactly("early", "late");
+    assertThat(SharedCluster.readRows(output)).containsExactly("early", "late");
   }
 
   @Test
@@ -47,16 +54,36 @@ class RepeatedJobIdIT {
     assertThat(runJob("cat", "--overwrite").requireSuccess().stderr()).contains("Reattached");
     addInput("late");
     assertThat(runJob("false", "--overwrite").exitCode()).isEqualTo(1);
-    assertThat(SharedCluster.readRows(getOutput())).containsExactly("early");
+    assertThat(SharedCluster.readRows(output)).containsExactly("early");
     runJob("cat", "--overwrite").requireSuccess();
-    assertThat(SharedCluster.readRows(getOutput())).containsExactly("early", "late");
+    assertThat(SharedCluster.readRows(output)).containsExactly("early", "late");
     addInput("later");
     runJob("cat", "--overwrite").requireSuccess();
-    assertThat(SharedCluster.readRows(getOutput())).containsExactly("early", "late", "later");
+    assertThat(SharedCluster.readRows(output)).containsExactly("early", "late", "later");
     FileTrees.deleteContents(directory.resolve("input"));
     runJob("cat", "--overwrite", "--allow-empty-input").requireSuccess();
-    assertThat(SharedCluster.listNames(getOutput())).isEmpty();
+    assertThat(SharedCluster.listNames(output)).isEmpty();
     assertThat(SharedCluster.listNames(directory)).containsExactly("input", "output");
+  }
+
+  @Test
+  void doesNotReattachToAnEditedOutputOrOneThatThePathNoLongerNames() throws IOException {
+    addInput("row");
+    Path link =
+        Files.createSymbolicLink(
+            directory.resolve("current"), Files.createDirectory(directory.resolve("first")));
+    output = link.resolve("output");
+    runJob("cat").requireSuccess();
+    Files.writeString(output.resolve("part-00000"), "ROW\n");
+    assertRefused(runJob("cat"), "has been changed or replaced");
+
+    Files.delete(link);
+    Files.createSymbolicLink(link, Files.createDirectory(directory.resolve("second")));
+    runJob("cat").requireSuccess();
+    assertThat(SharedCluster.readRows(output)).containsExactly("row");
+
+    assertThat(runJob("ln -sfn first '" + link + "'; cat", "--overwrite").stderr())
+        .contains("but now resolves to");
   }
 
   @Test
@@ -66,7 +93,7 @@ class RepeatedJobIdIT {
     assertThat(runJob(mapper).exitCode()).isEqualTo(1);
     Files.createFile(directory.resolve("repaired"));
     runJob(mapper).requireSuccess();
-    assertThat(SharedCluster.readRows(getOutput())).containsExactly("row");
+    assertThat(SharedCluster.readRows(output)).containsExactly("row");
   }
 
   private CommandResult runJob(String mapper, Object... options) throws IOException {
@@ -74,7 +101,7 @@ class RepeatedJobIdIT {
         .runCommand(
             "run",
             List.of("--job-id", jobId, "--mapper", mapper, "--max-attempts", 1, "--reducers", 0),
-            List.of("--input", directory.resolve("input"), "--output", getOutput()),
+            List.of("--input", directory.resolve("input"), "--output", output),
             List.of(options));
   }
 
@@ -85,9 +112,5 @@ class RepeatedJobIdIT {
 
   private void addInput(String row) throws IOException {
     Files.writeString(Files.createDirectories(directory.resolve("input")).resolve(row), row + "\n");
-  }
-
-  private Path getOutput() {
-    return directory.resolve("output");
   }
 }

@@ -26,7 +26,8 @@ public final class RunCommand implements Callable<Integer> {
     }
     try (var workDirectory = TemporaryDirectory.create()) {
       return sequential.runOrSubmitJob(
-          () -> program.defineJob(data, workDirectory.getPath()), submission);
+          () -> OutputLayout.prepareJob(program.defineJob(data, workDirectory.getPath())),
+          submission);
     }
   }
 }

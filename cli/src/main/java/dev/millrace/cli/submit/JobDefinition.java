@@ -54,7 +54,12 @@ public record JobDefinition(
         newAllowEmptyInput);
   }
 
-  public JobDefinition withPartitioning(Map<String, String> newSettings, int newReducerCount) {
+  public JobDefinition withSettings(Map<String, String> newSettings) {
+    return withPartitioning(newSettings, reducerCount);
+  }
+
+  public JobDefinition withPartitioning(
+      Map<String, String> newSettings, @Nullable Integer newReducerCount) {
     return new JobDefinition(
         new PreparedProgram(program.name(), newSettings, program.parameters(), program.artifacts()),
         inputUris,

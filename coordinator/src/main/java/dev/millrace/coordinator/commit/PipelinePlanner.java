@@ -9,6 +9,7 @@ import dev.millrace.protocol.log.PlannedBlock;
 import dev.millrace.protocol.log.PlannedSplit;
 import dev.millrace.protocol.log.StorageHost;
 import dev.millrace.protocol.message.JobRequest;
+import dev.millrace.storage.Backfill;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputManifest;
 import dev.millrace.storage.ListingScope;
@@ -50,7 +51,9 @@ final class PipelinePlanner {
   /** Pins the input of every stage. {@code plan} and {@code manifest} cover all of those files. */
   JobPlan planFirstStage(JobPlan plan, InputManifest manifest, ListingScope scope)
       throws StorageException {
-    PipelinePlan.Builder pipeline = PipelinePlan.newBuilder();
+    PipelinePlan.Builder pipeline =
+        PipelinePlan.newBuilder()
+            .setIsBackfill(request.getProgram().containsSettings(Backfill.SETTING));
     graph.stages().forEach(stage -> pipeline.addStageNames(stage.name()));
     for (InputFile file : manifest.files()) {
       pipeline.addInputFiles(

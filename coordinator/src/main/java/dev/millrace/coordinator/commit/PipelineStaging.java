@@ -7,6 +7,7 @@ import dev.millrace.protocol.log.FinishedStage;
 import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.protocol.log.PipelinePlan;
 import dev.millrace.protocol.message.OverwriteMode;
+import dev.millrace.storage.Backfill;
 import dev.millrace.storage.ConcurrentCalls;
 import dev.millrace.storage.OutputListing;
 import dev.millrace.storage.PathExistsException;
@@ -80,7 +81,11 @@ final class PipelineStaging {
               .allMatch(file -> output.hasIntactFile(file.getPath(), file.getLength()));
       if (!hasAllFiles
           || !(stage.getRowDigest().isEmpty()
-              || stage.getRowDigest().equals(output.computeDigest(name + "/")))) {
+              || stage
+                  .getRowDigest()
+                  .equals(
+                      output.computeDigest(
+                          Backfill.getStagePrefix(name, pipeline.getIsBackfill()))))) {
         throw StageLayout.createDamageError(name);
       }
     }
@@ -123,7 +128,11 @@ final class PipelineStaging {
       String name = pipeline.getStageNames(index);
       if (stage.getTotals().getOutputFileCount() > 0) {
         StoragePath rows = getRound(stage).getOutput().resolve(StageLayout.ROW_DIRECTORY);
-        moveDirectory(storage, rows, target.getOutput().resolve(name));
+        StageLayout.moveRows(
+            storage,
+            rows,
+            target.getOutput(),
+            Backfill.getStagePrefix(name, pipeline.getIsBackfill()));
       }
       if (stage.getTotals().getBadRecords() > 0) {
         storage.createDirectory(target.getBadRecords());
@@ -135,7 +144,6 @@ final class PipelineStaging {
     }
   }
 
-  /** {@link #verifyPublishedStages} detects a source that is lost instead of moved. */
   private static void moveDirectory(Storage storage, StoragePath source, StoragePath target)
       throws StorageException {
     try {

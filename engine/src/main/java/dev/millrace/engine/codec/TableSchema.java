@@ -12,7 +12,7 @@ public record TableSchema(List<String> names, List<EncodedColumn> columns) {
    * Names each column after its record component, or {@code key} or {@code value}. Names that
    * collide become their whole paths, such as {@code key_id}, and if those collide are numbered.
    */
-  static TableSchema nameColumns(List<EncodedColumn> columns) {
+  public static TableSchema nameColumns(List<EncodedColumn> columns) {
     List<String> names = new ArrayList<>();
     columns.forEach(column -> names.add(column.type().getSimpleName()));
     for (int index : findCollisions(names)) {

@@ -7,6 +7,7 @@ import dev.millrace.engine.sequential.SequentialRunner.Totals;
 import dev.millrace.engine.sequential.SequentialWriter.Directories;
 import dev.millrace.engine.sequential.SequentialWriter.Outcome;
 import dev.millrace.engine.sequential.SequentialWriter.Tasks;
+import dev.millrace.storage.Backfill;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputSplit;
 import dev.millrace.storage.OutputListing;
@@ -91,7 +92,7 @@ public final class SequentialPipeline {
     }
     OutputListing output = OutputListing.listOutput(storage, target.parts());
     for (Map.Entry<String, String> stage : rowDigestsByStage.entrySet()) {
-      if (!stage.getValue().equals(output.computeDigest(stage.getKey() + "/"))) {
+      if (!stage.getValue().equals(output.computeDigest(getOutputPrefix(stage.getKey())))) {
         throw StageLayout.createDamageError(stage.getKey());
       }
     }
@@ -134,11 +135,15 @@ public final class SequentialPipeline {
     StoragePath rows = directory.resolve(StageLayout.ROW_DIRECTORY);
     if (storage.exists(rows)) {
       rowDigestsByStage.put(stage.name(), OutputListing.listOutput(storage, rows).computeDigest());
-      storage.publishIfAbsent(rows, target.parts().resolve(stage.name()));
+      StageLayout.moveRows(storage, rows, target.parts(), getOutputPrefix(stage.name()));
     }
     if (outcome.totals().badRecords() > 0) {
       storage.publishIfAbsent(directories.badRecords(), target.badRecords().resolve(stage.name()));
     }
+  }
+
+  private String getOutputPrefix(String stageName) {
+    return Backfill.getStagePrefix(stageName, settings.values().containsKey(Backfill.SETTING));
   }
 
   private Tasks getTasks(Source source) {

@@ -25,12 +25,20 @@ public final class HiveNames {
     var escaped = new StringBuilder();
     for (char character : new String(text, UTF_8).toCharArray()) {
       if (character < ' ' || ESCAPED_CHARACTERS.indexOf(character) >= 0) {
-        escaped.append('%').append(HexFormat.of().withUpperCase().toHexDigits((byte) character));
+        escaped.append(escapeCharacter(character));
       } else {
         escaped.append(character);
       }
     }
-    return NULL_VALUE.contentEquals(escaped) ? "%5F" + escaped.substring(1) : escaped.toString();
+    // DuckDB also reads "null", in any letter case, as null.
+    String value = escaped.toString();
+    return value.equals(NULL_VALUE) || value.equalsIgnoreCase("null")
+        ? escapeCharacter(value.charAt(0)) + value.substring(1)
+        : value;
+  }
+
+  private static String escapeCharacter(char character) {
+    return "%" + HexFormat.of().withUpperCase().toHexDigits((byte) character);
   }
 
   /** Returns a directory's value, or null for Hive's spelling of null. */

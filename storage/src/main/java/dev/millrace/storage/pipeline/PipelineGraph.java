@@ -65,7 +65,7 @@ public record PipelineGraph(List<Stage> stages) {
       return reducerCount != null ? reducerCount : Objects.requireNonNullElse(requested, derived);
     }
 
-    private boolean uses(Source source) {
+    public boolean uses(Source source) {
       return sources.contains(source) || (source.isStage() && lookups.contains(source.name()));
     }
   }

@@ -1,6 +1,10 @@
 package dev.millrace.storage.pipeline;
 
+import dev.millrace.storage.ConcurrentCalls;
+import dev.millrace.storage.FileStatus;
 import dev.millrace.storage.InputManifest;
+import dev.millrace.storage.PathExistsException;
+import dev.millrace.storage.PathNotFoundException;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
@@ -67,5 +71,29 @@ public final class StageLayout {
   public static StorageException createDamageError(String stageName) {
     return new StorageException(
         "A file of stage " + stageName + " was changed or lost after that stage had finished");
+  }
+
+  /**
+   * Durably moves the content of {@code rows} to {@code prefix} in {@code output}. It may be
+   * repeated, so the caller verifies the result.
+   */
+  public static void moveRows(Storage storage, StoragePath rows, StoragePath output, String prefix)
+      throws StorageException {
+    List<StoragePath> sources =
+        prefix.isEmpty()
+            ? storage.listDirectory(rows).stream().map(FileStatus::path).toList()
+            : List.of(rows);
+    ConcurrentCalls.runForEach(
+        output,
+        sources,
+        source -> {
+          try {
+            storage.publishIfAbsent(
+                source, output.resolve(prefix.isEmpty() ? source.getName() : prefix));
+          } catch (PathNotFoundException | PathExistsException _) {
+            // An earlier try, or another leader, has moved it.
+          }
+        });
+    storage.syncDirectory(output);
   }
 }

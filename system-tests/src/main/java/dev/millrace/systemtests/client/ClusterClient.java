@@ -70,6 +70,10 @@ public final class ClusterClient {
     return Cli.runCommand(Arrays.asList(arguments), clusterOptions);
   }
 
+  public ProcessBuilder buildProcess(Object... arguments) {
+    return Cli.buildProcess(Arrays.asList(arguments), clusterOptions);
+  }
+
   public Optional<JobStatus> findStatus(String jobId) {
     return queryLeader("/jobs/" + jobId, JobStatus.class);
   }

@@ -1,5 +1,7 @@
 package dev.millrace.coordinator.core.job;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.view.StageState;
 import dev.millrace.coordinator.core.view.StageView;
@@ -12,6 +14,7 @@ import dev.millrace.protocol.log.PipelinePlan;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.ShuffleTotals;
 import dev.millrace.protocol.message.StagedFile;
+import dev.millrace.storage.Backfill;
 import dev.millrace.storage.pipeline.StageLayout;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,7 +60,9 @@ record PipelineProgress(JobSubmitted submission) {
       PartitionSummary.Builder published = partition.toBuilder().clearOutputs();
       for (StagedFile file : partition.getOutputsList()) {
         if (file.getPath().startsWith(ROW_PREFIX)) {
-          String path = findStageName() + "/" + file.getPath().substring(ROW_PREFIX.length());
+          String path =
+              Backfill.getStagePrefix(requireNonNull(findStageName()), getPlan().getIsBackfill())
+                  + file.getPath().substring(ROW_PREFIX.length());
           published.addOutputs(file.toBuilder().setPath(path));
         } else {
           stage

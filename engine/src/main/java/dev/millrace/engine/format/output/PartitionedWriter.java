@@ -12,6 +12,7 @@ import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.table.ColumnNames;
 import dev.millrace.engine.table.HiveNames;
+import dev.millrace.storage.Backfill;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -37,6 +38,7 @@ final class PartitionedWriter implements RowWriter {
   }
 
   private final List<String> partitionNames;
+  private final String backfilledPartition;
   private final int[] partitionIndexes;
   private final int[] storedIndexes;
   private final TableSchema storedSchema;
@@ -60,6 +62,7 @@ final class PartitionedWriter implements RowWriter {
     this.store = store;
     this.opener = opener;
     this.context = context;
+    backfilledPartition = Backfill.getPartition(context.getStage().settings().values());
     partitionIndexes = partitionNames.stream().mapToInt(name -> findColumn(schema, name)).toArray();
     storedIndexes =
         IntStream.range(0, schema.names().size())
@@ -105,7 +108,8 @@ final class PartitionedWriter implements RowWriter {
 
   private void writeFile(String directory, Partition partition) {
     try {
-      RowWriter file = opener.openFile(directory, storedSchema);
+      RowWriter file =
+          opener.openFile(directory.substring(backfilledPartition.length()), storedSchema);
       store.drainPartition(
           partition,
           storedSchema.columns(),
@@ -124,6 +128,12 @@ final class PartitionedWriter implements RowWriter {
   }
 
   private Partition createPartition(String directory) {
+    if (!directory.startsWith(backfilledPartition)) {
+      throw new TaskFailure(
+          TaskFailure.Kind.INVALID_JOB,
+          "--output names the partition %s, but a row belongs to %s"
+              .formatted(backfilledPartition, directory));
+    }
     if (partitionsByDirectory.size() == MAX_DIRECTORY_COUNT) {
       throw new IllegalArgumentException(
           "--partition-by gives one task more than %d directories, such as %s; choose columns with fewer values"

@@ -1,0 +1,238 @@
+package dev.millrace.cli.run;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.millrace.cli.submit.JobDefinition;
+import dev.millrace.cli.submit.LocalArtifact;
+import dev.millrace.cli.support.CommandException;
+import dev.millrace.cli.support.ExitCode;
+import dev.millrace.engine.bytecode.JarClasses;
+import dev.millrace.engine.bytecode.OutputCalls;
+import dev.millrace.engine.bytecode.OwnClasses;
+import dev.millrace.engine.format.output.OutputOptions;
+import dev.millrace.engine.javajob.JobClass;
+import dev.millrace.engine.javajob.JobClassLoader;
+import dev.millrace.engine.javajob.JobRows;
+import dev.millrace.engine.program.JobSettings;
+import dev.millrace.engine.program.StageSettings;
+import dev.millrace.engine.python.PythonProgram;
+import dev.millrace.engine.table.ColumnNames;
+import dev.millrace.storage.Backfill;
+import dev.millrace.storage.StorageException;
+import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.file.FileStorage;
+import dev.millrace.storage.pipeline.PipelineGraph;
+import java.io.IOException;
+import java.lang.constant.ClassDesc;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Recognizes a backfill, and refuses before any task runs a job whose rows cannot fit its output.
+ */
+final class OutputLayout {
+  private final JobDefinition job;
+  private final JobSettings settings;
+  private final List<String> partitionColumns;
+
+  /** The trailing {@code COLUMN=VALUE} components of the output path. */
+  private final List<String> pathPartitions = new ArrayList<>();
+
+  private final String tableName;
+
+  private OutputLayout(JobDefinition job) {
+    this.job = job;
+    settings = new JobSettings(job.program().settings());
+    partitionColumns = OutputOptions.fromSettings(settings).partitionColumns();
+    StoragePath path = StoragePath.parse(requireNonNullElse(job.outputUri(), "/"));
+    try {
+      path =
+          path.isLocal() && !path.isPartition()
+              ? new FileStorage().resolveCanonicalPath(path)
+              : path;
+    } catch (StorageException _) {
+      // The client needs no access to the output, and the submission reports an invalid path.
+    }
+    for (; path.isPartition(); path = path.getParent()) {
+      pathPartitions.addFirst(path.getName());
+    }
+    tableName = path.getName();
+  }
+
+  /** Returns {@code job}, with the settings of a backfill if its output is a partition. */
+  static JobDefinition prepareJob(JobDefinition job) throws IOException {
+    try {
+      var layout = new OutputLayout(job);
+      JobDefinition prepared = layout.addBackfill();
+      layout.checkRows(PipelineGraph.fromSettings(prepared.program().settings()));
+      return prepared;
+    } catch (IllegalArgumentException e) {
+      throw new CommandException(ExitCode.USAGE, e.getMessage(), e);
+    }
+  }
+
+  private JobDefinition addBackfill() {
+    List<String> named =
+        pathPartitions.stream()
+            .dropWhile(name -> !hasColumn(partitionColumns, getColumn(name)))
+            .toList();
+    if (named.isEmpty()) {
+      return job;
+    }
+    String partition = String.join("/", named);
+    List<String> columns = named.stream().map(OutputLayout::getColumn).toList();
+    if (Collections.indexOfSubList(partitionColumns, columns) != 0) {
+      throw new IllegalArgumentException(
+          "--output names the partition %s, so --partition-by must start with %s"
+              .formatted(partition, String.join(",", columns)));
+    }
+    Map<String, String> values = new TreeMap<>(settings.values());
+    values.put(Backfill.SETTING, partition + "/");
+    PipelineGraph.fromSettings(values)
+        .ifPresent(
+            graph -> {
+              values.keySet().removeAll(graph.toSettings().keySet());
+              values.putAll(selectBackfilledStage(graph, partition).toSettings());
+            });
+    return job.withSettings(values);
+  }
+
+  /** Returns a graph that publishes only the stage whose table holds the output. */
+  private PipelineGraph selectBackfilledStage(PipelineGraph graph, String partition) {
+    if (graph.stages().stream()
+        .noneMatch(stage -> stage.isPublished() && stage.name().equals(tableName))) {
+      throw new IllegalArgumentException(
+          "a pipeline backfills OUTPUT/STAGE/%s, but it publishes no stage named \"%s\""
+              .formatted(partition, tableName));
+    }
+    List<PipelineGraph.Stage> needed = new ArrayList<>();
+    for (PipelineGraph.Stage stage : graph.stages().reversed()) {
+      boolean isPublished = stage.name().equals(tableName);
+      if (isPublished
+          || needed.stream()
+              .anyMatch(later -> later.uses(PipelineGraph.Source.forStage(stage.name())))) {
+        var stageSettings =
+            new StageSettings(new JobSettings(stage.settings()))
+                .withName(stage.name(), isPublished);
+        needed.addFirst(
+            new PipelineGraph.Stage(
+                stage.name(),
+                stage.sources(),
+                stage.lookups(),
+                stage.reducerCount(),
+                isPublished,
+                stageSettings.settings().values()));
+      }
+    }
+    return new PipelineGraph(needed);
+  }
+
+  private void checkRows(Optional<PipelineGraph> graph) throws IOException {
+    if (graph.isEmpty() && partitionColumns.isEmpty() && pathPartitions.isEmpty()) {
+      return;
+    }
+    if (graph.isPresent() || settings.getJobClassName().isPresent()) {
+      checkJavaStages(
+          graph
+              .map(PipelineGraph::stages)
+              .orElseGet(
+                  () ->
+                      List.of(
+                          new PipelineGraph.Stage(
+                              "", List.of(), List.of(), null, true, settings.values()))));
+    } else if (!PythonProgram.listOutputColumnNames(settings).isEmpty()) {
+      checkPartitionColumns(List.of(PythonProgram.listOutputColumnNames(settings)));
+      checkNoPathColumn(PythonProgram.listOutputColumnNames(settings));
+    }
+  }
+
+  /** A single job is one stage without a name. */
+  private void checkJavaStages(List<PipelineGraph.Stage> stages) throws IOException {
+    List<Path> classPath =
+        Stream.concat(Stream.of(JobSettings.JAR_ARTIFACT_NAME), settings.getLibraryNames().stream())
+            .flatMap(
+                name ->
+                    job.program().artifacts().stream()
+                        .filter(artifact -> artifact.name().equals(name)))
+            .map(LocalArtifact::path)
+            .toList();
+    Path jar = classPath.getFirst();
+    JarClasses classes = JarClasses.readJar(jar, name -> !name.startsWith("META-INF/"));
+    try (var loader = new JobClassLoader(classPath)) {
+      for (PipelineGraph.Stage stage : stages) {
+        String className = new JobSettings(stage.settings()).getJobClassName().orElseThrow();
+        checkStage(
+            stage,
+            JobClass.inspect(loader.loadClass(className)),
+            OutputCalls.listCalls(classes, OwnClasses.forJar(jar, className), className));
+      }
+    } catch (ClassNotFoundException | TypeNotPresentException | LinkageError e) {
+      throw new IllegalArgumentException("cannot load a class of the job: " + e, e);
+    }
+  }
+
+  private void checkStage(
+      PipelineGraph.Stage stage, JobClass jobClass, List<List<ClassDesc>> writeCalls) {
+    var rows = new JobRows(jobClass, writeCalls);
+    var stageSettings = new StageSettings(new JobSettings(stage.settings()));
+    boolean hasReducers = stage.chooseReducerCount(job.reducerCount(), 1) > 0;
+    try {
+      if (hasReducers && stageSettings.keepsResult()) {
+        rows.checkResultType(stageSettings);
+      }
+      if (stage.isPublished()) {
+        List<List<String>> possibleColumns = rows.listPossibleColumns(hasReducers);
+        checkPartitionColumns(possibleColumns);
+        if (stage.name().isEmpty() || stage.name().equals(tableName)) {
+          checkNoPathColumn(
+              possibleColumns.isEmpty() ? rows.listGroupColumns() : possibleColumns.getFirst());
+        }
+      }
+    } catch (IllegalArgumentException e) {
+      throw stage.name().isEmpty()
+          ? e
+          : new IllegalArgumentException("stage " + stage.name() + ": " + e.getMessage(), e);
+    }
+  }
+
+  private void checkPartitionColumns(List<List<String>> possibleColumns) {
+    for (String name : partitionColumns) {
+      if (!possibleColumns.isEmpty()
+          && possibleColumns.stream().noneMatch(columns -> hasColumn(columns, name))) {
+        throw new IllegalArgumentException(
+            "--partition-by "
+                + name
+                + " is none of the columns "
+                + String.join(", ", possibleColumns.getFirst()));
+      }
+    }
+  }
+
+  /** The files of a table omit its partition columns, so such a column would shift the others. */
+  private void checkNoPathColumn(List<String> columns) {
+    for (String partition : pathPartitions) {
+      String name = getColumn(partition);
+      if (hasColumn(columns, name) && !hasColumn(partitionColumns, name)) {
+        throw new IllegalArgumentException(
+            "--output names the partition %s, and the rows have that column too; pass --partition-by %s, or choose a directory name without ="
+                .formatted(partition, name));
+      }
+    }
+  }
+
+  private static String getColumn(String partition) {
+    return partition.substring(0, partition.indexOf('='));
+  }
+
+  private static boolean hasColumn(List<String> columns, String name) {
+    return columns.stream()
+        .map(ColumnNames::normalizeName)
+        .anyMatch(ColumnNames.normalizeName(name)::equals);
+  }
+}

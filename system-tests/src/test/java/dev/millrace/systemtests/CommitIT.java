@@ -1,0 +1,182 @@
+package dev.millrace.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.systemtests.client.Cli;
+import dev.millrace.systemtests.client.CommandResult;
+import dev.millrace.systemtests.support.FileTrees;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Backfills and the checks before a commit, on a cluster and in a sequential run. */
+class CommitIT {
+  private static final String SOURCE =
+      """
+      import dev.millrace.api.*;
+      import java.nio.file.*;
+      public class Nightly implements Pipeline {
+        record Key(Text dt, Text country) {}
+        record Row(Text tier, long count) {}
+        public void define(Graph graph) {
+          Stage daily = graph.addStage("daily", Count.class, graph.getInput()).publish();
+          LATER_STAGES
+        }
+        static class Count implements SumJob<Key, Long> {
+          public void map(Line line, Emitter<Key, Long> output) {
+            output.emit(new Key(line.getField(0), line.getField(1)), line.getField(2).parseLong());
+          }
+        }
+        static class Tiers implements Mapper<KeyValue<Key, Long>, Key, Long>, Reducer<Key, Long> {
+          public void map(KeyValue<Key, Long> row, Emitter<Key, Long> output) { output.emit(row.key(), row.value()); }
+          public void reduce(Key key, Iterable<Long> values, Output output) {
+            for (long value : values) {
+              Row row = new Row(key.country(), value);
+              output.write(row);
+            }
+          }
+        }
+        static class Damage extends Tiers {
+          public void setUp(JobContext context) throws Exception {
+            try (var paths = Files.walk(Path.of("DIRECTORY"))) {
+              Files.writeString(paths.filter(path -> path.toString().matches(".*/(stage-0/.*/rows|daily)/part-00000")).findAny().orElseThrow(), "d1\\tUS\\t9\\n");
+            }
+          }
+        }
+      }
+      """;
+  private static final String TIERS = "graph.addStage(\"tiers\", Tiers.class, daily).publish();";
+
+  @TempDir private Path directory;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBackfillWritesTheFilesOfAFullRun(boolean sequential) throws IOException {
+    List<Object> job =
+        List.of(
+            writeJob(TIERS),
+            "--partition-by",
+            "dt,country",
+            "--reducers",
+            2,
+            "--max-bad-records",
+            1,
+            "--overwrite");
+    String day = "d1\tUS\t5\nd1\tnull\t6\n";
+    runJob(sequential, job, "d1\tUS\t1\nd2\tUS\t2\n", "table").requireSuccess();
+
+    assertThat(runJob(sequential, job, day + "d2\tUS\t9\n", "table/daily/dt=d1").stderr())
+        .contains("names the partition dt=d1/, but a row belongs to dt=d2/");
+    runJob(sequential, List.of(job, "--class", "Count"), day + "d1\tUS\tbad\n", "table/daily/dt=d1")
+        .requireSuccess();
+    runJob(sequential, job, day, "table/tiers/dt=d1").requireSuccess();
+    Map<Path, String> backfilled = readParts();
+
+    // The skipped record of the backfill is inside the table, and does not block this.
+    runJob(sequential, job, day + "d2\tUS\t2\n", "table").requireSuccess();
+    assertThat(backfilled).hasSize(6).isEqualTo(readParts());
+    assertThat(directory.resolve("table/tiers/dt=d1/country=%6Eull")).isDirectory();
+  }
+
+  @Test
+  void refusesRowsThatCannotFitBeforeAnyStageRuns() throws IOException {
+    Path job = writeJob(TIERS);
+    assertRefused(List.of(job, "--class", "Count"), "table/dt=d1", "pass --partition-by dt");
+    assertRefused(List.of(job), "table/tiers/dt=d1", "pass --partition-by dt");
+    assertRefused(
+        List.of(job, "--partition-by", "dt"), "table/dt=d1", "publishes no stage named \"table\"");
+    assertRefused(
+        List.of(job, "--partition-by", "country,dt"), "table/daily/dt=d1", "must start with dt");
+    assertRefused(
+        List.of(job, "--partition-by", "value"),
+        "table",
+        "stage tiers: --partition-by value is none of the columns dt, country, tier, count");
+    writeJob(
+        "graph.addStage(\"last\", Tiers.class, graph.addStage(\"tiers\", Tiers.class, daily)).publish();");
+    assertRefused(List.of(job), "table", "stage tiers: reduce writes (Nightly$Row)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPipelineFailsIfAFinishedStageIsEditedAtTheSameLength(boolean sequential)
+      throws IOException {
+    Path job = writeJob("graph.addStage(\"damage\", Damage.class, daily).publish();");
+
+    assertThat(runJob(sequential, List.of(job), "d1\tUS\t1\n", "table").stderr())
+        .contains("A file of stage daily was changed");
+    assertThat(directory.resolve("table")).doesNotExist();
+  }
+
+  @Test
+  void theOutputAndItsNewParentObeyTheSubmittersUmask() throws IOException {
+    Path output = directory.resolve("parent/output");
+    ProcessBuilder client =
+        SharedCluster.getClient()
+            .buildProcess(
+                "run",
+                "--mapper",
+                "cat",
+                "--reducers",
+                0,
+                "--input",
+                writeJob(""),
+                "--output",
+                output);
+    client.command(
+        Stream.concat(
+                Stream.of("sh", "-c", "umask 077; exec \"$@\"", "sh"), client.command().stream())
+            .toList());
+    Cli.runProcess(client).requireSuccess();
+
+    for (Path path : List.of(output.getParent(), output, output.resolve("part-00000"))) {
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+          .endsWith(path.startsWith(output) ? "------" : "---");
+    }
+  }
+
+  private void assertRefused(List<Object> job, String output, String expectedMessage)
+      throws IOException {
+    CommandResult result = runJob(true, job, "d1\tUS\t1\n", output);
+    assertThat(result.stderr()).contains(expectedMessage);
+    assertThat(result.exitCode()).isEqualTo(2);
+  }
+
+  private Map<Path, String> readParts() throws IOException {
+    Map<Path, String> parts = new TreeMap<>();
+    for (Path file : FileTrees.listFiles(directory.resolve("table"))) {
+      if (file.getFileName().toString().startsWith("part-")) {
+        parts.put(file, Files.readString(file));
+      }
+    }
+    return parts;
+  }
+
+  private Path writeJob(String laterStages) throws IOException {
+    return Files.writeString(
+        directory.resolve("Nightly.java"),
+        SOURCE.replace("LATER_STAGES", laterStages).replace("DIRECTORY", directory.toString()));
+  }
+
+  private CommandResult runJob(boolean sequential, List<Object> job, String input, String output)
+      throws IOException {
+    List<Object> arguments =
+        List.of(
+            job,
+            "--input",
+            Files.writeString(directory.resolve("input"), input),
+            "--output",
+            directory.resolve(output));
+    return sequential
+        ? Cli.runCommand("run", arguments, "--sequential")
+        : SharedCluster.getClient().runCommand("run", arguments);
+  }
+}
