@@ -25,16 +25,9 @@ final class JsonFormatter {
               HexFormat.of().formatHex(isLast ? decoder.readLastBytes() : decoder.readBytes()),
               json);
       case INT, LONG -> json.append(decoder.readLong());
-      case BOOLEAN, DECIMAL -> json.append(ColumnFormatter.readToken(type, encoding, decoder));
-      case FLOAT, DOUBLE -> {
-        // JSON has no number for NaN or an infinity.
-        String token = ColumnFormatter.readToken(type, encoding, decoder);
-        if (Character.isDigit(token.charAt(token.length() - 1))) {
-          json.append(token);
-        } else {
-          appendString(token, json);
-        }
-      }
+      // JSON has no NaN or Infinity, and pyarrow reads them only without quotes.
+      case BOOLEAN, DECIMAL, FLOAT, DOUBLE ->
+          json.append(ColumnFormatter.readToken(type, encoding, decoder));
       case INSTANT, DATE, ENUM ->
           appendString(ColumnFormatter.readToken(type, encoding, decoder), json);
       case VOID -> json.append("null");

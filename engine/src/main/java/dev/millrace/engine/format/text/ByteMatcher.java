@@ -49,6 +49,19 @@ final class ByteMatcher {
     return highBits == 0;
   }
 
+  /** Returns whether the loaded groups hold a quote. */
+  boolean containsQuote(int groupCount) {
+    return matchQuoteWords(words, groupCount * Long.BYTES) != 0;
+  }
+
+  private static long matchQuoteWords(long[] words, int wordCount) {
+    long matches = 0;
+    for (int index = 0; index < wordCount; index++) {
+      matches |= Bytes.matchByte(words[index], (byte) '"');
+    }
+    return matches;
+  }
+
   /** The mask is applied inside the loop because C2 does not vectorize a bare reduction. */
   private static long matchLineFeedWords(long[] words, int wordCount, byte[] wordMasks) {
     long highBits = 0;

@@ -9,7 +9,9 @@ import java.time.format.DateTimeParseException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Says which rows can be records of a table. A typed job's fields decide. For a job that declares
@@ -22,6 +24,8 @@ final class ColumnTypes {
   private static final Pattern HEXADECIMAL = Pattern.compile("\\p{XDigit}*");
   private static final Pattern POINT_FRACTION = Pattern.compile("[-+]?\\d*\\.\\d+");
   private static final Pattern COMMA_FRACTION = Pattern.compile("[-+]?[\\d.]+,\\d+");
+
+  private static final Pattern DAY_FIRST_DATE = Pattern.compile("\\d\\d?\\.\\d\\d?\\.\\d{4}.*");
 
   private final int width;
   private final boolean isTyped;
@@ -79,22 +83,30 @@ final class ColumnTypes {
   /**
    * Returns the separator that the first rows show in the columns which the job reads as numbers.
    */
-  DecimalSeparator detectDecimalSeparator() {
+  DecimalSeparator detectDecimalSeparator(char delimiter) {
     boolean hasPoint = hasFraction(POINT_FRACTION);
-    if (hasPoint == hasFraction(COMMA_FRACTION)) {
-      return DecimalSeparator.UNKNOWN;
+    boolean hasComma = hasFraction(COMMA_FRACTION);
+    if (hasComma) {
+      return delimiter == ';' && !hasPoint ? DecimalSeparator.COMMA : DecimalSeparator.UNKNOWN;
     }
-    return hasPoint ? DecimalSeparator.POINT : DecimalSeparator.COMMA;
+    // Spreadsheets write semicolons and such dates in the regions that have a decimal comma.
+    boolean suggestsComma =
+        delimiter == ';'
+            || streamValues(kind -> kind == Field.Kind.INSTANT || kind == Field.Kind.DATE)
+                .anyMatch(DAY_FIRST_DATE.asMatchPredicate());
+    return suggestsComma && !hasPoint ? DecimalSeparator.UNKNOWN : DecimalSeparator.POINT;
   }
 
   private boolean hasFraction(Pattern fraction) {
+    return streamValues(Field.Kind::isNumeric)
+        .filter(fraction.asMatchPredicate())
+        .anyMatch(value -> !LocalizedNumberColumn.mayBeThousands(value.replace(',', '.')));
+  }
+
+  private Stream<String> streamValues(Predicate<Field.Kind> kindFilter) {
     return columnIndexes.entrySet().stream()
-        .filter(column -> column.getKey().kind().isNumeric())
-        .flatMap(column -> rows.stream().map(row -> row.values.get(column.getValue())))
-        .anyMatch(
-            value ->
-                fraction.matcher(value).matches()
-                    && !LocalizedNumberColumn.mayBeThousands(value.replace(',', '.')));
+        .filter(column -> kindFilter.test(column.getKey().kind()))
+        .flatMap(column -> rows.stream().map(row -> row.values.get(column.getValue())));
   }
 
   private int findNumericColumn(SampleRow header) {

@@ -28,9 +28,6 @@ final class FieldCursor {
   private boolean isIndexed;
   private boolean isIndexedWithoutEscapes;
 
-  /** Whether the content of each field of the current line follows from the index alone. */
-  private boolean isPlainLine;
-
   private int firstSeparator;
   private int lineEnd;
 
@@ -48,7 +45,7 @@ final class FieldCursor {
     block = next;
     bytes = next.bytes;
     isIndexed = next.dialect == dialect;
-    isIndexedWithoutEscapes = isIndexed && !next.hasEscapedQuotes && !next.isPadded;
+    isIndexedWithoutEscapes = isIndexed && !next.needsUnquoting && !next.isPadded;
     positions = isIndexed ? next.positions : scannedPositions;
   }
 
@@ -61,8 +58,7 @@ final class FieldCursor {
         isIndexed
             ? current.getLastSeparator(lineIndex) - firstSeparator
             : scanLine(current.getLineStart(lineIndex));
-    isPlainLine = isIndexedWithoutEscapes;
-    if (!isCsv && quoting != Quoting.NONE) {
+    if (!isIndexedWithoutEscapes && !isCsv) {
       checkQuotedFields(Math.min(fieldCount, columnCount));
     }
     if (fieldCount != columnCount) {
@@ -74,7 +70,8 @@ final class FieldCursor {
     byte[] source = bytes;
     int start;
     int end;
-    if (isPlainLine) {
+    if (isIndexedWithoutEscapes
+        || (isIndexed && !isCsv && source[positions[firstSeparator + index] + 1] != '"')) {
       start = positions[firstSeparator + index] + 1;
       end = Math.min(lineEnd, positions[firstSeparator + index + 1]);
       if (isCsv && source[start] == '"') {
@@ -118,7 +115,6 @@ final class FieldCursor {
     for (int index = 0; index < fieldCount; index++) {
       if (bytes[positions[firstSeparator + index] + 1] == '"') {
         var _ = getRange(index);
-        isPlainLine = false;
       }
     }
   }

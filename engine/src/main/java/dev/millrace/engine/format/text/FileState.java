@@ -18,6 +18,9 @@ final class FileState {
   final TextLayout layout;
   final RecordFilter filter;
 
+  /** Whether fields may be quoted although the file is not read as CSV. */
+  final boolean checksQuotes;
+
   /** The dialect of the layout, by which a name without a delimiter is looked up. */
   final int namedDialect;
 
@@ -41,6 +44,8 @@ final class FileState {
     this.layout = firstChunk.layout();
     this.filter = new RecordFilter(layout);
     this.requestedDialect = requestedDialect;
+    checksQuotes =
+        layout.syntax() == Syntax.DELIMITED && layout.quoting() != TextLayout.Quoting.NONE;
 
     boolean hasColumns = layout.header() != null && layout.syntax() != Syntax.LINES;
     namedDialect = hasColumns ? Dialect.ofLayout(layout) : Dialect.ofDelimited('\t');

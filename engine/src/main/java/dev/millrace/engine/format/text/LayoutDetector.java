@@ -36,7 +36,7 @@ final class LayoutDetector {
       Pattern.compile("(?i)\"?sep=([\\x00-\\x7f&&[^\"\\r]])\"?[,;]*");
   private static final Pattern COLUMN_NAME = Pattern.compile("(?s)|[^-+.\\d].*");
   private static final Pattern JSON_START = Pattern.compile("\\s*(\\{|\\[\\s*(\\{|$))");
-  private static final Pattern DECIMAL_COMMA = Pattern.compile("[-+]?[\\d.]+,\\d+");
+  private static final Pattern DELIMITING_COMMA = Pattern.compile("(?<!\\d),(?! )|,(?![\\d ])");
 
   private final StoragePath path;
   private final FirstRows sample;
@@ -121,7 +121,7 @@ final class LayoutDetector {
           || countSplitRows(candidate) * rows.size() > countSplitRows(rows) * candidate.size()
           || (delimiter == ';'
               && rows.getFirst().delimiter == ','
-              && hasDecimalCommas(candidate))) {
+              && hasCommasOnlyInValues(candidate))) {
         rows = candidate;
       }
     }
@@ -138,11 +138,12 @@ final class LayoutDetector {
     return rows.stream().filter(row -> row.getWidth() > 1).count();
   }
 
-  private static boolean hasDecimalCommas(List<SampleRow> rows) {
+  private static boolean hasCommasOnlyInValues(List<SampleRow> rows) {
     return countSplitRows(rows) == rows.size()
         && rows.stream()
+            .filter(row -> !row.hasQuotedField)
             .flatMap(row -> row.values.stream())
-            .allMatch(value -> !value.contains(",") || DECIMAL_COMMA.matcher(value).matches());
+            .noneMatch(DELIMITING_COMMA.asPredicate());
   }
 
   /** Prose and logs have commas too, but in rows of unequal widths and with spaces after them. */
@@ -240,12 +241,12 @@ final class LayoutDetector {
             types.isEmptyLineNull(),
             isDirective(start),
             types.getNumericColumnIndex());
-    // Spreadsheets write semicolons where the comma is the decimal separator.
+
     DecimalSeparator separator =
         options
             .findValue(InputOption.DECIMAL_SEPARATOR)
             .map(DecimalSeparator::valueOf)
-            .orElse(delimiter == ';' ? types.detectDecimalSeparator() : DecimalSeparator.POINT);
+            .orElse(types.detectDecimalSeparator(delimiter));
     boolean isPadded = isQuoted && width > 1 && header.paddedFieldCount == width - 1;
     return new TextLayout(
         isQuoted ? Syntax.CSV : options.declaresLines() ? Syntax.LINES : Syntax.DELIMITED,
@@ -368,7 +369,8 @@ final class LayoutDetector {
 
   /** Parses rows before the quoting is known: with quotes, unless the first is then malformed. */
   private List<SampleRow> parseRows(int start, char delimiter, int maxCount) {
-    Quoting quoting = options.findQuoting().orElse(Quoting.DOUBLE);
+    Quoting quoting =
+        options.declaresLines() ? Quoting.NONE : options.findQuoting().orElse(Quoting.DOUBLE);
     List<SampleRow> rows = sample.parseRows(start, delimiter, quoting, 0, maxCount);
     return !rows.isEmpty() && rows.getFirst().isMalformed
         ? sample.parseRows(start, delimiter, chooseRowQuoting(start, delimiter), 0, maxCount)

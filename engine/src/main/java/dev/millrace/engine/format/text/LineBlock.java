@@ -23,7 +23,11 @@ public final class LineBlock {
    */
   final int dialect;
 
-  final boolean hasEscapedQuotes;
+  /**
+   * Whether an indexed block has escaped quotes in CSV, or any quote in TSV that may have quoting.
+   */
+  final boolean needsUnquoting;
+
   final boolean isPadded;
 
   private final int[] lineBoundaries;
@@ -38,7 +42,7 @@ public final class LineBlock {
       SeparatorIndex index,
       int dialect,
       boolean isValidUtf8,
-      boolean hasEscapedQuotes) {
+      boolean needsUnquoting) {
     this.bytes = bytes;
     this.baseOffset = baseOffset;
     this.file = file;
@@ -48,7 +52,7 @@ public final class LineBlock {
     this.lineCount = index.lineCount;
     this.dialect = dialect;
     this.isValidUtf8 = isValidUtf8;
-    this.hasEscapedQuotes = hasEscapedQuotes;
+    this.needsUnquoting = needsUnquoting;
     this.isPadded = file.layout.isPadded() && file.isReadAs(dialect);
   }
 
@@ -96,7 +100,7 @@ public final class LineBlock {
       return isPadded ? removePadding(start, end) : ByteRange.of(start, end);
     }
     boolean isEscaped =
-        hasEscapedQuotes && Bytes.findByte(bytes, start + 1, end, (byte) '"') < end - 1;
+        needsUnquoting && Bytes.findByte(bytes, start + 1, end, (byte) '"') < end - 1;
     return ByteRange.of(start + 1, end - 1, isEscaped);
   }
 

@@ -82,7 +82,10 @@ public final class LineCursor {
   }
 
   private boolean isRecord(boolean followsNonText) {
-    RecordFilter.Verdict verdict = filter.classifyLine(bytes, start, end, start);
+    RecordFilter.Verdict verdict =
+        followsNonText && start == end
+            ? RecordFilter.Verdict.EMPTY_LINE
+            : filter.classifyLine(bytes, start, end, start);
     boolean isRecord =
         switch (verdict) {
           case RECORD -> true;

@@ -113,7 +113,10 @@ public final class LineScanner {
       return scanRecords(chunk, file, end);
     }
     position = end;
-    return createBlock(chunk, file, dialect, isValid, quoting == Quoting.ESCAPED);
+    boolean needsUnquoting =
+        quoting == Quoting.ESCAPED
+            || (file.checksQuotes && matcher.containsQuote(Math.ceilDiv(length, Long.SIZE)));
+    return createBlock(chunk, file, dialect, isValid, needsUnquoting);
   }
 
   /** Returns a block without a field index, of the records that start before {@code minEnd}. */
@@ -126,7 +129,7 @@ public final class LineScanner {
   }
 
   private LineBlock createBlock(
-      InputChunk chunk, FileState file, int dialect, boolean isValidUtf8, boolean hasEscapes) {
+      InputChunk chunk, FileState file, int dialect, boolean isValidUtf8, boolean needsUnquoting) {
     return new LineBlock(
         bytes,
         chunk.getOffset(0),
@@ -134,7 +137,7 @@ public final class LineScanner {
         reusesBuffers ? index : index.copy(),
         dialect,
         isValidUtf8,
-        hasEscapes);
+        needsUnquoting);
   }
 
   /** Matches the line feeds of a range; returns the length up to and including the last, or 0. */

@@ -42,6 +42,10 @@ final class LocalizedNumberColumn extends TextColumn {
             "the point in %s may separate thousands; pass --decimal-separator point or comma"
                 .formatted(number));
       }
+      if (number.contains(",")) {
+        throw createValueError(
+            "the number has a comma; if that is its decimal separator, pass --decimal-separator comma");
+      }
       return text;
     }
     if (hasPoint && !GROUPED.matcher(number).matches()) {

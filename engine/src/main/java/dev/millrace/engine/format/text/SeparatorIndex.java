@@ -33,7 +33,8 @@ final class SeparatorIndex {
    * that reaches {@code minEnd}.
    */
   void buildRecords(LineCursor cursor, int minEnd) {
-    reserveGroups(Math.ceilDiv(minEnd - cursor.getNextStart(), Long.SIZE));
+    // A record has two entries, and may be a single LF.
+    reserveGroups(2 * Math.ceilDiv(minEnd - cursor.getNextStart(), Long.SIZE));
     int count = 0;
     while (cursor.getNextStart() < minEnd && cursor.advance()) {
       lineBoundaries[count] = count;

@@ -9,6 +9,7 @@ import dev.millrace.api.Mapper;
 import dev.millrace.engine.program.InputOption;
 import dev.millrace.engine.testing.JobTester;
 import java.math.BigDecimal;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -150,6 +151,30 @@ class TextContractTest {
         .containsExactly("[a, 1.250]", "[b, 0.5]");
     assertThat(readRows(PrintSales.class, "a.csv", content + "b;2.000,5"))
         .containsExactly("[a, 1250]", "[b, 2000.5]");
+  }
+
+  record Payment(LocalDate day, double price) {}
+
+  static class PrintPayments extends Print<Payment> {}
+
+  @Test
+  void dayFirstDatesMakeAPointAmbiguousWithAnyDelimiter() {
+    assertThatThrownBy(
+            createTester(PrintPayments.class, "a.txt", "day\tprice\n07.01.2027\t1.250")::runJob)
+        .hasMessageContaining("thousands");
+    assertThat(readRows(PrintPayments.class, "a.txt", "day\tprice\n2027-01-07\t1.250"))
+        .containsExactly("[2027-01-07, 1.25]");
+  }
+
+  record Note(Optional<String> text) {}
+
+  static class PrintNotes extends Print<Note> {}
+
+  @Test
+  void emptyLineIsANullInTheOnlyColumn() {
+    List<String> rows =
+        readRows(PrintNotes.class, "a.csv", "text\n5\"" + "\n".repeat(40_001) + "\u001a");
+    assertThat(rows).hasSize(40_001).startsWith("[[5\"]]", "[empty]").endsWith("[empty]");
   }
 
   record Ratio(double wide, float narrow) {}
