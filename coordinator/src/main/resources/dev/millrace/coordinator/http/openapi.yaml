@@ -277,6 +277,10 @@ components:
         localInputBytes: {type: integer, format: int64}
         remoteInputBytes: {type: integer, format: int64}
         inputBytesByHost: {type: object, additionalProperties: {type: integer, format: int64}}
+        refusedExtraWork:
+          description: For each RefusalReason, the number of tasks whose backup, rerun or copy it refused.
+          type: object
+          additionalProperties: {type: integer, format: int64}
     AttemptLog:
       type: object
       properties:
@@ -286,9 +290,12 @@ components:
         number: {type: integer}
         text: {type: string}
         stage: {type: [string, "null"]}
+    RefusalReason:
+      type: string
+      enum: [SLOTS_BUSY, IO_SATURATED, LINKS_BUSY, TASK_LIMIT, STAGE_LIMIT]
     AttemptPhase:
       type: string
-      enum: [STARTING, MAPPING, FETCHING, REDUCING, FINISHING]
+      enum: [STARTING, MAPPING, FETCHING, REDUCING, FINISHING, WAITING_IN_GROUP]
     AttemptReason:
       type: string
       enum: [FIRST, RETRY, RERUN, BACKUP, SLOW_SOURCE, VERIFICATION]

@@ -10,6 +10,7 @@ import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.coordinator.core.view.AttemptState;
 import dev.millrace.coordinator.core.view.AttemptView;
+import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.coordinator.core.view.WorkerView;
 import dev.millrace.protocol.message.TaskKind;
 import java.util.List;
@@ -151,6 +152,21 @@ class BackupTest {
     small.scheduleAction(300, small.workers.getFirst()::freezeExecutor);
 
     assertThat(small.runJob(single).summary().elapsedMillis()).isBetween(2_000L, 3_000L);
+  }
+
+  @Test
+  void aMapThatIsQueuedBehindAFrozenExecutorGetsABackup() {
+    ModelJob background = new ModelJob("background", 1_000, 0);
+    background.request.setPriority(1);
+    background.mapCpuMillis = 60_000;
+    cluster.submitJob(background);
+    cluster.runFor(500);
+    cluster.getWorker(cluster.getTimeline(background).getLast().workerId()).freezeExecutor();
+
+    JobStatus status = cluster.runJob(new ModelJob("single", 1, 0));
+
+    assertThat(status.attempts().backupsWon()).isOne();
+    assertThat(status.summary().elapsedMillis()).isLessThan(2_500);
   }
 
   @Test

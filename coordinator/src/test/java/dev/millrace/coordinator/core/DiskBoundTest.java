@@ -164,7 +164,38 @@ class DiskBoundTest {
                 attempt.kind() == TaskKind.REDUCE && attempt.reason() == AttemptReason.BACKUP)
         .isEmpty();
     assertThat(elapsedMillis).isLessThan(status.summary().elapsedMillis() * 5 / 4);
-    assertThat(seeded.cluster.sendRequest(new Request.GetMetrics()).suspectWorkers()).isOne();
+    ModelWorker victim =
+        seeded.cluster.workers.stream()
+            .filter(worker -> worker.diskSlowdown > 1)
+            .findAny()
+            .orElseThrow();
+    assertThat(seeded.cluster.listAvoidances())
+        .allMatch(message -> message.contains(victim.id + ":"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {500, 1_500, 2_500, 3_200, 3_600, 4_000})
+  void twoPowerLossesAddAtMostTwoSecondsToAShortJob(int delayMillis) {
+    long healthyMillis =
+        cluster.runJob(model.createParquetRollup("healthy")).summary().elapsedMillis();
+    model.schedulePowerLoss(delayMillis);
+    model.schedulePowerLoss(delayMillis);
+
+    assertThat(cluster.runJob(model.createParquetRollup("job")).summary().elapsedMillis())
+        .isLessThan(healthyMillis + 2_000);
+  }
+
+  @Test
+  void reducersThatStartedBeforeAPowerLossWriteToOtherHosts() {
+    ModelJob job = model.createRollup("job", 4);
+    job.outputBytes = 1 << 20;
+    cluster.submitJob(job);
+    cluster.runUntil(() -> cluster.startedAttempts.size() >= job.mapCount + job.reducerCount);
+    cluster.workers.getFirst().paused = true;
+
+    cluster.awaitCommit(job);
+
+    assertThat(cluster.writeTimeoutCount).isZero();
   }
 
   @Test

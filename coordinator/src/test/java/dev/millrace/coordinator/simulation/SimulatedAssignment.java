@@ -172,7 +172,10 @@ final class SimulatedAssignment {
     // A member's files can become durable after those of the next member.
     AttemptId id = members.get(members.size() > 1 && loop.drawBoolean(0.1) ? 1 : 0);
     AttemptEnded.Builder ended =
-        AttemptEnded.newBuilder().setAttempt(id).setElapsedMillis(computeMillis);
+        AttemptEnded.newBuilder()
+            .setAttempt(id)
+            .setElapsedMillis(computeMillis)
+            .setComputeNanos(computeMillis * 1_000_000L);
     try {
       if (job.drawUserFailure(id)) {
         ended.getFailureBuilder().setCause(FailureCause.USER_CODE);

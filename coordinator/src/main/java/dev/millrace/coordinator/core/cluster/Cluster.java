@@ -29,7 +29,9 @@ public final class Cluster {
   private static final long LOST_HOST_MILLIS = 660_000;
 
   private static final long FAULT_DURATION_MILLIS = 60_000;
-  private static final double MAX_FAULTY_FRACTION = 0.15;
+
+  /** Limits the failing workers and the slow hosts: a common problem is not their own. */
+  static final double MAX_AVOIDED_FRACTION = 0.15;
 
   private final Outbox outbox;
   private final LogicalClock clock;
@@ -224,7 +226,7 @@ public final class Cluster {
     if (isNew
         && faultyWorkers.size()
                 - getFailureDomain(worker).stream().filter(faultyWorkers::contains).count()
-            >= MAX_FAULTY_FRACTION * getWorkerCount()) {
+            >= MAX_AVOIDED_FRACTION * getWorkerCount()) {
       return false;
     }
     worker.setFault(fault, clock.getActiveMillis() + FAULT_DURATION_MILLIS);

@@ -1,10 +1,10 @@
 package dev.millrace.coordinator.core.cluster;
 
-import org.jspecify.annotations.Nullable;
-
 /**
- * The estimated speed of one resource of one host or worker. It is slow after several windows in a
- * row in which it was the bottleneck of its users and delivered little.
+ * The measurements of one resource of one host or worker.
+ *
+ * <p>Its deficit is a cumulative sum (CUSUM): the time by which it has fallen behind a resource of
+ * {@link Resource#slowSpeed} while it was a bottleneck. A burst repays the deficit of a pause.
  */
 final class Gauge {
   private static final double MIN_SPEED = 0.02;
@@ -12,195 +12,170 @@ final class Gauge {
   /** A shorter wait shows latency or noise, so it only proves a lower bound of the rate. */
   private static final double MIN_WAIT_MILLIS = 250;
 
-  /** A link that moves less is stalled, which is a matter of liveness or of failed fetches. */
-  private static final double MIN_LINK_BYTES = 64 << 10;
-
-  private static final double MIN_LINK_BUSY_FRACTION = 0.8;
-  private static final int RECOVERY_WINDOW_COUNT = 2;
-
-  // Links that are never busy show only part of their rate, so the median is too low. A sender
-  // with this many times the queue of its peers is therefore slow at a higher relative speed.
-  private static final double BACKLOG_WAIT_FACTOR = 8;
-  private static final double BACKLOG_SLOW_SPEED = 0.6;
-
-  /**
-   * A slow link gets little traffic that could clear it, so its timeout starts short and doubles.
-   */
-  private static final long MIN_LINK_TIMEOUT_MILLIS = 5_000;
-
   private static final long MAX_TIMEOUT_MILLIS = 60_000;
 
-  private final Resource resource;
-  private final Host host;
+  final Resource resource;
+  final Host host;
 
-  /** The latest rate: bytes, or for a CPU typical milliseconds of work, in a millisecond. */
+  /** The ID of its worker, or the name of its host. */
+  final String ownerName;
+
+  /** Bytes, or for a CPU typical milliseconds of work, in a millisecond. */
   private double rate;
 
-  /** Relative to the cluster's median, and 1 unless it is slow. */
-  private double speed = 1;
+  /** The moving mean of its speed, relative to the median, while the deficit grew. */
+  private double deficitSpeed;
+
+  private double deficitMillis;
+
+  /** The deficit has exceeded its limit, and has not been repaid since. */
+  private boolean isLagging;
+
+  /** It is lagging, and within the limit on slow hosts. */
+  private boolean isSlow;
 
   private long lastSampleMillis;
-  private long lastSlowWindowMillis;
+  private long lastDeficitMillis;
   private long timeoutMillis;
-  private int slowWindowCount;
-  private int fastWindowCount;
 
-  /** The moving mean of the speed in the slow windows. */
-  private double slowWindowSpeed;
+  /** The sums of one gauge over one window. */
+  static final class Usage {
+    private double amount;
+    private double waitMillis;
+    private double longestWaitMillis;
+    private double bottleneckMillis;
+    private double externalWaitMillis;
 
-  // The sums of the current window.
-  private double amount;
-  private double waitMillis;
-  private double bottleneckMillis;
-  private double externalWaitMillis;
-  private double longestWaitMillis;
-  private double busyMillis;
+    void addSample(double sampleAmount, double sampleMillis) {
+      amount += sampleAmount;
+      waitMillis += sampleMillis;
+      longestWaitMillis = Math.max(longestWaitMillis, sampleMillis);
+    }
 
-  Gauge(Resource resource, Host host) {
+    /** Records whether this resource or another one caused {@code millis} of the wait. */
+    void attributeWait(double millis, boolean isBottleneck) {
+      bottleneckMillis += isBottleneck ? millis : 0;
+      externalWaitMillis += isBottleneck ? 0 : millis;
+    }
+
+    double getAmount() {
+      return amount;
+    }
+
+    /** Returns the sum over concurrent requests, which is proportional to the queue length. */
+    double getWaitMillis() {
+      return waitMillis;
+    }
+
+    /** Returns the mean wait for a byte, which grows with load as well as with slowness. */
+    double getWaitPerByte() {
+      return hasLongWait() ? waitMillis / (amount + 1) : 0;
+    }
+
+    /** Returns the wait that it caused, or 0 unless that is most of its users' wait. */
+    double getBottleneckMillis() {
+      return hasLongWait() && 2 * bottleneckMillis >= waitMillis ? bottleneckMillis : 0;
+    }
+
+    /** Returns whether its users waited, and not mostly for another resource. */
+    boolean wasLoaded() {
+      return hasLongWait() && 2 * externalWaitMillis < waitMillis;
+    }
+
+    boolean hasLongWait() {
+      return waitMillis >= MIN_WAIT_MILLIS && longestWaitMillis >= MIN_WAIT_MILLIS / 2;
+    }
+  }
+
+  Gauge(Resource resource, Host host, String ownerName) {
     this.resource = resource;
     this.host = host;
-  }
-
-  Resource getResource() {
-    return resource;
-  }
-
-  Host getHost() {
-    return host;
+    this.ownerName = ownerName;
   }
 
   double getRate() {
     return rate;
   }
 
+  /** Returns its speed relative to the median: 1 unless it is slow. */
   double getSpeed() {
-    return speed;
+    return isSlow ? deficitSpeed : 1;
   }
 
-  double getWaitMillis() {
-    return waitMillis;
+  double getDeficitSpeed() {
+    return deficitSpeed;
   }
 
   boolean isSlow() {
-    return speed < 1;
+    return isSlow;
   }
 
-  /** Returns whether it is slow, or about to be found so. */
-  boolean isProbablySlow() {
-    return isSlow() || slowWindowCount > 1;
+  boolean isLagging() {
+    return isLagging;
   }
 
-  /** Returns the mean wait for a byte in this window, which grows with load as well as slowness. */
-  double getWaitPerByte() {
-    return waitMillis / (amount + 1);
+  void setSlow(boolean slow) {
+    isSlow = slow;
   }
 
-  void addSample(double sampleAmount, double sampleMillis) {
-    amount += sampleAmount;
-    waitMillis += sampleMillis;
-    longestWaitMillis = Math.max(longestWaitMillis, sampleMillis);
+  /** Returns what it delivered to all of its users in each millisecond in which it was busy. */
+  double computeRate(Usage usage, double windowMillis) {
+    return usage.amount / Math.max(1, computeBusyMillis(usage, windowMillis));
   }
 
-  /** Concurrent requests share a disk or link, so it was busy for at most {@code windowMillis}. */
-  void measureWindow(double windowMillis) {
-    busyMillis =
-        Math.max(1, resource == Resource.CPU ? waitMillis : Math.min(waitMillis, windowMillis));
-  }
-
-  /** Returns whether it has been in demand, and has delivered what a healthy one does. */
-  boolean isSaturated(double typicalRate) {
-    return hasLongWait() && typicalRate > 0 && amount / busyMillis >= typicalRate / 2;
-  }
-
-  /**
-   * Records which resource on a sample's path caused {@code millis} of its wait, if that is known.
-   */
-  void attributeWait(double millis, @Nullable Gauge bottleneck) {
-    if (equals(bottleneck)) {
-      bottleneckMillis += millis;
-    } else if (bottleneck != null) {
-      externalWaitMillis += millis;
-    }
-  }
-
-  /** Records that another resource caused all of the window's wait. */
-  void attributeWaitElsewhere() {
-    externalWaitMillis = waitMillis;
-  }
-
-  /** Requires that the window has been measured and its waits attributed. */
-  void updateRate(long nowMillis) {
+  void updateRate(Usage usage, double windowMillis, long nowMillis) {
     // Bytes that were already in a socket's buffer arrive faster than any link could carry them.
-    double sustainedRate = amount / Math.max(MIN_WAIT_MILLIS, busyMillis);
-    boolean isLimit = hasLongWait() && 2 * externalWaitMillis < waitMillis;
-    rate = rate == 0 || isLimit ? sustainedRate : Math.max(rate, (rate + sustainedRate) / 2);
+    double sample =
+        usage.amount / Math.max(MIN_WAIT_MILLIS, computeBusyMillis(usage, windowMillis));
+    if (sample > rate || usage.wasLoaded()) {
+      rate = rate == 0 || deficitMillis > 0 ? sample : (rate + sample) / 2;
+    }
     lastSampleMillis = nowMillis;
   }
 
-  /** Ends the window. {@code senderWaitMillis} is the median of the senders' summed waits in it. */
-  void updateSpeed(double typicalRate, double senderWaitMillis, double windowMillis) {
-    double measured = typicalRate > 0 ? Math.max(MIN_SPEED, amount / busyMillis / typicalRate) : 1;
-    if (resource.isLink()
-        && (double) (lastSampleMillis - lastSlowWindowMillis) > 1.5 * windowMillis) {
-      slowWindowCount = 0;
+  void addDeficit(double millis, double speed, long nowMillis) {
+    deficitSpeed = Math.max(MIN_SPEED, deficitMillis == 0 ? speed : (deficitSpeed + speed) / 2);
+    deficitMillis = Math.min(deficitMillis + millis, 1.5 * (double) resource.maxDeficitMillis);
+    lastDeficitMillis = nowMillis;
+    if (!isLagging && deficitMillis >= (double) resource.maxDeficitMillis) {
+      isLagging = true;
+      timeoutMillis = Math.clamp(2 * timeoutMillis, resource.minTimeoutMillis, MAX_TIMEOUT_MILLIS);
     }
-    boolean hasBacklog =
-        resource == Resource.OUTBOUND_LINK
-            && bottleneckMillis >= BACKLOG_WAIT_FACTOR * Math.max(windowMillis, senderWaitMillis);
-    if (measured >= (hasBacklog ? BACKLOG_SLOW_SPEED : resource.getSlowSpeed())) {
-      slowWindowCount = 0;
-      speed = ++fastWindowCount >= RECOVERY_WINDOW_COUNT ? 1 : speed;
-    } else if (wasBottleneck(windowMillis)) {
-      recordSlowWindow(measured);
-    }
-    amount = 0;
-    waitMillis = 0;
-    bottleneckMillis = 0;
-    externalWaitMillis = 0;
-    longestWaitMillis = 0;
   }
 
-  /** Forgets what nothing has confirmed lately. */
+  void repayDeficit(double millis) {
+    deficitMillis = Math.max(0, deficitMillis - millis);
+    isLagging &= deficitMillis > 0;
+  }
+
+  /**
+   * An avoided resource is not measured, so it stops lagging after a timeout. It keeps most of its
+   * deficit, and so lags again quickly if it has not recovered.
+   */
   void expireEstimate(long nowMillis) {
-    if (nowMillis - lastSlowWindowMillis > timeoutMillis) {
-      speed = 1;
-    }
-    if (nowMillis - lastSampleMillis > MAX_TIMEOUT_MILLIS) {
+    long ageMillis = nowMillis - lastDeficitMillis;
+    if (isUnused(nowMillis)) {
       resetEstimate();
+    } else if (isLagging && ageMillis > timeoutMillis) {
+      isLagging = false;
+      deficitMillis = (double) resource.maxDeficitMillis - MIN_WAIT_MILLIS;
+    } else if (timeoutMillis == 0 && ageMillis > resource.maxDeficitMillis) {
+      deficitMillis = 0;
     }
+  }
+
+  boolean isUnused(long nowMillis) {
+    return nowMillis - lastSampleMillis > MAX_TIMEOUT_MILLIS;
   }
 
   void resetEstimate() {
+    repayDeficit(deficitMillis);
     rate = 0;
-    speed = 1;
-    slowWindowCount = 0;
     timeoutMillis = 0;
   }
 
-  private void recordSlowWindow(double measured) {
-    fastWindowCount = 0;
-    slowWindowSpeed = slowWindowCount++ == 0 ? measured : (slowWindowSpeed + measured) / 2;
-    lastSlowWindowMillis = lastSampleMillis;
-    if (slowWindowCount >= resource.getSlowWindowCount()) {
-      if (!isSlow()) {
-        timeoutMillis =
-            resource.isLink()
-                ? Math.clamp(2 * timeoutMillis, MIN_LINK_TIMEOUT_MILLIS, MAX_TIMEOUT_MILLIS)
-                : MAX_TIMEOUT_MILLIS;
-      }
-      speed = slowWindowSpeed;
-    }
-  }
-
-  private boolean wasBottleneck(double windowMillis) {
-    return hasLongWait()
-        && 2 * bottleneckMillis >= waitMillis
-        && (!resource.isLink()
-            || (amount >= MIN_LINK_BYTES
-                && bottleneckMillis >= MIN_LINK_BUSY_FRACTION * windowMillis));
-  }
-
-  private boolean hasLongWait() {
-    return waitMillis >= MIN_WAIT_MILLIS && longestWaitMillis >= MIN_WAIT_MILLIS / 2;
+  /** Concurrent requests share a disk or link, so it was busy for at most {@code windowMillis}. */
+  double computeBusyMillis(Usage usage, double windowMillis) {
+    return resource.isRelative() ? usage.waitMillis : Math.min(usage.waitMillis, windowMillis);
   }
 }

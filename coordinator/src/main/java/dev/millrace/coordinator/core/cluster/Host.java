@@ -7,7 +7,6 @@ import java.util.Collections;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 
 /** A machine that runs workers, stores input blocks, or both. It outlives its workers. */
 public final class Host {
@@ -29,7 +28,7 @@ public final class Host {
   Host(String name) {
     this.name = name;
     for (Resource resource : Resource.values()) {
-      gauges.put(resource, new Gauge(resource, this));
+      gauges.put(resource, new Gauge(resource, this, name));
     }
   }
 
@@ -64,7 +63,7 @@ public final class Host {
   }
 
   public boolean hasSlowDisk() {
-    return getGauge(Resource.DISK).isSlow() || getGauge(Resource.DISK_WRITE).isSlow();
+    return getGauge(Resource.DISK).isSlow();
   }
 
   /** Returns the relative speed at which it serves blocks to other hosts, or 0. */
@@ -74,16 +73,11 @@ public final class Host {
         : Math.min(getGauge(Resource.DISK).getSpeed(), getGauge(Resource.OUTBOUND_LINK).getSpeed());
   }
 
-  /** Returns the relative speed at which it stores blocks. */
-  public double getWriteSpeed() {
-    return Stream.of(Resource.DISK, Resource.DISK_WRITE, Resource.INBOUND_LINK)
-        .mapToDouble(resource -> getGauge(resource).getSpeed())
-        .reduce(1, Math::min);
-  }
-
   /** Returns whether a DataNode here is expected to store a new block at full speed. */
   public boolean acceptsReplicas(long nowMillis) {
-    return getRemoteReadSpeed() == 1 && getWriteSpeed() == 1 && nowMillis >= startUpEndMillis;
+    return !isDown()
+        && gauges.values().stream().noneMatch(Gauge::isSlow)
+        && nowMillis >= startUpEndMillis;
   }
 
   Gauge getGauge(Resource resource) {

@@ -13,11 +13,8 @@ import java.util.function.Consumer;
 public final class LivenessMonitor {
   private static final int MAX_HEARTBEATS_PER_MILLI = 5;
   private static final int MAX_SCALED_INTERVAL_MILLIS = 800;
-  private static final int SILENT_HEARTBEAT_COUNT = 6;
+  private static final int SILENT_HEARTBEAT_COUNT = 4;
   private static final double GAP_SMOOTHING = 0.01;
-
-  /** One silent process on a live host is more often starved of CPU than dead. */
-  private static final long MIN_PROCESS_SILENCE_MILLIS = 2_500;
 
   /** Lengthens the timeout while many workers are silent, which points at overload or our link. */
   private static final int MASS_SILENCE_TIMEOUT_FACTOR = 3;
@@ -65,11 +62,9 @@ public final class LivenessMonitor {
     if (worker.isSilent()) {
       silent.remove(worker);
       cluster.setSilent(worker, false);
-      // A worker that is known to be slow says nothing about the load of the others.
-      if (!worker.isSuspect()
-          && recoveredWorkers.addReport(worker, nowMillis)
-              >= Math.max(
-                  MIN_MASS_SILENCE_COUNT, OVERLOAD_RECOVERED_FRACTION * cluster.getWorkerCount())) {
+      if (recoveredWorkers.addReport(worker, nowMillis)
+          >= Math.max(
+              MIN_MASS_SILENCE_COUNT, OVERLOAD_RECOVERED_FRACTION * cluster.getWorkerCount())) {
         overloadUntilMillis = nowMillis + OVERLOAD_MILLIS;
       }
     }
@@ -99,21 +94,18 @@ public final class LivenessMonitor {
   }
 
   /**
-   * Returns whether a worker is silent and is not expected to answer soon. Overload explains up to
-   * half of the timeout, and a silent majority explains any silence.
+   * Returns for how long a worker has been silent, or 0 if it is not or if its peers explain that.
+   * Overload explains up to half of the timeout, and a silent majority explains any silence.
    */
-  public boolean isProbablyDead(Worker worker) {
+  public long getIsolatedSilenceMillis(Worker worker) {
     long silenceMillis = getSilenceMillis(worker);
-    return worker.isSilent()
-        && !isMajoritySilent()
-        && (!isOverloaded() || silenceMillis > config.workerTimeoutMillis() / 2)
-        && (silenceMillis > MIN_PROCESS_SILENCE_MILLIS
-            || !cluster.hasComparableHosts()
-            || worker.getHost().isDown());
+    boolean isExplained =
+        isMajoritySilent() || (isOverloaded() && silenceMillis <= config.workerTimeoutMillis() / 2);
+    return worker.isSilent() && !isExplained ? silenceMillis : 0;
   }
 
   /** Returns whether so many workers are or were silent that overload is the likely cause. */
-  public boolean isOverloaded() {
+  private boolean isOverloaded() {
     return clock.getActiveMillis() < overloadUntilMillis || isMajoritySilent();
   }
 

@@ -32,6 +32,11 @@ public final class ReportWindow {
     return nowMillis - firstReportMillis;
   }
 
+  /** Requires a report. */
+  public long getLastReportMillis() {
+    return lastReportMillis.lastEntry().getValue();
+  }
+
   public void clear() {
     lastReportMillis.clear();
   }

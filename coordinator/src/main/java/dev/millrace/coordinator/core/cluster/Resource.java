@@ -2,46 +2,41 @@ package dev.millrace.coordinator.core.cluster;
 
 /** What an attempt or a transfer can wait for. */
 public enum Resource {
-  /** All of an attempt's time that is not spent waiting for input. Healthy ones differ twofold. */
-  CPU(0.4, 3, "its attempts compute several times slower than their peers"),
-
+  /** Healthy processors differ twofold. */
+  CPU(0.4, 800, 60_000, "its attempts compute several times slower than their peers"),
+  /** Its speed is 1 if a map waits for it as long as the map's peers take in all. */
+  SCRATCH_DISK(1, 1_000, 5_000, "its attempts wait for its local disk or for paging"),
   /** A saturated disk delivers in bursts, with gaps of half a second. */
-  DISK(0.25, 5, "its host reads input blocks slowly"),
-
-  /** Its windows are longer, because writers alternate between filling the cache and syncing. */
-  DISK_WRITE(0.25, 1, "its host stores output slowly"),
-
+  DISK(0.25, 1_400, 15_000, "its host reads input blocks slowly"),
   /** Busy processors delay transfers for up to a second. */
-  OUTBOUND_LINK(0.25, 4, "it sends data slowly"),
-  INBOUND_LINK(0.25, 4, "it receives data slowly");
+  OUTBOUND_LINK(0.25, 1_000, 5_000, "it sends data slowly"),
+  INBOUND_LINK(0.25, 1_000, 5_000, "it receives data slowly");
 
-  /** The speed, relative to the median, below which a window counts as slow. */
-  private final double slowSpeed;
+  /** The speed, relative to the median, below which it falls behind. */
+  final double slowSpeed;
 
-  /** How many such windows make it slow. */
-  private final int slowWindowCount;
+  /** How far it must fall behind a resource of {@link #slowSpeed} to be slow. */
+  final long maxDeficitMillis;
 
-  private final String slownessDescription;
+  /** How long it first stays slow without a confirmation. */
+  final long minTimeoutMillis;
 
-  Resource(double slowSpeed, int slowWindowCount, String slownessDescription) {
+  final String slownessDescription;
+
+  Resource(
+      double slowSpeed, long maxDeficitMillis, long minTimeoutMillis, String slownessDescription) {
     this.slowSpeed = slowSpeed;
-    this.slowWindowCount = slowWindowCount;
+    this.maxDeficitMillis = maxDeficitMillis;
+    this.minTimeoutMillis = minTimeoutMillis;
     this.slownessDescription = slownessDescription;
-  }
-
-  double getSlowSpeed() {
-    return slowSpeed;
-  }
-
-  int getSlowWindowCount() {
-    return slowWindowCount;
-  }
-
-  String getSlownessDescription() {
-    return slownessDescription;
   }
 
   boolean isLink() {
     return this == OUTBOUND_LINK || this == INBOUND_LINK;
+  }
+
+  /** Returns whether it is measured by the durations of attempts, not in bytes. */
+  boolean isRelative() {
+    return this == CPU || this == SCRATCH_DISK;
   }
 }

@@ -25,6 +25,8 @@ public final class Worker {
     }
   }
 
+  private static final long SHUFFLE_READ_TIMEOUT_MILLIS = 1_000;
+
   private final long connectionId;
   private final String id;
   private final long incarnation;
@@ -55,6 +57,15 @@ public final class Worker {
 
   private long lastHeardMillis;
   private long lastHeardEpochMillis;
+
+  /** When another worker last received map output from it. */
+  private long lastDeliveryMillis = Long.MIN_VALUE;
+
+  private long lastShuffleReadMillis = Long.MIN_VALUE;
+
+  /** When its latest silence ended. */
+  private long resumeMillis;
+
   private long freeDiskBytes;
   private long succeededCount;
   private long failedCount;
@@ -146,6 +157,10 @@ public final class Worker {
     return lastHeardEpochMillis;
   }
 
+  public long getResumeMillis() {
+    return resumeMillis;
+  }
+
   public long getFreeDiskBytes() {
     return freeDiskBytes;
   }
@@ -187,6 +202,29 @@ public final class Worker {
     return getSlowerGauge(resource).getSpeed();
   }
 
+  /** Returns the relative speed at which it runs a map or a reduce, apart from transfers. */
+  public double getTaskSpeed(boolean isMap) {
+    return Math.min(getSpeed(Resource.CPU), isMap ? getSpeed(Resource.SCRATCH_DISK) : 1);
+  }
+
+  /** Returns the relative speed at which it serves map output, or 0 if it may not serve any. */
+  public double getServingSpeed() {
+    return isSilent || fault == Fault.UNREACHABLE
+        ? 0
+        : Math.min(
+            getSpeed(Resource.CPU),
+            Math.min(getSpeed(Resource.DISK), getSpeed(Resource.OUTBOUND_LINK)));
+  }
+
+  /** Returns whether the map output that it has lately served was not all in the page cache. */
+  public boolean isServingFromDisk() {
+    return lastShuffleReadMillis >= lastHeardMillis - SHUFFLE_READ_TIMEOUT_MILLIS;
+  }
+
+  public boolean hasDeliveredSince(long startMillis) {
+    return lastDeliveryMillis >= startMillis;
+  }
+
   public boolean isSlow(Resource resource) {
     return getSlowerGauge(resource).isSlow();
   }
@@ -204,7 +242,7 @@ public final class Worker {
     if (fault != null) {
       return fault.description;
     }
-    return slowResource == null ? null : slowResource.getSlownessDescription();
+    return slowResource == null ? null : slowResource.slownessDescription;
   }
 
   public void recordFreeDisk(long byteCount) {
@@ -220,7 +258,7 @@ public final class Worker {
   }
 
   Gauge getOwnGauge(Resource resource) {
-    return ownGauges.computeIfAbsent(resource, _ -> new Gauge(resource, host));
+    return ownGauges.computeIfAbsent(resource, _ -> new Gauge(resource, host, id));
   }
 
   void updateSlowResource() {
@@ -230,6 +268,14 @@ public final class Worker {
   void recordMessage(LogicalClock clock) {
     lastHeardMillis = clock.getActiveMillis();
     lastHeardEpochMillis = clock.getEpochMillis();
+  }
+
+  void recordDelivery(long nowMillis) {
+    lastDeliveryMillis = nowMillis;
+  }
+
+  void recordShuffleRead() {
+    lastShuffleReadMillis = lastHeardMillis;
   }
 
   void markDisconnected() {
@@ -242,6 +288,7 @@ public final class Worker {
 
   void setSilent(boolean silent) {
     isSilent = silent;
+    resumeMillis = silent ? resumeMillis : lastHeardMillis;
   }
 
   void setFault(@Nullable Fault newFault, long expiryMillis) {

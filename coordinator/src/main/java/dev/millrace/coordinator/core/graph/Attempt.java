@@ -167,8 +167,13 @@ public final class Attempt {
     return getStage().isMap() ? task.getInputBytes() : getProgress().getSizeBytes();
   }
 
-  public void markStraggling() {
-    isStraggling = true;
+  /** Returns whether a running attempt's current step takes much longer than that of its peers. */
+  public boolean isBehindPeers(long nowMillis) {
+    return getStepDurations().isBehindPeers(getProgress(), getSizeBytes(), isCold, nowMillis);
+  }
+
+  public void setStraggling(boolean straggling) {
+    isStraggling = straggling;
   }
 
   /** Records for the timeline that its result was lost, replaced or revoked. */

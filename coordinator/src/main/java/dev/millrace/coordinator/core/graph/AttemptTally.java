@@ -2,12 +2,15 @@ package dev.millrace.coordinator.core.graph;
 
 import dev.millrace.coordinator.core.view.AttemptCounts;
 import dev.millrace.coordinator.core.view.AttemptReason;
+import dev.millrace.coordinator.core.view.RefusalReason;
+import java.util.EnumMap;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** Counts the attempts of one job, or of the cluster. */
 public final class AttemptTally {
   private final Map<String, Long> inputBytesByHost = new TreeMap<>();
+  private final Map<RefusalReason, Long> refusalCounts = new EnumMap<>(RefusalReason.class);
   private long startedCount;
   private long failedCount;
   private long lostCount;
@@ -39,7 +42,8 @@ public final class AttemptTally {
         backupSlotMillis,
         localInputBytes,
         remoteInputBytes,
-        new TreeMap<>(inputBytesByHost));
+        new TreeMap<>(inputBytesByHost),
+        new TreeMap<>(refusalCounts));
   }
 
   void countStart(Attempt attempt) {
@@ -60,6 +64,10 @@ public final class AttemptTally {
       case PREEMPTED -> preemptedCount++;
       case RUNNING, OUTPUT_LOST, CANCELLED -> {}
     }
+  }
+
+  void countRefusal(RefusalReason reason) {
+    refusalCounts.merge(reason, 1L, Long::sum);
   }
 
   void countRead(String host, boolean isLocal, long byteCount) {

@@ -2,6 +2,10 @@ package dev.millrace.coordinator.core.graph;
 
 /** Estimates how long one step of a job's attempts (map, fetch or reduce) takes when healthy. */
 public final class DurationModel {
+  // A step is behind its peers if it is both this many times slower and this late.
+  public static final double SLOW_FACTOR = 2;
+  private static final long MIN_DELAY_MILLIS = 400;
+
   /** A wider spread between peers than this raises the estimate, so noise makes no stragglers. */
   private static final double NORMAL_SPREAD = 1.25;
 
@@ -69,5 +73,14 @@ public final class DurationModel {
   public double estimateMillis(long sizeBytes, boolean isCold) {
     double warmMillis = Math.max(warm.estimateMillis(sizeBytes), recent.estimateMillis(sizeBytes));
     return isCold ? Math.max(warmMillis, cold.estimateMillis(sizeBytes)) : warmMillis;
+  }
+
+  /** Queues delay a step for a while, so one that waits for storage must be overdue. */
+  boolean isBehindPeers(ProgressMeter meter, long sizeBytes, boolean isCold, long nowMillis) {
+    double expectedMillis = estimateMillis(sizeBytes, isCold);
+    double dueFraction = meter.isWaitingForInput() ? 1 : meter.getFraction();
+    return expectedMillis > 0
+        && meter.projectStepMillis(nowMillis) >= SLOW_FACTOR * expectedMillis
+        && meter.getStepMillis(nowMillis) >= dueFraction * expectedMillis + MIN_DELAY_MILLIS;
   }
 }

@@ -9,6 +9,9 @@ public final class ProgressMeter {
   private static final long MIN_WINDOW_MILLIS = 500;
   private static final double MAX_COMPUTING_BLOCKED_FRACTION = 0.2;
 
+  /** A heartbeat shows the progress of up to this long ago. */
+  private static final long REPORT_LAG_MILLIS = 150;
+
   private AttemptPhase phase = AttemptPhase.STARTING;
   private int fetchedMapCount;
   private String dataDescription = "";
@@ -30,6 +33,17 @@ public final class ProgressMeter {
 
   /** For how long it has waited for storage. */
   private long blockedMillis;
+
+  private long computeMillis;
+  private long stepStartComputeMillis;
+  private long advanceComputeMillis;
+
+  /** The computing time of the whole phase at the speed of the latest report, or else so far. */
+  private double phaseComputeMillis;
+
+  private boolean isWaitingForTasks;
+
+  private long startUpMillis;
 
   private long stepStartMillis;
   private long lastReportMillis;
@@ -78,8 +92,51 @@ public final class ProgressMeter {
     return silentMillis;
   }
 
-  long getBlockedMillis() {
-    return blockedMillis;
+  /** Returns for how long it has computed in the current step, given its total in nanoseconds. */
+  long getStepComputeMillis(long computeNanos) {
+    return Duration.ofNanos(computeNanos).toMillis() - stepStartComputeMillis;
+  }
+
+  /** Returns the part of the current step in which it has kept a disk or link busy. */
+  double getWaitingFraction() {
+    if (phase == AttemptPhase.FETCHING) {
+      return isWaitingForTasks ? 0 : 1;
+    }
+    long stepMillis = getStepMillis(lastReportMillis);
+    return phase == AttemptPhase.STARTING
+        ? 0
+        : divide(
+            stepMillis - REPORT_LAG_MILLIS - (computeMillis - stepStartComputeMillis), stepMillis);
+  }
+
+  /** Returns for how long a map has neither computed nor waited for storage. */
+  long getLocalWaitMillis() {
+    return getStepMillis(lastReportMillis)
+        - startUpMillis
+        - silentMillis
+        - computeMillis
+        - blockedMillis;
+  }
+
+  long getComputeMillis() {
+    return computeMillis;
+  }
+
+  /** Requires a positive fraction. */
+  double getPhaseComputeMillis() {
+    return phaseComputeMillis;
+  }
+
+  boolean isWaitingForTasks() {
+    return isWaitingForTasks;
+  }
+
+  long getLastReportMillis() {
+    return lastReportMillis;
+  }
+
+  public boolean isAheadOf(ProgressMeter other) {
+    return phase == other.phase ? fraction > other.fraction : phase.compareTo(other.phase) > 0;
   }
 
   /** Returns the time of the current step (map, fetch or reduce), without waits for other tasks. */
@@ -108,21 +165,31 @@ public final class ProgressMeter {
     return Math.max((1 - fraction) * phaseMillis, (double) getStalledMillis(nowMillis));
   }
 
-  /** Returns how long the whole step takes at the latest measured speed. */
+  /**
+   * Returns how long the whole step takes. The latest speed of storage is too uneven to apply to
+   * all of it.
+   */
   public double projectStepMillis(long nowMillis) {
     return Math.max(
-        phaseMillis, (double) getStepMillis(nowMillis) + estimateRemainingMillis(nowMillis));
+        isWaitingForInput() ? 0 : phaseMillis,
+        (double) getStepMillis(nowMillis) + estimateRemainingMillis(nowMillis));
   }
 
   /**
    * Applies a heartbeat, and returns whether it completed a measurement of the speed.
    *
-   * @param isWaiting whether the attempt has been waiting for other tasks since the previous one
+   * @param isWaiting whether the attempt has been paused, or waiting for other tasks, since the
+   *     previous one
    */
   boolean recordProgress(
       AttemptProgress report, boolean isWaiting, int mapCount, long windowMillis, long nowMillis) {
     stepStartMillis += isWaiting ? nowMillis - lastReportMillis : 0;
+    startUpMillis += phase == AttemptPhase.STARTING ? nowMillis - lastReportMillis : 0;
     lastReportMillis = nowMillis;
+    isWaitingForTasks = isWaiting && report.getPhase() == AttemptPhase.FETCHING;
+    computeMillis = Duration.ofNanos(report.getComputeNanos()).toMillis();
+    stepStartComputeMillis =
+        report.getPhase() == AttemptPhase.FETCHING ? computeMillis : stepStartComputeMillis;
     silentMillis = report.getSilentMillis();
     blockedMillis = Duration.ofNanos(report.getBlockedNanos()).toMillis();
     if (report.getFetchedMapCount() > fetchedMapCount
@@ -142,6 +209,12 @@ public final class ProgressMeter {
         isFetching
             ? divide(fetchedMapCount, mapCount)
             : divide(report.getProcessedBytes(), report.getTotalBytes());
+    boolean hasAdvanced = report.getPhase() == phase && reported > fraction;
+    phaseComputeMillis =
+        hasAdvanced
+            ? (double) (computeMillis - advanceComputeMillis) / (reported - fraction)
+            : (double) (computeMillis - stepStartComputeMillis) / reported;
+    advanceComputeMillis = reported == fraction ? advanceComputeMillis : computeMillis;
     if (isWaiting || report.getPhase() != phase || reported < fraction) {
       phase = report.getPhase();
       fraction = reported;

@@ -3,6 +3,7 @@ package dev.millrace.coordinator.core.graph;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.Host;
 import dev.millrace.coordinator.core.cluster.HostEstimator;
+import dev.millrace.coordinator.core.cluster.Resource;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptPhase;
@@ -15,9 +16,6 @@ import java.time.Duration;
 /** Learns from attempts' reports how long a job's steps take, and how fast each worker computes. */
 public final class ProgressTracker {
   private static final int SPEED_WINDOWS_PER_TASK = 8;
-
-  /** A heartbeat shows the progress of up to this long ago. */
-  private static final double REPORT_LAG_MILLIS = 150;
 
   /** A reducer that lacks more than this part of the available outputs has work of its own. */
   private static final double BACKLOG_FRACTION = 0.2;
@@ -46,7 +44,11 @@ public final class ProgressTracker {
     boolean hasFetched =
         report.getPhase() == AttemptPhase.REDUCING || report.getPhase() == AttemptPhase.FINISHING;
     boolean isWaiting =
-        attempt.isFetching() && !hasFetched && isWaitingForOthers(attempt, report, hasSlowSource);
+        attempt.getWorker().getResumeMillis() > meter.getLastReportMillis()
+            || (attempt.isFetching()
+                && !hasFetched
+                && isWaitingForOthers(attempt, report, hasSlowSource));
+    long previousComputeMillis = meter.getComputeMillis();
     boolean isMeasured =
         meter.recordProgress(
             report,
@@ -58,28 +60,20 @@ public final class ProgressTracker {
       finishFetchStep(attempt, meter.getSizeBytes(), nowMillis);
     }
     Stage stage = attempt.getStage();
-    // The last few attempts of a stage are its slowest, and must not become their own standard.
-    boolean isAmongLast =
-        stage.getWinners().getWinnerCount() > 0 && stage.isInTail(cluster.getSlotCount());
-    boolean isRepresentative =
-        isMeasured
-            && !isAmongLast
-            && attempt.getOutputHosts().stream().allMatch(host -> host.getWriteSpeed() == 1)
-            && !attempt.getWorker().isSuspect()
-            && !attempt.isStraggling();
+    // The last attempts of a stage are its slowest, and must not become their own standard.
+    boolean isRepresentative = isMeasured && !stage.isInTail() && !isOnSlowWorker(attempt);
     if (isRepresentative) {
       attempt
           .getStepDurations()
           .addProjection(meter.projectStepMillis(nowMillis), attempt.getSizeBytes());
     }
-    // A reducer also waits for the disks that store its output, which its reports do not show.
-    if (attempt.getStage().isMap() && !attempt.isAdopted() && meter.getFraction() > 0) {
-      double computeMillis = (double) (meter.getStepMillis(nowMillis) - meter.getBlockedMillis());
-      measureWorker(
-          attempt, attempt.getSizeBytes(), meter.getFraction(), computeMillis - REPORT_LAG_MILLIS);
+    if (!attempt.isFetching() && meter.getFraction() > 0) {
+      double computeMillis = (double) meter.getStepComputeMillis(report.getComputeNanos());
+      measureCpu(
+          attempt, meter.getPhaseComputeMillis(), meter.getComputeMillis() - previousComputeMillis);
+      measureScratchDisk(attempt);
       if (isRepresentative) {
-        attempt
-            .getStage()
+        stage
             .getComputeDurations()
             .addProjection(computeMillis / meter.getFraction(), attempt.getSizeBytes());
       }
@@ -112,12 +106,12 @@ public final class ProgressTracker {
         finishFetchStep(attempt, sizeBytes, nowMillis - durationMillis);
       }
     }
-    long computeMillis = durationMillis - Duration.ofNanos(ended.getBlockedNanos()).toMillis();
-    if (stage.isMap()) {
-      measureWorker(attempt, sizeBytes, 1, (double) computeMillis);
-    }
-    if (!attempt.getWorker().isSuspect() || stage.getDurations().getTypicalMillis() == 0) {
+    long computeMillis = attempt.getProgress().getStepComputeMillis(ended.getComputeNanos());
+    measureCpu(attempt, (double) computeMillis, computeMillis);
+    if (!isOnSlowWorker(attempt) || stage.getDurations().getTypicalMillis() == 0) {
       stage.getDurations().addFinishedStep(durationMillis, sizeBytes, attempt.isCold());
+    }
+    if (!isOnSlowWorker(attempt)) {
       stage.getComputeDurations().addFinishedStep(computeMillis, sizeBytes, attempt.isCold());
     }
     attempt.getJobWorker().recordSuccess(stage, nowMillis);
@@ -136,6 +130,13 @@ public final class ProgressTracker {
     }
   }
 
+  /**
+   * A job of low priority may run only on slow workers, which would then seem to have recovered.
+   */
+  private static boolean isOnSlowWorker(Attempt attempt) {
+    return attempt.getWorker().getTaskSpeed(attempt.getStage().isMap()) < 1;
+  }
+
   private static boolean isWaitingForOthers(
       Attempt reducer, AttemptProgress report, boolean hasSlowSource) {
     Job job = reducer.getJob();
@@ -145,17 +146,44 @@ public final class ProgressTracker {
         && (job.countAwaitedMaps() > 0 || hasSlowSource);
   }
 
-  private void measureWorker(
-      Attempt attempt, long sizeBytes, double fraction, double computeMillis) {
+  /** Ignores reducers, whose cost depends on their keys, of which their peers say nothing. */
+  private void measureCpu(Attempt attempt, double taskComputeMillis, long sampleMillis) {
     double typicalMillis =
-        attempt.getStage().getComputeDurations().estimateMillis(sizeBytes, attempt.isCold());
-    if (typicalMillis > 0 && computeMillis > 0) {
-      estimator.recordComputation(attempt.getWorker(), fraction * typicalMillis, computeMillis);
+        attempt
+            .getStage()
+            .getComputeDurations()
+            .estimateMillis(attempt.getSizeBytes(), attempt.isCold());
+    if (attempt.getStage().isMap()
+        && typicalMillis > 0
+        && taskComputeMillis > 0
+        && sampleMillis > 0) {
+      estimator.recordSpeed(
+          attempt.getWorker(), Resource.CPU, typicalMillis / taskComputeMillis, sampleMillis);
+    }
+  }
+
+  /**
+   * A map that hardly waits may write nothing, and so does not show that the disk is fast. One that
+   * competes with fetches does not show that it is slow.
+   */
+  private void measureScratchDisk(Attempt attempt) {
+    double typicalMillis =
+        attempt.getStage().getDurations().estimateMillis(attempt.getSizeBytes(), attempt.isCold());
+    long waitMillis = attempt.getProgress().getLocalWaitMillis();
+    if (attempt.getStage().isMap()
+        && typicalMillis > 0
+        && 2 * waitMillis > typicalMillis
+        && !attempt.getWorker().isServingFromDisk()) {
+      estimator.recordSpeed(
+          attempt.getWorker(),
+          Resource.SCRATCH_DISK,
+          typicalMillis / (double) waitMillis,
+          waitMillis);
     }
   }
 
   private void finishFetchStep(Attempt reducer, long sizeBytes, long endMillis) {
-    if (!reducer.isAdopted() && !reducer.getWorker().isSuspect()) {
+    if (!reducer.isAdopted()) {
       reducer
           .getJob()
           .getFetchDurations()

@@ -12,7 +12,6 @@ import java.util.stream.IntStream;
 
 /** A job's maps, or its reduces. */
 public final class Stage {
-  private static final double TAIL_FRACTION = 0.15;
 
   private final Job job;
   private final TaskKind kind;
@@ -30,6 +29,7 @@ public final class Stage {
   private final boolean feedsReducers;
   private int durableWinnerCount;
   private int assignmentCount;
+  private int peakAssignmentCount;
 
   Stage(Job job, JobLedger ledger, InputLayout input, TaskKind kind) {
     this.job = job;
@@ -107,10 +107,9 @@ public final class Stage {
     return assignmentCount;
   }
 
-  /** Returns whether only a small part of its last wave is unfinished. */
-  public boolean isInTail(int slotCount) {
-    return tasks.size() - winners.getWinnerCount()
-        <= Math.max(1, TAIL_FRACTION * Math.min(tasks.size(), slotCount));
+  /** Returns whether at most half of its last wave is unfinished. */
+  public boolean isInTail() {
+    return 2 * (pending.size() + assignmentCount) <= peakAssignmentCount;
   }
 
   /** Makes the status show the current winners once they are durable. */
@@ -129,5 +128,6 @@ public final class Stage {
 
   void addAssignments(int count) {
     assignmentCount += count;
+    peakAssignmentCount = Math.max(peakAssignmentCount, assignmentCount);
   }
 }

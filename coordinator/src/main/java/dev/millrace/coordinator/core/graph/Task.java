@@ -203,6 +203,10 @@ public final class Task {
     nextReason = AttemptReason.BACKUP;
   }
 
+  void withdrawBackup() {
+    isBackupRequested = false;
+  }
+
   void setNextReason(AttemptReason reason) {
     nextReason = reason;
   }

@@ -14,6 +14,7 @@ import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.CancelAttempt;
 import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.DefineJob;
+import dev.millrace.protocol.message.GroupMember;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.RemoveJob;
 import dev.millrace.protocol.message.StartAttempt;
@@ -346,10 +347,33 @@ public final class TaskGraph {
     task.setNextReason(AttemptReason.VERIFICATION);
   }
 
-  public void requestBackup(Task task) {
+  void requestBackup(Task task) {
     task.requestBackup();
     task.getRunning().forEach(attempt -> task.avoidWorker(attempt.getWorker()));
     refreshTask(task);
+  }
+
+  /** Dequeues or cancels the backup of a running attempt. */
+  void withdrawBackup(Attempt original) {
+    Task task = original.getTask();
+    task.withdrawBackup();
+    Attempt latest = task.getRunning().getLast();
+    if (!latest.equals(original) && latest.getReason() == AttemptReason.BACKUP) {
+      cancelAttempt(latest, AttemptState.CANCELLED, "The attempt that it backs up has recovered");
+    }
+    refreshTask(task);
+  }
+
+  /** Tells a running attempt to write its further output to other hosts. */
+  public void changeOutputHosts(Attempt attempt, List<Host> hosts) {
+    attempt.setOutputHosts(hosts);
+    outbox.sendMessage(
+        attempt.getWorker().getConnectionId(),
+        CoordinatorMessage.newBuilder()
+            .setChangeReplicaHosts(
+                GroupMember.newBuilder()
+                    .setAttempt(attempt.getId())
+                    .addAllReplicaHosts(hosts.stream().map(Host::getName).toList())));
   }
 
   /** Queues a finished task again, whose winner has been revoked. */

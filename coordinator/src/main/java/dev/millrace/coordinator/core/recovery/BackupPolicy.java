@@ -1,223 +1,216 @@
 package dev.millrace.coordinator.core.recovery;
 
 import dev.millrace.coordinator.core.cluster.Cluster;
-import dev.millrace.coordinator.core.cluster.Host;
 import dev.millrace.coordinator.core.cluster.HostEstimator;
+import dev.millrace.coordinator.core.cluster.LivenessMonitor;
 import dev.millrace.coordinator.core.cluster.Resource;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.graph.DurationModel;
+import dev.millrace.coordinator.core.graph.ExtraWorkGate;
 import dev.millrace.coordinator.core.graph.InputLayout;
-import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.ProgressMeter;
 import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.state.LogicalClock;
-import dev.millrace.coordinator.core.view.AttemptState;
-import dev.millrace.protocol.message.AttemptPhase;
+import dev.millrace.protocol.message.AttemptProgress;
+import dev.millrace.protocol.message.Heartbeat;
+import java.util.List;
+import java.util.function.ToLongFunction;
 
-/** Applies the {@link CostRule} to running attempts: would a new attempt finish sooner? */
+/** Asks the {@link ExtraWorkGate} for a backup of each attempt that a new one would overtake. */
 public final class BackupPolicy {
   /** An executor reports ten times a second, so one that is silent for this long is frozen. */
   private static final long FROZEN_EXECUTOR_MILLIS = 1_000;
 
-  // Without a known cause, an attempt is slow if it is both this many times slower than its peers
-  // and this far behind them.
-  private static final double SLOW_FACTOR = 2;
-  private static final long MIN_DELAY_MILLIS = 750;
-
-  /**
-   * Queues at healthy disks spread the durations of maps that wait for input, and their backups
-   * would take disk time from the others. Such a map must be overdue, and this much slower.
-   */
-  private static final double DISK_QUEUE_FACTOR = 3;
-
-  /** In the tail of a stage, a backup competes with few attempts. */
-  private static final long MIN_TAIL_DELAY_MILLIS = 300;
-
-  private static final int MAX_CONCURRENT_ATTEMPTS = 3;
-
   private final LogicalClock clock;
   private final Cluster cluster;
+  private final LivenessMonitor liveness;
   private final HostEstimator estimator;
   private final TaskGraph graph;
-  private final CostRule costs;
+  private final ExtraWorkGate gate;
 
   public BackupPolicy(
       LogicalClock clock,
       Cluster cluster,
+      LivenessMonitor liveness,
       HostEstimator estimator,
       TaskGraph graph,
-      CostRule costs) {
+      ExtraWorkGate gate) {
     this.clock = clock;
     this.cluster = cluster;
+    this.liveness = liveness;
     this.estimator = estimator;
     this.graph = graph;
-    this.costs = costs;
+    this.gate = gate;
   }
 
-  /** Requests a backup of a running attempt if that pays. */
-  public void checkAttempt(Attempt attempt, boolean isWorkerDead) {
-    Task task = attempt.getTask();
-    if (!attempt.getJob().hasBackupsEnabled()
-        || !task.needsResult()
-        || task.isBackupRequested()
-        || task.isColocated()
-        || costs.canPostpone(task.getStage())) {
-      return;
-    }
-    double backupMillis = estimateBackupMillis(attempt) + estimateDisplacementMillis(attempt);
-    if (!isWorkerDead
-        && !isFrozen(attempt)
-        && (cluster.getWorkerCount() == 1
-            || !CostRule.isFaster(backupMillis, estimateRemainingMillis(attempt)))) {
-      return;
-    }
-    attempt.markStraggling();
-    if (task.getRunning().size() < MAX_CONCURRENT_ATTEMPTS
-        && task.getRunning().stream().allMatch(Attempt::isStraggling)
-        && (cluster.getIdleWorkers().getHostCount() > 0
-            || costs.trySpend(attempt.getJob(), backupMillis))) {
-      if (needsRestart(attempt)) {
-        graph.cancelAssignment(
-            attempt.getAssignment(),
-            AttemptState.PREEMPTED,
-            "A host that stores its output is slow");
-      } else {
-        for (Attempt member : attempt.getGroupMembers()) {
-          if (member.equals(attempt)
-              || (member.isWaitingInGroup() && member.getTask().getRunning().size() == 1)) {
-            member.markStraggling();
-            graph.requestBackup(member.getTask());
-          }
-        }
+  public void checkSilentWorkers() {
+    for (Worker worker : List.copyOf(cluster.getSuspectWorkers())) {
+      long silenceMillis = liveness.getIsolatedSilenceMillis(worker);
+      if (silenceMillis > 0) {
+        checkAttempts(worker, _ -> silenceMillis);
       }
     }
   }
 
-  /**
-   * Without a free slot, an attempt that only needs other hosts for its output gives up its own.
-   */
-  private boolean needsRestart(Attempt attempt) {
-    return attempt.getTask().getStartedCount() == 1
-        && cluster.getIdleWorkers().getHostCount() == 0
-        && attempt.getOutputHosts().stream().anyMatch(host -> host.getWriteSpeed() < 1);
+  /** Requires that the heartbeat's progress has been recorded. */
+  public void onHeartbeat(Worker worker, Heartbeat heartbeat) {
+    // A queued attempt may be waiting for the slot of a frozen executor, even a cancelled one.
+    long longestMillis =
+        heartbeat.getAttemptsList().stream()
+            .mapToLong(AttemptProgress::getSilentMillis)
+            .reduce(0, Math::max);
+    checkAttempts(
+        worker,
+        attempt -> {
+          long silenceMillis =
+              attempt.isQueued() ? longestMillis : attempt.getProgress().getSilentMillis();
+          return silenceMillis >= FROZEN_EXECUTOR_MILLIS ? silenceMillis : 0;
+        });
   }
 
-  /** HDFS repairs a pipeline through a dead host only after a timeout, if the task outlasts it. */
-  private boolean isFrozen(Attempt attempt) {
-    ProgressMeter meter = attempt.getProgress();
-    return meter.getSilentMillis() >= FROZEN_EXECUTOR_MILLIS
-        || (isInTail(attempt.getStage())
-            && !attempt.isFetching()
-            && attempt.getOutputHosts().stream().anyMatch(Host::isDown));
-  }
-
-  /** A backup repeats the steps up to the attempt's; the later ones cost both the same. */
-  private double estimateBackupMillis(Attempt attempt) {
-    Stage stage = attempt.getStage();
-    long sizeBytes = attempt.getSizeBytes();
-    double stepMillis = estimateStepMillis(attempt, false);
-    if (stage.isMap()) {
-      // Idle disks serve it faster than they served its peers.
-      return isInTail(stage) && attempt.getProgress().isWaitingForInput()
-          ? Math.min(
-              stepMillis,
-              Math.max(
-                  stage.getComputeDurations().estimateMillis(sizeBytes, false),
-                  estimateTransferMillis(Resource.DISK, sizeBytes)))
-          : stepMillis;
+  private void checkAttempts(Worker worker, ToLongFunction<Attempt> silenceMillis) {
+    for (Attempt attempt : graph.listAttempts(worker)) {
+      if (attempt.isRunning() && gate.isOpenFor(attempt.getStage())) {
+        attempt
+            .getJob()
+            .runIsolated(() -> checkAttempt(attempt, silenceMillis.applyAsLong(attempt)));
+      }
     }
+  }
+
+  /** A silence is expected to last as long again. */
+  private void checkAttempt(Attempt attempt, long silenceMillis) {
+    boolean isSilent = silenceMillis > 0;
+    updateStraggler(
+        attempt, isSilent ? (double) silenceMillis : estimateGainMillis(attempt), isSilent);
+    if (attempt.getAssignment().getInitialMemberCount() == 1) {
+      return;
+    }
+    List<Attempt> members = attempt.getGroupMembers();
+    int currentIndex = members.indexOf(attempt);
+    for (int index = currentIndex + 1;
+        index < members.size() && members.get(index).isWaitingInGroup();
+        index++) {
+      updateStraggler(
+          members.get(index),
+          isSilent
+              ? (double) silenceMillis
+              : estimateWaitingGainMillis(attempt, index - currentIndex),
+          isSilent);
+    }
+  }
+
+  private void updateStraggler(Attempt attempt, double gainMillis, boolean isSilent) {
+    Task task = attempt.getTask();
+    attempt.setStraggling(gainMillis > 0);
+    if (attempt.isStraggling()
+        && task.needsResult()
+        && !task.isBackupRequested()
+        && !task.isColocated()
+        && task.getRunning().stream().allMatch(Attempt::isStraggling)) {
+      gate.requestBackup(
+          attempt, gainMillis, () -> attempt.isStraggling() || hasUsefulBackup(attempt, isSilent));
+    }
+  }
+
+  /** A started backup may overtake a slow attempt, but not one that has merely paused. */
+  private static boolean hasUsefulBackup(Attempt attempt, boolean wasSilent) {
+    Attempt backup = attempt.getTask().getRunning().getLast();
+    return !backup.equals(attempt)
+        && (!wasSilent || backup.getProgress().isAheadOf(attempt.getProgress()));
+  }
+
+  /** Returns how much sooner a backup would end, or 0 if nothing shows that the attempt is slow. */
+  private double estimateGainMillis(Attempt attempt) {
+    ProgressMeter meter = attempt.getProgress();
+    double speed = getSpeed(attempt);
+    double laterDelayMillis = estimateLaterDelayMillis(attempt);
+    boolean isSlow =
+        speed < 1
+            || laterDelayMillis > 0
+            || (attempt.isBehindPeers(clock.getActiveMillis())
+                && !attempt.getJob().getInput().hasOnlySlowReplicas(attempt.getTask()));
+    if (!isSlow || cluster.getWorkerCount() == 1) {
+      return 0;
+    }
+    double peerMillis = attempt.getStepDurations().estimateMedianMillis(attempt.getSizeBytes());
+    double stepMillis = peerMillis > 0 ? peerMillis : meter.getPhaseMillis() * speed;
+    double remainingMillis = meter.estimateRemainingMillis(clock.getActiveMillis());
+    if (meter.getPhaseMillis() == 0) {
+      remainingMillis += (1 - meter.getFraction()) * stepMillis / speed;
+    }
+    return ExtraWorkGate.computeGainMillis(
+        estimateBackupMillis(attempt, stepMillis), remainingMillis + laterDelayMillis);
+  }
+
+  /** Returns what a slow worker will add to a later phase: writing map output, or reducing. */
+  private double estimateLaterDelayMillis(Attempt attempt) {
+    long typicalMillis = attempt.getStage().getDurations().getTypicalMillis();
+    Worker worker = attempt.getWorker();
+    if (attempt.getStage().isMap() && worker.isSlow(Resource.SCRATCH_DISK)) {
+      return Math.max(
+          0,
+          (double) typicalMillis / worker.getSpeed(Resource.SCRATCH_DISK)
+              - (double) attempt.getProgress().getStalledMillis(clock.getActiveMillis()));
+    }
+    double speed = attempt.isFetching() ? worker.getSpeed(Resource.CPU) : 1;
+    return (1 / speed - 1)
+        * (double)
+            (typicalMillis > 0
+                ? typicalMillis
+                : attempt.getJob().getMaps().getDurations().getTypicalMillis());
+  }
+
+  /**
+   * Like {@link #estimateGainMillis}, for the member that waits {@code distance} behind {@code
+   * current}.
+   */
+  private double estimateWaitingGainMillis(Attempt current, int distance) {
+    Stage stage = current.getStage();
+    if (current.isFetching()
+        || !(current.isStraggling() || stage.isInTail() || getSpeed(current) < 1)) {
+      return estimateGainMillis(current);
+    }
+    double typicalMillis = (double) stage.getDurations().getTypicalMillis();
+    double remainingMillis =
+        current.getProgress().estimateRemainingMillis(clock.getActiveMillis())
+            + distance * typicalMillis / getSpeed(current);
+    return ExtraWorkGate.computeGainMillis(
+        DurationModel.SLOW_FACTOR * (estimateFetchMillis(current) + typicalMillis),
+        remainingMillis);
+  }
+
+  /**
+   * A backup repeats the steps up to the attempt's. It starts only once disks and links are idle,
+   * and so waits less for them than its peers did.
+   */
+  private double estimateBackupMillis(Attempt attempt, double stepMillis) {
     if (attempt.isFetching()) {
       return stepMillis;
     }
-    double fetchMillis = attempt.getJob().getFetchDurations().estimateMillis(sizeBytes, false);
-    return stepMillis
-        + (isInTail(stage)
-            ? Math.min(fetchMillis, estimateTransferMillis(Resource.INBOUND_LINK, sizeBytes))
-            : fetchMillis);
+    Stage stage = attempt.getStage();
+    long sizeBytes = attempt.getSizeBytes();
+    double computeMillis = stage.getComputeDurations().estimateMedianMillis(sizeBytes);
+    double idleMillis =
+        computeMillis > 0
+            ? Math.min(stepMillis, computeMillis + estimateTransferMillis(Resource.DISK, sizeBytes))
+            : stepMillis;
+    return idleMillis + (stage.isMap() ? 0 : estimateFetchMillis(attempt));
   }
 
-  /** Without a free slot, the backup of a map displaces a reducer, which then fetches again. */
-  private double estimateDisplacementMillis(Attempt attempt) {
-    Job job = attempt.getJob();
-    if (!attempt.getStage().isMap()
-        || job.getFetchingReducers().isEmpty()
-        || cluster.getIdleWorkers().getHostCount() > 0) {
-      return 0;
-    }
-    Attempt reducer = job.getFetchingReducers().getLast();
-    return (double) reducer.getProgress().getStepMillis(clock.getActiveMillis());
+  /** Returns the time to fetch one partition again. */
+  private double estimateFetchMillis(Attempt reducer) {
+    return Math.min(
+        reducer.getJob().getFetchDurations().estimateMedianMillis(reducer.getSizeBytes()),
+        estimateTransferMillis(Resource.INBOUND_LINK, reducer.getSizeBytes()));
   }
 
   private double estimateTransferMillis(Resource resource, long byteCount) {
     double rate = estimator.getTypicalRate(resource);
     return rate > 0 ? (double) byteCount / rate : Double.POSITIVE_INFINITY;
-  }
-
-  /**
-   * Returns the rest of a slow attempt's step, plus what its worker will add to a later step. It is
-   * 0 if nothing shows that the attempt is slow.
-   */
-  private double estimateRemainingMillis(Attempt attempt) {
-    ProgressMeter meter = attempt.getProgress();
-    double speed = getSpeed(attempt);
-    double expectedMillis = estimateStepMillis(attempt, attempt.isCold());
-    double remainingMillis =
-        meter.estimateRemainingMillis(clock.getActiveMillis())
-            + (meter.getPhase() == AttemptPhase.STARTING ? expectedMillis : 0);
-    double laterDelayMillis =
-        attempt.isFetching()
-            ? attempt.getStage().getDurations().estimateMillis(attempt.getSizeBytes(), false)
-                * (1 / attempt.getWorker().getSpeed(Resource.CPU) - 1)
-            : 0;
-    if (speed < 1 && meter.getPhaseMillis() == 0) {
-      remainingMillis =
-          Math.max(remainingMillis, (1 - meter.getFraction()) * expectedMillis / speed);
-    }
-    return speed < 1
-            || laterDelayMillis > 0
-            || isBehindPeers(attempt, expectedMillis, remainingMillis)
-        ? remainingMillis + laterDelayMillis
-        : 0;
-  }
-
-  /** Returns false if a backup would wait for the same disks. */
-  private boolean isBehindPeers(Attempt attempt, double expectedMillis, double remainingMillis) {
-    ProgressMeter meter = attempt.getProgress();
-    double stepMillis = (double) meter.getStepMillis(clock.getActiveMillis());
-    boolean isInTail = isInTail(attempt.getStage());
-    double dueFraction =
-        meter.isWaitingForInput()
-            ? Math.max(1, isInTail ? 1 : DISK_QUEUE_FACTOR * meter.getFraction())
-            : meter.getFraction();
-    // A reducer that has not started would wait a whole wave for the slot of this one's backup.
-    return expectedMillis > 0
-        && (attempt.getStage().isMap() || attempt.getStage().getPending().isEmpty())
-        && Math.max(meter.getPhaseMillis(), stepMillis + remainingMillis)
-            >= SLOW_FACTOR * expectedMillis
-        && stepMillis
-            >= dueFraction * expectedMillis + (isInTail ? MIN_TAIL_DELAY_MILLIS : MIN_DELAY_MILLIS)
-        && !attempt.getJob().getInput().hasOnlySlowReplicas(attempt.getTask());
-  }
-
-  private boolean isInTail(Stage stage) {
-    return stage.isInTail(cluster.getSlotCount());
-  }
-
-  /** Returns how long the attempt's current step takes on a healthy worker, or 0. */
-  private static double estimateStepMillis(Attempt attempt, boolean isCold) {
-    DurationModel peers = attempt.getStepDurations();
-    double speed = getSpeed(attempt);
-    // One slow host can be in the output pipelines of so many attempts that they look normal.
-    double peerMillis =
-        speed < 1
-            ? peers.estimateMedianMillis(attempt.getSizeBytes())
-            : peers.estimateMillis(attempt.getSizeBytes(), isCold);
-    return peerMillis > 0 || speed == 1
-        ? peerMillis
-        : attempt.getProgress().getPhaseMillis() * speed;
   }
 
   /** Returns the lowest speed of the resources that the attempt's current step uses. */
@@ -228,16 +221,14 @@ public final class BackupPolicy {
     }
     Task task = attempt.getTask();
     InputLayout input = attempt.getJob().getInput();
-    boolean waitsForLink =
+    boolean readsSlowly =
         worker.isSlow(Resource.INBOUND_LINK)
             && !input.getBlocks(task).isEmpty()
             && input.computeStoredFraction(task, worker.getHost()::equals) < 1;
-    double speed =
+    return Math.min(
+        worker.getTaskSpeed(attempt.getStage().isMap()),
         Math.min(
-            worker.getSpeed(Resource.CPU),
-            waitsForLink ? worker.getSpeed(Resource.INBOUND_LINK) : 1);
-    return attempt.getOutputHosts().stream()
-        .mapToDouble(Host::getWriteSpeed)
-        .reduce(speed, Math::min);
+            readsSlowly ? worker.getSpeed(Resource.INBOUND_LINK) : 1,
+            attempt.getOutputHosts().isEmpty() ? 1 : worker.getSpeed(Resource.OUTBOUND_LINK)));
   }
 }

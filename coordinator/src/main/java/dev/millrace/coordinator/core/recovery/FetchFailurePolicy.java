@@ -5,6 +5,7 @@ import dev.millrace.coordinator.core.cluster.ReportWindow;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.graph.Colocation;
+import dev.millrace.coordinator.core.graph.ExtraWorkGate;
 import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.ProgressMeter;
 import dev.millrace.coordinator.core.graph.Task;
@@ -23,13 +24,13 @@ import java.util.Set;
 /**
  * Decides from failed fetches whether the source or the reducer is at fault.
  *
- * <p>The maps of a source that several workers cannot reach rerun together. A reducer that is stuck
- * alone is moved, and if that does not help, the source's maps rerun. Tasks that keep being
- * escalated join the job's {@link Colocation}.
+ * <p>A source that several workers cannot reach, and that serves nobody, is unreachable. The {@link
+ * SlowSourcePolicy} may then replace its outputs, and after a timeout this policy does so at any
+ * cost. A reducer that is stuck alone is moved, and if that does not help, the source's maps rerun.
+ * Tasks that keep being escalated join the job's {@link Colocation}, so every job ends.
  *
- * <p>An overloaded cluster also fails fetches, and every reaction adds load. So a failure counts
- * only if it is long relative to the reducer's whole fetch, only a reducer that receives nothing is
- * stuck, timeouts double as a job replaces sources, and an output stays until its rerun finishes.
+ * <p>A saturated cluster also delays fetches, and every reaction adds load. So only a reducer that
+ * receives nothing is stuck, and its timeout is longer while the source serves others.
  */
 public final class FetchFailurePolicy {
   private static final int QUORUM = 3;
@@ -37,10 +38,10 @@ public final class FetchFailurePolicy {
   private static final long REPORT_WINDOW_MILLIS = 3_000;
   private static final long MIN_FAILURE_MILLIS = 900;
   private static final long MIN_STUCK_MILLIS = 3_500;
+  private static final long UNREACHABLE_TIMEOUT_MILLIS = 8_000;
   private static final int MAX_REDUCER_MOVES = 2;
   private static final int MAX_RERUNS_BEFORE_COLOCATION = 2;
-  private static final int MIN_SOURCES_PER_DOUBLING = 20;
-  private static final int MAX_TIMEOUT_DOUBLINGS = 4;
+  private static final int BUSY_SOURCE_TIMEOUT_FACTOR = 4;
 
   /** A reducer that fails on more sources than this, and on most workers, is not counted. */
   private static final int MAX_CREDIBLE_SOURCES = 2;
@@ -51,8 +52,6 @@ public final class FetchFailurePolicy {
 
     /** How often a stuck fetch has moved a reduce, or has discarded a map's output. */
     private final Map<Task, Integer> escalationCounts = new HashMap<>();
-
-    private int replacedSourceCount;
 
     private int getEscalationCount(Task task) {
       return escalationCounts.getOrDefault(task, 0);
@@ -68,16 +67,22 @@ public final class FetchFailurePolicy {
   private final Cluster cluster;
   private final TaskGraph graph;
   private final MapOutputTracker catalog;
+  private final ExtraWorkGate gate;
   private final Map<Job, JobFailures> failuresByJob = new HashMap<>();
   private final Map<Worker, ReportWindow> reportersBySource = new HashMap<>();
   private long reportCount;
 
   public FetchFailurePolicy(
-      LogicalClock clock, Cluster cluster, TaskGraph graph, MapOutputTracker catalog) {
+      LogicalClock clock,
+      Cluster cluster,
+      TaskGraph graph,
+      MapOutputTracker catalog,
+      ExtraWorkGate gate) {
     this.clock = clock;
     this.cluster = cluster;
     this.graph = graph;
     this.catalog = catalog;
+    this.gate = gate;
   }
 
   public long getReportCount() {
@@ -107,6 +112,23 @@ public final class FetchFailurePolicy {
         : failures.reportsByReducer.getOrDefault(reducer, Map.of()).keySet();
   }
 
+  /** Returns for how long a source has been known to be unreachable, or 0. */
+  long getUnreachableMillis(Worker source) {
+    ReportWindow reporters = reportersBySource.get(source);
+    return reporters != null && source.getFault() == Worker.Fault.UNREACHABLE
+        ? MIN_FAILURE_MILLIS + reporters.getDurationMillis(clock.getActiveMillis())
+        : 0;
+  }
+
+  /** Clears the fault of an unreachable source that has served since its failures stopped. */
+  public void onHeartbeat(Worker source) {
+    ReportWindow reporters = reportersBySource.get(source);
+    if (reporters != null && source.hasDeliveredSince(reporters.getLastReportMillis() + 1)) {
+      reportersBySource.remove(source);
+      cluster.clearFault(source, Worker.Fault.UNREACHABLE);
+    }
+  }
+
   public void onFetchFailed(Worker worker, FetchFailed report) {
     reportCount++;
     Attempt reducer = graph.findAttempt(worker, report.getReporter());
@@ -131,24 +153,16 @@ public final class FetchFailurePolicy {
     ProgressMeter meter = reducer.getProgress();
     long failingMillis = ownReports.getDurationMillis(nowMillis);
     long stalledMillis = Math.min(failingMillis, nowMillis - meter.getLastReceiptMillis());
-    long projectedFetchMillis =
-        meter.getStepMillis(nowMillis)
-            * job.getAvailableOutputCount()
-            / Math.max(1, meter.getFetchedMapCount());
-    // It doubles each time a fifth of the job's workers have been replaced.
-    int timeoutFactor =
-        1
-            << Math.min(
-                failures.replacedSourceCount
-                    / Math.max(MIN_SOURCES_PER_DOUBLING, job.getJobWorkers().size() / 5),
-                MAX_TIMEOUT_DOUBLINGS);
+    boolean isBusy = source.hasDeliveredSince(nowMillis - MIN_FAILURE_MILLIS);
     String message = "Cannot fetch from worker " + source.getId() + ": " + report.getMessage();
-    if (failingMillis >= timeoutFactor * Math.max(MIN_FAILURE_MILLIS, projectedFetchMillis / 3)
-        && isConfirmedByQuorum(reducer, source)) {
-      reportersBySource.remove(source);
-      replaceOutputs(holder, false, message);
+    if (!isBusy && failingMillis >= MIN_FAILURE_MILLIS && isConfirmedByQuorum(reducer, source)) {
+      if (getUnreachableMillis(source) >= UNREACHABLE_TIMEOUT_MILLIS) {
+        replaceOutputs(holder, false, message);
+      }
     } else if (stalledMillis
-        >= Math.max(timeoutFactor * MIN_STUCK_MILLIS, meter.getStepMillis(nowMillis) / 2)) {
+        >= Math.max(
+            (isBusy ? BUSY_SOURCE_TIMEOUT_FACTOR : 1) * MIN_STUCK_MILLIS,
+            meter.getStepMillis(nowMillis) / 2)) {
       ownReports.clear();
       escalateStuckFetch(reducer, holder, message);
     }
@@ -217,16 +231,17 @@ public final class FetchFailurePolicy {
     Job job = holder.getJob();
     JobFailures failures = getFailures(job);
     cluster.reportFault(holder.getWorker(), Worker.Fault.UNREACHABLE);
-    failures.replacedSourceCount++;
+
     for (MapOutputReplica output : holder.listOutputs()) {
       Task map = output.task();
       if (failures.countEscalation(map) > MAX_RERUNS_BEFORE_COLOCATION || colocates) {
         job.getColocation().addTask(map, clock.getActiveMillis());
       }
       map.avoidWorker(holder.getWorker());
+      gate.requireRerun(map);
       if (job.getLedger().hasNondeterministicMaps()) {
         catalog.loseOutput(output, message); // A different version is accepted only for a lost one.
-      } else if (!catalog.trySwitchToCopy(map, message) && !map.needsResult()) {
+      } else if (!catalog.trySwitchToCopy(map, message)) {
         graph.setOutputState(map, Task.OutputState.REPLACING, AttemptReason.RERUN);
       }
     }

@@ -6,47 +6,43 @@ import dev.millrace.coordinator.core.cluster.LivenessMonitor;
 import dev.millrace.coordinator.core.cluster.Resource;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.Attempt;
+import dev.millrace.coordinator.core.graph.ExtraWorkGate;
 import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.ProgressMeter;
 import dev.millrace.coordinator.core.graph.Task;
-import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.shuffle.MapOutputReplica;
 import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
 import dev.millrace.coordinator.core.shuffle.OutputHolder;
-import dev.millrace.coordinator.core.view.AttemptReason;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
 /**
- * Applies the {@link CostRule} to map outputs on a silent or slowly sending worker: would reducers
- * get them sooner from copies or from reruns? Their fetches go on meanwhile.
+ * Replaces the map outputs of a slow, silent or unreachable worker by their copies, and asks the
+ * {@link ExtraWorkGate} for reruns if reducers would get the rest sooner. Fetches go on meanwhile.
  */
 public final class SlowSourcePolicy {
-  /** Ends the search for an output that is slow to fetch wherever it is. */
-  private static final int MAX_ATTEMPTS_FOR_SPEED = 5;
-
   private final Cluster cluster;
   private final LivenessMonitor liveness;
-  private final TaskGraph graph;
+  private final FetchFailurePolicy fetchFailures;
   private final MapOutputTracker catalog;
-  private final CostRule costs;
+  private final ExtraWorkGate gate;
   private final Set<Job> jobsWithSlowSource = new HashSet<>();
 
   public SlowSourcePolicy(
       Cluster cluster,
       LivenessMonitor liveness,
-      TaskGraph graph,
+      FetchFailurePolicy fetchFailures,
       MapOutputTracker catalog,
-      CostRule costs) {
+      ExtraWorkGate gate) {
     this.cluster = cluster;
     this.liveness = liveness;
-    this.graph = graph;
+    this.fetchFailures = fetchFailures;
     this.catalog = catalog;
-    this.costs = costs;
+    this.gate = gate;
   }
 
-  /** Returns whether the last check found some of the job's output on a slow or silent worker. */
+  /** Returns whether the last check found some of the job's output on such a worker. */
   public boolean hasSlowSource(Job job) {
     return jobsWithSlowSource.contains(job);
   }
@@ -54,7 +50,7 @@ public final class SlowSourcePolicy {
   public void checkSources() {
     jobsWithSlowSource.clear();
     for (Worker worker : List.copyOf(cluster.getSuspectWorkers())) {
-      if (worker.isSilent() || worker.isSlow(Resource.OUTBOUND_LINK)) {
+      if (worker.getServingSpeed() < 1) {
         for (OutputHolder holder : catalog.listHolders(worker)) {
           holder.getJob().runIsolated(() -> checkHolder(holder));
         }
@@ -65,62 +61,56 @@ public final class SlowSourcePolicy {
   private void checkHolder(OutputHolder holder) {
     Job job = holder.getJob();
     Worker worker = holder.getWorker();
+    if ((gate.isOpenFor(job.getMaps()) || fetchFailures.getUnreachableMillis(worker) > 0)
+        && job.needsMapOutput()) {
+      catalog.switchToCopies(holder, "The worker is avoided, because " + worker.describeProblem());
+      if (cluster.getHealthyWorkerCount() > 0
+          && !job.getLedger().hasNondeterministicMaps()
+          && !worker.equals(job.getColocation().getWorker())) {
+        requestReruns(holder);
+      }
+    }
     if (holder.getOutputCount() > 0) {
       jobsWithSlowSource.add(job);
     }
-    boolean isDead = liveness.isProbablyDead(worker);
-    if (!job.hasBackupsEnabled()
-        || !job.needsMapOutput()
-        || costs.canPostpone(job.getMaps())
-        || !(isDead || worker.isSlow(Resource.OUTBOUND_LINK))) {
-      return;
-    }
-    double waitMillis =
-        isDead
-            ? Double.POSITIVE_INFINITY
-            : estimateUnfetchedBytes(holder) / worker.getSlowRate(Resource.OUTBOUND_LINK);
-    double refetchMillis = isDead ? 0 : waitMillis * worker.getSpeed(Resource.OUTBOUND_LINK);
-    if (!CostRule.isFaster(refetchMillis, waitMillis)) {
-      return;
-    }
-    String cause = "The worker is avoided, because " + worker.describeProblem();
-    catalog.switchToCopies(holder, cause);
-    if (!mayRerunMaps(holder, isDead)) {
-      return;
-    }
+  }
+
+  /** An outage is expected to last as long again. */
+  private void requestReruns(OutputHolder holder) {
+    Worker worker = holder.getWorker();
+    long outageMillis =
+        Math.max(
+            liveness.getIsolatedSilenceMillis(worker), fetchFailures.getUnreachableMillis(worker));
+    // A rerun gains nothing if it would have to read its input through a slow link too.
     List<Task> maps =
         holder.listOutputs().stream()
             .map(MapOutputReplica::task)
-            .filter(map -> isReplaceable(map, isDead))
+            .filter(map -> map.getOutputState() == Task.OutputState.AVAILABLE && !map.isColocated())
+            .filter(map -> outageMillis > 0 || !map.getJob().getInput().hasOnlySlowReplicas(map))
             .toList();
-    double mapMillis = (double) job.getMaps().getDurations().getTypicalMillis();
-    double rerunMillis = mapMillis * Math.ceilDiv(maps.size(), cluster.getHealthySlotCount());
-    if (!maps.isEmpty()
-        && CostRule.isFaster(rerunMillis + refetchMillis, waitMillis)
-        && (isDead
-            ? costs.trySpend(job, mapMillis * maps.size())
-            : costs.trySpendOnReplacement(job, maps.size(), mapMillis * maps.size()))) {
-      for (Task map : maps) {
-        map.avoidWorker(worker);
-        graph.setOutputState(map, Task.OutputState.REPLACING, AttemptReason.SLOW_SOURCE);
-      }
+    double gainMillis =
+        outageMillis > 0 ? (double) outageMillis : estimateGainMillis(holder, maps.size());
+    if (gainMillis > 0) {
+      maps.forEach(
+          map -> gate.requestRerun(map, worker, gainMillis, () -> worker.getServingSpeed() < 1));
     }
   }
 
-  private boolean mayRerunMaps(OutputHolder holder, boolean isDead) {
-    Job job = holder.getJob();
-    return cluster.getHealthyWorkerCount() > 0
-        && (isDead || !liveness.isOverloaded())
-        && !job.getLedger().hasNondeterministicMaps()
-        && !holder.getWorker().equals(job.getColocation().getWorker());
-  }
-
-  /** A rerun gains nothing if it would have to read its input through a slow link too. */
-  private static boolean isReplaceable(Task map, boolean isDead) {
-    return map.getOutputState() == Task.OutputState.AVAILABLE
-        && !map.isColocated()
-        && map.getStartedCount() < MAX_ATTEMPTS_FOR_SPEED
-        && (isDead || !map.getJob().getInput().hasOnlySlowReplicas(map));
+  private double estimateGainMillis(OutputHolder holder, int rerunCount) {
+    Worker worker = holder.getWorker();
+    Resource bottleneck =
+        worker.isSlow(Resource.DISK) && worker.isServingFromDisk()
+            ? Resource.DISK
+            : Resource.OUTBOUND_LINK;
+    if (!worker.isSlow(bottleneck)) {
+      return 0;
+    }
+    double waitMillis = estimateUnfetchedBytes(holder) / worker.getSlowRate(bottleneck);
+    double rerunMillis =
+        (double) holder.getJob().getMaps().getDurations().getTypicalMillis()
+            * Math.ceilDiv(rerunCount, cluster.getHealthySlotCount());
+    return ExtraWorkGate.computeGainMillis(
+        rerunMillis + waitMillis * worker.getSpeed(bottleneck), waitMillis);
   }
 
   /** Assumes that the holder's segments are the last that each reducer gets. */

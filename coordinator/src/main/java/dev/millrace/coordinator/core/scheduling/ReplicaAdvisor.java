@@ -6,6 +6,7 @@ import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.graph.InputLayout;
 import dev.millrace.coordinator.core.graph.Task;
+import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.protocol.log.PlannedBlock;
 import dev.millrace.protocol.message.StartAttempt;
 import java.util.ArrayList;
@@ -38,12 +39,14 @@ public final class ReplicaAdvisor {
   /** The replicas of other hosts' files that each host has been given. */
   private final Map<Host, Integer> replicaCounts = new HashMap<>();
 
+  private int replicaCount;
+
   ReplicaAdvisor() {}
 
   /** Returns healthy hosts for a file of the coordinator, or none while all hosts are healthy. */
   public static List<String> chooseLogHosts(Cluster cluster, long nowMillis) {
     return cluster.hasHostUnfitForWrites()
-        ? listNames(new ReplicaAdvisor().choosePipeline(null, List.of(), cluster, nowMillis))
+        ? listNames(new ReplicaAdvisor().chooseHosts(null, List.of(), cluster, nowMillis))
         : List.of();
   }
 
@@ -58,13 +61,23 @@ public final class ReplicaAdvisor {
       Attempt previous = task.findLatestAttempt();
       start.addAllReplicaHosts(
           listNames(
-              choosePipeline(
+              chooseHosts(
                   worker.getHost(),
                   previous == null ? List.of() : previous.getOutputHosts(),
                   cluster,
                   nowMillis)));
     }
     return start;
+  }
+
+  /** Spares a running attempt the timeout on a host that has failed since it started. */
+  void replaceUnfitHosts(Attempt attempt, TaskGraph graph, Cluster cluster, long nowMillis) {
+    Host writer = attempt.getWorker().getHost();
+    if (attempt.getOutputHosts().stream()
+        .anyMatch(
+            host -> host.equals(writer) ? host.hasSlowDisk() : !host.acceptsReplicas(nowMillis))) {
+      graph.changeOutputHosts(attempt, chooseHosts(writer, List.of(), cluster, nowMillis));
+    }
   }
 
   private static Set<String> listAvoidedHosts(Task task, Host reader, Cluster cluster) {
@@ -92,36 +105,46 @@ public final class ReplicaAdvisor {
     return names;
   }
 
-  /** Keeps the usual policy of HDFS: one replica on the writer's host, and at least two racks. */
-  private List<Host> choosePipeline(
+  /**
+   * Chooses the writer's host, one in another rack, and one in its own, so racks are crossed once.
+   */
+  private List<Host> chooseHosts(
       @Nullable Host writer, List<Host> previous, Cluster cluster, long nowMillis) {
     List<Host> candidates = new ArrayList<>(cluster.sampleHealthyHosts());
     if (candidates.stream().filter(Host::isStorage).count()
         < MIN_STORAGE_FRACTION * candidates.size()) {
       return List.of();
     }
-    List<Host> pipeline = new ArrayList<>();
+    List<Host> chosen = new ArrayList<>();
     if (writer != null
         && writer.isStorage()
         && !writer.hasSlowDisk()
         && !previous.contains(writer)) {
-      pipeline.add(writer);
+      chosen.add(writer);
     }
     candidates.removeIf(
-        host -> !host.isStorage() || !host.acceptsReplicas(nowMillis) || pipeline.contains(host));
+        host -> !host.isStorage() || !host.acceptsReplicas(nowMillis) || chosen.contains(host));
+    // A host that has been avoided must not get every file until it has caught up.
+    int minCount = replicaCount / Math.max(1, cluster.getHostCount()) - 1;
+    candidates.forEach(host -> replicaCounts.merge(host, Math.max(0, minCount), Math::max));
     Comparator<Host> preference =
         Comparator.<Host, Boolean>comparing(
-                host ->
-                    pipeline.size() == 1 && host.getRack().equals(pipeline.getFirst().getRack()))
+                host -> chosen.size() == 1 && isInFirstRack(host, chosen))
             .thenComparing(previous::contains)
+            .thenComparing(host -> chosen.size() == 2 && !isInFirstRack(host, chosen))
             .thenComparingInt(host -> replicaCounts.getOrDefault(host, 0));
-    while (pipeline.size() < REPLICA_COUNT && !candidates.isEmpty()) {
+    while (chosen.size() < REPLICA_COUNT && !candidates.isEmpty()) {
       Host next = Collections.min(candidates, preference);
       candidates.remove(next);
       replicaCounts.merge(next, 1, Integer::sum);
-      pipeline.add(next);
+      replicaCount++;
+      chosen.add(next);
     }
-    return pipeline;
+    return chosen;
+  }
+
+  private static boolean isInFirstRack(Host host, List<Host> hosts) {
+    return host.getRack().equals(hosts.getFirst().getRack());
   }
 
   private static List<String> listNames(List<Host> hosts) {

@@ -6,7 +6,9 @@ import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.HostEstimator;
 import dev.millrace.coordinator.core.cluster.LivenessMonitor;
 import dev.millrace.coordinator.core.cluster.Worker;
+import dev.millrace.coordinator.core.graph.Assignment;
 import dev.millrace.coordinator.core.graph.Attempt;
+import dev.millrace.coordinator.core.graph.ExtraWorkGate;
 import dev.millrace.coordinator.core.graph.FinalTimeline;
 import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.JobListener;
@@ -14,7 +16,6 @@ import dev.millrace.coordinator.core.graph.ProgressTracker;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.recovery.BackupPolicy;
-import dev.millrace.coordinator.core.recovery.CostRule;
 import dev.millrace.coordinator.core.recovery.FailoverGrace;
 import dev.millrace.coordinator.core.recovery.FetchFailurePolicy;
 import dev.millrace.coordinator.core.recovery.InventoryAdopter;
@@ -66,7 +67,7 @@ public final class Scheduler {
   private final WinnerSelector winners;
   private final InventoryAdopter inventories;
   private final FetchFailurePolicy fetchFailures;
-  private final CostRule costs;
+  private final ExtraWorkGate gate;
   private final BackupPolicy backups;
   private final SlowSourcePolicy slowSources;
   private final FailoverGrace grace;
@@ -89,14 +90,14 @@ public final class Scheduler {
     estimator = new HostEstimator(clock, cluster);
     graph = new TaskGraph(state.getLeader().getEpoch(), outbox, clock, cluster);
     progress = new ProgressTracker(clock, cluster, estimator, graph);
-    catalog = new MapOutputTracker(outbox, clock, cluster, estimator, graph);
+    gate = new ExtraWorkGate(clock, cluster, graph);
+    catalog = new MapOutputTracker(outbox, clock, cluster, gate, graph);
     retries = new RetryPolicy(outbox, clock, cluster, graph);
     winners = new WinnerSelector(outbox, clock, graph, catalog, retries);
     inventories = new InventoryAdopter(outbox, graph, catalog, winners);
-    fetchFailures = new FetchFailurePolicy(clock, cluster, graph, catalog);
-    costs = new CostRule(cluster);
-    backups = new BackupPolicy(clock, cluster, estimator, graph, costs);
-    slowSources = new SlowSourcePolicy(cluster, liveness, graph, catalog, costs);
+    fetchFailures = new FetchFailurePolicy(clock, cluster, graph, catalog, gate);
+    backups = new BackupPolicy(clock, cluster, liveness, estimator, graph, gate);
+    slowSources = new SlowSourcePolicy(cluster, liveness, fetchFailures, catalog, gate);
     grace = new FailoverGrace(config, clock, graph);
     queue = new JobQueue(clock, cluster);
     assigner = new TaskAssigner(clock, cluster, estimator, graph, catalog, queue, scans);
@@ -131,7 +132,7 @@ public final class Scheduler {
     retries.removeJob(job);
     winners.removeJob(job);
     fetchFailures.removeJob(job);
-    costs.removeJob(job);
+    gate.removeJob(job);
     grace.removeJob(job);
     queue.removeJob(job);
     scans.removeJob(job);
@@ -282,10 +283,8 @@ public final class Scheduler {
 
   private void runSweep() {
     grace.releaseJobs();
-    for (Worker worker :
-        cluster.getSuspectWorkers().stream().filter(liveness::isProbablyDead).toList()) {
-      checkAttempts(worker, true);
-    }
+    gate.reviewWork();
+    backups.checkSilentWorkers();
     slowSources.checkSources();
     cluster.takeNewlyUnhealthyHosts().forEach(graph::onHostUnhealthy);
     queue.refreshTimedRanks();
@@ -337,14 +336,16 @@ public final class Scheduler {
       }
     }
     assigner.onHeartbeat(worker);
-    checkAttempts(worker, false);
-  }
-
-  /** Includes the attempts that are queued at the worker, which its heartbeats omit. */
-  private void checkAttempts(Worker worker, boolean isWorkerDead) {
-    for (Attempt attempt : graph.listAttempts(worker)) {
-      if (attempt.isRunning()) {
-        attempt.getJob().runIsolated(() -> backups.checkAttempt(attempt, isWorkerDead));
+    fetchFailures.onHeartbeat(worker);
+    backups.onHeartbeat(worker, heartbeat);
+    if (cluster.hasHostUnfitForWrites()) {
+      for (Assignment assignment : graph.listAssignments(worker)) {
+        for (Attempt member : assignment.listRunningMembers()) {
+          queue
+              .getState(member.getJob())
+              .getReplicas()
+              .replaceUnfitHosts(member, graph, cluster, clock.getActiveMillis());
+        }
       }
     }
   }

@@ -217,7 +217,7 @@ final class WorkerFilter {
         !stage.isMap() || job.getInput().getBlocks(stage.getTasks().getFirst()).size() > 1;
     double speed =
         Math.min(
-            worker.getSpeed(Resource.CPU),
+            worker.getTaskSpeed(stage.isMap()),
             receivesInput ? worker.getSpeed(Resource.INBOUND_LINK) : 1);
     return (speed == 1 || taskMillis / speed < backlogMillis + taskMillis) && canSendOutput(worker);
   }

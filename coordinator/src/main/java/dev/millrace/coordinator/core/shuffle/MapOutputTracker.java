@@ -3,10 +3,9 @@ package dev.millrace.coordinator.core.shuffle;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.coordinator.core.cluster.Cluster;
-import dev.millrace.coordinator.core.cluster.HostEstimator;
-import dev.millrace.coordinator.core.cluster.Resource;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.Attempt;
+import dev.millrace.coordinator.core.graph.ExtraWorkGate;
 import dev.millrace.coordinator.core.graph.GraphListener;
 import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.JobWorker;
@@ -36,7 +35,7 @@ public final class MapOutputTracker implements GraphListener {
   private final Outbox outbox;
   private final LogicalClock clock;
   private final Cluster cluster;
-  private final HostEstimator estimator;
+  private final ExtraWorkGate gate;
   private final TaskGraph graph;
   private final Map<Job, JobShuffleState> outputsByJob = new LinkedHashMap<>();
 
@@ -44,22 +43,17 @@ public final class MapOutputTracker implements GraphListener {
   private final Set<JobShuffleState> completedJobs = new LinkedHashSet<>();
 
   public MapOutputTracker(
-      Outbox outbox,
-      LogicalClock clock,
-      Cluster cluster,
-      HostEstimator estimator,
-      TaskGraph graph) {
+      Outbox outbox, LogicalClock clock, Cluster cluster, ExtraWorkGate gate, TaskGraph graph) {
     this.outbox = outbox;
     this.clock = clock;
     this.cluster = cluster;
-    this.estimator = estimator;
+    this.gate = gate;
     this.graph = graph;
   }
 
   public void addJob(Job job) {
     outputsByJob.put(
-        job,
-        new JobShuffleState(job, outbox, new OutputCopier(job, outbox, cluster, estimator, graph)));
+        job, new JobShuffleState(job, outbox, new OutputCopier(job, outbox, cluster, gate, graph)));
   }
 
   public void removeJob(Job job) {
@@ -169,16 +163,17 @@ public final class MapOutputTracker implements GraphListener {
   /** Ends the job's reliance on a suspect worker, as far as that needs no rerun. */
   public void switchToCopies(OutputHolder holder, String cause) {
     holder.listOutputs().forEach(output -> trySwitchToCopy(output.task(), cause));
-    holder.getJobOutputs().getCopier().replaceCopiesOn(holder);
   }
 
   /** Directs reducers to the copy of a map's output, and returns whether it has a usable one. */
   public boolean trySwitchToCopy(Task task, String cause) {
     MapOutputReplica copy = findCopy(task);
-    if (copy == null || !canServe(copy.getWorker())) {
+    MapOutputReplica current = findOutput(task);
+    if (copy == null || current == null || !servesBetter(copy.getWorker(), current.getWorker())) {
       return false;
     }
-    switchToCopy(copy, cause);
+    // The two change roles, so a pause or a wrong verdict costs no transfer.
+    switchToCopy(copy, cause).tryAdoptCopy(copy, current);
     return true;
   }
 
@@ -188,7 +183,7 @@ public final class MapOutputTracker implements GraphListener {
     // Even a suspect mirror is worth trying: it may recover, and is otherwise replaced in turn.
     MapOutputReplica copy = findCopy(output.task());
     if (copy != null) {
-      switchToCopy(copy, message);
+      switchToCopy(copy, message).requestCopy(copy);
       return;
     }
     detachOutput(output, message);
@@ -211,24 +206,22 @@ public final class MapOutputTracker implements GraphListener {
     completedJobs.clear();
   }
 
-  /** Returns whether nothing is known against fetching from a connected worker. */
-  private static boolean canServe(Worker worker) {
-    return !worker.isSilent()
-        && worker.getFault() == null
-        && !worker.isSlow(Resource.OUTBOUND_LINK);
+  private static boolean servesBetter(Worker mirror, Worker source) {
+    return mirror.getServingSpeed() == 1
+        || (mirror.getServingSpeed() > 0 && source.getServingSpeed() == 0);
   }
 
   private @Nullable MapOutputReplica findCopy(Task task) {
     return task.isColocated() ? null : getOutputs(task.getJob()).getCopier().findCopy(task);
   }
 
-  private void switchToCopy(MapOutputReplica copy, String cause) {
+  private OutputCopier switchToCopy(MapOutputReplica copy, String cause) {
     String message = cause + "; reducers fetch the copy on worker " + copy.getWorker().getId();
     OutputCopier copier = copy.holder().getJobOutputs().getCopier();
     copier.detachCopy(copy);
     attachOutput(copy, message);
-    copier.requestCopy(copy);
     graph.cancelAttempts(copy.task().getRunning(), message);
+    return copier;
   }
 
   private MapOutputReplica createOutput(AttemptId id, Task task, Worker worker, long byteCount) {

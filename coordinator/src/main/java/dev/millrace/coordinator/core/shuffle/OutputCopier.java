@@ -4,10 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.millrace.coordinator.core.cluster.BoundedScan;
 import dev.millrace.coordinator.core.cluster.Cluster;
-import dev.millrace.coordinator.core.cluster.HostEstimator;
-import dev.millrace.coordinator.core.cluster.Resource;
 import dev.millrace.coordinator.core.cluster.Worker;
+import dev.millrace.coordinator.core.graph.ExtraWorkGate;
 import dev.millrace.coordinator.core.graph.Job;
+import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.state.Outbox;
@@ -64,7 +64,7 @@ final class OutputCopier {
   private final Job job;
   private final Outbox outbox;
   private final Cluster cluster;
-  private final HostEstimator estimator;
+  private final ExtraWorkGate gate;
   private final TaskGraph graph;
   private final Map<OutputHolder, Peer> peers = new HashMap<>();
 
@@ -75,11 +75,11 @@ final class OutputCopier {
   private final Map<Task, Transfer> transfers = new HashMap<>();
   private final Map<Task, MapOutputReplica> copies = new HashMap<>();
 
-  OutputCopier(Job job, Outbox outbox, Cluster cluster, HostEstimator estimator, TaskGraph graph) {
+  OutputCopier(Job job, Outbox outbox, Cluster cluster, ExtraWorkGate gate, TaskGraph graph) {
     this.job = job;
     this.outbox = outbox;
     this.cluster = cluster;
-    this.estimator = estimator;
+    this.gate = gate;
     this.graph = graph;
   }
 
@@ -91,7 +91,10 @@ final class OutputCopier {
 
   /** Requires that the worker is disconnected and has no published outputs any more. */
   void removeHolder(OutputHolder holder) {
-    replaceCopiesOn(holder);
+    for (MapOutputReplica output : List.copyOf(getPeer(holder).mirroredOutputs)) {
+      discardCopy(output);
+      requestCopy(output);
+    }
     candidates.remove(peers.remove(holder));
   }
 
@@ -101,22 +104,23 @@ final class OutputCopier {
 
   /** Has a published output copied, if that is cheap enough. */
   void requestCopy(MapOutputReplica output) {
-    // While reducers fetch, the transfer takes bandwidth from them, so the measured rate counts.
-    double measuredRate =
-        job.getFetchingReducers().isEmpty() ? 0 : estimator.getTypicalRate(Resource.OUTBOUND_LINK);
-    double rate =
-        measuredRate > 0
-            ? Math.min(measuredRate, TRANSFER_BYTES_PER_MILLI)
-            : TRANSFER_BYTES_PER_MILLI;
+    // Waits for a busy disk lengthen a map, but must not justify more copies.
+    Stage maps = job.getMaps();
+    double rerunMillis =
+        Math.min(
+            (double) maps.getDurations().getTypicalMillis(),
+            (double) maps.getComputeDurations().getTypicalMillis()
+                + (double) output.task().getInputBytes() / TRANSFER_BYTES_PER_MILLI);
     if (job.hasBackupsEnabled()
-        && TRANSFER_OVERHEAD_MILLIS + (double) output.byteCount() / rate
-            <= LOSS_PROBABILITY * (double) job.getMaps().getDurations().getTypicalMillis()) {
+        && TRANSFER_OVERHEAD_MILLIS + (double) output.byteCount() / TRANSFER_BYTES_PER_MILLI
+            <= LOSS_PROBABILITY * rerunMillis
+        && gate.tryAdmitCopy(output.task(), output.byteCount())) {
       getPeer(output.holder()).outputsToCopy.add(output);
       startTransfers(getPeer(output.holder()));
     }
   }
 
-  /** Records a complete copy from a registration, unless {@code output} has one. */
+  /** Records a complete copy, unless {@code output} has one. */
   boolean tryAdoptCopy(MapOutputReplica output, MapOutputReplica copy) {
     if (findMirror(output.task()) != null) {
       return false;
@@ -169,17 +173,6 @@ final class OutputCopier {
   void detachCopy(MapOutputReplica copy) {
     removeCopy(
         requireNonNull(copy.holder().getJobOutputs().findOutput(copy.task())), copy.holder());
-  }
-
-  /** Replaces the copies on a lost or suspect worker by new ones elsewhere. */
-  void replaceCopiesOn(OutputHolder mirror) {
-    for (MapOutputReplica output : List.copyOf(getPeer(mirror).mirroredOutputs)) {
-      // If both workers are suspect, either may be the one that survives.
-      if (!mirror.getWorker().isConnected() || !output.getWorker().isSuspect()) {
-        discardCopy(output);
-        requestCopy(output);
-      }
-    }
   }
 
   private @Nullable OutputHolder findMirror(Task task) {

@@ -12,6 +12,7 @@ import java.util.TreeMap;
  * @param backupSlotMillis the part of {@code slotMillis} that speculative attempts took
  * @param localInputBytes what all ended attempts read from a DataNode on their own host
  * @param inputBytesByHost what they read from each DataNode's host
+ * @param refusedExtraWork for each reason, the tasks whose backup, rerun or copy it refused
  */
 public record AttemptCounts(
     long started,
@@ -26,10 +27,14 @@ public record AttemptCounts(
     long backupSlotMillis,
     long localInputBytes,
     long remoteInputBytes,
-    Map<String, Long> inputBytesByHost) {
+    Map<String, Long> inputBytesByHost,
+    Map<RefusalReason, Long> refusedExtraWork) {
   public AttemptCounts add(AttemptCounts other) {
     Map<String, Long> bytesByHost = new TreeMap<>(inputBytesByHost);
     other.inputBytesByHost.forEach((host, bytes) -> bytesByHost.merge(host, bytes, Long::sum));
+    Map<RefusalReason, Long> refusalCounts = new TreeMap<>(refusedExtraWork);
+    other.refusedExtraWork.forEach(
+        (reason, count) -> refusalCounts.merge(reason, count, Long::sum));
     return new AttemptCounts(
         started + other.started,
         failed + other.failed,
@@ -43,6 +48,7 @@ public record AttemptCounts(
         backupSlotMillis + other.backupSlotMillis,
         localInputBytes + other.localInputBytes,
         remoteInputBytes + other.remoteInputBytes,
-        bytesByHost);
+        bytesByHost,
+        refusalCounts);
   }
 }

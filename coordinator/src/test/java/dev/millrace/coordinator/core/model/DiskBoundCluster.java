@@ -64,6 +64,53 @@ public final class DiskBoundCluster {
     return job;
   }
 
+  /** Returns a job that takes 4 s, reads little and writes small files. */
+  public ModelJob createParquetRollup(String id) {
+    ModelJob job = createJob(id, 560, 1, 80);
+    job.splitBytes = 4 << 20;
+    job.mapCpuMillis = 420;
+    job.segmentBytes = 3_000;
+    job.reduceCpuMillis = 400;
+    job.outputBytes = 1 << 20;
+    return job;
+  }
+
+  /**
+   * Returns a full shuffle of {@code blockCount} blocks with an output as large. It also shrinks
+   * the page caches to between a tenth and a half of the map output, and makes processors differ
+   * twofold.
+   */
+  public ModelJob createSaturatingShuffle(String id, int blockCount, int reducerCount) {
+    ModelJob job = createJob(id, blockCount, 1, reducerCount);
+    job.mapCpuMillis = 500;
+    job.segmentBytes = BLOCK_BYTES * 2 / 3 / reducerCount;
+    job.reduceCpuMillis = 200.0 * blockCount / reducerCount;
+    job.outputBytes = blockCount * BLOCK_BYTES / reducerCount;
+
+    for (ModelWorker worker : cluster.workers) {
+      worker.cpuSlowdown = random.nextDouble(1, 2);
+      worker.pageCache.setCapacityBytes(
+          random.nextDouble(0.1, 0.5)
+              * (double) (job.getMapOutputBytes() * blockCount)
+              / HOST_COUNT);
+    }
+    return job;
+  }
+
+  /** Pauses each host for 1.3 to 2.5 s about once a minute, as paging does. */
+  public void scheduleStalls() {
+    for (ModelWorker worker : cluster.workers) {
+      for (long minute = 0; minute < 10; minute++) {
+        schedulePause(worker, minute * 60_000 + drawMillis(57_000), 1_300 + drawMillis(1_200));
+      }
+    }
+  }
+
+  public void schedulePause(ModelWorker worker, long delayMillis, long durationMillis) {
+    cluster.scheduleAction(delayMillis, () -> worker.paused = true);
+    cluster.scheduleAction(delayMillis + durationMillis, () -> worker.paused = false);
+  }
+
   public void scheduleSlowness(Slowness slowness, long delayMillis) {
     ModelWorker worker = victims.removeLast();
     cluster.scheduleAction(

@@ -23,19 +23,24 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** An attempt on a {@link ModelWorker}: it fetches if it is a reduce, computes, then writes. */
 final class ModelAttempt {
   private static final int FETCH_CONCURRENCY = 8;
-  private static final int WRITE_BURST_BYTES = 32 << 20;
+
+  /** What a seek adds to the read of an uncached segment, after neighbors have shared its cost. */
+  private static final double SEEK_BYTES = 32 << 10;
 
   private static final long FAILURE_REPORT_INTERVAL_MILLIS = 1_000;
+  private static final long SILENT_SOURCE_TIMEOUT_MILLIS = 2_000;
   private static final long STALLED_FETCH_MILLIS = 400;
 
   /** One request to one source. */
   private static final class Fetch {
     final Deque<AttemptId> maps = new ArrayDeque<>();
     long elapsedMillis;
+    long silentMillis;
     double receivedBytes;
     double segmentOffsetBytes;
   }
@@ -52,9 +57,9 @@ final class ModelAttempt {
   private final Map<ModelWorker, Fetch> fetches = new LinkedHashMap<>();
   private final Map<ModelWorker, Fetch> queuedFetches = new LinkedHashMap<>();
   private final ModelReader reader;
-  private final List<ModelWorker> pipeline;
-  private double writtenBytes;
-  private double reportedWrittenBytes;
+  private List<String> replicaHosts;
+  private @Nullable ModelWriter writer;
+  private boolean isMapOutputWritten;
   private final double cpuMillis;
 
   /** What the whole group fetches of each map. */
@@ -67,6 +72,7 @@ final class ModelAttempt {
   private long fetchMillis;
   private long elapsedMillis;
   private double blockedMillis;
+  private double computeMillis;
   private long frozenMillis = -1;
 
   ModelAttempt(
@@ -80,7 +86,7 @@ final class ModelAttempt {
     this.worker = worker;
     id = start.getAttempt();
     job = cluster.getJob(id.getJob());
-    pipeline = start.getReplicaHostsList().stream().map(cluster::getStorageWorker).toList();
+    replicaHosts = start.getReplicaHostsList();
     reader = new ModelReader(cluster, worker, job, start);
     phase = isMap() ? AttemptPhase.MAPPING : AttemptPhase.FETCHING;
     rangeSegmentBytes =
@@ -117,11 +123,15 @@ final class ModelAttempt {
                   ? transferredFraction * cpuMillis - phaseWorkMillis
                   : stepMillis);
       blockedMillis += stepMillis - workMillis * worker.cpuSlowdown;
+      computeMillis += workMillis * worker.cpuSlowdown;
       phaseWorkMillis += workMillis;
       if (phaseWorkMillis >= cpuMillis) {
         phase = AttemptPhase.FINISHING;
         phaseWorkMillis = 0;
       }
+    } else if (isMap() && !isMapOutputWritten) {
+      isMapOutputWritten = worker.pageCache.tryWrite((double) job.getMapOutputBytes());
+      phaseWorkMillis += isMapOutputWritten ? stepMillis / worker.diskSlowdown : 0;
     } else {
       phaseWorkMillis += stepMillis / worker.diskSlowdown;
     }
@@ -139,6 +149,14 @@ final class ModelAttempt {
     fingerprint = previous.fingerprint;
     frozenMillis = previous.frozenMillis;
     phase = previous.phase == AttemptPhase.FETCHING ? AttemptPhase.FETCHING : AttemptPhase.REDUCING;
+  }
+
+  void setReplicaHosts(List<String> hosts) {
+    replicaHosts = hosts;
+  }
+
+  boolean isFrozen() {
+    return frozenMillis >= 0;
   }
 
   void freeze() {
@@ -172,6 +190,7 @@ final class ModelAttempt {
             .setAttempt(id)
             .setPhase(phase)
             .setBlockedNanos((long) (blockedMillis * 1e6))
+            .setComputeNanos((long) (computeMillis * 1e6))
             .setSilentMillis((int) Math.max(0, frozenMillis))
             .setFetchedMapCount(fetchedMaps.cardinality());
     if (phase == AttemptPhase.FETCHING) {
@@ -193,7 +212,7 @@ final class ModelAttempt {
             .putCounters(isMap() ? "maps" : "reduces", 1)
             .putPhaseNanos("fetch", fetchMillis * 1_000_000);
     if (isMap()) {
-      long bytes = job.reducerCount == 0 ? 0 : job.segmentBytes * (job.reducerCount - 1 + job.skew);
+      long bytes = job.getMapOutputBytes();
       result.setMap(
           MapResult.newBuilder()
               .setDigest(job.deterministic ? id.getTaskIndex() : cluster.random.nextLong())
@@ -222,28 +241,17 @@ final class ModelAttempt {
             .setResult(result)
             .setElapsedMillis(elapsedMillis)
             .setBlockedNanos((long) (blockedMillis * 1e6))
+            .setComputeNanos((long) (computeMillis * 1e6))
             .addAllTransfers(listReads());
     job.outcomeEditor.accept(worker.id, ended);
     return ended.build();
   }
 
-  /**
-   * Returns the part of the output that is stored. Its bytes are reported in bursts, before a sync.
-   */
   private double advanceWrite(int stepMillis) {
-    if (pipeline.isEmpty() || writtenBytes >= (double) job.outputBytes) {
-      return 1;
+    if (writer == null) {
+      writer = new ModelWriter(cluster, worker, job, replicaHosts);
     }
-    double byteCount =
-        pipeline.stream().mapToDouble(host -> host.disk.getShare()).min().orElseThrow();
-    writtenBytes += byteCount;
-    double burstBytes = writtenBytes > reportedWrittenBytes ? WRITE_BURST_BYTES : 0;
-    reportedWrittenBytes += burstBytes;
-    for (ModelWorker host : pipeline) {
-      host.disk.addUse(byteCount);
-      worker.addTransfer(TransferKind.BLOCK_WRITE, host, burstBytes, stepMillis);
-    }
-    return Math.min(1, writtenBytes / (double) job.outputBytes);
+    return writer.advanceTime(stepMillis);
   }
 
   private boolean isMap() {
@@ -290,7 +298,10 @@ final class ModelAttempt {
     if (!source.isServing()
         || cluster.isFetchBlocked.test(worker, source)
         || source.findOutput(fetch.maps.getFirst()) == null) {
-      if (fetch.elapsedMillis % FAILURE_REPORT_INTERVAL_MILLIS == 0) {
+      worker.addTransfer(TransferKind.SHUFFLE_FETCH, source, 0, stepMillis);
+      fetch.silentMillis += stepMillis;
+      if (fetch.elapsedMillis % FAILURE_REPORT_INTERVAL_MILLIS == 0
+          && (!source.paused || fetch.silentMillis >= SILENT_SOURCE_TIMEOUT_MILLIS)) {
         worker.sendMessage(
             WorkerMessage.newBuilder()
                 .setFetchFailed(
@@ -300,10 +311,10 @@ final class ModelAttempt {
       double remainingBytes =
           (double) (fetch.maps.size() * rangeSegmentBytes) - fetch.segmentOffsetBytes + 1;
       double bytes =
-          source.equals(worker)
-              ? remainingBytes
-              : source.sendBytes(worker, Math.max(1, remainingBytes));
+          source.serveMapOutput(
+              worker, Math.max(1, remainingBytes), 1 + SEEK_BYTES / (double) rangeSegmentBytes);
       worker.addTransfer(TransferKind.SHUFFLE_FETCH, source, bytes, stepMillis);
+      fetch.silentMillis = 0;
       fetch.receivedBytes += bytes;
       fetch.segmentOffsetBytes += bytes;
       while (!fetch.maps.isEmpty()

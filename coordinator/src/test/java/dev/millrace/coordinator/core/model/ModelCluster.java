@@ -44,7 +44,7 @@ import org.jspecify.annotations.Nullable;
 public final class ModelCluster {
   public static final Caller ADMINISTRATOR = new Caller("admin", true, 9);
 
-  private static final int STEP_MILLIS = 5;
+  static final int STEP_MILLIS = 5;
   private static final long TIMEOUT_MILLIS = 600_000;
 
   public final List<ModelWorker> workers = new ArrayList<>();
@@ -73,6 +73,12 @@ public final class ModelCluster {
           linkBytesPerMilli
               / Math.max(worker.linkSlowdown, hasDiskLimit() ? 1 : worker.diskSlowdown / 2);
   public ToDoubleFunction<ModelWorker> copyWriteRate = _ -> Double.POSITIVE_INFINITY;
+
+  /** What the leaders have logged. */
+  public final List<String> diagnostics = new ArrayList<>();
+
+  /** How often a writer has had to replace a DataNode. */
+  public int writeTimeoutCount;
 
   public boolean logStalled;
   public boolean coordinatorPaused;
@@ -133,6 +139,11 @@ public final class ModelCluster {
 
   public long getNowMillis() {
     return nowMillis;
+  }
+
+  /** Lists the messages that a worker is avoided. */
+  public List<String> listAvoidances() {
+    return diagnostics.stream().filter(message -> message.contains("Avoiding worker")).toList();
   }
 
   public ModelWorker getWorker(String id) {
@@ -217,6 +228,7 @@ public final class ModelCluster {
   /** Waits for the commit, and checks that exactly one attempt of each task was counted. */
   public JobStatus awaitCommit(ModelJob job) {
     JobStatus status = awaitEnd(job);
+
     assertThat(status.summary().state()).as("%s", status).isEqualTo(JobState.COMMITTED);
     assertThat(status.counters().getOrDefault("maps", 0L)).isEqualTo(job.mapCount);
     assertThat(status.counters().getOrDefault("reduces", 0L)).isEqualTo(job.reducerCount);
@@ -317,7 +329,9 @@ public final class ModelCluster {
       case Command.Reject reject -> assertThat(answers.put(reject.requestId(), reject)).isNull();
       case Command.RunStorageOperation(long operationId, _, StorageOperation operation) ->
           events.add(new Event.StorageCompleted(operationId, runStorageOperation(operation)));
-      case Command.DeleteTaskLogs _, Command.LogDiagnostic _ -> {}
+      case Command.LogDiagnostic diagnostic ->
+          diagnostics.add(nowMillis + ": " + diagnostic.message());
+      case Command.DeleteTaskLogs _ -> {}
     }
   }
 

@@ -82,6 +82,10 @@ public final class ModelJob {
     return partition == 0 ? skew * segmentBytes : segmentBytes;
   }
 
+  long getMapOutputBytes() {
+    return reducerCount == 0 ? 0 : segmentBytes * (reducerCount - 1 + skew);
+  }
+
   long getBlockBytes() {
     return splitBytes / blocksPerSplit;
   }

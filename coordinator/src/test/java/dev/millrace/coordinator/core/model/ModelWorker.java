@@ -41,6 +41,9 @@ import org.jspecify.annotations.Nullable;
 public final class ModelWorker {
   public static final long SLOT_MEMORY_BYTES = 1L << 30;
 
+  /** A frozen executor keeps its slot for this long, even if its attempt is cancelled. */
+  private static final long SUSPENSION_TIMEOUT_MILLIS = 10_000;
+
   // A throttled disk pauses at times, and then catches up.
   private static final int DISK_GAP_MILLIS = 450;
   private static final int MEAN_MILLIS_BETWEEN_DISK_GAPS = 3_000;
@@ -76,6 +79,9 @@ public final class ModelWorker {
   public final List<StartAttempt> receivedStarts = new ArrayList<>();
 
   final SharedRate disk = new SharedRate();
+  final SharedRate outbound = new SharedRate();
+  final SharedRate inbound = new SharedRate();
+  final ModelPageCache pageCache = new ModelPageCache(disk);
 
   /** A paused worker keeps its connection open, and neither works nor sends. */
   public boolean paused;
@@ -101,8 +107,7 @@ public final class ModelWorker {
   private int heartbeatIntervalMillis = 200;
   private long nextHeartbeatMillis;
   private long diskGapEndMillis;
-  private final SharedRate outbound = new SharedRate();
-  private final SharedRate inbound = new SharedRate();
+  private boolean hasReadMapOutputInStep;
 
   /** How much of each block the page cache holds, the least recently read first. */
   private final SequencedMap<String, Double> cachedBytesByBlock = new LinkedHashMap<>();
@@ -183,8 +188,30 @@ public final class ModelWorker {
     attempts.getFirst().freeze();
   }
 
-  /** Returns the bytes that one request for map output moves to {@code receiver} in this step. */
-  double sendBytes(ModelWorker receiver, double maxBytes) {
+  /**
+   * Returns the bytes that one request for map output moves to {@code receiver} in this step.
+   *
+   * @param readAmplification the bytes of disk time for each byte that is not cached
+   */
+  double serveMapOutput(ModelWorker receiver, double maxBytes, double readAmplification) {
+    double diskCost = pageCache.getMissFraction() * readAmplification;
+    double readBytes = diskCost > 0 ? Math.min(maxBytes, disk.getShare() / diskCost) : maxBytes;
+    double byteCount = equals(receiver) ? readBytes : sendBytes(receiver, readBytes);
+    if (diskCost > 0) {
+      disk.addUse(byteCount * diskCost);
+      boolean isFirstWait = byteCount == readBytes && !hasReadMapOutputInStep;
+      hasReadMapOutputInStep |= isFirstWait;
+      addTransfer(
+          TransferKind.SHUFFLE_READ,
+          "",
+          "",
+          byteCount * diskCost,
+          isFirstWait ? ModelCluster.STEP_MILLIS : 0);
+    }
+    return byteCount;
+  }
+
+  private double sendBytes(ModelWorker receiver, double maxBytes) {
     double byteCount =
         Math.min(maxBytes, Math.min(outbound.getShare(), receiver.inbound.getShare()));
     outbound.addUse(byteCount);
@@ -213,14 +240,19 @@ public final class ModelWorker {
   }
 
   void addTransfer(TransferKind kind, ModelWorker peer, double byteCount, int waitMillis) {
+    addTransfer(kind, peer.host, peer.id, byteCount, waitMillis);
+  }
+
+  void addTransfer(
+      TransferKind kind, String peerHost, String peerId, double byteCount, int waitMillis) {
     TransferTotal.Builder total =
         transfers.computeIfAbsent(
-            kind + peer.id,
+            kind + peerHost + peerId,
             _ ->
                 TransferTotal.newBuilder()
                     .setKind(kind)
-                    .setPeerHost(peer.host)
-                    .setPeerWorkerId(peer.id));
+                    .setPeerHost(peerHost)
+                    .setPeerWorkerId(peerId));
     total
         .setByteCount(total.getByteCount() + (long) byteCount)
         .setWaitNanos(total.getWaitNanos() + waitMillis * 1_000_000L);
@@ -235,6 +267,8 @@ public final class ModelWorker {
     long sinceGapMillis = cluster.getNowMillis() - diskGapEndMillis;
     double burstFactor = sinceGapMillis < 0 ? 0.001 : sinceGapMillis < DISK_GAP_MILLIS ? 2 : 1;
     disk.startStep(burstFactor * stepMillis * cluster.diskBytesPerMilli / diskSlowdown);
+    pageCache.writeBack();
+    hasReadMapOutputInStep = false;
     outbound.startStep(stepMillis * cluster.outboundRate.applyAsDouble(this) / outboundSlowdown);
     inbound.startStep(stepMillis * cluster.inboundRate.applyAsDouble(this) / inboundSlowdown);
   }
@@ -383,6 +417,12 @@ public final class ModelWorker {
         startGroup(message.getStartAttempt());
       }
       case CANCEL_ATTEMPT -> cancelAttempts(message.getCancelAttempt().getAttempt()::equals);
+      case CHANGE_REPLICA_HOSTS -> {
+        GroupMember change = message.getChangeReplicaHosts();
+        attempts.stream()
+            .filter(attempt -> attempt.id.equals(change.getAttempt()))
+            .forEach(attempt -> attempt.setReplicaHosts(change.getReplicaHostsList()));
+      }
       case COPY_OUTPUT -> startCopy(message.getCopyOutput());
       case LOCATION_HINT -> applyHint(message.getLocationHint());
       case LOCATION_DELTA -> applyDelta(message.getLocationDelta());
@@ -436,20 +476,32 @@ public final class ModelWorker {
   }
 
   private void cancelAttempts(Predicate<AttemptId> selector) {
+    finished.values().stream()
+        .filter(ended -> selector.test(ended.getAttempt()) && !ended.getIsCopy())
+        .forEach(
+            ended -> pageCache.deleteFile((double) ended.getResult().getMap().getStoredBytes()));
     finished.keySet().removeIf(selector);
     receivedBytesByCopy
         .keySet()
         .removeIf(copy -> selector.test(copy.getInventoryEntry().getAttempt()));
     for (ModelAttempt attempt : List.copyOf(attempts)) {
-      if (selector.test(attempt.id)) {
-        endAttempt(
-            attempt,
-            AttemptEnded.newBuilder()
-                .setAttempt(attempt.id)
-                .addAllTransfers(attempt.listReads())
-                .setFailure(AttemptFailure.newBuilder().setCause(FailureCause.CANCELLED))
-                .build());
+      if (selector.test(attempt.id) && attempt.isFrozen()) {
+        cluster.scheduleAction(SUSPENSION_TIMEOUT_MILLIS, () -> endCancelledAttempt(attempt));
+      } else if (selector.test(attempt.id)) {
+        endCancelledAttempt(attempt);
       }
+    }
+  }
+
+  private void endCancelledAttempt(ModelAttempt attempt) {
+    if (attempts.contains(attempt)) {
+      endAttempt(
+          attempt,
+          AttemptEnded.newBuilder()
+              .setAttempt(attempt.id)
+              .addAllTransfers(attempt.listReads())
+              .setFailure(AttemptFailure.newBuilder().setCause(FailureCause.CANCELLED))
+              .build());
     }
   }
 

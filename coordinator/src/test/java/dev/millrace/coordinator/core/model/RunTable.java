@@ -1,10 +1,12 @@
 package dev.millrace.coordinator.core.model;
 
+import dev.millrace.coordinator.core.view.AttemptCounts;
 import dev.millrace.coordinator.core.view.JobStatus;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.IntFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 
 /** Prints the times of an experiment's seeds, relative to the median of its first row. */
@@ -30,7 +32,7 @@ final class RunTable {
     healthyMillis = healthyMillis == 0 ? medianMillis : healthyMillis;
     System.out.printf(
         Locale.ROOT,
-        "%-12s %-20s median %5.1f s (%.2fx), worst %5.1f s (%.2fx, %s), backup work %.1f%%%n",
+        "%-12s %-20s median %5.1f s (%.2fx), worst %5.1f s (%.2fx, %s), backup work %.1f%%, %.0f backups, %.0f reruns, %.0f preempted%n",
         workload,
         faults,
         medianMillis / 1000,
@@ -45,6 +47,13 @@ final class RunTable {
                         * (double) run.attempts().backupSlotMillis()
                         / (double) run.attempts().slotMillis())
             .average()
-            .orElseThrow());
+            .orElseThrow(),
+        computeMean(runs, AttemptCounts::backups),
+        computeMean(runs, AttemptCounts::reruns),
+        computeMean(runs, AttemptCounts::preempted));
+  }
+
+  private static double computeMean(List<JobStatus> runs, ToLongFunction<AttemptCounts> count) {
+    return runs.stream().map(JobStatus::attempts).mapToLong(count).average().orElseThrow();
   }
 }

@@ -1,0 +1,281 @@
+package dev.millrace.coordinator.core.graph;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.millrace.coordinator.core.cluster.Cluster;
+import dev.millrace.coordinator.core.cluster.Worker;
+import dev.millrace.coordinator.core.state.LogicalClock;
+import dev.millrace.coordinator.core.view.AttemptReason;
+import dev.millrace.coordinator.core.view.AttemptState;
+import dev.millrace.coordinator.core.view.RefusalReason;
+import dev.millrace.protocol.message.AttemptPhase;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The only way to start work that serves nothing but speed: backups, reruns of maps whose output is
+ * not lost, and copies. It admits such work to idle capacity, within fixed limits, and withdraws it
+ * when its cause has gone. See {@code journal/extra-work.md}.
+ */
+public final class ExtraWorkGate {
+  // A smaller gain is scheduling noise.
+  private static final double MIN_GAIN_MILLIS = 250;
+  private static final double MIN_GAIN_FRACTION = 0.1;
+
+  /**
+   * Precedes a task's third admission, and doubles. A fixed count could leave it on a slow host.
+   */
+  private static final long MIN_BACKOFF_MILLIS = 2_000;
+
+  private static final double MAX_ADMITTED_TASK_FRACTION = 0.5;
+  private static final int MIN_ADMITTED_TASK_LIMIT = 4;
+
+  /** Disks and links are saturated while more than this part of the slots wait for them. */
+  private static final double MAX_WAITING_SLOT_FRACTION = 0.5;
+
+  /** Exceeds the pauses of a healthy machine. */
+  private static final long MAX_PAUSE_MILLIS = 3_000;
+
+  /** Such a copy costs a request, but no noticeable bandwidth. */
+  private static final long SMALL_COPY_BYTES = 2 << 20;
+
+  /** What the jobs of one priority and above use. Lower priorities count as idle capacity. */
+  private static final class Load {
+    private int heldSlotCount;
+    private int runnableJobCount;
+    private int fetchingReducerCount;
+
+    /** The mean number of attempts that wait for healthy disks and links. */
+    private double waitingCount;
+
+    /** The part of {@link #waitingCount} that is reducers whose maps are unfinished. */
+    private double prefetchingCount;
+  }
+
+  private record Admission(long nextMillis, long nextBackoffMillis) {}
+
+  private record Refusal(Task task, RefusalReason reason) {}
+
+  private static final class StageRecord {
+    private final Map<Task, Admission> admissions = new HashMap<>();
+    private final Set<Refusal> refusals = new HashSet<>();
+  }
+
+  private final LogicalClock clock;
+  private final Cluster cluster;
+  private final TaskGraph graph;
+  private final Map<Stage, StageRecord> records = new HashMap<>();
+  private final Map<Integer, Load> loadsByPriority = new HashMap<>();
+
+  // The admitted work, with the conditions that keep it needed.
+  private final Map<Attempt, BooleanSupplier> backupCauses = new LinkedHashMap<>();
+  private final Map<Task, BooleanSupplier> rerunCauses = new LinkedHashMap<>();
+
+  public ExtraWorkGate(LogicalClock clock, Cluster cluster, TaskGraph graph) {
+    this.clock = clock;
+    this.cluster = cluster;
+    this.graph = graph;
+  }
+
+  /**
+   * Returns by how much an alternative is clearly faster. Only a positive gain is worth a request.
+   */
+  public static double computeGainMillis(double alternativeMillis, double currentMillis) {
+    return currentMillis - (1 + MIN_GAIN_FRACTION) * alternativeMillis - MIN_GAIN_MILLIS;
+  }
+
+  /**
+   * Returns false if backups are off, or if so many tasks are queued that waiting costs nothing.
+   */
+  public boolean isOpenFor(Stage stage) {
+    return stage.getJob().hasBackupsEnabled() && stage.getPending().size() < cluster.getSlotCount();
+  }
+
+  /**
+   * Queues a backup of {@code attempt}, unless it is refused.
+   *
+   * @param gainMillis how much sooner the backup is expected to end
+   * @param cause is polled until the attempt ends, and withdraws the backup by returning false
+   */
+  public void requestBackup(Attempt attempt, double gainMillis, BooleanSupplier cause) {
+    if (tryAdmit(attempt.getTask(), attempt.getWorker(), gainMillis)) {
+      backupCauses.put(attempt, cause);
+      graph.requestBackup(attempt.getTask());
+    }
+  }
+
+  /** Like {@link #requestBackup}, for a finished map whose output is on {@code source}. */
+  public void requestRerun(Task map, Worker source, double gainMillis, BooleanSupplier cause) {
+    if (tryAdmit(map, source, gainMillis)) {
+      rerunCauses.put(map, cause);
+      map.avoidWorker(source);
+      graph.setOutputState(
+          map,
+          Task.OutputState.REPLACING,
+          source.getFault() == Worker.Fault.UNREACHABLE
+              ? AttemptReason.RERUN
+              : AttemptReason.SLOW_SOURCE);
+    }
+  }
+
+  /** Keeps a rerun from being withdrawn, because the job may not end without it. */
+  public void requireRerun(Task map) {
+    rerunCauses.remove(map);
+  }
+
+  /** Returns whether a map's output of {@code byteCount} bytes may be copied now. */
+  public boolean tryAdmitCopy(Task map, long byteCount) {
+    boolean isRefused =
+        byteCount > SMALL_COPY_BYTES && getLoad(map.getJob()).fetchingReducerCount > 0;
+    if (isRefused) {
+      recordRefusal(map, RefusalReason.LINKS_BUSY);
+    }
+    return !isRefused;
+  }
+
+  /** Withdraws the work whose cause has gone, and discards the measured load. */
+  public void reviewWork() {
+    loadsByPriority.clear();
+    for (Attempt attempt : List.copyOf(backupCauses.keySet())) {
+      if (!attempt.isRunning()) {
+        backupCauses.remove(attempt);
+        if (attempt.getState() == AttemptState.CANCELLED && !attempt.getJob().isRemoved()) {
+          getRecord(attempt.getTask()).admissions.remove(attempt.getTask()); // The backup has won.
+        }
+      } else if (!requireNonNull(backupCauses.get(attempt)).getAsBoolean()) {
+        backupCauses.remove(attempt);
+        graph.withdrawBackup(attempt);
+      } else if (attempt.isWaitingInGroup()
+          && attempt.getTask().getRunning().getLast().getProgress().getPhase()
+              == AttemptPhase.REDUCING) {
+        graph.cancelAttempt(attempt, AttemptState.CANCELLED, "Its backup began to reduce first");
+      }
+    }
+    for (Task map : List.copyOf(rerunCauses.keySet())) {
+      if (map.getJob().isRemoved() || map.getOutputState() != Task.OutputState.REPLACING) {
+        rerunCauses.remove(map);
+      } else if (!requireNonNull(rerunCauses.get(map)).getAsBoolean()) {
+        rerunCauses.remove(map);
+        graph.setOutputState(map, Task.OutputState.AVAILABLE, AttemptReason.RERUN);
+        graph.cancelAttempts(map.getRunning(), "The worker that has the output has recovered");
+      }
+    }
+  }
+
+  public void removeJob(Job job) {
+    records.remove(job.getMaps());
+    records.remove(job.getReduces());
+  }
+
+  private boolean tryAdmit(Task task, Worker replaced, double gainMillis) {
+    Map<Task, Admission> admissions = getRecord(task).admissions;
+    RefusalReason reason = findRefusalReason(task, replaced, gainMillis);
+    if (reason == null) {
+      long backoffMillis = admissions.getOrDefault(task, new Admission(0, 0)).nextBackoffMillis();
+      admissions.put(
+          task,
+          new Admission(
+              clock.getActiveMillis() + backoffMillis,
+              Math.max(MIN_BACKOFF_MILLIS, 2 * backoffMillis)));
+    } else {
+      recordRefusal(task, reason);
+    }
+    return reason == null;
+  }
+
+  private @Nullable RefusalReason findRefusalReason(Task task, Worker replaced, double gainMillis) {
+    Stage stage = task.getStage();
+    Map<Task, Admission> admissions = getRecord(task).admissions;
+    Admission previous = admissions.get(task);
+    if (previous != null && clock.getActiveMillis() < previous.nextMillis()) {
+      return RefusalReason.TASK_LIMIT;
+    }
+    if (previous == null
+        && admissions.size()
+            >= Math.max(
+                MIN_ADMITTED_TASK_LIMIT, MAX_ADMITTED_TASK_FRACTION * stage.getTaskCount())) {
+      return RefusalReason.STAGE_LIMIT;
+    }
+    Load load = getLoad(task.getJob());
+    // A map that is certainly needed precedes its job's reducers, which have to wait for it anyway.
+    boolean isCertain =
+        stage.feedsReducers()
+            && (replaced.isSilent() ? gainMillis >= MAX_PAUSE_MILLIS : replaced.isSuspect());
+    double waitingCount = load.waitingCount - (isCertain ? load.prefetchingCount : 0);
+    if (waitingCount > MAX_WAITING_SLOT_FRACTION * cluster.getSlotCount()) {
+      return RefusalReason.IO_SATURATED;
+    }
+    return hasSlot(stage, load, gainMillis, isCertain) ? null : RefusalReason.SLOTS_BUSY;
+  }
+
+  /**
+   * Without an idle slot, a map may displace a waiting reducer of its job, if that loses less by
+   * fetching again than the map gains.
+   */
+  private boolean hasSlot(Stage stage, Load load, double gainMillis, boolean isCertain) {
+    Job job = stage.getJob();
+    int idleSlotCount = cluster.getHealthySlotCount() - load.heldSlotCount;
+    if (!stage.feedsReducers()) {
+      return idleSlotCount > 0;
+    }
+    if (idleSlotCount > stage.getPending().size()) {
+      return true;
+    }
+    SequencedSet<Attempt> reducers = job.getFetchingReducers();
+    if (reducers.isEmpty()) {
+      return isCertain && !stage.getWinners().isComplete() && load.runnableJobCount <= 1;
+    }
+    int displacedCount = Math.min(stage.getPending().size() - idleSlotCount, reducers.size() - 1);
+    Attempt victim = reducers.reversed().stream().skip(displacedCount).findFirst().orElseThrow();
+    return (isCertain || victim.getProgress().isWaitingForTasks())
+        && gainMillis > (double) victim.getProgress().getStepMillis(clock.getActiveMillis());
+  }
+
+  private Load getLoad(Job job) {
+    return loadsByPriority.computeIfAbsent(job.getLedger().getPriority(), this::measureLoad);
+  }
+
+  private Load measureLoad(int minPriority) {
+    Load load = new Load();
+    for (Job job : graph.listJobs()) {
+      if (job.getLedger().getPriority() < minPriority) {
+        continue;
+      }
+      load.runnableJobCount += job.findRunnableStage() == null ? 0 : 1;
+      load.fetchingReducerCount += job.getFetchingReducers().size();
+      for (Stage stage : List.of(job.getMaps(), job.getReduces())) {
+        Set<Assignment> assignments = new HashSet<>();
+        for (Attempt attempt : stage.getRunning()) {
+          if (attempt.getWorker().isHealthy() && assignments.add(attempt.getAssignment())) {
+            load.heldSlotCount += attempt.getAssignment().getSlotCount();
+            double fraction =
+                attempt.isStraggling() ? 0 : attempt.getProgress().getWaitingFraction();
+            load.waitingCount += fraction;
+            load.prefetchingCount +=
+                attempt.isFetching() && !job.getMaps().getWinners().isComplete() ? fraction : 0;
+          }
+        }
+      }
+    }
+    return load;
+  }
+
+  /** Counts each task once for each reason. */
+  private void recordRefusal(Task task, RefusalReason reason) {
+    if (getRecord(task).refusals.add(new Refusal(task, reason))) {
+      task.getJob().getTally().countRefusal(reason);
+      graph.getTally().countRefusal(reason);
+    }
+  }
+
+  private StageRecord getRecord(Task task) {
+    return records.computeIfAbsent(task.getStage(), _ -> new StageRecord());
+  }
+}

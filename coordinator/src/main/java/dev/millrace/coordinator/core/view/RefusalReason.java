@@ -1,0 +1,15 @@
+package dev.millrace.coordinator.core.view;
+
+/** Why a backup, a copy, or the rerun of a map whose output was not lost did not start. */
+public enum RefusalReason {
+  /** Work of the same or a higher priority needed every slot. */
+  SLOTS_BUSY,
+  /** Most slots were waiting for disks or links. */
+  IO_SATURATED,
+  /** A large copy would have competed with reducers' fetches. */
+  LINKS_BUSY,
+  /** The task had had two extra attempts or more, and the last one too recently. */
+  TASK_LIMIT,
+  /** The stage had reached its limit of tasks with extra attempts. */
+  STAGE_LIMIT
+}
