@@ -10,8 +10,10 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Calls functions of the C library that take integers and pointers and return an {@code int}. Those
@@ -19,6 +21,7 @@ import java.util.Collections;
  */
 public final class Libc {
   private static final int MAX_ARGUMENT_COUNT = 5;
+  private static final int O_RDONLY_CLOEXEC = 0x80000;
   private static final Linker LINKER = Linker.nativeLinker();
 
   @SuppressWarnings("restricted")
@@ -61,6 +64,25 @@ public final class Libc {
         throw new ErrnoException(name, errno.get(JAVA_INT, 0));
       }
       return result;
+    }
+  }
+
+  /**
+   * Passes a read-only descriptor to {@code call}, or returns -1 if {@code file} cannot be opened.
+   */
+  public static int callWithDescriptor(Path file, IntUnaryOperator call) {
+    int descriptor;
+    try (Arena arena = Arena.ofConfined()) {
+      descriptor =
+          callFunction("open", arena.allocateFrom(file.toString()).address(), O_RDONLY_CLOEXEC);
+    }
+    if (descriptor < 0) {
+      return -1;
+    }
+    try {
+      return call.applyAsInt(descriptor);
+    } finally {
+      callFunction("close", descriptor);
     }
   }
 

@@ -5,7 +5,6 @@ import dev.millrace.storage.FileRange;
 import dev.millrace.storage.Libc;
 import java.io.EOFException;
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -17,7 +16,6 @@ import org.apache.hadoop.util.DataChecksum;
  * reader, it reads no checksummed chunk outside the range.
  */
 final class LocalBlockStream extends BulkInputStream {
-  private static final int O_RDONLY_CLOEXEC = 0x80000;
   private static final int POSIX_FADV_WILLNEED = 3;
 
   private final Path blockFile;
@@ -53,15 +51,11 @@ final class LocalBlockStream extends BulkInputStream {
    * effect.
    */
   static void prefetchRange(Path blockFile, FileRange range) {
-    try (Arena arena = Arena.ofConfined()) {
-      long pathAddress = arena.allocateFrom(blockFile.toString()).address();
-      int descriptor = Libc.callFunction("open", pathAddress, O_RDONLY_CLOEXEC);
-      if (descriptor >= 0) {
-        Libc.callFunction(
-            "posix_fadvise", descriptor, range.offset(), range.length(), POSIX_FADV_WILLNEED);
-        Libc.callFunction("close", descriptor);
-      }
-    }
+    Libc.callWithDescriptor(
+        blockFile,
+        descriptor ->
+            Libc.callFunction(
+                "posix_fadvise", descriptor, range.offset(), range.length(), POSIX_FADV_WILLNEED));
   }
 
   @Override

@@ -28,7 +28,6 @@ public final class ChunkLoader {
   private static final int READS_PER_DISK = 2;
 
   private static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
-  private static final int O_RDONLY_CLOEXEC = 0x80000;
   private static final int POSIX_FADV_RANDOM = 1;
 
   private static final ThreadLocal<MemorySegment> DISCARDED_BYTES =
@@ -104,18 +103,14 @@ public final class ChunkLoader {
    * each file, which evict other files' chunks before they have been served.
    */
   private static int readChunk(Chunk chunk) {
-    try (Arena arena = Arena.ofConfined()) {
-      long path = arena.allocateFrom(chunk.file().toString()).address();
-      int descriptor = Libc.callFunction("open", path, O_RDONLY_CLOEXEC);
-      if (descriptor < 0) {
-        return 0;
-      }
-      Libc.callFunction("posix_fadvise", descriptor, 0, 0, POSIX_FADV_RANDOM);
-      long buffer = DISCARDED_BYTES.get().address();
-      int byteCount =
-          Libc.callFunction("pread", descriptor, buffer, chunk.length(), chunk.offset());
-      Libc.callFunction("close", descriptor);
-      return Math.max(0, byteCount);
-    }
+    long buffer = DISCARDED_BYTES.get().address();
+    int byteCount =
+        Libc.callWithDescriptor(
+            chunk.file(),
+            descriptor -> {
+              Libc.callFunction("posix_fadvise", descriptor, 0, 0, POSIX_FADV_RANDOM);
+              return Libc.callFunction("pread", descriptor, buffer, chunk.length(), chunk.offset());
+            });
+    return Math.max(0, byteCount);
   }
 }

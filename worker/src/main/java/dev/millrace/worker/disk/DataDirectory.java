@@ -42,6 +42,7 @@ public final class DataDirectory implements AutoCloseable {
   private final FileChannel lockChannel;
   private final ArtifactCache artifactCache;
   private final DiskQueue queue;
+  private final Thread writeBehindThread;
   private volatile String clusterId = "";
   private volatile long freeBytes;
 
@@ -50,6 +51,7 @@ public final class DataDirectory implements AutoCloseable {
     this.lockChannel = lockChannel;
     artifactCache = new ArtifactCache(getArtifactDirectory(root));
     queue = new DiskQueue(this::tryWriteProbeFile, DeviceActivity.of(root)::countCompletedRequests);
+    writeBehindThread = WriteBehind.createThread(root);
     freeBytes = root.toFile().getUsableSpace();
   }
 
@@ -75,6 +77,7 @@ public final class DataDirectory implements AutoCloseable {
       DataDirectory directory = new DataDirectory(root, channel);
       directory.readClusterId();
       LocalFiles.deleteRecursively(directory.getTemporaryDirectory());
+      directory.writeBehindThread.start();
       return directory;
     } catch (IOException e) {
       channel.close();
@@ -165,6 +168,7 @@ public final class DataDirectory implements AutoCloseable {
 
   @Override
   public void close() {
+    writeBehindThread.interrupt();
     Closeables.closeQuietly(lockChannel);
   }
 
