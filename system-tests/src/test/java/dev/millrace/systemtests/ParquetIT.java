@@ -1,6 +1,7 @@
 package dev.millrace.systemtests;
 
 import static dev.millrace.systemtests.SharedCluster.EXAMPLES;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.systemtests.client.Cli;
@@ -101,6 +102,36 @@ class ParquetIT {
 
     Path output = SharedCluster.runAndCompare(directory, run, "--max-bad-records=1");
     assertThat(SharedCluster.readRows(output)).hasSize(EVENT_COUNT - 1);
+  }
+
+  @Test
+  void allPartsHaveTheSameColumnsEvenWithoutRows() throws IOException {
+    Path job =
+        Files.writeString(
+            directory.resolve("job.py"),
+            """
+            def map(line):
+                yield line, 1
+            def reduce(key, values):
+                yield (1, 2) if key == "wide" else 1
+            """);
+    Path input = Files.writeString(directory.resolve("input"), "a\n");
+    List<Object> run = List.of(job, "--input", input, "--reducers=4");
+
+    Path table = SharedCluster.runAndCompare(directory, run, "--output-format=parquet");
+    assertThat(SharedCluster.listNames(table))
+        .hasSize(4)
+        .allSatisfy(
+            name -> assertThat(table.resolve(name)).content(ISO_8859_1).contains("column_2"));
+    SharedCluster.runAndCompare(directory, run, "--output-header", "--output-compression=gzip");
+
+    Files.writeString(input, "a\nwide\n");
+    assertThat(
+            SharedCluster.getClient()
+                .runCommand(
+                    "run", run, "--output-format=parquet", "--output", directory.resolve("failed"))
+                .stderr())
+        .contains("All rows of an output must have the same columns", "String column_3");
   }
 
   private Path writeLogs() throws IOException {

@@ -93,6 +93,35 @@ class PythonOutputTest extends LocalRunFixture {
     assertThat(String.join("", computeParts(reader, "--reducers=0"))).isEqualTo("0\n1\n2\n");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      None, 1       | declare OUTPUT_COLUMNS
+      line, None    | declare OUTPUT_COLUMNS
+      (line, 1), 1  | a key of 2 column(s)
+      """)
+  void shiftedColumnsFailInOneTaskAndAcrossTasks(String pair, String expected) throws IOException {
+    writeInput("a", "a\nb\n");
+    Path job =
+        writeFile("job.py", "def map(line): yield (line, 1) if line == 'a' else (" + pair + ")\n");
+
+    for (int splitBytes : new int[] {2, 100}) {
+      assertThat(captureError(1, job, "--reducers=0", "--split-size", splitBytes))
+          .contains("must have the same columns", expected);
+    }
+  }
+
+  @Test
+  void taskWithoutRowsGetsTheHeaderOfTheOthers() throws IOException {
+    writeInput("a", "a\nb\n");
+    Path job = writeFile("job.py", "def map(line): return None if line == 'a' else (line, 1)\n");
+
+    assertThat(computeParts(job, "--reducers=0", "--split-size=2", "--output-header"))
+        .containsExactly("column_1\tcolumn_2\n", "column_1\tcolumn_2\nb\t1\n");
+  }
+
   @Test
   void noneKeepsItsDeclaredColumn() throws IOException {
     writeInput("a", "x\n");

@@ -4,6 +4,7 @@ import dev.millrace.coordinator.commit.StagingDirectory.Round;
 import dev.millrace.coordinator.core.event.StorageOperation.AssembleOutput;
 import dev.millrace.coordinator.core.event.StorageOperation.WinnerFile;
 import dev.millrace.coordinator.core.event.StorageResult;
+import dev.millrace.protocol.message.StagedFile;
 import dev.millrace.storage.ConcurrentCalls;
 import dev.millrace.storage.OutputListing;
 import dev.millrace.storage.PathExistsException;
@@ -19,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -159,6 +161,10 @@ final class OutputAssembler {
       WinnerFile winner, StoragePath directory, Function<Round, StoragePath> selectDirectory)
       throws StorageException {
     String name = winner.getPath();
+    if (!winner.file().getReplacement().isEmpty()) {
+      writeReplacement(winner.file(), directory.resolve(name));
+      return;
+    }
     List<StoragePath> sources = new ArrayList<>(List.of(staging.getAttemptFile(winner.file())));
     for (Round round : earlierRounds.tailMap(winner.firstRound()).values()) {
       sources.add(selectDirectory.apply(round).resolve(name));
@@ -170,6 +176,18 @@ final class OutputAssembler {
       } catch (PathNotFoundException | PathExistsException _) {
         // It is in a later source, already in the directory, or lost.
       }
+    }
+  }
+
+  /** Writes beside the attempt's file first, so that a crash leaves nothing in the output. */
+  private void writeReplacement(StagedFile file, StoragePath target) throws StorageException {
+    StoragePath source =
+        staging.getAttemptFile(file.toBuilder().setName("empty-" + UUID.randomUUID()).build());
+    try {
+      storage.publishFile(source, file.getReplacement().toByteArray());
+      storage.publishIfAbsent(source, target);
+    } catch (PathNotFoundException | PathExistsException _) {
+      // It is already in the directory, or a newer leader has ended the round.
     }
   }
 

@@ -50,7 +50,7 @@ public final class RowCheck {
     if (tabCount != keyTabCount && context != null && failure == null) {
       keyTabCount = tabCount;
       try {
-        context.addKeyShape(new KeyShape(tabCount, Utf8.quoteExcerpt(bytes, start, end)));
+        context.addKeyShape(new KeyShape(tabCount, Utf8.quoteExcerpt(bytes, start, end), ""));
       } catch (TaskFailure mismatch) {
         failure = mismatch;
       }

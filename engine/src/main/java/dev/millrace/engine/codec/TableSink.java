@@ -7,6 +7,7 @@ import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.program.TaskFailure;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -23,6 +24,7 @@ public final class TableSink implements RowSink {
   private final List<EncodedColumn> textColumns = new ArrayList<>();
   private EncodedColumn[] columns = {};
   private @Nullable RowWriter writer;
+  private boolean areColumnsDeclared;
   private long rowCount;
 
   /** Creates a sink that calls {@code writerFactory} once it knows the columns. */
@@ -33,8 +35,21 @@ public final class TableSink implements RowSink {
   /** Fixes the columns before the first row, so that an output without rows has them too. */
   public void declareColumns(List<EncodedColumn> keyColumns, List<EncodedColumn> valueColumns) {
     if (writer == null) {
+      areColumnsDeclared = true;
       createWriter(Stream.concat(keyColumns.stream(), valueColumns.stream()).toList());
     }
+  }
+
+  /** Declares one text column if the columns are unknown, for a format that needs at least one. */
+  public void declarePlaceholderColumn() {
+    declareColumns(List.of(), List.of(getTextColumn(0)));
+  }
+
+  /** Returns the columns if they came from the first row, and so may differ in another task. */
+  public Optional<TableSchema> findInferredSchema() {
+    return writer == null || areColumnsDeclared
+        ? Optional.empty()
+        : Optional.of(TableSchema.nameColumns(List.of(columns)));
   }
 
   private RowWriter createWriter(List<EncodedColumn> declared) {
@@ -94,12 +109,10 @@ public final class TableSink implements RowSink {
     return rowCount;
   }
 
-  /** Finishes the writer. Returns false if there is none, because the columns are unknown. */
-  public boolean finish() {
+  public void finish() {
     if (writer != null) {
       writer.finish();
     }
-    return writer != null;
   }
 
   @SuppressWarnings("ReferenceEquality") // A formatter passes the same objects for each row.
@@ -124,11 +137,18 @@ public final class TableSink implements RowSink {
     return IntStream.range(0, row.getColumnCount()).mapToObj(row::getColumn).toList();
   }
 
-  private static String describeColumns(List<EncodedColumn> described) {
+  public static String describeColumns(List<EncodedColumn> described) {
     return described.stream()
-        .map(
-            column ->
-                column.type().javaClass().getSimpleName() + " " + column.type().getSimpleName())
+        .map(column -> describeType(column.type()) + " " + column.type().getSimpleName())
         .collect(Collectors.joining(", ", "(", ")"));
+  }
+
+  private static String describeType(DataType type) {
+    return switch (type.kind()) {
+      case TEXT, STRING -> "String";
+      case OPTIONAL, LIST ->
+          type.javaClass().getSimpleName() + "<" + describeType(type.getElementType()) + ">";
+      default -> type.javaClass().getSimpleName();
+    };
   }
 }

@@ -2,6 +2,7 @@ package dev.millrace.engine.python;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.millrace.engine.codec.TableSink;
 import dev.millrace.engine.pipe.ByteBlock;
 import dev.millrace.engine.pipe.PipeProtocol;
 import dev.millrace.engine.program.JobParameters;
@@ -133,8 +134,10 @@ final class FrameReader implements PipeProtocol.Consumer {
       case FrameType.READ_PARAMETERS ->
           IntStream.range(0, partCount).forEach(index -> parameters.readValue(getText(index)));
       case FrameType.KEY_SHAPE -> {
-        checkFrame(partCount == 2);
-        context.addKeyShape(new KeyShape(Math.toIntExact(getLong(0)), getText(1)));
+        checkFrame(partCount == 3);
+        if (!(rows instanceof TableSink)) { // It compares the columns itself.
+          context.addKeyShape(new KeyShape(Math.toIntExact(getLong(0)), getText(1), getText(2)));
+        }
       }
       case FrameType.ERROR -> {
         checkFrame(partCount == 1);

@@ -35,7 +35,10 @@ final class FrameType {
   /** From Python: the names of the parameters that the job has read. */
   static final byte READ_PARAMETERS = 'N';
 
-  /** From Python: the 64-bit number of tabs in a scalar key, and that key in quotes. */
+  /**
+   * From Python: the 64-bit number of tabs in a scalar key, that key in quotes, and the row's
+   * columns.
+   */
   static final byte KEY_SHAPE = 'K';
 
   /** From Python, last: the task's failure message. */

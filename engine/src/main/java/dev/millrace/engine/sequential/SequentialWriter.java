@@ -4,8 +4,11 @@ import dev.millrace.engine.format.SplitInput;
 import dev.millrace.engine.format.output.OutputOptions;
 import dev.millrace.engine.format.output.TaskOutput;
 import dev.millrace.engine.output.BadRecordWriter;
+import dev.millrace.engine.output.OutputCompression;
+import dev.millrace.engine.output.OutputWriter;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.JobSettings;
+import dev.millrace.engine.program.KeyShape;
 import dev.millrace.engine.program.StageSettings;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.storage.InputSplit;
@@ -14,6 +17,7 @@ import dev.millrace.storage.StagingLayout;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.pipeline.StageLayout;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -21,6 +25,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a whole job with a {@link SequentialRunner}, and writes and syncs its files. */
 public final class SequentialWriter {
@@ -47,6 +52,7 @@ public final class SequentialWriter {
   private final Path scratchDirectory;
   private final Set<StoragePath> subdirectories = new HashSet<>();
   private final List<TaskOutput.PartFile> partFiles = new ArrayList<>();
+  private @Nullable KeyShape keyShape;
 
   public SequentialWriter(
       Storage storage,
@@ -72,11 +78,13 @@ public final class SequentialWriter {
       }
       runner.checkColumnsFound();
       for (int partitionIndex = 0; partitionIndex < tasks.reducerCount(); partitionIndex++) {
-        try (TaskOutput part = createPart(partitionIndex)) {
+        TaskContext context = createContext(partitionIndex);
+        try (TaskOutput part = createPart(context)) {
           runner.reducePartition(partitionIndex, part.getSink());
-          partFiles.addAll(part.finish());
+          finishPart(part, context);
         }
       }
+      replaceEmptyFiles();
       for (StoragePath directory : subdirectories) {
         storage.syncDirectory(directory);
       }
@@ -110,19 +118,53 @@ public final class SequentialWriter {
       if (tasks.reducerCount() > 0) {
         runner.mapSplit(splitIndex, input, badRecords);
       } else {
-        try (TaskOutput part = createPart(splitIndex)) {
+        TaskContext context = createContext(splitIndex);
+        try (TaskOutput part = createPart(context)) {
           runner.mapSplitToRows(splitIndex, input, badRecords, part.getSink());
-          partFiles.addAll(part.finish());
+          finishPart(part, context);
         }
       }
       badRecords.finish();
     }
   }
 
-  private TaskOutput createPart(int index) {
+  private void finishPart(TaskOutput part, TaskContext context) {
+    partFiles.addAll(part.finish());
+    KeyShape shape = context.getKeyShape();
+    if (shape != null) {
+      keyShape = KeyShape.merge(keyShape, shape);
+    }
+  }
+
+  /** Gives the files without rows the columns of the others. */
+  private void replaceEmptyFiles() throws StorageException {
+    if (keyShape == null || keyShape.emptyFile().length == 0) {
+      return;
+    }
+    byte[] content = keyShape.emptyFile();
+    for (int index = 0; index < partFiles.size(); index++) {
+      TaskOutput.PartFile file = partFiles.get(index);
+      if (file.summary().recordCount() == 0
+          && !file.relativePath().startsWith(StageLayout.RECORD_DIRECTORY + "/")) {
+        storage.deleteRecursively(file.location());
+        try (var writer = new OutputWriter(storage, file.location(), OutputCompression.NONE)) {
+          writer.writeRows(content, 0, content.length, 0);
+          partFiles.set(
+              index,
+              new TaskOutput.PartFile(file.relativePath(), file.location(), writer.finish()));
+        }
+      }
+    }
+  }
+
+  private TaskContext createContext(int index) {
     var context =
         new TaskContext(index, tasks.reducerCount(), scratchDirectory.resolve("partitions"));
     context.setStage(new StageSettings(settings), storage);
+    return context;
+  }
+
+  private TaskOutput createPart(TaskContext context) {
     return new TaskOutput(
         storage,
         OutputOptions.fromSettings(settings),

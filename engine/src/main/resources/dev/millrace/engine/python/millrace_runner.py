@@ -49,7 +49,7 @@ class Task:
         self.remaining_bad_records = 0
         self.failure_details = ""
         self.uri = b""
-        self.key_tab_count = None
+        self.row_shape = None
         self.encode_row = None
 
     def read_frames(self):
@@ -68,13 +68,23 @@ class Task:
         self.output.clear()
 
     def encode_text_row(self, key, value):
-        """Also reports the tabs of a scalar key, which must be the same in all rows of the job."""
+        """Also reports where the value starts, which must be the same in all rows of the job."""
         row = format_row(key, value)
-        if value is not None and isinstance(key, (str, bytes)):
-            tab_count = key.count("\t" if isinstance(key, str) else b"\t")
-            if tab_count != self.key_tab_count:
-                self.key_tab_count = tab_count
-                self.write_frame(b"K", [struct.pack("<q", tab_count), repr(key[:200]).encode()])
+        if key is None or value is None:
+            shape = (0, 0)
+        elif isinstance(key, (str, bytes)):
+            shape = (1, key.count("\t" if isinstance(key, str) else b"\t"))
+        else:
+            shape = ((len(key) or 1) if isinstance(key, tuple) else 1, 0)
+        if shape != self.row_shape:
+            key_column_count, tab_count = self.row_shape = shape
+            columns = (
+                b"a key of %d column(s) and a value" % key_column_count
+                if key_column_count
+                else b"None as its key or value (declare OUTPUT_COLUMNS to keep its column)"
+            )
+            quoted_key = repr(key)[:200].encode(errors="replace")
+            self.write_frame(b"K", [struct.pack("<q", tab_count), quoted_key, columns])
         return (row,)
 
     def run_phase(self, job_file, phase, output_columns):

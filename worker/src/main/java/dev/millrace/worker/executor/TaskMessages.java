@@ -1,5 +1,6 @@
 package dev.millrace.worker.executor;
 
+import com.google.protobuf.ByteString;
 import dev.millrace.engine.program.KeyShape;
 import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.task.TaskResult;
@@ -23,6 +24,7 @@ import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 
 /** Converts between the protocol's messages and the engine's types. */
 final class TaskMessages {
@@ -106,7 +108,15 @@ final class TaskMessages {
     result.outputs().forEach(file -> message.addOutputs(toStagedFile(file)));
     KeyShape shape = result.keyShape();
     if (shape != null) {
-      message.getKeyShapeBuilder().setTabCount(shape.tabCount()).setQuotedKey(shape.quotedKey());
+      var checksum = new CRC32C();
+      checksum.update(shape.emptyFile());
+      message
+          .getKeyShapeBuilder()
+          .setTabCount(shape.tabCount())
+          .setQuotedKey(shape.quotedKey())
+          .setColumns(shape.columns())
+          .setEmptyFile(ByteString.copyFrom(shape.emptyFile()))
+          .setEmptyFileCrc32C((int) checksum.getValue());
     }
     return switch (result.summary()) {
       case TaskResult.MapSummary map -> message.setMap(toMapResult(map));

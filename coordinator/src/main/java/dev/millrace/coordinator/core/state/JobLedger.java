@@ -16,6 +16,7 @@ import dev.millrace.protocol.log.WinnersRevoked;
 import dev.millrace.protocol.message.InputRange;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.JobRequest;
+import dev.millrace.protocol.message.StagedFile;
 import dev.millrace.protocol.message.TaskKind;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -173,7 +174,9 @@ public final class JobLedger {
 
   /** Returns the finished parts of the output, in task order. */
   public Stream<Part> streamParts() {
-    return Arrays.stream(parts).filter(Objects::nonNull);
+    return Arrays.stream(parts)
+        .filter(Objects::nonNull)
+        .map(part -> new Part(keyShapeCheck.replaceEmptyFile(part.summary()), part.commitRound()));
   }
 
   /** Returns the total length of the finished maps' output files. */
@@ -246,6 +249,13 @@ public final class JobLedger {
             .setFinishedMapCount(maps.getWinnerCount())
             .setFinishedReducerCount(reduces.getWinnerCount())
             .setPlannedInputBytes(plannedInputBytes);
+    if (isComplete() && keyShapeCheck.hasEmptyFile()) {
+      builder.setOutputBytes(
+          streamParts()
+              .flatMap(part -> part.summary().getOutputsList().stream())
+              .mapToLong(StagedFile::getLength)
+              .sum());
+    }
     for (String name : totals.listUnreadParameters(maps.getTaskCount() + reduces.getTaskCount())) {
       builder.addWarnings(UNREAD_PARAMETER_PREFIX + name + "; is its name misspelled?");
     }

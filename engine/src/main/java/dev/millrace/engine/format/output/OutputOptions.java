@@ -6,8 +6,13 @@ import dev.millrace.engine.codec.TableSink;
 import dev.millrace.engine.format.parquet.writer.ParquetWriter;
 import dev.millrace.engine.output.OutputCompression;
 import dev.millrace.engine.program.JobSettings;
+import dev.millrace.engine.program.KeyShape;
 import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.table.ColumnNames;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -101,6 +106,22 @@ public record OutputOptions(
 
   String getFileSuffix() {
     return format.fileSuffix + getFileCompression().getFileSuffix();
+  }
+
+  /** Returns the value of {@link KeyShape#emptyFile}. */
+  byte[] createEmptyFile(TableSchema schema) {
+    var content = new ByteArrayOutputStream();
+    if (partitionColumns.isEmpty() && (hasHeader || format == OutputFormat.PARQUET)) {
+      var plain = new ByteArrayOutputStream();
+      createWriter(schema, (bytes, offset, length, _) -> plain.write(bytes, offset, length))
+          .finish();
+      try (OutputStream compressor = getFileCompression().openCompressor(content)) {
+        plain.writeTo(compressor);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e); // A stream in memory does not fail.
+      }
+    }
+    return content.toByteArray();
   }
 
   RowWriter createWriter(TableSchema schema, RowSink file) {

@@ -8,6 +8,7 @@ import dev.millrace.engine.output.OutputCompression;
 import dev.millrace.engine.output.OutputSummary;
 import dev.millrace.engine.output.OutputWriter;
 import dev.millrace.engine.pipeline.ResultWriter;
+import dev.millrace.engine.program.KeyShape;
 import dev.millrace.engine.program.ResultSink;
 import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.program.StageSettings;
@@ -86,9 +87,7 @@ public final class TaskOutput implements AutoCloseable {
             : null;
     records = recordFile == null ? null : new ResultWriter(recordFile.writer(), stage.keepsKeys());
     try {
-      if (stage.writesRows()
-          && options.partitionColumns().isEmpty()
-          && options.format() != OutputFormat.PARQUET) {
+      if (stage.writesRows() && options.partitionColumns().isEmpty()) {
         openFile("");
       }
     } catch (TaskFailure e) {
@@ -112,6 +111,10 @@ public final class TaskOutput implements AutoCloseable {
   /** Ends the rows, and writes those that are held in memory or in scratch files. */
   public void writeRemainingRows() {
     if (table != null) {
+      table.findInferredSchema().ifPresent(this::reportSchema);
+      if (current != null && options.format() == OutputFormat.PARQUET) {
+        table.declarePlaceholderColumn();
+      }
       table.finish();
       if (records != null) {
         records.finish();
@@ -121,8 +124,8 @@ public final class TaskOutput implements AutoCloseable {
   }
 
   /**
-   * Syncs, closes and returns the files. A task without rows has no partition, and if its columns
-   * are unknown no Parquet file: one with other columns than its siblings would mislead readers.
+   * Syncs, closes and returns the files. A task without rows has no partition. If its columns are
+   * unknown, the commit replaces its file by another task's {@link KeyShape#emptyFile}.
    */
   public List<PartFile> finish() {
     writeRemainingRows();
@@ -143,9 +146,15 @@ public final class TaskOutput implements AutoCloseable {
     }
   }
 
+  private void reportSchema(TableSchema schema) {
+    context.addKeyShape(
+        new KeyShape(
+            0, "", TableSink.describeColumns(schema.columns()), options.createEmptyFile(schema)));
+  }
+
   private RowWriter createWriter(TableSchema schema) {
     if (options.partitionColumns().isEmpty()) {
-      return options.createWriter(schema, current == null ? openFile("") : current.writer());
+      return options.createWriter(schema, Objects.requireNonNull(current).writer());
     }
     return new PartitionedWriter(
         schema,

@@ -240,18 +240,18 @@ final class TaskOutputTest {
   }
 
   @Test
-  void taskWithoutRowsWritesParquetOnlyIfItsColumnsAreDeclared() throws Exception {
+  void taskWithoutRowsWritesParquetFile() throws Exception {
     Path output = runJob(CountLines.class, 4, createOptions(OutputFormat.PARQUET), "a");
     assertThat(listFiles(output)).hasSize(4);
     assertThat(queryRows("SELECT key_id, rate::DOUBLE, eventCount FROM '" + output + "/*.parquet'"))
         .containsExactly("a|1.5|1");
     assertThat(listFiles(runJob(WriteValues.class, 4, createOptions(OutputFormat.PARQUET), "null")))
-        .hasSize(1);
+        .hasSize(4);
   }
 
   @ParameterizedTest
   @CsvSource({
-    "'null\nscalars', 'must have the columns (String key, Optional note, List counts, Size size), but this one has'",
+    "'null\nscalars', 'must have the columns (String key, Optional<String> note, List<Integer> counts, Size size), but this one has'",
     "nanos, TIMESTAMP in microseconds cannot hold exactly",
     "digits, 'DECIMAL(38, 18) cannot hold exactly'",
     "list, a generic value loses at run time",
