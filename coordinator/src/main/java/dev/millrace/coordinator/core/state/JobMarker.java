@@ -1,7 +1,6 @@
 package dev.millrace.coordinator.core.state;
 
 import dev.millrace.protocol.message.JobKey;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +14,7 @@ public final class JobMarker {
     private static final long serialVersionUID = 1;
   }
 
-  private final AtomicReference<@Nullable JobKey> currentJob = new AtomicReference<>();
+  private volatile @Nullable JobKey currentJob;
   private volatile boolean isAborted;
 
   /** Returns the result of {@code action}, which runs with {@code job} as the current job. */
@@ -23,17 +22,17 @@ public final class JobMarker {
     if (isAborted) {
       throw new AbortedError();
     }
-    JobKey outerJob = currentJob.getPlain();
-    currentJob.setRelease(job);
+    JobKey outerJob = currentJob;
+    currentJob = job;
     try {
       return action.getAsBoolean();
     } finally {
-      currentJob.setRelease(outerJob);
+      currentJob = outerJob;
     }
   }
 
   public @Nullable JobKey getCurrentJob() {
-    return currentJob.getAcquire();
+    return currentJob;
   }
 
   /** Makes every later {@link #runMarked} throw, which ends an endless loop over jobs. */
