@@ -46,3 +46,21 @@ unquoted in TSV, for `cut` and for jobs that read by index, so a reader that tak
 Each map reports which columns it found, and the coordinator sums that over the logged winners, so the evidence survives a restart and follows reruns.
 The coordinator has no readers, so the check before the first record runs in the client. It leaves out HDFS paths of a job on a cluster: one client
 would open every file of the main job before any task starts. A planning task on the workers would close that gap, and was not built.
+
+## Variants and speed
+
+Of the generated variants of the examples' inputs, 52 of 73 in CSV (typed, and by name), 49 of 70 in TSV and 20 of 37 in JSON give the clean result. The others have no rows, or are
+refused with the value or the syntax error; none is misread. Random awkward text that pandas, DuckDB, Polars and pyarrow wrote as CSV and TSV, and the first three as JSON, was read equal.
+
+Median thread CPU milliseconds of `bench/run program` over 120 MB of events, on a heavily loaded machine where runs vary by 20%. The two sides ran at the same time.
+
+| Job | 0.2.0 | Now |
+|---|---|---|
+| `Line` by index, TSV | 91, 103, 105 | 83, 102, 111 |
+| The same, both on one core | 104 | 99 |
+| `Line` by index, TSV with a header | 113, 143, 146 | 97, 107, 110 |
+| `Line` by name, CSV | 185, 196, 207 | 160, 176, 184 |
+| Input record, CSV | 124, 169, 172 | 110, 140, 159 |
+| Input record, TSV, testing each field for a quote | 111, 148, 152 | 123, 135, 139 |
+
+One vectorized search of each block replaced that test. On one core beside the `Line` job with a header, the input record then took 114 and 121 against 102 and 112.

@@ -3,6 +3,7 @@ package dev.millrace.cli.sequential;
 import dev.millrace.cli.submit.JobDefinition;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
+import dev.millrace.cli.support.JsonOption;
 import dev.millrace.engine.format.ColumnCheck;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.TaskFailure;
@@ -18,11 +19,15 @@ import java.util.List;
 
 /** Runs the {@link ColumnCheck} of a job in the client. */
 record InputPreflight(JobDefinition job, boolean readsRemoteFiles) {
-  void checkColumns() throws IOException {
+  /** Reports a mismatch as a failed job, also as JSON if {@code printsJson}. */
+  void checkColumns(boolean printsJson) throws IOException {
     try (Storage storage = new RoutingStorage()) {
       new ColumnCheck(storage, name -> listFiles(storage, name))
           .checkJob(new JobSettings(job.program().settings()));
     } catch (TaskFailure e) {
+      if (printsJson) {
+        JsonOption.printJson(LocalResult.createFailed(job, e.getMessage()));
+      }
       throw new CommandException(ExitCode.FAILED, e.getMessage(), e);
     }
   }

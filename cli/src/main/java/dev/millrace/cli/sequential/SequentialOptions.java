@@ -57,8 +57,8 @@ public final class SequentialOptions {
         () -> {
           JobDefinition job = submission.applyPathRules(baseDefiner.call());
           if (commitsOutput()) {
-            // Starting an HDFS client would delay every submission by seconds.
-            new InputPreflight(job, sequential).checkColumns();
+            // A cluster would idle while one client opened each file of a large job on HDFS.
+            new InputPreflight(job, sequential).checkColumns(submission.isJson());
           }
           return totalOrder ? KeySampler.addKeyRanges(job) : job;
         };

@@ -93,6 +93,7 @@ class TextFormatsTest extends LocalRunFixture {
     writeInput("a.csv", "site_name,cost\né,bad\n");
     writeInput("b.csv", "site_name,price\né,1\n");
     assertThat(captureError(1, writeTypedJob())).contains("b.csv", "no column cost");
+    assertThat(runJob(writeTypedJob(), "--json").stdout()).contains("FAILED", "no column cost");
   }
 
   @Test
