@@ -248,7 +248,10 @@ class ScenarioIT extends OwnClusterTestBase {
                 task ->
                     task.isAt(Point.MAP_END)
                         && endedMapCount.incrementAndGet() == FINISHED_MAP_COUNT);
-    JobRun run = startJob(kind, FINISHED_MAP_COUNT, 6, "--backups", "off");
+    // A sample would be a 41st map. The nondeterministic kind always runs without one.
+    List<String> verifyOptions =
+        kind == JobKind.STAMP_ATTEMPT ? List.of() : List.of("--verify", "off");
+    JobRun run = startJob(kind, FINISHED_MAP_COUNT, 6, "--backups", "off", verifyOptions);
     fortiethMap.awaitFirstArrival();
     cluster.startStoppedNodes();
     fortiethMap.open();

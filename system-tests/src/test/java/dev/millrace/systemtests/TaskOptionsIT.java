@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,6 +48,42 @@ class TaskOptionsIT {
   }
 
   @Test
+  void theDefaultFindsTheOneRandomReducerThatHasInput() throws IOException {
+    Files.writeString(directory.resolve("input"), "row\n");
+    CommandResult result =
+        runOnInput(
+            7, "--mapper", "cat", "--reducer", "if grep -q .; then " + RANDOM_COMMAND + "; fi");
+
+    assertThat(result.stderr()).containsPattern("Reduce \\d is nondeterministic");
+    assertThat(getOutput()).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "cat, cat, ''",
+    "sed s/$/$$/, cat, Map 0 is nondeterministic",
+    "cat, sed s/$/$$/, Reduce 0 is nondeterministic"
+  })
+  void largeTasksAreRepeatedOnlyIfTheirPrefixesDiffer(String mapper, String reducer, String failure)
+      throws IOException {
+    List<String> rows =
+        IntStream.range(100_000, 200_000)
+            .mapToObj(key -> key + "\t" + UUID.randomUUID() + "x".repeat(50))
+            .toList();
+    Files.write(directory.resolve("input"), rows);
+    CommandResult result =
+        runOnInput(1, "--split-size", "16m", "--mapper", mapper, "--reducer", reducer);
+
+    if (failure.isEmpty()) {
+      result.requireSuccess();
+      assertThat(result.stdout() + result.stderr()).doesNotContain("for verification");
+      assertThat(SharedCluster.readRows(getOutput())).isEqualTo(rows);
+    } else {
+      assertThat(result.stderr()).contains(failure);
+    }
+  }
+
+  @Test
   void aJobThatNoWorkerCanHoldIsRefused() throws IOException {
     CommandResult result = runJob("--mapper", "cat", "--task-memory", "900g");
 
@@ -54,11 +92,16 @@ class TaskOptionsIT {
   }
 
   private CommandResult runJob(Object... options) throws IOException {
-    Path input = Files.writeString(directory.resolve("input"), "row\n");
+    Files.writeString(directory.resolve("input"), "row\n");
+    return runOnInput(1, options);
+  }
+
+  private CommandResult runOnInput(int reducerCount, Object... options) throws IOException {
+    Path input = directory.resolve("input");
     return SharedCluster.getClient()
         .runCommand(
             "run",
-            List.of("--input", input, "--output", getOutput(), "--reducers", 1),
+            List.of("--input", input, "--output", getOutput(), "--reducers", reducerCount),
             List.of(options));
   }
 

@@ -2,14 +2,15 @@ package dev.millrace.coordinator.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.millrace.coordinator.core.event.Request;
 import dev.millrace.coordinator.core.event.StorageOperation;
 import dev.millrace.coordinator.core.model.ModelCluster;
 import dev.millrace.coordinator.core.model.ModelJob;
 import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.protocol.message.StartAttempt;
+import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.protocol.message.VerifyMode;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -20,13 +21,26 @@ class VerificationTest {
   private final ModelCluster cluster = new ModelCluster(CoreConfig.DEFAULT, 1);
 
   @ParameterizedTest
-  @CsvSource({"1, 1, Map", "1, 1, Reduce", "6, 4, Map", "400, 4, Map", "4, 400, Reduce"})
-  void theSampleFindsANondeterministicStage(int mapCount, int reducerCount, String stage) {
-    cluster.addWorkers(1, 4);
+  @CsvSource({
+    "4, 1, 1, Map",
+    "4, 1, 1, Reduce",
+    "4, 6, 4, Map",
+    "4, 400, 4, Map",
+    "4, 4, 400, Reduce",
+    "1, 1, 1, Map",
+    "1, 1, 1, Reduce",
+    "4, 8, 4, Map",
+    "4, 8, 4, Reduce",
+    "4, 8, 8, Reduce",
+    "4, 4, 0, Map"
+  })
+  void theSampleFindsANondeterministicStage(
+      int slotCount, int mapCount, int reducerCount, String stage) {
+    cluster.addWorkers(1, slotCount);
     ModelJob job = createJob(mapCount, reducerCount, VerifyMode.VERIFY_SAMPLE);
     job.noise = 0.1;
     job.deterministic = !stage.equals("Map");
-    job.deterministicOutput = !stage.equals("Reduce");
+    job.deterministicOutput = !stage.equals("Reduce") && reducerCount > 0;
     cluster.submitJob(job);
 
     assertThat(cluster.awaitEnd(job).summary().failure())
@@ -36,19 +50,63 @@ class VerificationTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 1", "7, 8", "61, 8", "796, 8"})
-  void theSampleIsSmallAndDelaysNothing(int mapCount, int reducerCount) {
+  @CsvSource({"1, 0", "1, 5", "16, 0", "16, 3", "16, 5"})
+  void theSampleFindsTheOnlyPartitionThatHasRows(int slotCount, int partition) {
+    cluster.addWorkers(1, slotCount);
+    ModelJob job = createJob(1, 6, VerifyMode.VERIFY_SAMPLE);
+    job.deterministicOutput = false;
+    job.outcomeEditor =
+        (_, ended) -> {
+          if (ended.getAttempt().getKind() == TaskKind.REDUCE
+              && ended.getAttempt().getTaskIndex() != partition) {
+            ended.getResultBuilder().getOutputsBuilder(0).setLength(0).setRecordCount(0);
+          }
+        };
+    cluster.submitJob(job);
+
+    assertThat(cluster.awaitEnd(job).summary().failure())
+        .startsWith("Reduce " + partition + " is nondeterministic");
+  }
+
+  @Test
+  void aFailoverDuringTheSecondRunDoesNotSkipTheSample() {
+    cluster.addWorkers(1, 1);
+    ModelJob job = createJob(1, 1, VerifyMode.VERIFY_SAMPLE);
+    job.deterministicOutput = false;
+    cluster.submitJob(job);
+    cluster.runUntil(() -> cluster.startedAttempts.size() == 3);
+    cluster.runFor(100);
+    cluster.restartCoordinator();
+
+    assertThat(cluster.awaitEnd(job).summary().failure())
+        .startsWith("Reduce 0 is nondeterministic");
+  }
+
+  /** Small tasks in an idle slot, full waves of large tasks, and a long stage. */
+  @ParameterizedTest
+  @CsvSource({
+    "1, 1, 1000, 2",
+    "7, 5, 1000, 2",
+    "8, 8, 67108864, 0",
+    "64, 8, 67108864, 0",
+    "800, 8, 67108864, 1"
+  })
+  void theSampleIsSmallAndDelaysNothing(
+      int mapCount, int reducerCount, long splitBytes, int expectedPairCount) {
     cluster.addWorkers(2, 4);
     ModelJob unverified = new ModelJob("unverified", mapCount, reducerCount);
+    ModelJob job = createJob(mapCount, reducerCount, VerifyMode.VERIFY_SAMPLE);
+    for (ModelJob each : List.of(unverified, job)) {
+      each.splitBytes = splitBytes;
+      each.segmentBytes = splitBytes / 256;
+    }
     long unverifiedMillis = cluster.runJob(unverified).summary().elapsedMillis();
-
-    JobStatus status = cluster.runJob(createJob(mapCount, reducerCount, VerifyMode.VERIFY_SAMPLE));
+    JobStatus status = cluster.runJob(job);
 
     assertThat(status.summary().elapsedMillis()).isLessThanOrEqualTo(unverifiedMillis * 102 / 100);
-    assertThat(status.attempts().verifications()).isBetween(1L, 2L + mapCount / 100);
+    assertThat(status.attempts().verifications())
+        .isBetween((long) expectedPairCount, 2L * expectedPairCount);
     assertThat(status.attempts().backups()).isZero();
-    assertThat(cluster.sendRequest(new Request.GetTimeline("job")))
-        .anyMatch(attempt -> String.valueOf(attempt.message()).startsWith("Verified"));
   }
 
   @ParameterizedTest

@@ -20,6 +20,8 @@ enum Invariant {
   S1_MAP_VERSIONS_ARE_NOT_MIXED,
   /** Counters come from one attempt of each task: the one whose file was committed. */
   S3_ONE_ATTEMPT_COUNTS,
+  /** Unless verification is off, each stage of a published job has a task that finished twice. */
+  STAGES_ARE_VERIFIED,
   /** A committed output stays at its path, and a job that fails leaves the one it would replace. */
   OUTPUT_IS_OLD_OR_NEW,
   /** Each published entry has the mode of the output that it replaces, or else obeys the umask. */

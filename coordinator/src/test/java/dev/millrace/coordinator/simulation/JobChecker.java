@@ -45,6 +45,11 @@ final class JobChecker {
 
   private final SimulatedJob job;
   private final Map<Integer, Integer> winnerEpochsByTask = new HashMap<>();
+
+  // These hold attempt IDs without an epoch and a number; the second also without a task index.
+  private final Set<AttemptId> finishedTasks = new HashSet<>();
+  private final Set<AttemptId> verifiedStages = new HashSet<>();
+
   private boolean hasStartedAttempt;
   private boolean decided;
   private boolean published;
@@ -67,6 +72,13 @@ final class JobChecker {
     Invariant.S3_ONE_ATTEMPT_COUNTS.check(
         previous == null || mayRerun(taskIndex),
         () -> job.id + " task " + taskIndex + " has a second winner");
+  }
+
+  void onAttemptSucceeded(AttemptId attempt) {
+    AttemptId.Builder task = attempt.toBuilder().clearEpoch().clearNumber();
+    if (!finishedTasks.add(task.build())) {
+      verifiedStages.add(task.clearTaskIndex().build());
+    }
   }
 
   void onAttemptStarted(AttemptId attempt) {
@@ -95,6 +107,10 @@ final class JobChecker {
             job.id
                 + " has the modes "
                 + directory.streamTree().map(node -> Integer.toOctalString(node.mode)).toList());
+    Invariant.STAGES_ARE_VERIFIED.check(
+        job.request.getVerify() == VerifyMode.VERIFY_OFF
+            || verifiedStages.size() >= job.stagePrefixes.size() * (job.reducerCount == 0 ? 1 : 2),
+        () -> job.id + " has verified only " + verifiedStages);
     published = true;
     stampSum = 0;
     for (int stageIndex = 0; stageIndex < job.stagePrefixes.size(); stageIndex++) {

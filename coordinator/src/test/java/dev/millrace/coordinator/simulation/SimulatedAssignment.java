@@ -183,6 +183,7 @@ final class SimulatedAssignment {
         ended.getFailureBuilder().setCause(FailureCause.WORKER_FAULT);
       } else {
         ended.setResult(computeResult(id));
+        job.checker.onAttemptSucceeded(id);
       }
     } catch (StorageException e) {
       ended

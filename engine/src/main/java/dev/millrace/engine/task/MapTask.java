@@ -5,6 +5,7 @@ import dev.millrace.engine.format.output.TaskOutput;
 import dev.millrace.engine.merge.SpillSet;
 import dev.millrace.engine.output.BadRecordWriter;
 import dev.millrace.engine.program.JobProgram;
+import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.RangePartitioner;
 import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.program.StageSettings;
@@ -20,6 +21,7 @@ import dev.millrace.engine.task.TaskResult.StagedFile;
 import dev.millrace.storage.InputSplit;
 import dev.millrace.storage.StoragePath;
 import java.nio.file.Path;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Maps one split into a map output file or, in a map-only job, into a staged file of rows. */
@@ -32,7 +34,9 @@ public final class MapTask implements Task {
   private final BadRecordWriter badRecords;
   private final BackgroundCheck inputCheck = new BackgroundCheck();
   private final SplitInput input;
+  private final Supplier<SplitInput> trialInputFactory;
   private final TaskContext context;
+  private final PrefixVerifier verifier;
 
   /** Creates an attempt that writes {@code outputFile}, and deletes it again if it fails. */
   public MapTask(
@@ -47,12 +51,10 @@ public final class MapTask implements Task {
     this.outputFile = outputFile;
     badRecordFile = Attempts.appendSuffix(definition.stagedFile(), ".bad");
     badRecords = new BadRecordWriter(resources.storage(), badRecordFile);
-    input =
-        new SplitInput(
-            resources.storage(),
-            split,
-            new StageSettings(definition.settings()).selectInput(definition.taskIndex()),
-            inputCheck::start);
+    JobSettings settings =
+        new StageSettings(definition.settings()).selectInput(definition.taskIndex());
+    input = new SplitInput(resources.storage(), split, settings, inputCheck::start);
+    trialInputFactory = () -> new SplitInput(resources.storage(), split, settings);
     context =
         new TaskContext(
             definition.taskIndex(),
@@ -60,23 +62,21 @@ public final class MapTask implements Task {
             resources.scratchDirectory(),
             maxBadRecords,
             badRecords);
+    verifier = new PrefixVerifier(definition, context);
   }
 
   @Override
   public PendingResult compute() {
     try (badRecords;
         input) {
-      return Attempts.runAttempt(
-          definition,
-          resources.storage(),
-          context,
-          definition.partitionCount() == 0 ? this::mapToRows : this::mapToSegments);
+      return Attempts.runAttempt(definition, resources.storage(), context, this::mapSplit);
     }
   }
 
   @Override
   public void cancel() {
     context.cancel();
+    verifier.cancel();
   }
 
   @Override
@@ -86,7 +86,17 @@ public final class MapTask implements Task {
         false,
         (double) processedBytes / Math.max(1, splitBytes),
         splitBytes,
-        processedBytes + context.getInputRecordCount() + context.getProgressCount());
+        processedBytes
+            + context.getInputRecordCount()
+            + context.getProgressCount()
+            + verifier.getProgressCount());
+  }
+
+  private PendingResult mapSplit() {
+    if (definition.verifiesPrefix()) {
+      verifier.verifyMap(trialInputFactory, resources);
+    }
+    return definition.partitionCount() == 0 ? mapToRows() : mapToSegments();
   }
 
   private PendingResult mapToRows() {
@@ -166,6 +176,6 @@ public final class MapTask implements Task {
             segments.length(),
             skipped,
             input.getTally());
-    return new PendingResult(summary, rows, context, timer);
+    return new PendingResult(summary, rows, context, timer, verifier.isVerified());
   }
 }

@@ -19,13 +19,16 @@ public final class PendingResult {
   private final @Nullable KeyShape keyShape;
   private final Map<String, Long> counters;
   private final PhaseTimer timer;
+  private final boolean isPrefixVerified;
 
   /** {@code output} has all its rows, and is null for a map with reducers. */
   PendingResult(
       TaskResult.Summary summary,
       @Nullable TaskOutput output,
       TaskContext context,
-      PhaseTimer timer) {
+      PhaseTimer timer,
+      boolean isPrefixVerified) {
+    this.isPrefixVerified = isPrefixVerified;
     this.summary = summary;
     this.output = output;
     this.timer = timer;
@@ -52,6 +55,7 @@ public final class PendingResult {
       }
       timer.endPhase("sync");
     }
-    return new TaskResult(summary, files, keyShape, counters, timer.getPhaseNanos());
+    return new TaskResult(
+        summary, files, keyShape, counters, timer.getPhaseNanos(), isPrefixVerified);
   }
 }

@@ -28,6 +28,7 @@ final class ReduceInput extends SortedRecords implements AutoCloseable {
   private final AtomicLong publishedRecordCount;
   private final RecordHasher hasher = new RecordHasher();
   private SortedRecords source;
+  private boolean isReadingPrefix;
   private boolean hasUnreadValues;
   private long keyCount;
   private long keyRecordCount;
@@ -50,6 +51,14 @@ final class ReduceInput extends SortedRecords implements AutoCloseable {
     partition = context.getTaskIndex();
   }
 
+  /** Copies the first records without consuming them. Call it before {@link #nextKey}. */
+  RecordPrefix copyPrefix(long recordCount) {
+    var prefix = new RecordPrefix(merged, recordCount);
+    source = prefix.openAllKeys();
+    isReadingPrefix = true;
+    return prefix;
+  }
+
   @Override
   public boolean nextKey() {
     while (hasUnreadValues) {
@@ -57,7 +66,12 @@ final class ReduceInput extends SortedRecords implements AutoCloseable {
       nextValue();
     }
     if (!source.nextKey()) {
-      return false;
+      if (!isReadingPrefix) {
+        return false;
+      }
+      isReadingPrefix = false;
+      source = merged;
+      return nextKey();
     }
     keyBytes = source.getKeyBytes();
     keyOffset = source.getKeyOffset();

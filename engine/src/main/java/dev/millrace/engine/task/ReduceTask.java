@@ -22,6 +22,7 @@ public final class ReduceTask implements Task {
   private final TaskResources resources;
 
   private final TaskContext context;
+  private final PrefixVerifier verifier;
   private final SegmentStore segments;
   private final AtomicLong consumedRecordCount = new AtomicLong();
 
@@ -47,6 +48,7 @@ public final class ReduceTask implements Task {
 
     int partition = definition.taskIndex();
     context = new TaskContext(partition, definition.partitionCount(), resources.scratchDirectory());
+    verifier = new PrefixVerifier(definition, context);
   }
 
   @Override
@@ -69,6 +71,7 @@ public final class ReduceTask implements Task {
   @Override
   public void cancel() {
     context.cancel();
+    verifier.cancel();
   }
 
   @Override
@@ -89,7 +92,11 @@ public final class ReduceTask implements Task {
   @Override
   public TaskProgress getProgress() {
     long consumedCount = consumedRecordCount.get();
-    long activityCount = segments.getActivityCount() + consumedCount + context.getProgressCount();
+    long activityCount =
+        segments.getActivityCount()
+            + consumedCount
+            + context.getProgressCount()
+            + verifier.getProgressCount();
     if (!segments.isComplete()) {
       return new TaskProgress(
           true, segments.getAcceptedFraction(), segments.getAcceptedBytes(), activityCount);
@@ -110,6 +117,9 @@ public final class ReduceTask implements Task {
     try (RunStore runs = segments.takePartition(definition.taskIndex());
         var input =
             new ReduceInput(runs.mergeAll(), shouldPrefetch, context, consumedRecordCount)) {
+      if (definition.verifiesPrefix() && getTotals().recordCount() > 0) {
+        verifier.verifyReduce(input.copyPrefix(getTotals().recordCount()));
+      }
       timer.endPhase("merge");
       definition.program().reduce(context, input, output.getSink());
       summary = input.createSummary(getTotals(), definition.program());
@@ -117,7 +127,7 @@ public final class ReduceTask implements Task {
     checkAllConsumed(consumedRecordCount.get());
     output.writeRemainingRows();
     timer.endPhase("reduce");
-    return new PendingResult(summary, output, context, timer);
+    return new PendingResult(summary, output, context, timer, verifier.isVerified());
   }
 
   private void checkAllConsumed(long consumedCount) {

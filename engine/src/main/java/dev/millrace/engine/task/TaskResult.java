@@ -17,7 +17,8 @@ public record TaskResult(
     List<StagedFile> outputs,
     @Nullable KeyShape keyShape,
     Map<String, Long> counters,
-    Map<String, Long> phaseNanos) {
+    Map<String, Long> phaseNanos,
+    boolean isPrefixVerified) {
   /** The part of a result that depends on the kind of task. */
   public sealed interface Summary {}
 

@@ -65,6 +65,7 @@ final class TaskFixture {
   int partitionCount = 1;
   long scratchLimitBytes = Long.MAX_VALUE;
   long recordsBeforePrefetching = Long.MAX_VALUE;
+  boolean verifiesPrefix;
   private int attemptCount;
 
   TaskFixture(Path parentDirectory, long memoryBytes) throws IOException {
@@ -178,7 +179,13 @@ final class TaskFixture {
   private TaskDefinition defineTask(JobProgram program, int taskIndex) {
     StoragePath stagedFile = StoragePath.of(directory.resolve("attempt-" + attemptCount++));
     return new TaskDefinition(
-        program, new JobSettings(Map.of()), encoding, taskIndex, partitionCount, stagedFile);
+        program,
+        new JobSettings(Map.of()),
+        encoding,
+        taskIndex,
+        partitionCount,
+        stagedFile,
+        verifiesPrefix);
   }
 
   private TaskResources getResources() {

@@ -153,7 +153,8 @@ final class RunningGroup implements PartitionFetcher.Listener {
             job.keys.getEncoding(),
             id.getTaskIndex(),
             definition.getReducerCount(),
-            StoragePath.parse(definition.getAttemptDirectoryUri()).resolve(stagedFileName));
+            StoragePath.parse(definition.getAttemptDirectoryUri()).resolve(stagedFileName),
+            command.getStart().getVerifiesPrefix() && id.equals(command.getStart().getAttempt()));
     if (id.getKind() == TaskKind.MAP) {
       InputSplit split = TaskMessages.toSplit(command.getStart().getSplitList());
       return current.computeResult(

@@ -103,6 +103,7 @@ final class TaskMessages {
   static AttemptResult.Builder toResult(TaskResult result) {
     AttemptResult.Builder message =
         AttemptResult.newBuilder()
+            .setIsPrefixVerified(result.isPrefixVerified())
             .putAllCounters(result.counters())
             .putAllPhaseNanos(result.phaseNanos());
     result.outputs().forEach(file -> message.addOutputs(toStagedFile(file)));

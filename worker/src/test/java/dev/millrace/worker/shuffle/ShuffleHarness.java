@@ -226,7 +226,8 @@ final class ShuffleHarness implements AutoCloseable, PartitionFetcher.Listener {
         keys.getEncoding(),
         taskIndex,
         job.getReducerCount(),
-        StoragePath.of(createPath()));
+        StoragePath.of(createPath()),
+        false);
   }
 
   private TaskResources createResources(TaskMemory memory) {

@@ -192,6 +192,12 @@ public final class Attempt {
     }
   }
 
+  /** Records for the timeline that its result has won without a confirmation. */
+  public void markAccepted() {
+    state = AttemptState.SUCCEEDED;
+    message = null;
+  }
+
   /** Returns null unless this is a running reduce attempt that has reported a size. */
   public @Nullable UnfinishedPartition describePartition() {
     if (progress == null || getStage().isMap() || progress.getSizeBytes() == 0) {

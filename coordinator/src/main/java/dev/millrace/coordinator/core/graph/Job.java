@@ -214,6 +214,16 @@ public final class Job {
     return reduces.getPending().isEmpty() ? null : reduces;
   }
 
+  /** Until a map has finished, the shuffle is assumed to be as large as the input. */
+  public long estimatePartitionBytes() {
+    int finishedCount = maps.getWinners().getWinnerCount();
+    long shuffleBytes =
+        finishedCount == 0
+            ? ledger.getPlannedInputBytes()
+            : ledger.getStoredShuffleBytes() / finishedCount * maps.getTaskCount();
+    return Math.max(1, shuffleBytes / reduces.getTaskCount());
+  }
+
   public int getHeldSlotCount() {
     return heldSlotCount;
   }

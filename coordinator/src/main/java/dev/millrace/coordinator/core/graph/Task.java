@@ -5,6 +5,7 @@ import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.protocol.log.WinnerChosen;
 import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.AttemptResult;
 import dev.millrace.protocol.message.ShuffleSource;
 import dev.millrace.protocol.message.VerifyMode;
 import java.util.List;
@@ -21,8 +22,8 @@ public final class Task {
     REPLACING
   }
 
-  /** The digest of a result that still has to be confirmed by another attempt. */
-  public record UnconfirmedResult(AttemptId attempt, long digest) {}
+  /** A result that still has to be confirmed by another attempt. */
+  public record UnconfirmedResult(Attempt attempt, AttemptResult result) {}
 
   private static final int MAX_REMEMBERED_ATTEMPTS = 32;
 
@@ -52,6 +53,7 @@ public final class Task {
   private int nextAttemptNumber;
   private boolean isBackupRequested;
   private boolean isPending;
+  private boolean isSampled;
 
   /** It prefers the worker of its job's {@link Colocation}. */
   private boolean isColocated;
@@ -92,7 +94,8 @@ public final class Task {
   }
 
   public AttemptReason getNextReason() {
-    return nextReason;
+    boolean isSecondRun = needsConfirmation() && (unconfirmedResult != null || !running.isEmpty());
+    return isSecondRun && !isBackupRequested ? AttemptReason.VERIFICATION : nextReason;
   }
 
   public @Nullable UnconfirmedResult getUnconfirmedResult() {
@@ -130,7 +133,7 @@ public final class Task {
 
   /** Returns whether two attempts must agree before one wins. */
   public boolean needsConfirmation() {
-    return !hasWinner() && getJob().getVerifyMode() == VerifyMode.VERIFY_ALL;
+    return !hasWinner() && (isSampled || getJob().getVerifyMode() == VerifyMode.VERIFY_ALL);
   }
 
   public @Nullable Attempt findAttempt(AttemptId id) {
@@ -182,9 +185,6 @@ public final class Task {
   void addRunning(Attempt attempt) {
     running = append(running, attempt);
     isBackupRequested = false;
-    if (needsConfirmation()) {
-      nextReason = AttemptReason.VERIFICATION;
-    }
   }
 
   void removeRunning(Attempt attempt) {
@@ -223,6 +223,10 @@ public final class Task {
 
   void setPending(boolean pending) {
     isPending = pending;
+  }
+
+  void setSampled(boolean sampled) {
+    isSampled = sampled;
   }
 
   void markColocated() {

@@ -11,6 +11,7 @@ import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.coordinator.core.view.AttemptState;
 import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.AttemptResult;
 import dev.millrace.protocol.message.CancelAttempt;
 import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.DefineJob;
@@ -18,6 +19,7 @@ import dev.millrace.protocol.message.GroupMember;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.RemoveJob;
 import dev.millrace.protocol.message.StartAttempt;
+import dev.millrace.protocol.message.VerifyMode;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -228,7 +230,10 @@ public final class TaskGraph {
     if (first.getStage().isMap()) {
       start.addAllSplit(ledger.getPlan().getSplits(first.getIndex()).getRangesList());
     }
-    start.setAttempt(members.getFirst().getId()).setNeedsOtherExecutor(first.needsConfirmation());
+    start
+        .setAttempt(members.getFirst().getId())
+        .setNeedsOtherExecutor(
+            first.needsConfirmation() && first.getJob().getVerifyMode() == VerifyMode.VERIFY_ALL);
     addAssignment(members);
     outbox.sendMessage(
         worker.getConnectionId(), CoordinatorMessage.newBuilder().setStartAttempt(start));
@@ -342,9 +347,10 @@ public final class TaskGraph {
     }
   }
 
-  /** Makes the next attempt of {@code task} a verification. */
-  public void requestVerification(Task task) {
-    task.setNextReason(AttemptReason.VERIFICATION);
+  /** Sets whether two attempts of {@code task} must agree before one wins. */
+  public void setSampled(Task task, boolean isSampled) {
+    task.setSampled(isSampled);
+    refreshTask(task);
   }
 
   void requestBackup(Task task) {
@@ -379,16 +385,22 @@ public final class TaskGraph {
   /** Queues a finished task again, whose winner has been revoked. */
   public void requestRerun(Task task) {
     task.setNextReason(AttemptReason.RERUN);
-    task.setUnconfirmedResult(null);
     refreshTask(task);
   }
 
-  /** Discards a successful attempt, but keeps its digest for the comparison with the next. */
-  public void awaitConfirmation(Attempt attempt, long digest) {
-    Task task = attempt.getTask();
-    task.setUnconfirmedResult(new Task.UnconfirmedResult(attempt.getId(), digest));
-    cancelAttempt(attempt, AttemptState.CANCELLED, "Its digest was kept for verification");
-    task.setNextReason(AttemptReason.VERIFICATION);
+  /** Ends a successful attempt without a winner, and keeps its result for the comparison. */
+  public void awaitConfirmation(Attempt attempt, AttemptResult result) {
+    attempt.getTask().setUnconfirmedResult(new Task.UnconfirmedResult(attempt, result));
+    endAttempt(attempt, AttemptState.CANCELLED, "Its digest was kept for verification");
+  }
+
+  /** Must follow the choice of a winner. */
+  public void clearUnconfirmedResult(Task task) {
+    Task.UnconfirmedResult earlier = task.getUnconfirmedResult();
+    if (earlier != null && earlier.attempt().getState() != AttemptState.SUCCEEDED) {
+      sendCancel(earlier.attempt().getWorker(), earlier.attempt().getId());
+    }
+    task.setUnconfirmedResult(null);
   }
 
   /** Sets whether a map's output is available. {@code reason} applies if the map must run again. */

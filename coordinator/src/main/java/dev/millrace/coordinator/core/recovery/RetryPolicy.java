@@ -91,9 +91,7 @@ public final class RetryPolicy {
     }
     graph.endAttempt(attempt, AttemptState.FAILED, failure.getCause() + ": " + message);
     attempt.getJobWorker().recordFailure(clock.getActiveMillis());
-    if (!attempt.getTask().needsResult()) {
-      return; // It only verified a winner.
-    }
+
     switch (failure.getCause()) {
       case MEMORY_LIMIT -> {
         if (++getTaskFailures(attempt).memoryCount < MAX_MEMORY_FAILURES) {

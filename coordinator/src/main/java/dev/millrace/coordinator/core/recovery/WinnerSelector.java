@@ -7,7 +7,6 @@ import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
 import dev.millrace.coordinator.core.state.JobLedger;
-import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.coordinator.core.view.AttemptState;
@@ -17,40 +16,31 @@ import dev.millrace.protocol.log.WinnerChosen;
 import dev.millrace.protocol.log.WinnersRevoked;
 import dev.millrace.protocol.message.AttemptResult;
 import dev.millrace.protocol.message.VerifyMode;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
 
 /** Decides which successful attempts count, compares repeated ones, and revokes winners. */
 public final class WinnerSelector {
-  /** How long a finished job waits for a verification that began while the winner still ran. */
-  private static final long VERIFICATION_TIMEOUT_MILLIS = 1_000;
-
   private final Outbox outbox;
-  private final LogicalClock clock;
   private final TaskGraph graph;
   private final MapOutputTracker catalog;
   private final RetryPolicy retries;
-
-  /** When each job that waits for a verification got its last winner. */
-  private final Map<Job, Long> completionMillisByJob = new HashMap<>();
+  private final VerificationSampler sampler;
 
   public WinnerSelector(
       Outbox outbox,
-      LogicalClock clock,
       TaskGraph graph,
       MapOutputTracker catalog,
-      RetryPolicy retries) {
+      RetryPolicy retries,
+      VerificationSampler sampler) {
+    this.sampler = sampler;
     this.outbox = outbox;
-    this.clock = clock;
     this.graph = graph;
     this.catalog = catalog;
     this.retries = retries;
   }
 
   public void removeJob(Job job) {
-    completionMillisByJob.remove(job);
+    sampler.removeJob(job);
   }
 
   /** Ends a running attempt that reported {@code result}. This may end the job. */
@@ -67,34 +57,36 @@ public final class WinnerSelector {
       graph.cancelAttempt(attempt, AttemptState.FAILED, message);
       attempt.getJob().getListener().onFailure(message);
     } else if (!task.needsResult()) {
-      graph.cancelAttempt(
-          attempt,
-          AttemptState.CANCELLED,
-          attempt.getJob().getVerifyMode() == VerifyMode.VERIFY_OFF
-              ? "Another attempt finished first"
-              : "Verified: it finished second, with the same digest as the winner");
+      graph.cancelAttempt(attempt, AttemptState.CANCELLED, "Another attempt finished first");
     } else if (task.hasWinner()) {
       onMapRerun(attempt, result);
-    } else if (task.needsConfirmation() && !isConfirmation(attempt)) {
-      graph.awaitConfirmation(attempt, computeDigest(task, result));
     } else {
-      acceptWinner(attempt, result);
-      reportProgress(task.getStage());
+      onFirstResult(attempt, result);
     }
   }
 
-  /** Reports that all of a job's tasks have winners, once no verification is worth waiting for. */
-  public void checkCompletion(Job job) {
-    Long completionMillis = completionMillisByJob.get(job);
-    if (completionMillis == null
-        || (clock.getActiveMillis() - completionMillis < VERIFICATION_TIMEOUT_MILLIS
-            && isVerifying(job))) {
+  private void onFirstResult(Attempt attempt, AttemptResult result) {
+    Task task = attempt.getTask();
+    sampler.onResult(task, result);
+    boolean isConfirmed = isConfirmation(attempt);
+    if (task.needsConfirmation() && !isConfirmed) {
+      graph.awaitConfirmation(attempt, result);
       return;
     }
-    completionMillisByJob.remove(job);
-    if (job.getLedger().isComplete()) {
-      graph.cancelAllAttempts(job, "The job needs no more results");
-      job.getListener().onTasksComplete();
+    graph.endAttempt(attempt, AttemptState.SUCCEEDED, null);
+    acceptWinner(attempt, result);
+    sampler.onWinner(task.getStage(), result, isConfirmed).forEach(this::acceptUnconfirmedResult);
+    reportProgress(task.getStage());
+  }
+
+  /** Another task has verified the stage, so a result of {@code task} that is still valid wins. */
+  private void acceptUnconfirmedResult(Task task) {
+    Task.UnconfirmedResult earlier = task.getUnconfirmedResult();
+    if (earlier != null
+        && earlier.attempt().getWorker().isConnected()
+        && (task.getStage().isMap() || hasCurrentInput(task.getJob(), earlier.result()))) {
+      earlier.attempt().markAccepted();
+      acceptWinner(earlier.attempt(), earlier.result());
     }
   }
 
@@ -123,16 +115,6 @@ public final class WinnerSelector {
     tasks.forEach(graph::requestRerun);
   }
 
-  private static boolean isVerifying(Job job) {
-    return Stream.concat(
-            job.getMaps().getRunning().stream(), job.getReduces().getRunning().stream())
-        .anyMatch(
-            attempt ->
-                !attempt.getTask().needsResult()
-                    && attempt.getStartEpochMillis()
-                        < attempt.getTask().getWinner().getEndEpochMillis());
-  }
-
   private static boolean contradictsEarlierResult(Task task, AttemptResult result) {
     if (task.getJob().getVerifyMode() == VerifyMode.VERIFY_OFF) {
       return false;
@@ -141,13 +123,13 @@ public final class WinnerSelector {
       return computeDigest(task, task.getWinner().getResult()) != computeDigest(task, result);
     }
     Task.UnconfirmedResult earlier = task.getUnconfirmedResult();
-    return earlier != null && earlier.digest() != computeDigest(task, result);
+    return earlier != null && computeDigest(task, earlier.result()) != computeDigest(task, result);
   }
 
   /** A registration can repeat the report of the first result. */
   private static boolean isConfirmation(Attempt attempt) {
     Task.UnconfirmedResult earlier = attempt.getTask().getUnconfirmedResult();
-    return earlier != null && !earlier.attempt().equals(attempt.getId());
+    return earlier != null && !earlier.attempt().getId().equals(attempt.getId());
   }
 
   private static long computeDigest(Task task, AttemptResult result) {
@@ -224,12 +206,13 @@ public final class WinnerSelector {
       revokeWinners(attempt.getJob(), finishedConsumers, message);
     }
     graph.cancelAttempts(runningConsumers, message);
+    graph.endAttempt(attempt, AttemptState.SUCCEEDED, null);
     acceptWinner(attempt, result);
     return !finishedConsumers.isEmpty() || !runningConsumers.isEmpty();
   }
 
   private void acceptWinner(Attempt attempt, AttemptResult result) {
-    graph.endAttempt(attempt, AttemptState.SUCCEEDED, null);
+    graph.clearUnconfirmedResult(attempt.getTask());
     outbox.appendRecord(
         LogRecord.newBuilder()
             .setWinnerChosen(
@@ -251,15 +234,7 @@ public final class WinnerSelector {
     } else {
       graph.refreshTask(task);
     }
-    // Of a sampled pair, the slower attempt goes on, so that its result can be compared.
-    boolean isSampled =
-        attempt.getJob().getVerifyMode() == VerifyMode.VERIFY_SAMPLE
-            && task.getRunning().size() == 1
-            && (attempt.getReason() == AttemptReason.VERIFICATION
-                || task.getRunning().getFirst().getReason() == AttemptReason.VERIFICATION);
-    if (!isSampled) {
-      graph.cancelAttempts(task.getRunning(), "Another attempt finished first");
-    }
+    graph.cancelAttempts(task.getRunning(), "Another attempt finished first");
   }
 
   private void reportProgress(Stage stage) {
@@ -271,8 +246,8 @@ public final class WinnerSelector {
     if (violation != null) {
       job.getListener().onFailure(violation);
     } else if (job.getLedger().isComplete()) {
-      completionMillisByJob.put(job, clock.getActiveMillis());
-      checkCompletion(job);
+      graph.cancelAllAttempts(job, "The job needs no more results");
+      job.getListener().onTasksComplete();
     }
   }
 }

@@ -92,18 +92,12 @@ final class PartitionGrouper {
     }
   }
 
-  /** Until a map has finished, the shuffle is assumed to be as large as the input. */
   private static int computeMaxSize(Job job, long heapBytes) {
-    int mapCount = job.getMaps().getTaskCount();
-    int finishedCount = job.getMaps().getWinners().getWinnerCount();
-    long shuffleBytes =
-        finishedCount == 0
-            ? job.getLedger().getPlannedInputBytes()
-            : job.getLedger().getStoredShuffleBytes() / finishedCount * mapCount;
-    long partitionBytes = Math.max(1, shuffleBytes / job.getReduces().getTaskCount());
     long maxBytes =
-        Math.max((long) (SEGMENT_HEAP_FRACTION * (double) heapBytes), MIN_READ_BYTES * mapCount);
-    return Math.clamp(maxBytes / partitionBytes, 1, PartitionGroups.MAX_MEMBER_COUNT);
+        Math.max(
+            (long) (SEGMENT_HEAP_FRACTION * (double) heapBytes),
+            MIN_READ_BYTES * job.getMaps().getTaskCount());
+    return Math.clamp(maxBytes / job.estimatePartitionBytes(), 1, PartitionGroups.MAX_MEMBER_COUNT);
   }
 
   /** A task that has failed would abort the other members again. */

@@ -10,7 +10,6 @@ final class QueuedJob {
   /** Workers that have finished one of the job's attempts and may be idle, latest first. */
   private final SequencedSet<Worker> warmWorkers = new LinkedHashSet<>();
 
-  private final VerificationSample sample = new VerificationSample();
   private final WaveBalancer waves = new WaveBalancer();
   private final ReplicaAdvisor replicas = new ReplicaAdvisor();
 
@@ -35,10 +34,6 @@ final class QueuedJob {
 
   WaveBalancer getWaves() {
     return waves;
-  }
-
-  VerificationSample getSample() {
-    return sample;
   }
 
   long getLocalityWaitSinceMillis() {

@@ -21,6 +21,7 @@ import dev.millrace.coordinator.core.recovery.FetchFailurePolicy;
 import dev.millrace.coordinator.core.recovery.InventoryAdopter;
 import dev.millrace.coordinator.core.recovery.RetryPolicy;
 import dev.millrace.coordinator.core.recovery.SlowSourcePolicy;
+import dev.millrace.coordinator.core.recovery.VerificationSampler;
 import dev.millrace.coordinator.core.recovery.WinnerSelector;
 import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
 import dev.millrace.coordinator.core.state.CoreConfig;
@@ -93,14 +94,15 @@ public final class Scheduler {
     gate = new ExtraWorkGate(clock, cluster, graph);
     catalog = new MapOutputTracker(outbox, clock, cluster, gate, graph);
     retries = new RetryPolicy(outbox, clock, cluster, graph);
-    winners = new WinnerSelector(outbox, clock, graph, catalog, retries);
+    var sampler = new VerificationSampler(cluster, graph);
+    winners = new WinnerSelector(outbox, graph, catalog, retries, sampler);
     inventories = new InventoryAdopter(outbox, graph, catalog, winners);
     fetchFailures = new FetchFailurePolicy(clock, cluster, graph, catalog, gate);
     backups = new BackupPolicy(clock, cluster, liveness, estimator, graph, gate);
     slowSources = new SlowSourcePolicy(cluster, liveness, fetchFailures, catalog, gate);
     grace = new FailoverGrace(config, clock, graph);
     queue = new JobQueue(clock, cluster);
-    assigner = new TaskAssigner(clock, cluster, estimator, graph, catalog, queue, scans);
+    assigner = new TaskAssigner(clock, cluster, estimator, graph, catalog, queue, scans, sampler);
     membership =
         new WorkerMembership(state, outbox, cluster, liveness, graph, catalog, fetchFailures);
     explainer = new JobExplainer(clock, cluster, graph, fetchFailures);
@@ -291,7 +293,7 @@ public final class Scheduler {
     for (Job job : graph.listJobs()) {
       job.runIsolated(() -> retries.checkPathsShared(job));
       job.runIsolated(() -> retries.checkTaskMemory(job));
-      job.runIsolated(() -> winners.checkCompletion(job));
+
       job.runIsolated(() -> checkDeadline(job));
       if (hasNewWorkers) {
         job.runIsolated(() -> PartitionGrouper.shrinkOversizedGroups(job, cluster, graph));
@@ -373,7 +375,6 @@ public final class Scheduler {
     } else {
       retries.onFailure(attempt, ended.getFailure());
     }
-    winners.checkCompletion(attempt.getJob());
   }
 
   private void onOutputLost(Worker worker, OutputLost lost) {

@@ -10,6 +10,7 @@ import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
+import dev.millrace.coordinator.core.recovery.VerificationSampler;
 import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.view.AttemptReason;
@@ -17,7 +18,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The scheduling pass, which gives slots to jobs in the order of the {@link JobQueue}. */
@@ -37,14 +37,12 @@ final class TaskAssigner {
   private final MapOutputTracker catalog;
   private final JobQueue queue;
   private final SharedScans scans;
+  private final VerificationSampler sampler;
   private final Preemptor preemptor;
   private final TailGuard tailGuard = new TailGuard();
 
   /** Workers that have reported on a map since the previous pass. */
   private final SequencedSet<Worker> sendAheadCandidates = new LinkedHashSet<>();
-
-  /** Jobs that have started or finished an attempt since the previous pass. */
-  private final Set<Job> sampleCandidates = new LinkedHashSet<>();
 
   TaskAssigner(
       LogicalClock clock,
@@ -53,7 +51,9 @@ final class TaskAssigner {
       TaskGraph graph,
       MapOutputTracker catalog,
       JobQueue queue,
-      SharedScans scans) {
+      SharedScans scans,
+      VerificationSampler sampler) {
+    this.sampler = sampler;
     this.scans = scans;
     this.clock = clock;
     this.cluster = cluster;
@@ -67,7 +67,7 @@ final class TaskAssigner {
   /** Notes that an attempt's executor is now warm for its job. */
   void onSuccess(Attempt attempt) {
     queue.getState(attempt.getJob()).addWarmWorker(attempt.getWorker());
-    sampleCandidates.add(attempt.getJob());
+
     if (attempt.getStage().isMap()) {
       sendAheadCandidates.add(attempt.getWorker());
       scans.onMapFinished(attempt);
@@ -102,11 +102,6 @@ final class TaskAssigner {
     }
     skippedJobs.stream().filter(job -> !job.isRemoved()).forEach(queue::onJobChanged);
     sendAheadCandidates.clear();
-    for (Job job : List.copyOf(sampleCandidates)) {
-      job.runIsolated(
-          () -> List.of(job.getMaps(), job.getReduces()).forEach(this::startSampleIfIdle));
-    }
-    sampleCandidates.clear();
   }
 
   private boolean tryStartIsolated(JobQueue.Entry entry, boolean isFirstInLine) {
@@ -150,7 +145,7 @@ final class TaskAssigner {
     Placement.Match match =
         isFirstInLine && !scans.isSharing(job) ? findSendAheadMatch(placement) : null;
     if (match != null) {
-      startMatch(entry, placement, match, true);
+      startMatch(entry, placement, match);
       entry.state().restartBlockedTimer(clock.getActiveMillis());
     }
     return match != null;
@@ -221,7 +216,7 @@ final class TaskAssigner {
     if (match == null) {
       return false;
     }
-    startMatch(entry, placement, match, false);
+    startMatch(entry, placement, match);
     // A job that has to preempt for its fair share, or to use suspect or cold workers, is still
     // blocked.
     if (match.worker().isHealthy()
@@ -232,23 +227,17 @@ final class TaskAssigner {
     return true;
   }
 
-  private void startMatch(
-      JobQueue.Entry entry, Placement placement, Placement.Match match, boolean isSentAhead) {
+  private void startMatch(JobQueue.Entry entry, Placement placement, Placement.Match match) {
     Stage stage = placement.getStage();
     Worker worker = match.worker();
     boolean hasBacklog = stage.getPending().size() >= cluster.getSlotCount();
-    if (!isSentAhead
-        && entry.state().getSample().isDue(stage, cluster.getSlotCount(), queue.getJobCount() == 1)
-        && tryStartSample(stage, worker)) {
-      return;
-    }
     Task task = match.task();
     int groupSize = PartitionGrouper.computeGroupSize(stage, worker, cluster);
     startAssignment(
         PartitionGrouper.formGroup(
             task, groupSize, other -> placement.getFilter().allowsTask(other, worker)),
         worker);
-    sampleCandidates.add(entry.job());
+
     if (cluster.hasComparableHosts()) {
       tailGuard.onAttemptStarted(
           entry.job(),
@@ -267,39 +256,14 @@ final class TaskAssigner {
   private void startAssignment(List<Task> tasks, Worker worker) {
     ReplicaAdvisor replicas = queue.getState(tasks.getFirst().getJob()).getReplicas();
     graph.startAssignment(
-        tasks, worker, task -> replicas.buildHints(task, worker, cluster, clock.getActiveMillis()));
+        tasks,
+        worker,
+        task ->
+            replicas
+                .buildHints(task, worker, cluster, clock.getActiveMillis())
+                .setVerifiesPrefix(sampler.needsPrefixVerification(task)));
+    sampler.onAttemptStarted(tasks.getFirst());
     scans.onAttemptStarted(tasks.getFirst().getRunning().getLast());
-  }
-
-  private void startSampleIfIdle(Stage stage) {
-    Job job = stage.getJob();
-    if (!job.getMaps().getPending().isEmpty()
-        || !stage.getPending().isEmpty()
-        || !queue.getState(job).getSample().needsIdleSlot(stage)) {
-      return;
-    }
-    Worker worker =
-        cluster
-            .getIdleWorkers()
-            .scanHealthyWorkers(
-                idle ->
-                    WorkerFilter.canRunJob(job, idle, clock.getActiveMillis())
-                            && idle.getColdStartMillis() <= job.getFirstResultMillis()
-                        ? idle
-                        : null);
-    if (worker != null) {
-      tryStartSample(stage, worker);
-    }
-  }
-
-  private boolean tryStartSample(Stage stage, Worker worker) {
-    Task task = VerificationSample.chooseTask(stage, graph.listAttempts(worker));
-    if (task != null) {
-      queue.getState(stage.getJob()).getSample().countSample(stage);
-      graph.requestVerification(task);
-      startAssignment(List.of(task), worker);
-    }
-    return task != null;
   }
 
   /** Finds a busy worker at which a map can wait for one of the same job that is about to end. */

@@ -17,9 +17,6 @@ import java.util.List;
 final class WaveBalancer {
   private static final int MAX_WAVE_COUNT = 3;
 
-  /** Room for a verification and a retry, which would otherwise form another wave. */
-  private static final int SPARE_ATTEMPT_COUNT = 2;
-
   private static final int MIN_BLOCKS_PER_SPLIT = 2;
 
   /** Before this part of a map, compilation distorts its share of waiting. */
@@ -51,8 +48,7 @@ final class WaveBalancer {
     }
     return largeMapCount <= slotCount || isComputeBound(stage)
         ? 1
-        : (double) (largeMapCount + SPARE_ATTEMPT_COUNT)
-            / (double) (Math.ceilDiv(largeMapCount, slotCount) * slotCount);
+        : (double) largeMapCount / (double) (Math.ceilDiv(largeMapCount, slotCount) * slotCount);
   }
 
   private static boolean isComputeBound(Stage stage) {

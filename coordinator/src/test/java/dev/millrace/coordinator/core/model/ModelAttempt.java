@@ -53,6 +53,7 @@ final class ModelAttempt {
   private final ModelCluster cluster;
   private final ModelWorker worker;
   private final ModelJob job;
+  private final boolean verifiesPrefix;
   private final BitSet fetchedMaps = new BitSet();
   private final Map<ModelWorker, Fetch> fetches = new LinkedHashMap<>();
   private final Map<ModelWorker, Fetch> queuedFetches = new LinkedHashMap<>();
@@ -85,6 +86,7 @@ final class ModelAttempt {
     this.cluster = cluster;
     this.worker = worker;
     id = start.getAttempt();
+    verifiesPrefix = start.getVerifiesPrefix();
     job = cluster.getJob(id.getJob());
     replicaHosts = start.getReplicaHostsList();
     reader = new ModelReader(cluster, worker, job, start);
@@ -209,6 +211,8 @@ final class ModelAttempt {
   AttemptEnded buildOutcome() {
     AttemptResult.Builder result =
         AttemptResult.newBuilder()
+            .setIsPrefixVerified(
+                verifiesPrefix && (isMap() ? job.deterministic : job.deterministicOutput))
             .putCounters(isMap() ? "maps" : "reduces", 1)
             .putPhaseNanos("fetch", fetchMillis * 1_000_000);
     if (isMap()) {
@@ -218,7 +222,8 @@ final class ModelAttempt {
               .setDigest(job.deterministic ? id.getTaskIndex() : cluster.random.nextLong())
               .setInputBytes(job.splitBytes)
               .setStoredBytes(bytes)
-              .setProduced(ShuffleTotals.newBuilder().setByteCount(bytes)));
+              .setProduced(
+                  ShuffleTotals.newBuilder().setRecordCount(job.reducerCount).setByteCount(bytes)));
     } else {
       result.setReduce(
           ReduceResult.newBuilder()
@@ -226,11 +231,13 @@ final class ModelAttempt {
               .setHeaviestKey("key-" + id.getTaskIndex())
               .setConsumed(
                   ShuffleTotals.newBuilder()
+                      .setRecordCount(job.mapCount)
                       .setByteCount(job.mapCount * job.getSegmentBytes(id.getTaskIndex()))));
     }
     if (!isMap() || job.reducerCount == 0) {
       result.addOutputs(
           StagedFile.newBuilder()
+              .setRecordCount(1)
               .setLength(job.deterministicOutput ? 0 : cluster.random.nextInt(1 << 30))
               .setName(id.getTaskIndex() + "-" + id.getEpoch() + "-" + id.getNumber())
               .setCrc32C((int) fingerprint));

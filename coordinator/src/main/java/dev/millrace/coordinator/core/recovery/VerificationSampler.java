@@ -1,0 +1,113 @@
+package dev.millrace.coordinator.core.recovery;
+
+import dev.millrace.coordinator.core.cluster.Cluster;
+import dev.millrace.coordinator.core.graph.Job;
+import dev.millrace.coordinator.core.graph.Stage;
+import dev.millrace.coordinator.core.graph.Task;
+import dev.millrace.coordinator.core.graph.TaskGraph;
+import dev.millrace.protocol.message.AttemptResult;
+import dev.millrace.protocol.message.VerifyMode;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Implements {@code --verify sample}: a stage with records cannot finish until it is verified, by
+ * two whole attempts of one task or by two runs over a prefix of a task's input.
+ */
+public final class VerificationSampler {
+  // From these sizes, two runs over a prefix cost much less than another attempt.
+  private static final long LARGE_SPLIT_BYTES = 8 << 20;
+  private static final long LARGE_PARTITION_BYTES = 1 << 20;
+
+  /** With this many tasks for each slot, one more hardly lengthens a stage. */
+  private static final int LONG_STAGE_WAVES = 16;
+
+  private final Cluster cluster;
+  private final TaskGraph graph;
+  private final Set<Stage> verifiedStages = new HashSet<>();
+  private final Map<Stage, List<Task>> sampledTasksByStage = new HashMap<>();
+
+  public VerificationSampler(Cluster cluster, TaskGraph graph) {
+    this.cluster = cluster;
+    this.graph = graph;
+  }
+
+  void removeJob(Job job) {
+    for (Stage stage : List.of(job.getMaps(), job.getReduces())) {
+      verifiedStages.remove(stage);
+      sampledTasksByStage.remove(stage);
+    }
+  }
+
+  /** Returns whether the next attempt of {@code task} should verify a prefix of its input. */
+  public boolean needsPrefixVerification(Task task) {
+    return isUnverified(task.getStage())
+        && task.getStage().getTaskCount() < (long) LONG_STAGE_WAVES * cluster.getSlotCount()
+        && isLarge(task);
+  }
+
+  /** A stage of less than one wave of small tasks runs its first task twice at once. */
+  public void onAttemptStarted(Task task) {
+    Stage stage = task.getStage();
+    if (stage.getTaskCount() < cluster.getHealthySlotCount()
+        && isUnverified(stage)
+        && !sampledTasksByStage.containsKey(stage)
+        && !isLarge(task)) {
+      addSample(task);
+    }
+  }
+
+  /** Must precede the decision about a result of a task that has no winner. */
+  void onResult(Task task, AttemptResult result) {
+    // A sample whose first result is outstanding may turn out to be empty, which verifies nothing.
+    if (isUnverified(task.getStage())
+        && hasRecords(result)
+        && !result.getIsPrefixVerified()
+        && listSamples(task.getStage()).stream()
+            .map(Task::getUnconfirmedResult)
+            .noneMatch(earlier -> earlier != null && hasRecords(earlier.result()))) {
+      addSample(task);
+    }
+  }
+
+  /** Returns the sampled tasks that need no confirmation any more, now that {@code result} won. */
+  List<Task> onWinner(Stage stage, AttemptResult result, boolean isConfirmed) {
+    if (!isUnverified(stage)
+        || !hasRecords(result)
+        || !(isConfirmed || result.getIsPrefixVerified())) {
+      return List.of();
+    }
+    verifiedStages.add(stage);
+    listSamples(stage).forEach(task -> graph.setSampled(task, false));
+    return listSamples(stage);
+  }
+
+  private void addSample(Task task) {
+    sampledTasksByStage.computeIfAbsent(task.getStage(), _ -> new ArrayList<>()).add(task);
+    graph.setSampled(task, true);
+  }
+
+  private List<Task> listSamples(Stage stage) {
+    return sampledTasksByStage.getOrDefault(stage, List.of());
+  }
+
+  private boolean isUnverified(Stage stage) {
+    return stage.getJob().getVerifyMode() == VerifyMode.VERIFY_SAMPLE
+        && !verifiedStages.contains(stage);
+  }
+
+  private static boolean isLarge(Task task) {
+    return task.getStage().isMap()
+        ? task.getInputBytes() >= LARGE_SPLIT_BYTES
+        : task.getJob().estimatePartitionBytes() >= LARGE_PARTITION_BYTES;
+  }
+
+  private static boolean hasRecords(AttemptResult result) {
+    return result.getMap().getProduced().getRecordCount() > 0
+        || result.getOutputsList().stream().anyMatch(file -> file.getRecordCount() > 0);
+  }
+}

@@ -1,0 +1,122 @@
+package dev.millrace.engine.task;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.engine.program.InputSource;
+import dev.millrace.engine.program.RecordBatch;
+import dev.millrace.engine.program.RecordSink;
+import dev.millrace.engine.program.RowSink;
+import dev.millrace.engine.program.SortedRecords;
+import dev.millrace.engine.program.TaskContext;
+import dev.millrace.engine.task.ScriptedProgram.Emitted;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PrefixVerifierTest {
+  private TaskFixture fixture;
+
+  @BeforeEach
+  void createFixture(@TempDir Path directory) throws IOException {
+    fixture = new TaskFixture(directory, 16 << 20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, none, true", "0, none, false", "10, map, false", "10, combine, false"})
+  void aMapIsVerifiedOnlyByEqualOutputThatIsNotEmpty(
+      int recordCount, String varyingFunction, boolean isVerified) {
+    var program =
+        new ScriptedProgram(
+            List.of(createRecords(recordCount, 1)), 0, varyingFunction.equals("combine")) {
+          @Override
+          public void map(TaskContext context, InputSource input, RecordSink output) {
+            super.map(context, input, output);
+            writeTimeIf(varyingFunction.equals("map"), output);
+          }
+
+          @Override
+          public void combine(TaskContext context, SortedRecords input, RecordSink output) {
+            super.combine(context, input, output);
+            writeTimeIf(true, output);
+          }
+        };
+    fixture.verifiesPrefix = true;
+
+    assertThat(
+            fixture
+                .createMap(program, 0, fixture.directory.resolve("map"))
+                .run()
+                .isPrefixVerified())
+        .isEqualTo(isVerified);
+    assertThat(fixture.memory.getReservedBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "10000, 1, true, true",
+    "10000, 7, true, true",
+    "10000, 1000, true, true",
+    "10000, 7, false, false",
+    "10000, 10000, true, false",
+    "1, 1, true, false",
+    "0, 1, true, false"
+  })
+  void aReducerSeesWholeKeysInTheTrialsAndThenAllRecords(
+      int recordCount, int valuesPerKey, boolean isDeterministic, boolean isVerified)
+      throws IOException {
+    List<Emitted> records = createRecords(recordCount, valuesPerKey);
+    List<List<Emitted>> runs = new ArrayList<>();
+    var program =
+        new ScriptedProgram(List.of(records)) {
+          @Override
+          public void reduce(TaskContext context, SortedRecords input, RowSink output) {
+            reducedGroups.clear();
+            super.reduce(context, input, output);
+            runs.add(new ArrayList<>());
+            for (Group group : reducedGroups) {
+              group.values().forEach(value -> runs.getLast().add(new Emitted(group.key(), value)));
+              byte[] row = toBytes(group.key() + (isDeterministic ? 0 : runs.size()) + "\n");
+              output.writeRows(row, 0, row.length, 1);
+            }
+          }
+        };
+    byte[] segment = fixture.runMap(program, 0).readSegment(0);
+    fixture.verifiesPrefix = true;
+    TaskFixture.SingleReduce reduce = fixture.createReduce(program, 0, 1);
+    TaskFixture.deliverSegment(reduce, 0, segment);
+
+    assertThat(reduce.run().isPrefixVerified()).isEqualTo(isVerified);
+    assertThat(runs.removeLast()).isEqualTo(records);
+    for (List<Emitted> trial : runs) {
+      assertThat(trial)
+          .hasSizeLessThanOrEqualTo(recordCount / 8)
+          .isEqualTo(records.subList(0, trial.size()));
+      assertThat(trial.size() % valuesPerKey).isZero();
+    }
+  }
+
+  private static void writeTimeIf(boolean condition, RecordSink output) {
+    if (condition) {
+      var batch = new RecordBatch(1, 0);
+      ScriptedProgram.addRecord(batch, "time", Long.toString(System.nanoTime()));
+      batch.setLastPartition(0);
+      batch.flushTo(output);
+    }
+  }
+
+  private static List<Emitted> createRecords(int recordCount, int valuesPerKey) {
+    return IntStream.range(0, recordCount)
+        .mapToObj(
+            index ->
+                new Emitted(
+                    String.format(Locale.ROOT, "key-%05d", index / valuesPerKey), "value-" + index))
+        .toList();
+  }
+}
