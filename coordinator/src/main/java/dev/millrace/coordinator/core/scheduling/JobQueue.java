@@ -72,8 +72,14 @@ final class JobQueue implements GraphListener {
       return job.isSmall() && share.smallJobSlotCount == 0;
     }
 
-    int getUserSlotCount() {
-      return share.slotCount;
+    /**
+     * Returns by how many slots it exceeds twice those of {@code other}. Jobs of different users
+     * are compared by their users' slots.
+     */
+    int countSurplusSlots(Entry other) {
+      return share.equals(other.share)
+          ? slotCount - 2 * other.slotCount
+          : share.slotCount - 2 * other.share.slotCount;
     }
   }
 
@@ -110,7 +116,7 @@ final class JobQueue implements GraphListener {
   private static final Comparator<Entry> BY_SHARE =
       BY_DEMAND_RANK
           .thenComparing(entry -> !entry.isFirstSmallJob())
-          .thenComparingInt(Entry::getUserSlotCount)
+          .thenComparingInt(entry -> entry.share().slotCount)
           .thenComparing(BY_ORDER);
   private static final Comparator<Entry> BY_QUOTA_SHARE =
       BY_DEMAND_RANK

@@ -199,7 +199,7 @@ final class Placement {
     if (task.getNextReason() != AttemptReason.FIRST) {
       return Double.POSITIVE_INFINITY;
     }
-    if (scans.isReadByOtherJob(task)) {
+    if (scans.isFollower(task)) {
       return 0;
     }
     double alternativeCount = pending.size();
@@ -217,7 +217,7 @@ final class Placement {
 
   /** Prefers a repeated attempt, then the split with the most bytes in the reader's rack. */
   private double scoreRemoteTask(Task task, Host host) {
-    if (task.getNextReason() == AttemptReason.FIRST && scans.isReadByOtherJob(task)) {
+    if (task.getNextReason() == AttemptReason.FIRST && scans.isFollower(task)) {
       return 0;
     }
     if (task.getNextReason() != AttemptReason.FIRST

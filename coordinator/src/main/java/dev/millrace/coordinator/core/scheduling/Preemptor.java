@@ -178,11 +178,8 @@ final class Preemptor {
       return true;
     }
     // The holder keeps at least as many slots as the other gets, so it cannot take them back.
-    int surplusCount =
-        holder.share().equals(entry.share())
-            ? holder.slotCount() - 2 * entry.slotCount()
-            : holder.getUserSlotCount() - 2 * entry.getUserSlotCount();
-    return surplusCount >= neededCount + Math.max(neededCount, victim.getSlotCount());
+    return holder.countSurplusSlots(entry)
+        >= neededCount + Math.max(neededCount, victim.getSlotCount());
   }
 
   private boolean isStarved(JobQueue.Entry entry) {

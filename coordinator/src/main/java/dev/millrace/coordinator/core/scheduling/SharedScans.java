@@ -2,224 +2,214 @@ package dev.millrace.coordinator.core.scheduling;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.millrace.coordinator.core.cluster.BoundedScan;
 import dev.millrace.coordinator.core.cluster.Host;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.protocol.message.InputRange;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lets jobs that read the same files share one read of each split. When a map of one job has read a
- * split on a host, the other jobs' maps of that split run there next, from the page cache. A job
- * that arrives late thereby joins the scan where it is. See {@code journal/shared-scans.md}.
+ * Lets jobs over the same files share one read of each split. Each host has a window of its latest
+ * reads from disk, and other jobs' maps of those splits run there next, from the page cache. See
+ * {@code journal/shared-scans.md}.
  */
-public final class SharedScans {
-  private static final int MAX_GROUP_SIZE = 16;
+final class SharedScans {
+  /** The splits that a host's page cache is assumed to hold, for each of its slots. */
+  private static final int WINDOW_READS_PER_SLOT = 3;
 
   /** With more cached maps than this for each slot, a host stops reading until it has caught up. */
-  private static final int MAX_CACHED_MAPS_PER_SLOT = 4;
+  private static final int MAX_CACHED_MAPS_PER_SLOT = 2;
+
+  private static final int MAX_PEER_COUNT = 64;
 
   /** The maps whose splits start in one file, in the order of their offsets. */
   private record MapRange(int firstIndex, int endIndex) {}
 
+  /** An attempt that read its split from disk, and the unstarted maps that need the same bytes. */
+  private record Read(Attempt reader, List<Task> followers) {}
+
   private static final class Scan {
     private final Job job;
 
-    /** This job first, then the others that read some of its files. */
-    private final List<Job> group = new ArrayList<>();
+    /** The scans that have a file in common with this one. */
+    private final Set<Scan> peers = new LinkedHashSet<>();
 
-    /** Where another job has last read, or is reading, the split of each pending map. */
-    private final Map<Task, Host> readingHosts = new HashMap<>();
-
-    /** Maps whose split has been read completely, the latest first. */
-    private final Map<Host, SequencedSet<Task>> cachedMaps = new HashMap<>();
-
-    private final Set<Attempt> cachedAttempts = new HashSet<>();
-    private @Nullable Map<String, MapRange> mapsByFile;
+    private final Map<Task, Read> readsByFollower = new HashMap<>();
+    private final Map<String, MapRange> mapsByFile = new HashMap<>();
 
     private Scan(Job job) {
       this.job = job;
-      group.add(job);
+      for (int index = 0; index < job.getMaps().getTaskCount(); index++) {
+        mapsByFile.merge(
+            listRanges(job, index).getFirst().getUri(),
+            new MapRange(index, index + 1),
+            (earlier, later) -> new MapRange(earlier.firstIndex(), later.endIndex()));
+      }
     }
 
-    private Map<String, MapRange> getMapsByFile() {
-      if (mapsByFile == null) {
-        mapsByFile = new HashMap<>();
-        for (int index = 0; index < job.getMaps().getTaskCount(); index++) {
-          mapsByFile.merge(
-              getFirstRange(index).getUri(),
-              new MapRange(index, index + 1),
-              (earlier, later) -> new MapRange(earlier.firstIndex(), later.endIndex()));
+    private boolean hasCommonFile(Scan other) {
+      return mapsByFile.size() > other.mapsByFile.size()
+          ? other.hasCommonFile(this)
+          : mapsByFile.keySet().stream().anyMatch(other.mapsByFile::containsKey);
+    }
+
+    private void followRead(Read read) {
+      for (InputRange range :
+          listRanges(read.reader().getJob(), read.reader().getTask().getIndex())) {
+        for (Task map : listMaps(range)) {
+          if (map.isPending() && readsByFollower.putIfAbsent(map, read) == null) {
+            read.followers().add(map);
+          }
         }
       }
-      return mapsByFile;
     }
 
-    /** Lists the pending maps whose splits start in {@code range}. */
-    private List<Task> listPendingMaps(InputRange range) {
-      MapRange maps = getMapsByFile().get(range.getUri());
+    /** Lists the maps whose splits start in {@code range}. */
+    private List<Task> listMaps(InputRange range) {
+      MapRange maps = mapsByFile.get(range.getUri());
       if (maps == null) {
         return List.of();
       }
       // All but the last split of a file have one length.
-      long splitBytes = Math.max(1, getFirstRange(maps.firstIndex()).getLength());
-      long count = (long) maps.endIndex() - maps.firstIndex();
-      int first =
-          maps.firstIndex() + (int) Math.min(count, Math.ceilDiv(range.getOffset(), splitBytes));
-      int end =
-          maps.firstIndex()
-              + (int)
-                  Math.min(count, Math.ceilDiv(range.getOffset() + range.getLength(), splitBytes));
-      return job.getMaps().getTasks().subList(first, end).stream().filter(Task::isPending).toList();
-    }
-
-    private InputRange getFirstRange(int mapIndex) {
-      return job.getLedger().getPlan().getSplits(mapIndex).getRanges(0);
-    }
-
-    /** Returns whether the map was cached on the host that was to run it. */
-    private boolean forgetMap(Task map, Host runner) {
-      Host host = readingHosts.remove(map);
-      return host != null && getCachedMaps(host).remove(map) && host.equals(runner);
-    }
-
-    private SequencedSet<Task> getCachedMaps(Host host) {
-      return cachedMaps.computeIfAbsent(host, _ -> new LinkedHashSet<>());
+      long splitBytes = Math.max(1, listRanges(job, maps.firstIndex()).getFirst().getLength());
+      List<Task> tasks = job.getMaps().getTasks().subList(maps.firstIndex(), maps.endIndex());
+      return tasks.subList(
+          Math.clamp(Math.ceilDiv(range.getOffset(), splitBytes), 0, tasks.size()),
+          Math.clamp(
+              Math.ceilDiv(range.getOffset() + range.getLength(), splitBytes), 0, tasks.size()));
     }
   }
 
   private final Map<Job, Scan> scans = new LinkedHashMap<>();
 
-  public void addJob(Job job) {
+  /** The oldest read is first. */
+  private final Map<Host, Deque<Read>> windows = new LinkedHashMap<>();
+
+  /**
+   * A job joins the scans of its peers where they are, beginning with the splits in the windows.
+   */
+  void addJob(Job job) {
     if (job.isSmall()) {
       return;
     }
     Scan scan = new Scan(job);
     for (Scan other : scans.values()) {
-      if (scan.group.size() < MAX_GROUP_SIZE
-          && other.group.size() < MAX_GROUP_SIZE
-          && !other.job.getMaps().getPending().isEmpty()
-          && haveCommonFile(scan, other)) {
-        scan.group.add(other.job);
-        other.group.add(job);
+      if (Math.max(scan.peers.size(), other.peers.size()) < MAX_PEER_COUNT
+          && scan.hasCommonFile(other)) {
+        scan.peers.add(other);
+        other.peers.add(scan);
       }
     }
     scans.put(job, scan);
-  }
-
-  public void removeJob(Job job) {
-    Scan scan = scans.get(job);
-    if (scan != null) {
-      List.copyOf(scan.group).forEach(other -> getScan(other).group.remove(job));
-      scans.remove(job);
+    if (!scan.peers.isEmpty()) {
+      windows.values().forEach(window -> window.forEach(scan::followRead));
     }
   }
 
-  /** Returns whether the job shares its files with another, or has cached maps left from one. */
+  void removeJob(Job job) {
+    Scan scan = scans.remove(job);
+    if (scan != null) {
+      scan.peers.forEach(peer -> peer.peers.remove(scan));
+      scan.readsByFollower.forEach((map, read) -> read.followers().remove(map));
+      for (Deque<Read> window : windows.values()) {
+        window.removeIf(read -> read.reader().getJob().isRemoved() && read.followers().isEmpty());
+      }
+      windows.values().removeIf(Deque::isEmpty);
+    }
+  }
+
+  /** Returns whether the job has a peer, or cached maps that are left from one. */
   boolean isSharing(Job job) {
     Scan scan = scans.get(job);
-    return scan != null && (scan.group.size() > 1 || !scan.readingHosts.isEmpty());
+    return scan != null && !(scan.peers.isEmpty() && scan.readsByFollower.isEmpty());
   }
 
-  /** Lists a sharing job, and then the others that read its files. */
-  List<Job> listGroup(Job job) {
-    return List.copyOf(getScan(job).group);
+  boolean arePeers(Job first, Job second) {
+    return getScan(first).peers.contains(getScan(second));
   }
 
-  /** Returns whether the map should wait for the read of another job, or follow it. */
-  boolean isReadByOtherJob(Task task) {
-    Scan scan = scans.get(task.getJob());
-    return scan != null && scan.readingHosts.containsKey(task);
+  /** Returns whether the map's split is in the window of some host. */
+  boolean isFollower(Task map) {
+    Scan scan = scans.get(map.getJob());
+    return scan != null && scan.readsByFollower.containsKey(map);
   }
 
-  /** Returns whether the next map of a sharing job has to keep the worker's disk busy. */
-  boolean needsDiskRead(Job job, Worker worker, List<Attempt> workerAttempts) {
-    Scan own = getScan(job);
-    int cachedCount =
-        own.group.stream()
-            .mapToInt(member -> getScan(member).getCachedMaps(worker.getHost()).size())
-            .sum();
-    return cachedCount <= MAX_CACHED_MAPS_PER_SLOT * worker.getSlotCount()
-        && job.getMaps().getPending().size() > own.readingHosts.size()
-        && worker.getSlotCount() > 1
-        && workerAttempts.stream().noneMatch(this::isReadingDisk);
-  }
-
-  @Nullable Task findCachedMap(Job job, Host host, Predicate<Task> filter) {
-    return BoundedScan.findFirst(
-        getScan(job).getCachedMaps(host), map -> map.isPending() && filter.test(map) ? map : null);
+  /**
+   * Returns the map that passes {@code filter} and has been cached on the worker's host for the
+   * longest. Returns null if there is none, or if the next read has to start so that none runs out.
+   */
+  @Nullable Task findCachedMap(Worker worker, Predicate<Task> filter) {
+    Deque<Read> window = windows.get(worker.getHost());
+    if (window == null) {
+      return null;
+    }
+    boolean isReading = window.stream().anyMatch(read -> read.reader().isRunning());
+    int requiredCount =
+        isReading || countHostSlots(worker) == 1
+            ? 1
+            : MAX_CACHED_MAPS_PER_SLOT * countHostSlots(worker);
+    List<Task> maps =
+        window.stream()
+            .filter(read -> !read.reader().isRunning())
+            .flatMap(read -> read.followers().stream())
+            .filter(map -> map.isPending() && filter.test(map))
+            .limit(requiredCount)
+            .toList();
+    return maps.size() == requiredCount
+            || (!maps.isEmpty() && !hasUnreadSplit(maps.getFirst().getJob()))
+        ? maps.getFirst()
+        : null;
   }
 
   void onAttemptStarted(Attempt attempt) {
     Scan scan = scans.get(attempt.getJob());
-    if (scan != null && attempt.getStage().isMap()) {
-      if (scan.forgetMap(attempt.getTask(), attempt.getWorker().getHost())) {
-        scan.cachedAttempts.add(attempt);
-      } else {
-        announceRead(attempt, false);
-      }
+    if (scan == null || !attempt.getStage().isMap()) {
+      return;
     }
-  }
-
-  void onMapFinished(Attempt attempt) {
-    Scan scan = scans.get(attempt.getJob());
-    if (scan != null && !scan.cachedAttempts.remove(attempt)) {
-      announceRead(attempt, true);
-    }
-  }
-
-  private void announceRead(Attempt attempt, boolean isComplete) {
     Host host = attempt.getWorker().getHost();
-    List<Job> group = getScan(attempt.getJob()).group;
-    for (Job job : group.subList(1, group.size())) {
-      Scan other = getScan(job);
-      for (InputRange range :
-          attempt
-              .getJob()
-              .getLedger()
-              .getPlan()
-              .getSplits(attempt.getTask().getIndex())
-              .getRangesList()) {
-        for (Task map : other.listPendingMaps(range)) {
-          other.forgetMap(map, host);
-          other.readingHosts.put(map, host);
-          if (isComplete) {
-            other.getCachedMaps(host).addFirst(map);
-          }
-        }
+    Read followed = scan.readsByFollower.remove(attempt.getTask());
+    if (followed != null) {
+      followed.followers().remove(attempt.getTask());
+      if (followed.reader().getWorker().getHost().equals(host)) {
+        return;
+      }
+    }
+    Read read = new Read(attempt, new ArrayList<>());
+    scan.peers.forEach(peer -> peer.followRead(read));
+    Deque<Read> window = windows.computeIfAbsent(host, _ -> new ArrayDeque<>());
+    window.addLast(read);
+    while (window.size() > WINDOW_READS_PER_SLOT * countHostSlots(attempt.getWorker())) {
+      for (Task map : window.removeFirst().followers()) {
+        getScan(map.getJob()).readsByFollower.remove(map);
       }
     }
   }
 
-  private boolean isReadingDisk(Attempt attempt) {
-    Scan scan = scans.get(attempt.getJob());
-    return attempt.isRunning()
-        && attempt.getStage().isMap()
-        && (scan == null || !scan.cachedAttempts.contains(attempt));
-  }
-
-  private static boolean haveCommonFile(Scan first, Scan second) {
-    Set<String> firstFiles = first.getMapsByFile().keySet();
-    Set<String> secondFiles = second.getMapsByFile().keySet();
-    return firstFiles.size() < secondFiles.size()
-        ? firstFiles.stream().anyMatch(secondFiles::contains)
-        : secondFiles.stream().anyMatch(firstFiles::contains);
+  private boolean hasUnreadSplit(Job job) {
+    return job.getMaps().getPending().size() > getScan(job).readsByFollower.size();
   }
 
   private Scan getScan(Job job) {
     return requireNonNull(scans.get(job));
+  }
+
+  private static int countHostSlots(Worker worker) {
+    return worker.getSlotCount() * worker.getHost().getWorkers().size();
+  }
+
+  private static List<InputRange> listRanges(Job job, int mapIndex) {
+    return job.getLedger().getPlan().getSplits(mapIndex).getRangesList();
   }
 }

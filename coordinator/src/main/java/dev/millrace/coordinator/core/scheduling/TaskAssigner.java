@@ -27,6 +27,8 @@ final class TaskAssigner {
 
   private static final double MAX_WAITING_REDUCER_SLOT_FRACTION = 0.9;
 
+  private static final double MAX_SURPLUS_SLOT_FRACTION = 0.1;
+
   /** A slot gets its next map this long before its current one is expected to end. */
   private static final long SEND_AHEAD_MILLIS = 250;
 
@@ -70,7 +72,6 @@ final class TaskAssigner {
 
     if (attempt.getStage().isMap()) {
       sendAheadCandidates.add(attempt.getWorker());
-      scans.onMapFinished(attempt);
     }
   }
 
@@ -170,35 +171,39 @@ final class TaskAssigner {
   }
 
   /**
-   * Gives a slot that is due to {@code entry} to a map whose input is in the worker's page cache.
-   * It may belong to another job of the same rank, unless that holds twice as many slots.
+   * Gives a slot that is due to {@code entry} to a map whose split is in the worker's page cache.
    */
   private @Nullable Task startCachedMap(JobQueue.Entry entry, Worker worker) {
     Task next = entry.job().getMaps().getPending().getAll().findFirst();
-    if (next == null
-        || next.getNextReason() != AttemptReason.FIRST
-        || scans.needsDiskRead(entry.job(), worker, graph.listAttempts(worker))) {
+    if (next == null || next.getNextReason() != AttemptReason.FIRST) {
       return null;
     }
-    for (Job job : scans.listGroup(entry.job())) {
-      JobQueue.Entry other = queue.findEntry(job);
-      if (other == null
-          || other.demandRank() != entry.demandRank()
-          || other.slotCount() > 2 * entry.slotCount()) {
-        continue;
-      }
-      WorkerFilter filter = createFilter(job.getMaps(), false);
-      Task task =
-          filter.allowsWorker(worker)
-              ? scans.findCachedMap(job, worker.getHost(), map -> filter.allowsTask(map, worker))
-              : null;
-      if (task != null) {
-        startAssignment(List.of(task), worker);
-        other.state().restartBlockedTimer(clock.getActiveMillis());
-        return task;
-      }
+    Task task = scans.findCachedMap(worker, map -> mayTakeSlot(map, entry, worker));
+    if (task != null) {
+      startAssignment(List.of(task), worker);
+      entry.state().restartBlockedTimer(clock.getActiveMillis());
+      queue.getState(task.getJob()).restartBlockedTimer(clock.getActiveMillis());
     }
-    return null;
+    return task;
+  }
+
+  /**
+   * Peers of one rank advance at one pace, so those with slower maps need more than their share of
+   * the slots. One that needs much more falls behind, and does not slow the others.
+   */
+  private boolean mayTakeSlot(Task map, JobQueue.Entry due, Worker worker) {
+    JobQueue.Entry entry = requireNonNull(queue.findEntry(map.getJob()));
+    boolean isDue =
+        map.getJob().equals(due.job())
+            || (entry.demandRank() == due.demandRank()
+                && scans.arePeers(due.job(), map.getJob())
+                && entry.countSurplusSlots(due)
+                    <= MAX_SURPLUS_SLOT_FRACTION * cluster.getSlotCount());
+    if (!isDue) {
+      return false;
+    }
+    WorkerFilter filter = createFilter(map.getStage(), false);
+    return filter.allowsWorker(worker) && filter.allowsTask(map, worker);
   }
 
   /**
