@@ -98,7 +98,7 @@ final class DuckDbBilling {
     copyRows(statement, query, file, "COMPRESSION zstd");
   }
 
-  private static void copyRows(Statement statement, String query, Path file, String options)
+  static void copyRows(Statement statement, String query, Path file, String options)
       throws IOException, SQLException {
     Files.createDirectories(file.getParent());
     statement.execute(

@@ -34,7 +34,7 @@ public final class DuckDbJobs {
                  count(*) FILTER (event_type = 'impression') AS impressions,
                  count(*) FILTER (event_type = 'click') AS clicks, sum(cost_micros)::BIGINT AS cost_micros
           FROM %s
-          GROUP BY 1, 2"""
+          GROUP BY 1, 2 ORDER BY 1, 2"""
                   .formatted(READ_TSV.formatted(inputGlob));
           case "parquet-rollup" ->
               """
@@ -43,7 +43,8 @@ public final class DuckDbJobs {
           FROM (SELECT campaignId AS campaign_id, epoch_us("timestamp") // 3600000000 AS hour_index,
                        count(*) FILTER (eventType = 'impression') AS impressions,
                        count(*) FILTER (eventType = 'click') AS clicks, sum(costMicros)::BIGINT AS cost_micros
-                FROM read_parquet(%s) GROUP BY 1, 2)"""
+                FROM read_parquet(%s) GROUP BY 1, 2)
+          ORDER BY campaign_id, hour_index"""
                   .formatted(inputGlob);
           case "to-parquet", "generate-billing", "pipeline" -> "";
           // The delimiter chr(1) does not occur in the input, so each line is one column.
@@ -55,15 +56,6 @@ public final class DuckDbJobs {
                   .formatted(inputGlob);
           default -> throw new IllegalArgumentException("unknown job: " + args[0]);
         };
-    String keyColumns = args[0].endsWith("rollup") ? "campaign_id, hour" : "user_id";
-    String partitionedQuery =
-        "SELECT *, hash("
-            + keyColumns
-            + ") % "
-            + partitionCount
-            + " AS partition_index FROM ("
-            + query
-            + ")";
     try (Connection connection = DriverManager.getConnection("jdbc:duckdb:");
         Statement statement = connection.createStatement()) {
       statement.execute(
@@ -79,16 +71,9 @@ public final class DuckDbJobs {
         String outputDirectory = requests.nextLine();
         long startNanos = System.nanoTime();
         if (args[0].endsWith("rollup")) {
-          statement.execute(
-              "COPY ("
-                  + partitionedQuery
-                  + ") TO "
-                  + quoteLiteral(outputDirectory)
-                  + " ("
-                  + CSV_OPTIONS
-                  + ", PARTITION_BY (partition_index), ORDER_BY ("
-                  + keyColumns
-                  + "))");
+          // One sorted file is faster than PARTITION_BY (journal/parquet-reader.md).
+          DuckDbBilling.copyRows(
+              statement, query, Path.of(outputDirectory, "part-00000"), CSV_OPTIONS);
         } else if (args[0].equals("generate-billing")) {
           String[] countAndSeed = args[1].split(",");
           DuckDbBilling.generateInput(
@@ -102,8 +87,11 @@ public final class DuckDbJobs {
         } else if (args[0].equals("to-parquet")) {
           convertEachFile(connection, Path.of(args[1]), Path.of(outputDirectory));
         } else {
+          String partitionedQuery =
+              "SELECT *, hash(user_id) %% %d AS partition_index FROM (%s)"
+                  .formatted(partitionCount, query);
           copyEachPartition(
-              connection, partitionedQuery, keyColumns, partitionCount, outputDirectory);
+              connection, partitionedQuery, "user_id", partitionCount, outputDirectory);
         }
         System.out.println("done " + (System.nanoTime() - startNanos) / 1e9);
         statement.execute("DROP TABLE IF EXISTS results");
