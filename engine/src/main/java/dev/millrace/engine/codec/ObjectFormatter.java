@@ -1,5 +1,6 @@
 package dev.millrace.engine.codec;
 
+import java.math.BigDecimal;
 import dev.millrace.api.Text;
 import dev.millrace.api.TextAccess;
 import dev.millrace.api.internal.Utf8;
@@ -44,6 +45,7 @@ public final class ObjectFormatter {
         row.appendText(encoded, 0, encoded.length, allowsTabs, VALUE_NAME);
       }
       case Long number -> row.appendLong(number);
+      case BigDecimal number -> row.appendToken(number.toPlainString());
       case Optional<?> optional -> appendElement(optional.orElse(null), allowsTabs, row);
       // Type arguments are erased at run time, so each component is formatted by its own class.
       case Record record when isGeneric(record.getClass()) ->

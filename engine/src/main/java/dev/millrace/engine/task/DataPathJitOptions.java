@@ -39,6 +39,8 @@ public final class DataPathJitOptions {
           "dev.millrace.engine.input.RangeSequence::*",
           "dev.millrace.engine.javajob.MapLoop*::mapBlock",
           "dev.millrace.engine.javajob.*::run",
+          // C2 would compile the job's reduce method a second time, inside this one.
+          "dev.millrace.engine.javajob.ReduceLoop*::reduceGroup",
           "dev.millrace.engine.scratch.*::*");
 
   /**
@@ -89,6 +91,18 @@ public final class DataPathJitOptions {
           "dev.millrace.engine.codec.ColumnFormatter::appendColumn",
           "dev.millrace.engine.codec.RowBuffer::appendLong",
           "dev.millrace.engine.codec.RowBuffer::appendText",
+          "dev.millrace.engine.codec.RowBuffer::endRow",
+          "dev.millrace.engine.codec.ColumnFormatter::appendLeadingColumns",
+          "dev.millrace.engine.codec.ObjectFormatter::appendObject",
+          "dev.millrace.engine.codec.Decoder::readDecimal",
+          "dev.millrace.engine.codec.Decoder::*String",
+          "dev.millrace.engine.codec.Decoder::readBytes",
+          "dev.millrace.engine.codec.Encoders::writeEscapedBytes",
+          "dev.millrace.engine.javajob.GroupCursor::foldKey",
+          "dev.millrace.engine.aggregate.ValueAggregator::encodeResult",
+          "dev.millrace.engine.bytecode.PartialSplit::*",
+          "dev.millrace.api.internal.Utf8::encode",
+          "dev.millrace.api.internal.Bytes::readLastWord",
           "com.dynatrace.hash4j.*::hashBytesToLong");
 
   /** A method that loops over a batch is compiled once, not first for on-stack replacement. */
