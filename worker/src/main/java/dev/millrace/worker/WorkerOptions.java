@@ -26,6 +26,7 @@ public record WorkerOptions(
     String advertisedHost,
     int advertisedPort,
     List<String> executorOptions,
+    Optional<Boolean> warmsUp,
     boolean isolatesUsers,
     int minUserId) {
 
@@ -58,6 +59,7 @@ public record WorkerOptions(
             .find(ConfigKeys.WORKER_EXECUTOR_OPTIONS)
             .map(text -> List.of(text.split("\\s+", -1)))
             .orElse(List.of()),
+        config.find(ConfigKeys.WORKER_WARM_UP),
         config.get(ConfigKeys.ISOLATE_USERS),
         config.get(ConfigKeys.MIN_USER_ID));
   }

@@ -65,6 +65,7 @@ public final class WorkerServer implements AutoCloseable {
             .setScratchLimitBytes(
                 options.scratchLimitBytes().orElseGet(disks.getHome()::computeDefaultScratchLimit))
             .setOffLoopback(isOffLoopback)
+            .setWarmsUp(options.warmsUp().orElse(isOffLoopback))
             .setIsolatesUsers(options.isolatesUsers())
             .setSlotCount(options.slotCount())
             .build();

@@ -1,12 +1,12 @@
 package dev.millrace.engine.codec;
 
-import java.math.BigDecimal;
 import dev.millrace.api.Text;
 import dev.millrace.api.TextAccess;
 import dev.millrace.api.internal.Utf8;
 import dev.millrace.engine.program.RecordBatch;
 import java.lang.reflect.Field;
 import java.lang.reflect.RecordComponent;
+import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;

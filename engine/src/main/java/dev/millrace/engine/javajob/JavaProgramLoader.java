@@ -76,6 +76,14 @@ public final class JavaProgramLoader {
     }
   }
 
+  /** Returns the program of one of the engine's own classes, which keeps no state. */
+  public static JobProgram wrapClass(Class<?> jobClass, Path artifactDirectory) {
+    return new JavaProgram(
+        new JobCode(JobClass.inspect(jobClass), false),
+        new JobParameters(Map.of()),
+        new SideFiles(artifactDirectory));
+  }
+
   /** Runs {@code step}, and throws its failure as a {@link TaskFailure}. */
   static <T> T translateFailures(String className, LoadStep<T> step) {
     try {

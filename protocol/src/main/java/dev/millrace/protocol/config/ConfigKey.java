@@ -16,9 +16,13 @@ public record ConfigKey<T>(String name, @Nullable String defaultText, Function<S
   }
 
   static ConfigKey<Boolean> ofFlag(String name) {
+    return ofFlag(name, "false");
+  }
+
+  static ConfigKey<Boolean> ofFlag(String name, @Nullable String defaultText) {
     return new ConfigKey<>(
         name,
-        "false",
+        defaultText,
         text ->
             switch (text) {
               case "true" -> true;

@@ -115,6 +115,14 @@ public final class ConfigKeys {
   public static final ConfigKey<String> WORKER_EXECUTOR_OPTIONS =
       registerKey(ofText("worker.executor-options", null));
 
+  /**
+   * Whether a new executor spends its first idle seconds on built-in jobs, which shortens its first
+   * real job ({@code journal/data-path-warm-up.md}). If absent, it is off for a worker on loopback:
+   * a local cluster is often stopped before it has repaid that CPU time. Turn it on if it stays up.
+   */
+  public static final ConfigKey<Boolean> WORKER_WARM_UP =
+      registerKey(ofFlag("worker.warm-up", null));
+
   private ConfigKeys() {}
 
   static Map<String, ConfigKey<?>> getKeysByName() {

@@ -107,6 +107,7 @@ class IsolationIT {
                 worker.port = 0
                 worker.slots = 2
                 worker.task-memory = 128m
+                worker.warm-up = true
                 worker.executor-options = %s
                 """
                     .formatted(controlPort, controlPort, httpPort, hdfs.kerberosOption));

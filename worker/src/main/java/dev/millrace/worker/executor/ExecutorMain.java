@@ -62,7 +62,7 @@ public final class ExecutorMain {
     while (true) {
       ExecutorCommand command = readCommand(input);
       switch (command.getBodyCase()) {
-        case BECOME_USER -> identity.becomeUser(command.getBecomeUser());
+        case BECOME_USER -> taskThread.becomeUser(command.getBecomeUser());
         case DEFINE_JOB -> {
           DefineJob definition = command.getDefineJob();
           identity.requireOwnJob(definition);

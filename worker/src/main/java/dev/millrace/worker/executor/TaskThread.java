@@ -5,8 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.millrace.engine.memory.TaskMemory;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.engine.segment.SegmentEncoding;
 import dev.millrace.engine.task.PendingResult;
 import dev.millrace.engine.task.TaskResources;
+import dev.millrace.engine.warmup.WarmUp;
 import dev.millrace.protocol.AttemptNames;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.AttemptResult;
@@ -14,6 +16,7 @@ import dev.millrace.protocol.message.ExecutorReport;
 import dev.millrace.protocol.message.ExecutorSettings;
 import dev.millrace.protocol.message.GroupMember;
 import dev.millrace.protocol.message.RunAttempt;
+import dev.millrace.protocol.message.TaskAccount;
 import dev.millrace.protocol.transport.MessageSender;
 import dev.millrace.storage.Storage;
 import dev.millrace.worker.core.Failures;
@@ -22,9 +25,16 @@ import dev.millrace.worker.process.ExecutorJvmOptions;
 import dev.millrace.worker.process.HeapTrimmer;
 import dev.millrace.worker.shuffle.ShuffleLimits;
 import dev.millrace.worker.shuffle.client.ConnectionPool;
+import java.io.IOException;
 import java.io.PrintStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -35,6 +45,7 @@ import org.jspecify.annotations.Nullable;
 final class TaskThread {
   private static final long HEAP_RESERVE_BYTES = 256L << 20;
   private static final long HEAP_SLACK_BYTES = 16L << 20;
+  private static final Duration WARM_UP_DELAY = Duration.ofSeconds(1);
 
   /** Each file that is not durable yet holds buffers and connections of the storage client. */
   private static final int MAX_SYNCING_MEMBER_COUNT = 3;
@@ -52,6 +63,9 @@ final class TaskThread {
   private final LeakDetector leakDetector = new LeakDetector(threadGroup);
   private final AttemptMonitor monitor;
   private final HeapTrimmer heapTrimmer;
+  private final WarmUp warmUp;
+  private final Set<ExecutorJob> openJobs = new HashSet<>();
+  private boolean needsWarmUp;
   private TaskMemory memory;
   private boolean hasRunSinceCleanup;
   private final AtomicReference<@Nullable RunningGroup> latestGroup = new AtomicReference<>();
@@ -66,6 +80,14 @@ final class TaskThread {
     this.reports = reports;
     this.taskOutput = taskOutput;
     memory = createMemory(settings);
+    needsWarmUp = settings.getWarmsUp();
+    warmUp =
+        new WarmUp(
+            Path.of(System.getProperty("java.io.tmpdir")),
+            settings.getOffLoopback()
+                ? SegmentEncoding.forNetwork(new byte[32])
+                : SegmentEncoding.LOOPBACK,
+            actions::isEmpty);
     connections =
         new ConnectionPool(ShuffleLimits.MAX_IDLE_CONNECTIONS_PER_WORKER / settings.getSlotCount());
     heapTrimmer =
@@ -85,6 +107,26 @@ final class TaskThread {
     var group = new RunningGroup(job, command, reports, taskOutput);
     latestGroup.set(group);
     actions.add(() -> runGroup(group));
+    warmUp.cancelTask();
+  }
+
+  /**
+   * Changes the user between actions, so that root has no files in the user's temporary directory.
+   */
+  void becomeUser(TaskAccount account) {
+    var change =
+        new FutureTask<>(
+            () -> {
+              identity.becomeUser(account);
+              return account;
+            });
+    actions.add(change);
+    warmUp.cancelTask();
+    try {
+      change.get();
+    } catch (ExecutionException | InterruptedException e) {
+      throw new IllegalStateException("the executor cannot become " + account.getName(), e);
+    }
   }
 
   void cancelAttempt(AttemptId id) {
@@ -108,6 +150,7 @@ final class TaskThread {
   void submitRemoval(ExecutorJob job) {
     actions.add(
         () -> {
+          openJobs.remove(job);
           programs.closeProgram(job);
           children.killAll();
           connections.closeIdleConnections(ShuffleLimits.CLIENT_IDLE_TIMEOUT);
@@ -139,10 +182,13 @@ final class TaskThread {
   private void runActions() {
     while (true) {
       try {
-        Runnable action =
-            actions.poll(ShuffleLimits.CLIENT_IDLE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+        boolean canWarmUp = needsWarmUp && openJobs.isEmpty();
+        Duration timeout = canWarmUp ? WARM_UP_DELAY : ShuffleLimits.CLIENT_IDLE_TIMEOUT;
+        Runnable action = actions.poll(timeout.toMillis(), TimeUnit.MILLISECONDS);
         if (action != null) {
           action.run();
+        } else if (canWarmUp) {
+          continueWarmUp();
         } else if (hasRunSinceCleanup) {
           releaseIdleResources();
         }
@@ -152,7 +198,18 @@ final class TaskThread {
     }
   }
 
+  private void continueWarmUp() {
+    hasRunSinceCleanup = true;
+    try {
+      needsWarmUp = !warmUp.runWhileIdle(memory);
+    } catch (IOException | TaskFailure e) {
+      needsWarmUp = false;
+      System.err.println("The executor's warm-up failed, so its first job is slower: " + e);
+    }
+  }
+
   private void runGroup(RunningGroup group) {
+    openJobs.add(group.job);
     leakDetector.findConflict(group.job).ifPresent(this::waitForReplacement);
     hasRunSinceCleanup = true;
     monitor.setGroup(group);
