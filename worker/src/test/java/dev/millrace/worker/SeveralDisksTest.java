@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.millrace.protocol.message.AttemptEnded;
+import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.DefineJob;
@@ -120,6 +121,28 @@ final class SeveralDisksTest {
         .filteredOn(AttemptEnded::hasFailure)
         .extracting(ended -> ended.getFailure().getCause())
         .containsExactly(FailureCause.WORKER_FAULT);
+  }
+
+  @Test
+  void taskTimeoutHoldsForAnAttemptThatCannotStartOnABlockedDisk() throws Exception {
+    DefineJob sleeping = worker.defineJob(worker.createStreamingJob("sleep 100").setMapCount(4));
+    for (int mapIndex = 0; mapIndex < 4; mapIndex++) {
+      worker.startMap(sleeping, mapIndex, "a");
+    }
+    // Opening a FIFO blocks the write probe.
+    Path probe = directory.resolve("data/probe");
+    await().until(() -> new ProcessBuilder("mkfifo", probe.toString()).start().waitFor() == 0);
+    try {
+      DefineJob waiting =
+          worker.defineJob(worker.createStreamingJob("cat").setNoProgressTimeoutMillis(500));
+
+      AttemptFailure failure = worker.runMap(waiting, 0, "a").getFailure();
+
+      assertThat(failure.getCause()).isEqualTo(FailureCause.WORKER_FAULT);
+      assertThat(failure.getMessage()).contains("does not respond");
+    } finally {
+      Files.readAllBytes(probe);
+    }
   }
 
   @Test

@@ -130,6 +130,7 @@ public final class CoordinatorServer implements AutoCloseable {
 
   private void alternateRoles() {
     List<Thread> eventLoops = new ArrayList<>();
+    long delayMillis = 0;
     for (boolean starting = true; ; starting = false) {
       eventLoops.removeIf(eventLoop -> !eventLoop.isAlive());
       if (eventLoops.size() > MAX_HUNG_THREADS) {
@@ -139,14 +140,18 @@ public final class CoordinatorServer implements AutoCloseable {
       }
       RetryBackoff backoff = new RetryBackoff();
       try {
-        backoff.sleepUnlessCancelled(starting ? 0 : config.getLogHeartbeatMillis() / 2);
+        backoff.sleepUnlessCancelled(delayMillis);
+        delayMillis = config.getLogHeartbeatMillis() / 2;
         try (Leader leader =
             new Leader(
                 config, storage, jobStorages, standby.awaitElection(identity, starting, backoff))) {
           LOG.info("Coordinator {} is the leader", identity.getCoordinatorId());
           role.becomeLeader(leader, identity.getHttpUrl());
           eventLoops.add(leader.getEventLoopThread());
-          leader.leadCluster(role::isIsolated);
+          if (leader.leadCluster(role::isIsolated)) {
+            // A standby without a hung thread is the better successor.
+            delayMillis = config.getSuspicionMillis();
+          }
         }
       } catch (InterruptedException | LeadershipLostException e) {
         return;

@@ -113,15 +113,19 @@ final class Leader implements AutoCloseable {
         new StorageOperationRunner(storage, config.stateDirectory(), artifacts, new SecureRandom());
   }
 
-  /** Starts the leader's threads, and returns when leadership is lost or the event loop hangs. */
-  void leadCluster(BooleanSupplier isolated) throws InterruptedException {
+  /**
+   * Starts the leader's threads, and returns false when leadership is lost or true after a hang.
+   */
+  boolean leadCluster(BooleanSupplier isolated) throws InterruptedException {
     Thread.ofPlatform().daemon().name("log-writer").start(() -> writeLog(isolated));
     taskLogThread.start();
     eventLoopThread.start();
     try {
-      if (watchdog.awaitHang(eventLoopThread)) {
+      boolean hasHung = watchdog.awaitHang(eventLoopThread);
+      if (hasHung) {
         resignAfterHang();
       }
+      return hasHung;
     } catch (InterruptedException e) { // The process is stopping.
       log.compactBeforeStop(FINAL_COMPACTION_TIMEOUT_MILLIS);
       throw e;
