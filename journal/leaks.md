@@ -93,3 +93,7 @@ that freed less and less. The serial collector has no overhead limit.
 | Chosen: load the beans at 70%, and halt with the JVM's own message after two futile collections | The worker appends the key and the partition's size from the latest progress report. The second such failure ends the job |
 
 The same job now fails after 25 s, of which its map takes about 8.
+
+The guard and the JVM race: on a loaded machine the JVM once gave up first, and the same job then failed with other words. That did not recur in 44
+runs, five of them with the guard's thread at idle priority, but a job that allocates large arrays always ends that way. Neither can be made to win,
+so the worker gives a full heap one description.

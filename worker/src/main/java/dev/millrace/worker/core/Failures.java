@@ -1,5 +1,6 @@
 package dev.millrace.worker.core;
 
+import java.util.List;
 import dev.millrace.protocol.config.ByteSizes;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.FailureCause;
@@ -26,6 +27,9 @@ public final class Failures {
   // What -XX:+ExitOnOutOfMemoryError prints before the JVM exits.
   private static final Pattern OUT_OF_MEMORY =
       Pattern.compile("Terminating due to (java.lang.OutOfMemoryError.*)");
+  // Timing decides whether the JVM or the executor's HeapGuard notices a full heap first.
+  private static final List<String> FULL_HEAP_REASONS = List.of("Java heap space", "GC overhead limit exceeded");
+
   private static final int SIGNAL_EXIT_BASE = 128;
   private static final Map<Integer, String> TERMINATION_SIGNALS =
       Map.of(1, "SIGHUP", 2, "SIGINT", 9, "SIGKILL", 15, "SIGTERM");
@@ -67,7 +71,7 @@ public final class Failures {
           "the task exceeded its memory limit of "
               + ByteSizes.formatBytes(taskMemoryBytes)
               + " ("
-              + outOfMemory.group(1)
+              + outOfMemory.group(1).replaceFirst("(" + String.join("|", FULL_HEAP_REASONS) + ").*", String.join(" or ", FULL_HEAP_REASONS))
               + "); keep less data in memory, or raise --task-memory");
     }
     String signal = TERMINATION_SIGNALS.get(exitCode - SIGNAL_EXIT_BASE);
