@@ -90,7 +90,7 @@ public record OutputMerger(
       throws IOException {
     List<RecordCursor> cursors = new ArrayList<>(scanners.size());
     for (SegmentScanner scanner : scanners) {
-      cursors.add(new RecordCursor(scanner.openNextSegment(codec), MAX_FIELD_BYTES));
+      cursors.add(scanner.openNextSegment(codec, MAX_FIELD_BYTES));
     }
     var merged = new MergedRecords(cursors);
     ShuffleTotals correction = ShuffleTotals.ZERO;

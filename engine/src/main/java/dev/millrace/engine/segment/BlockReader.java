@@ -29,14 +29,14 @@ public final class BlockReader {
 
   private final SegmentCodec codec;
   private final BlockSealer sealer;
-  private final SegmentIdentity identity;
-  private final long length;
+  private SegmentIdentity identity;
+  private long length;
   private final @Nullable InputStream input;
   private byte[] window;
   private int position;
   private int limit;
   private long unreadBytes;
-  private final TagChain chain;
+  private TagChain chain;
   private byte[] decoded = EMPTY;
   private int maxDecodedLength;
   private @Nullable SegmentSummary summary;
@@ -85,9 +85,23 @@ public final class BlockReader {
     limit = input == null ? offset + (int) length : 0;
     unreadBytes = input == null ? 0 : length;
     sealer = codec.getSealer(identity);
+    chain = readPreamble(); }
+
+  /** Moves a reader of an array to another segment of the same output in that array. */
+  void moveToSegment(SegmentIdentity next, int offset, int nextLength) throws IOException {
+    identity = next;
+    length = nextLength;
+    position = offset;
+    limit = offset + nextLength;
+    summary = null;
+    chain = readPreamble();
+  }
+
+  private TagChain readPreamble() throws IOException {
     requireBytes(sealer.getPreambleBytes() + 1);
-    chain = sealer.readChain(identity, this.window, position);
+    TagChain first = sealer.readChain(identity, window, position);
     position += sealer.getPreambleBytes();
+    return first;
   }
 
   SegmentIdentity getIdentity() {

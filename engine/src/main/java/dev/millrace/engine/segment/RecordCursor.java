@@ -48,6 +48,12 @@ public final class RecordCursor extends SortedRecords {
     sourceIndex = blocks.getIdentity().mapIndex();
   }
 
+  /** See {@link BlockReader#moveToSegment}. {@link #nextKey} must have returned false. */
+  void moveToSegment(SegmentIdentity next, int offset, int length) throws IOException {
+    blocks.moveToSegment(next, offset, length);
+    recordCount = 0;
+  }
+
   /** Returns the segment's summary, once {@link #nextKey} has returned false. */
   public SegmentSummary getSummary() {
     return blocks.getSummary();

@@ -1,5 +1,6 @@
 package dev.millrace.engine.segment;
 
+import org.jspecify.annotations.Nullable;
 import dev.millrace.engine.memory.TaskMemory;
 import java.io.Closeable;
 import java.io.IOException;
@@ -30,6 +31,9 @@ public final class SegmentScanner implements Closeable {
   private long bufferEnd;
   private int nextPartition;
 
+/** Reads each segment that fits in the buffer, because a merge may read millions of them. */
+private @Nullable RecordCursor bufferCursor;
+
   /** Opens the output of one map, or the merged output of several. */
   public SegmentScanner(Path path, int[] mapIndexes, int partitionCount) throws IOException {
     firstIdentity = SegmentIdentity.ofMaps(mapIndexes, 0);
@@ -46,8 +50,8 @@ public final class SegmentScanner implements Closeable {
     return firstIdentity.withPartition(nextPartition - 1);
   }
 
-  /** Opens the next segment. The previous one must have been read to its end. */
-  public BlockReader openNextSegment(SegmentCodec codec) throws IOException {
+  /** Opens the next segment. The previous one must have been read to its end, with the same arguments. */
+  public RecordCursor openNextSegment(SegmentCodec codec, int maxFieldBytes) throws IOException {
     int index = nextPartition % WINDOW_SEGMENT_COUNT;
     if (index == 0) {
       offsets =
@@ -60,15 +64,20 @@ public final class SegmentScanner implements Closeable {
     int capacity = buffer.length - TaskMemory.PADDING_BYTES;
     if (length > capacity) {
       InputStream input = Channels.newInputStream(file.getChannel().position(offset));
-      return new BlockReader(codec, getIdentity(), input, length);
+      return new RecordCursor(new BlockReader(codec, getIdentity(), input, length), maxFieldBytes);
     }
     if (offset + length > bufferEnd) {
       bufferOffset = offset;
       bufferEnd = Math.min(offset + capacity, file.getLength());
       file.readFully(offset, ByteBuffer.wrap(buffer, 0, (int) (bufferEnd - offset)));
     }
-    return new BlockReader(
-        codec, getIdentity(), buffer, (int) (offset - bufferOffset), (int) length);
+    int start = (int) (offset - bufferOffset);
+    if (bufferCursor == null) {
+      bufferCursor = new RecordCursor(new BlockReader(codec, getIdentity(), buffer, start, (int) length), maxFieldBytes);
+    } else {
+      bufferCursor.moveToSegment(getIdentity(), start, (int) length);
+    }
+    return bufferCursor;
   }
 
   @Override

@@ -129,16 +129,19 @@ class TaskLimitsTest {
     worker.partitionCount = 100_000;
     Path file = worker.runMap(createNumberingProgram(1, 10, 10), 0).file();
     var threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
-    new SegmentScanner(file, new int[] {0}, worker.partitionCount).close(); // Loads the classes.
-    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    long allocatedBytes = 0;
 
-    try (var scanner = new SegmentScanner(file, new int[] {0}, worker.partitionCount);
+    // The first round loads classes.
+    for (int round = 0; round < 2; round++) {
+      long startBytes = threads.getCurrentThreadAllocatedBytes();
+      try (var scanner = new SegmentScanner(file, new int[] {0}, worker.partitionCount);
         var codec = new SegmentCodec(worker.encoding)) {
-      scanner.openNextSegment(codec);
+        scanner.openNextSegment(codec, 100);
+      }
+      allocatedBytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
     }
 
-    assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
-        .isLessThan(SegmentScanner.MAX_MEMORY_BYTES);
+    assertThat(allocatedBytes).isLessThan(SegmentScanner.MAX_MEMORY_BYTES);
   }
 
   @Test
