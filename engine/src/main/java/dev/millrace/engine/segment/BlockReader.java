@@ -85,7 +85,8 @@ public final class BlockReader {
     limit = input == null ? offset + (int) length : 0;
     unreadBytes = input == null ? 0 : length;
     sealer = codec.getSealer(identity);
-    chain = readPreamble(); }
+    chain = readPreamble();
+  }
 
   /** Moves a reader of an array to another segment of the same output in that array. */
   void moveToSegment(SegmentIdentity next, int offset, int nextLength) throws IOException {

@@ -1,6 +1,5 @@
 package dev.millrace.engine.segment;
 
-import org.jspecify.annotations.Nullable;
 import dev.millrace.engine.memory.TaskMemory;
 import java.io.Closeable;
 import java.io.IOException;
@@ -8,6 +7,7 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /** Reads all segments of a {@link MapOutputFile} in partition order. */
 public final class SegmentScanner implements Closeable {
@@ -31,8 +31,8 @@ public final class SegmentScanner implements Closeable {
   private long bufferEnd;
   private int nextPartition;
 
-/** Reads each segment that fits in the buffer, because a merge may read millions of them. */
-private @Nullable RecordCursor bufferCursor;
+  /** Reads each segment that fits in the buffer, because a merge may read millions of them. */
+  private @Nullable RecordCursor bufferCursor;
 
   /** Opens the output of one map, or the merged output of several. */
   public SegmentScanner(Path path, int[] mapIndexes, int partitionCount) throws IOException {
@@ -50,7 +50,10 @@ private @Nullable RecordCursor bufferCursor;
     return firstIdentity.withPartition(nextPartition - 1);
   }
 
-  /** Opens the next segment. The previous one must have been read to its end, with the same arguments. */
+  /**
+   * Opens the next segment. The previous one must have been read to its end, with the same
+   * arguments.
+   */
   public RecordCursor openNextSegment(SegmentCodec codec, int maxFieldBytes) throws IOException {
     int index = nextPartition % WINDOW_SEGMENT_COUNT;
     if (index == 0) {
@@ -73,7 +76,9 @@ private @Nullable RecordCursor bufferCursor;
     }
     int start = (int) (offset - bufferOffset);
     if (bufferCursor == null) {
-      bufferCursor = new RecordCursor(new BlockReader(codec, getIdentity(), buffer, start, (int) length), maxFieldBytes);
+      bufferCursor =
+          new RecordCursor(
+              new BlockReader(codec, getIdentity(), buffer, start, (int) length), maxFieldBytes);
     } else {
       bufferCursor.moveToSegment(getIdentity(), start, (int) length);
     }

@@ -135,7 +135,7 @@ class TaskLimitsTest {
     for (int round = 0; round < 2; round++) {
       long startBytes = threads.getCurrentThreadAllocatedBytes();
       try (var scanner = new SegmentScanner(file, new int[] {0}, worker.partitionCount);
-        var codec = new SegmentCodec(worker.encoding)) {
+          var codec = new SegmentCodec(worker.encoding)) {
         scanner.openNextSegment(codec, 100);
       }
       allocatedBytes = threads.getCurrentThreadAllocatedBytes() - startBytes;

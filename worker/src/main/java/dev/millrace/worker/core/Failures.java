@@ -1,9 +1,9 @@
 package dev.millrace.worker.core;
 
-import java.util.List;
 import dev.millrace.protocol.config.ByteSizes;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.FailureCause;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -28,7 +28,8 @@ public final class Failures {
   private static final Pattern OUT_OF_MEMORY =
       Pattern.compile("Terminating due to (java.lang.OutOfMemoryError.*)");
   // Timing decides whether the JVM or the executor's HeapGuard notices a full heap first.
-  private static final List<String> FULL_HEAP_REASONS = List.of("Java heap space", "GC overhead limit exceeded");
+  private static final List<String> FULL_HEAP_REASONS =
+      List.of("Java heap space", "GC overhead limit exceeded");
 
   private static final int SIGNAL_EXIT_BASE = 128;
   private static final Map<Integer, String> TERMINATION_SIGNALS =
@@ -71,7 +72,11 @@ public final class Failures {
           "the task exceeded its memory limit of "
               + ByteSizes.formatBytes(taskMemoryBytes)
               + " ("
-              + outOfMemory.group(1).replaceFirst("(" + String.join("|", FULL_HEAP_REASONS) + ").*", String.join(" or ", FULL_HEAP_REASONS))
+              + outOfMemory
+                  .group(1)
+                  .replaceFirst(
+                      "(" + String.join("|", FULL_HEAP_REASONS) + ").*",
+                      String.join(" or ", FULL_HEAP_REASONS))
               + "); keep less data in memory, or raise --task-memory");
     }
     String signal = TERMINATION_SIGNALS.get(exitCode - SIGNAL_EXIT_BASE);

@@ -1,8 +1,9 @@
 package dev.millrace.worker.core;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.millrace.protocol.message.AttemptFailure;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 final class FailuresTest {
   @Test
@@ -14,6 +15,7 @@ final class FailuresTest {
   }
 
   private static AttemptFailure describeExit(String reason) {
-    return Failures.describeExit(3, "Terminating due to java.lang.OutOfMemoryError: " + reason + "\n", 1 << 30);
+    return Failures.describeExit(
+        3, "Terminating due to java.lang.OutOfMemoryError: " + reason + "\n", 1 << 30);
   }
 }

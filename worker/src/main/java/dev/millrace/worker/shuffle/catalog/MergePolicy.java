@@ -17,13 +17,10 @@ public record MergePolicy(int mapCount, int partitionCount) {
   private static final int TINY_SEGMENT_BYTES = 1 << 10;
 
   private static final int MIN_DEMANDED_SEGMENT_COUNT = 4096;
-  private static final long MAX_REMERGED_BYTES = 64 << 20;
+
   private static final int MIN_INPUT_COUNT = 4;
   private static final int MAX_INPUT_COUNT = 256;
-  private static final long MIN_GROUP_BYTES = 8 << 20;
-  private static final long TARGET_SEGMENT_BYTES = 32 << 10;
-  private static final long MIN_IDLE_GROUP_BYTES = 1 << 20;
-  private static final long IDLE_TARGET_SEGMENT_BYTES = 16 << 10;
+  private static final long MIN_BATCH_BYTES = 8 << 20;
 
   /** Returns whether a map's output is merged before any reducer requests it. */
   public boolean isMergedInBackground(long inputBytes, long outputBytes) {
@@ -41,19 +38,10 @@ public record MergePolicy(int mapCount, int partitionCount) {
     return outputCount > 1 && (long) outputCount * partitionCount >= MIN_DEMANDED_SEGMENT_COUNT;
   }
 
-  /** Small groups leave fewer outputs unmerged at the end, but need more levels of merges. */
-  boolean isGroupComplete(int inputCount, long inputBytes, boolean hasIdleProcessors) {
-    long targetBytes =
-        hasIdleProcessors
-            ? Math.max(MIN_IDLE_GROUP_BYTES, partitionCount * IDLE_TARGET_SEGMENT_BYTES)
-            : Math.max(MIN_GROUP_BYTES, partitionCount * TARGET_SEGMENT_BYTES);
+  /** Larger merges give reducers fewer inputs, but leave more outputs unmerged as the maps end. */
+  boolean isBatchComplete(int inputCount, long inputBytes) {
     return inputCount >= MAX_INPUT_COUNT
-        || (inputCount >= MIN_INPUT_COUNT && inputBytes >= targetBytes);
-  }
-
-  /** A longer output may already be on the disk, or push its successor there. */
-  boolean isMergedAgain(long mergedBytes) {
-    return mergedBytes <= MAX_REMERGED_BYTES;
+        || (inputCount >= MIN_INPUT_COUNT && inputBytes >= MIN_BATCH_BYTES);
   }
 
   /** Returns whether most reducers already have an output, so that its merge would be unused. */

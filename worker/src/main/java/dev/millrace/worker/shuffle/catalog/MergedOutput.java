@@ -7,7 +7,7 @@ import java.util.List;
  * The merge of several outputs. It is a cache: discarding it loses nothing.
  *
  * <pre>
- * MERGING --finished--> READY;   either --failed, superseded or a member removed--> OBSOLETE
+ * MERGING --finished--> READY;   either --failed or a member removed--> OBSOLETE
  * </pre>
  */
 public final class MergedOutput extends StoredOutput {
@@ -17,7 +17,6 @@ public final class MergedOutput extends StoredOutput {
     OBSOLETE
   }
 
-  private final List<StoredOutput> inputs;
   private final List<SingleOutput> members;
   private final int[] mapIndexes;
 
@@ -28,18 +27,13 @@ public final class MergedOutput extends StoredOutput {
 
   boolean isFullyRequested;
 
-  MergedOutput(Path file, List<StoredOutput> inputs) {
-    super(file, 0);
-    this.inputs = List.copyOf(inputs);
-    members = inputs.stream().flatMap(input -> input.getMembers().stream()).toList();
+  MergedOutput(Path file, List<SingleOutput> members) {
+    super(file);
+    this.members = List.copyOf(members);
     mapIndexes = members.stream().mapToInt(member -> member.getKey().mapIndex()).toArray();
   }
 
-  public List<StoredOutput> getInputs() {
-    return inputs;
-  }
-
-  @Override
+  /** No two are of the same map. */
   public List<SingleOutput> getMembers() {
     return members;
   }
@@ -47,10 +41,5 @@ public final class MergedOutput extends StoredOutput {
   @Override
   public int[] getMapIndexes() {
     return mapIndexes;
-  }
-
-  @Override
-  int getLevel() {
-    return inputs.getFirst().getLevel() + 1;
   }
 }

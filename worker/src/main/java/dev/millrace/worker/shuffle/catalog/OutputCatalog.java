@@ -3,7 +3,6 @@ package dev.millrace.worker.shuffle.catalog;
 import dev.millrace.worker.shuffle.catalog.MergedOutput.State;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -33,23 +32,17 @@ public final class OutputCatalog {
   private final Actions actions;
   private final Map<OutputKey, SingleOutput> outputs = new HashMap<>();
 
-  /** For each level, the outputs that wait for a background merge, oldest first. */
-  private final List<Set<StoredOutput>> candidatesByLevel = new ArrayList<>();
+  /** The outputs that wait for a background merge, oldest first. */
+  private final Set<SingleOutput> candidates = new LinkedHashSet<>();
 
   private int startedMergeCount;
-  private int runningMergeCount;
+
   private long requestNumber;
   private long version;
-  private boolean hasIdleProcessors;
 
   public OutputCatalog(MergePolicy policy, Actions actions) {
     this.policy = policy;
     this.actions = actions;
-  }
-
-  /** Records whether optional merges would take processor time from tasks. */
-  public void setHasIdleProcessors(boolean hasIdleProcessors) {
-    this.hasIdleProcessors = hasIdleProcessors;
   }
 
   /** Adds a map attempt's file, unless the catalog has it. */
@@ -58,7 +51,7 @@ public final class OutputCatalog {
     if (outputs.putIfAbsent(key, output) == null) {
       version++;
       if (mergesInBackground) {
-        getCandidates(0).add(output);
+        candidates.add(output);
         startBackgroundMerges();
       }
     }
@@ -72,7 +65,7 @@ public final class OutputCatalog {
       if (output.parent != null) {
         discardOutput(output.parent);
       }
-      getCandidates(0).remove(output);
+      candidates.remove(output);
       startBackgroundMerges();
     }
   }
@@ -80,35 +73,22 @@ public final class OutputCatalog {
   /** Returns whether a running merge would still serve enough reducers. */
   public boolean isNeeded(MergedOutput merge) {
     return merge.state == State.MERGING
-        && !policy.isMostlyServed(merge.getInputs().getFirst().servedCount);
+        && !policy.isMostlyServed(merge.getMembers().getFirst().servedCount);
   }
 
-  public void finishMerge(MergedOutput merge, long lengthBytes) {
-    runningMergeCount--;
+  public void finishMerge(MergedOutput merge) {
     if (merge.state == State.OBSOLETE) {
       actions.deleteFile(merge.getFile());
     } else {
       version++;
       merge.state = State.READY;
-      merge.getMembers().forEach(member -> member.parent = merge);
-      for (StoredOutput input : merge.getInputs()) {
-        merge.servedCount = Math.max(merge.servedCount, input.servedCount);
-        if (input instanceof MergedOutput superseded) {
-          superseded.state = State.OBSOLETE;
-          actions.deleteFile(superseded.getFile());
-        }
-      }
-      if (policy.isMergedAgain(lengthBytes)) {
-        getCandidates(merge.getLevel()).add(merge);
-      }
-      merge.lengthBytes = lengthBytes;
+      merge.servedCount = merge.getMembers().getFirst().servedCount;
     }
-    startBackgroundMerges();
   }
 
   /** Ends a merge that has no result. Its inputs are served as they are from now on. */
   public void failMerge(MergedOutput merge) {
-    runningMergeCount--;
+
     rejectOutput(merge);
     actions.deleteFile(merge.getFile());
     startBackgroundMerges();
@@ -127,7 +107,7 @@ public final class OutputCatalog {
    * running merges. Waiting is never needed for a correct response.
    */
   public boolean demandMerges(List<OutputKey> keys) {
-    Set<StoredOutput> unmerged = new LinkedHashSet<>();
+    Set<SingleOutput> unmerged = new LinkedHashSet<>();
     int mergingCount = 0;
     for (OutputKey key : keys) {
       SingleOutput output = outputs.get(key);
@@ -143,7 +123,7 @@ public final class OutputCatalog {
     if (!policy.isWorthWaiting(unmerged.size())) {
       return policy.isWorthWaiting(mergingCount);
     }
-    while (tryStartMerge(unmerged, 0, true)) {}
+    while (tryStartMerge(unmerged, true)) {}
     return true;
   }
 
@@ -206,89 +186,54 @@ public final class OutputCatalog {
     return positions;
   }
 
-  /** Makes the contents of {@code output} candidates again, in the form in which they remain. */
+  /** Makes the members of {@code output} candidates again. */
   private void discardOutput(MergedOutput output) {
-    if (output.parent != null) {
-      discardOutput(output.parent);
-    }
     version++;
-    getCandidates(output.getLevel()).remove(output);
-    boolean isReady = output.state == State.READY;
-    output.state = State.OBSOLETE;
-    for (StoredOutput child : isReady ? output.getMembers() : output.getInputs()) {
-      child.parent = null;
-      child.servedCount = Math.max(child.servedCount, output.servedCount);
-      getCandidates(child.getLevel()).add(child);
-    }
-    if (isReady) {
+    if (output.state == State.READY) {
       actions.deleteFile(output.getFile());
     }
-  }
-
-  /** Merged outputs are merged again one at a time, and only by an idle processor. */
-  private void startBackgroundMerges() {
-    for (int level = 0; level < candidatesByLevel.size(); level++) {
-      Set<StoredOutput> candidates = getCandidates(level);
-      candidates.removeIf(candidate -> !isMergeable(candidate));
-      while ((level == 0 || (hasIdleProcessors && runningMergeCount == 0))
-          && tryStartMerge(candidates, level, false)) {}
+    output.state = State.OBSOLETE;
+    for (SingleOutput member : output.getMembers()) {
+      member.parent = null;
+      member.servedCount = Math.max(member.servedCount, output.servedCount);
+      candidates.add(member);
     }
   }
 
-  /** Takes a group of the first candidates, and merges it. */
-  private boolean tryStartMerge(
-      Collection<StoredOutput> candidates, int level, boolean acceptsPartialGroup) {
-    List<StoredOutput> group = new ArrayList<>();
+  private void startBackgroundMerges() {
+    candidates.removeIf(candidate -> !isMergeable(candidate));
+    while (tryStartMerge(candidates, false)) {}
+  }
+
+  /** Removes a batch from the start of {@code unmerged}, and merges it. */
+  private boolean tryStartMerge(Set<SingleOutput> unmerged, boolean acceptsPartialBatch) {
+    List<SingleOutput> batch = new ArrayList<>();
     Set<Integer> mapIndexes = new HashSet<>();
-    long groupBytes = 0;
+    long batchBytes = 0;
     boolean isComplete = false;
-    for (StoredOutput candidate : candidates) {
-      if (!isComplete && tryAddMaps(candidate, mapIndexes)) {
-        group.add(candidate);
-        groupBytes += candidate.lengthBytes;
-        isComplete =
-            policy.isGroupComplete(
-                group.size(), groupBytes, hasIdleProcessors && !acceptsPartialGroup);
+    for (SingleOutput output : unmerged) {
+      // A worker may hold two attempts of one map, which no request names together.
+      if (!isComplete && mapIndexes.add(output.getKey().mapIndex())) {
+        batch.add(output);
+        batchBytes += output.lengthBytes;
+        isComplete = policy.isBatchComplete(batch.size(), batchBytes);
       }
     }
-    if (!isComplete && !(acceptsPartialGroup && group.size() > 1)) {
+    if (!isComplete && !(acceptsPartialBatch && batch.size() > 1)) {
       return false;
     }
-    Path file = group.getFirst().getFile().resolveSibling("merged-" + startedMergeCount++);
-    var merge = new MergedOutput(file, group);
-    for (StoredOutput input : group) {
-      input.parent = merge;
-      candidates.remove(input);
-      getCandidates(level).remove(input);
+    Path file = batch.getFirst().getFile().resolveSibling("merged-" + startedMergeCount++);
+    var merge = new MergedOutput(file, batch);
+    for (SingleOutput member : batch) {
+      member.parent = merge;
+      unmerged.remove(member);
+      candidates.remove(member);
     }
-    runningMergeCount++;
     actions.startMerge(merge);
     return true;
   }
 
-  /** A worker may hold two attempts of one map, which no request names together. */
-  private static boolean tryAddMaps(StoredOutput output, Set<Integer> mapIndexes) {
-    int[] added = output.getMapIndexes();
-    for (int mapIndex : added) {
-      if (mapIndexes.contains(mapIndex)) {
-        return false;
-      }
-    }
-    for (int mapIndex : added) {
-      mapIndexes.add(mapIndex);
-    }
-    return true;
-  }
-
-  private boolean isMergeable(StoredOutput output) {
-    return !output.getMembers().getFirst().hasFailedMerge
-        && !policy.isMostlyServed(output.servedCount);
-  }
-
-  private Set<StoredOutput> getCandidates(int level) {
-    while (candidatesByLevel.size() <= level) {
-      candidatesByLevel.add(new LinkedHashSet<>());
-    }
-    return candidatesByLevel.get(level);
+  private boolean isMergeable(SingleOutput output) {
+    return !output.hasFailedMerge && !policy.isMostlyServed(output.servedCount);
   }
 }

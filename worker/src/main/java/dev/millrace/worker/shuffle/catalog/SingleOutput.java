@@ -1,13 +1,17 @@
 package dev.millrace.worker.shuffle.catalog;
 
 import java.nio.file.Path;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One map attempt's own file, which stays fetchable after it has been merged. */
 public final class SingleOutput extends StoredOutput {
   private final OutputKey key;
 
+  final long lengthBytes;
   boolean hasFailedMerge;
+
+  /** The running or finished merge that contains this output. */
+  @Nullable MergedOutput parent;
 
   /** The latest request that named this output, and its position in that request. */
   long requestNumber;
@@ -15,7 +19,8 @@ public final class SingleOutput extends StoredOutput {
   int requestPosition;
 
   SingleOutput(OutputKey key, Path file, long lengthBytes) {
-    super(file, lengthBytes);
+    super(file);
+    this.lengthBytes = lengthBytes;
     this.key = key;
   }
 
@@ -24,17 +29,7 @@ public final class SingleOutput extends StoredOutput {
   }
 
   @Override
-  public List<SingleOutput> getMembers() {
-    return List.of(this);
-  }
-
-  @Override
   public int[] getMapIndexes() {
     return new int[] {key.mapIndex()};
-  }
-
-  @Override
-  int getLevel() {
-    return 0;
   }
 }

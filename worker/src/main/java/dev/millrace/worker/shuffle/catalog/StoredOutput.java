@@ -1,36 +1,22 @@
 package dev.millrace.worker.shuffle.catalog;
 
 import java.nio.file.Path;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** A file with one segment for each partition. Any thread may call the public methods. */
 public abstract sealed class StoredOutput permits SingleOutput, MergedOutput {
   private final Path file;
 
-  /** The length of the file; 0 for an unfinished merge. */
-  long lengthBytes;
-
-  /** The unfinished merge that reads this output, or the finished one that contains it. */
-  @Nullable MergedOutput parent;
-
+  /** For how many partitions it has been requested. */
   int servedCount;
 
-  StoredOutput(Path file, long lengthBytes) {
+  StoredOutput(Path file) {
     this.file = file;
-    this.lengthBytes = lengthBytes;
   }
 
   public Path getFile() {
     return file;
   }
 
-  /** Returns the map outputs whose records this file holds. No two are of the same map. */
-  public abstract List<SingleOutput> getMembers();
-
-  /** Returns the index of each member's map. The caller must not modify the array. */
+  /** Returns the maps whose records it holds. The caller must not modify the array. */
   public abstract int[] getMapIndexes();
-
-  /** Returns the number of merges that the records have passed through. */
-  abstract int getLevel();
 }

@@ -5,7 +5,6 @@ import dev.millrace.engine.merge.OutputMerger;
 import dev.millrace.engine.program.Aggregates;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.segment.SegmentEncoding;
-import dev.millrace.engine.stage.IdleProcessors;
 import dev.millrace.protocol.MapFingerprint;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptId;
@@ -41,10 +40,6 @@ public final class JobOutputs {
   /** Shorter than the silence after which a reducer reports its source. */
   private static final Duration MAX_MERGE_WAIT = Duration.ofSeconds(1);
 
-  private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(50);
-  private static final double SAMPLE_WEIGHT = 0.25;
-  private static final double MIN_IDLE_FRACTION = 0.4;
-
   /** The requested attempts, and the parts that cover them. */
   record ResponsePlan(List<OutputKey> keys, List<ResponsePart> parts) {}
 
@@ -65,8 +60,6 @@ public final class JobOutputs {
   private CachedPlan latestPlan =
       new CachedPlan(ByteString.empty(), -1, new ResponsePlan(List.of(), List.of()));
 
-  private long nextSampleNanos = System.nanoTime();
-  private double idleFraction;
   private int writingMergeCount;
   private boolean closed;
 
@@ -96,9 +89,7 @@ public final class JobOutputs {
     boolean mergesInBackground =
         !ended.getIsCopy()
             && policy.isMergedInBackground(result.getInputBytes(), result.getStoredBytes());
-    if (mergesInBackground) {
-      sampleProcessors();
-    }
+
     removedOutputs.remove(key);
     catalog.addOutput(key, file, result.getStoredBytes(), mergesInBackground);
   }
@@ -170,15 +161,6 @@ public final class JobOutputs {
     }
   }
 
-  /** Reads only the kernel's memory. One sample would mislead, because tasks run in bursts. */
-  private void sampleProcessors() {
-    if (System.nanoTime() - nextSampleNanos >= 0) {
-      nextSampleNanos = System.nanoTime() + SAMPLE_INTERVAL.toNanos();
-      idleFraction += SAMPLE_WEIGHT * ((IdleProcessors.areAvailable() ? 1 : 0) - idleFraction);
-      catalog.setHasIdleProcessors(idleFraction >= MIN_IDLE_FRACTION);
-    }
-  }
-
   private void waitForMerges(List<OutputKey> keys) throws InterruptedIOException {
     long deadlineNanos = System.nanoTime() + MAX_MERGE_WAIT.toNanos();
     try {
@@ -196,8 +178,7 @@ public final class JobOutputs {
     synchronized (this) {
       writingMergeCount--;
       if (lengthBytes > 0) {
-        sampleProcessors();
-        catalog.finishMerge(merge, lengthBytes);
+        catalog.finishMerge(merge);
         statistics.recordMerge(lengthBytes, System.nanoTime() - startNanos);
       } else {
         catalog.failMerge(merge);
@@ -218,7 +199,7 @@ public final class JobOutputs {
   /** Returns the length of the file, or 0 if the merge failed. */
   private long writeMergedOutput(MergedOutput merge) {
     List<OutputMerger.Input> inputs =
-        merge.getInputs().stream()
+        merge.getMembers().stream()
             .map(input -> new OutputMerger.Input(input.getFile(), input.getMapIndexes()))
             .toList();
     try {
@@ -237,7 +218,7 @@ public final class JobOutputs {
     @Override
     public void startMerge(MergedOutput output) {
       mergeThreads.submitAction(
-          merger.computeMaxMemoryBytes(output.getInputs().size()), () -> runMerge(output));
+          merger.computeMaxMemoryBytes(output.getMembers().size()), () -> runMerge(output));
     }
 
     @Override

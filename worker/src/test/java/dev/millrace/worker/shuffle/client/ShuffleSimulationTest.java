@@ -101,9 +101,7 @@ final class ShuffleSimulationTest {
         publishLocation(runMap(mapIndex));
       }
       if (random.nextInt(4) == 0) {
-        SimulatedSource source = pickElement(liveSources);
-        source.catalog.setHasIdleProcessors(random.nextBoolean());
-        source.endMerge(mayFail);
+        pickElement(liveSources).endMerge(mayFail);
       }
     }
 

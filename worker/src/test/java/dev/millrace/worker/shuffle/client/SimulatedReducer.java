@@ -2,6 +2,7 @@ package dev.millrace.worker.shuffle.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.protocol.PartitionGroups;
 import dev.millrace.protocol.message.LocationDelta;
 import dev.millrace.protocol.message.MapAttemptList;
 import dev.millrace.worker.shuffle.catalog.MergedOutput;
@@ -19,12 +20,15 @@ import java.util.Random;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The real location table and fetch plan of one reducer, with requests that advance in steps. */
+/**
+ * The real location table and fetch plan of one partition group, with requests that advance in
+ * steps.
+ */
 final class SimulatedReducer {
   /** What the seeds must reach for the invariants to mean anything. */
   enum Situation {
     MERGED_SEGMENT,
-    SEGMENT_MERGED_TWICE,
+
     UNREADABLE_MERGED_OUTPUT,
     MISSING_OUTPUT,
     ABORTED_AFTER_MERGED_SEGMENT
@@ -53,6 +57,7 @@ final class SimulatedReducer {
   private final List<Request> requests = new ArrayList<>();
   private final BitSet consumedMaps = new BitSet();
   private final long segmentBytes;
+  private final int partitionCount;
   private int appliedDeltaCount;
 
   SimulatedReducer(
@@ -61,6 +66,7 @@ final class SimulatedReducer {
     this.situations = situations;
     this.random = random;
     segmentBytes = random.nextInt(5) == 0 ? FetchPlan.LARGE_SEGMENT_BYTES : 1000;
+    partitionCount = 1 + random.nextInt(PartitionGroups.MAX_MEMBER_COUNT);
     locations = new LocationTable(mapCount);
     plan = new FetchPlan(locations, random.nextInt(512));
   }
@@ -114,7 +120,7 @@ final class SimulatedReducer {
       }
       finishRequest(request);
     } else if (parts == null) {
-      request.remainingParts = new ArrayDeque<>(source.planResponse(keys));
+      request.remainingParts = new ArrayDeque<>(source.planResponse(keys, partitionCount));
     } else if (parts.isEmpty()) {
       assertThat(request.answeredPositions.cardinality())
           .as("answered maps")
@@ -138,10 +144,7 @@ final class SimulatedReducer {
         return;
       }
       request.hasMergedSegment = true;
-      situations.add(
-          merged.getInputs().getFirst() instanceof MergedOutput
-              ? Situation.SEGMENT_MERGED_TWICE
-              : Situation.MERGED_SEGMENT);
+      situations.add(Situation.MERGED_SEGMENT);
     }
     for (int position : part.positions()) {
       assertThat(request.answeredPositions.get(position))

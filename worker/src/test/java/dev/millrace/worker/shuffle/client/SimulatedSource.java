@@ -70,7 +70,7 @@ final class SimulatedSource implements OutputCatalog.Actions {
     }
     MergedOutput merge = runningMerges.remove(random.nextInt(runningMerges.size()));
     List<OutputKey> content = new ArrayList<>();
-    for (StoredOutput input : merge.getInputs()) {
+    for (StoredOutput input : merge.getMembers()) {
       content.addAll(files.getOrDefault(input.getFile(), List.of()));
     }
     assertThat(content.stream().map(OutputKey::mapIndex))
@@ -81,14 +81,14 @@ final class SimulatedSource implements OutputCatalog.Actions {
         || (!catalog.isNeeded(merge) && random.nextBoolean())) {
       catalog.failMerge(merge);
     } else {
-      catalog.finishMerge(merge, random.nextLong(1, 20 << 20));
+      catalog.finishMerge(merge);
       if (mayFail && random.nextInt(10) == 0) {
         damagedFiles.add(merge.getFile());
       }
     }
   }
 
-  List<ResponsePart> planResponse(List<OutputKey> keys) {
+  List<ResponsePart> planResponse(List<OutputKey> keys, int partitionCount) {
     if (catalog.demandMerges(keys)) {
       assertThat(runningMerges).as("the merges for which a request waits").isNotEmpty();
       while (random.nextInt(4) > 0) {
@@ -106,10 +106,7 @@ final class SimulatedSource implements OutputCatalog.Actions {
         assertThat(files).as("the files that a new plan uses").containsKey(output.getFile());
       }
     }
-    // Each simulated reducer stands for many.
-    for (int count = random.nextInt(100); count >= 0; count--) {
-      catalog.recordResponse(parts, 1);
-    }
+    catalog.recordResponse(parts, partitionCount);
     return parts;
   }
 
