@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class WorkerDaemon implements AutoCloseable {
   private static final long MAINTENANCE_INTERVAL_MILLIS = 1_000;
   private static final int HEARTBEATS_PER_BUSY_TRIM = 50;
-  private static final long HEAP_SLACK_BYTES = 16L << 20;
+  private static final long HEAP_SLACK_BYTES = 40L << 20;
 
   private final DataDirectories disks;
   private final ExecutorLauncher launcher;
