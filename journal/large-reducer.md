@@ -20,3 +20,18 @@ and says nothing about other workers on the machine.
 to one file.
 
 Merging straight from the sockets would hide the fetch too. It is still rejected, for the reason in [reduce-side-merge.md](reduce-side-merge.md).
+
+## The two threads, measured apart
+
+`bench/run compare regroup --peers none --size 2g --files 16 --split-size 256m --shape dominant_key` at a260eca, on an otherwise idle VM, with a switch for each
+thread. Median seconds of three warm jobs, in three alternating rounds:
+
+| Threads | Seconds | CPU seconds |
+|---|---|---|
+| None | 3.46, 2.87, 3.18 | 18.6, 14.4, 17.5 |
+| Merge only | 3.85, 3.52, 3.47 | 21.8, 20.0, 19.2 |
+| **Write only** | 2.95, 2.42, 2.89 | 18.7, 16.7, 19.1 |
+| Both | 3.16, 2.72, 2.57 | 21.0, 19.7, 18.4 |
+
+The guess was that neither would gain. The merge thread lost 9% to 23% by itself, and is deleted. The writer gained 9% to 16%, and stays, with its
+rule for idle processors. Whether it could run always was not measured.

@@ -84,3 +84,28 @@ single for the reducers that follow, and copies are not merged. Some workers ser
 The simulation covers the catalog and the fetch plan. The daemon's slots, jobs and copies have [their own](worker-state-machine.md).
 
 `ContentHash` was not replaced by hash4j: the log holds digests and totals, so a job that resumes after an upgrade needs the same hash.
+
+## One level, and a bound on memory
+
+One worker of four slots and 1 GB, with partition groups, on a machine with a load average of 90 to 240, so only CPU times mean much. Medians of
+three warm jobs; the variants of one series alternated on one cluster. Every output equalled the generator's own totals.
+
+| Series | Variant | Daemon CPU, s | Its collector, s | Merged MB | Job, s |
+|---|---|---|---|---|---|
+| `String` rollup, 513 x 8 | One level | 1.31 | | 101 | 1.25 |
+| | Small batches and further levels, as with idle processors | 2.07 | | 339 | 1.24 |
+| Sums, 2,628 x 1,000 | A new cursor for each segment | 3.99 | 0.41 | 40 | |
+| The same, one cursor for each input | One level | 3.10 | 0.25 | 40 | |
+| | Further levels | 3.33 | 0.31 | 66 | |
+| | One level, batches of 8 MiB for any reducer count | 3.13 | 0.31 | 41 | |
+| The same, a young generation of 32 MB instead of 8 | One level | 3.13 | 0.17 | 40 | 2.93 |
+| | Further levels | 3.39 | 0.16 | 65 | 2.98 |
+| | **One level, batches of 8 MiB** | 3.01 | 0.17 | 41 | 2.79 |
+
+Further levels saved the reducers 40 to 60 ms in all, for 0.3 to 0.8 s in the daemon. They are deleted, with the rule for idle processors. A batch used to be 32 KiB for each
+reducer, which with 2,000 reducers is more than a worker's whole output, so the merge ran while the reducers waited. The fixed size costs nothing here; its gain on many machines is
+inferred.
+
+A merge held 8 bytes for each input and partition, 205 MB for 256 x 100,000. It now reads 512 offsets at a time. Merges are admitted by their worst case,
+336 KiB an input, because the lengths of keys are unknown beforehand. The other thing that one job could grow without a bound was the
+results that a worker keeps for its next registration. Forgetting old ones would lose map outputs at a failover, so the job fails instead.

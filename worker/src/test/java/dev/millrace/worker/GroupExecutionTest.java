@@ -9,11 +9,14 @@ import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.AttemptPhase;
 import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.DefineJob;
+import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.StartAttempt;
 import dev.millrace.protocol.message.TaskKind;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -53,7 +56,7 @@ final class GroupExecutionTest {
     worker.cancelAttempt(members.get(0));
     worker.cancelAttempt(members.get(2));
     worker.coordinator.waitForPhase(members.get(1), AttemptPhase.FETCHING);
-    publishLocation();
+    publishLocation(0);
 
     assertThat(takeOutcomes()).containsExactly("CANCELLED", "result", "CANCELLED", "result");
   }
@@ -61,7 +64,7 @@ final class GroupExecutionTest {
   @Test
   void interruptOfTheCurrentMemberDoesNotReachTheNext() throws Exception {
     startGroup("sleep");
-    publishLocation();
+    publishLocation(0);
     worker.coordinator.waitForPhase(members.get(1), AttemptPhase.REDUCING);
 
     worker.cancelAttempt(members.get(1));
@@ -79,7 +82,7 @@ final class GroupExecutionTest {
   void chargesOnlyTheMemberThatCausedAFailure(String action, String cause, String laterOutcome)
       throws Exception {
     startGroup(action);
-    publishLocation();
+    publishLocation(0);
 
     List<String> outcomes = takeOutcomes();
 
@@ -87,24 +90,52 @@ final class GroupExecutionTest {
     assertThat(outcomes).endsWith(cause, laterOutcome, laterOutcome);
   }
 
+  @Test
+  void memberRunsAloneIfOnlyItsGroupExceedsTheScratchLimit() throws Exception {
+    int mapCount = 8;
+    job = worker.defineJob(worker.createJavaJob(mapCount).setReducerCount(PARTITION_COUNT));
+    String input =
+        IntStream.range(0, 3000)
+            .mapToObj(index -> index + "x".repeat(1000))
+            .collect(Collectors.joining("\n"));
+    for (int mapIndex = 0; mapIndex < mapCount; mapIndex++) {
+      worker.runMap(job, mapIndex, input);
+      publishLocation(mapIndex);
+    }
+
+    startMembers();
+
+    assertThat(TestWorker.readOutput(job, worker.coordinator.takeEnd(members.getFirst())).lines())
+        .hasSizeBetween(600, 900)
+        .allMatch(row -> row.endsWith("\t" + mapCount));
+    assertThat(worker.coordinator.takeEnd(members.getLast()).getFailure().getCause())
+        .isEqualTo(FailureCause.GROUP_ABORTED);
+  }
+
   /** Gives each partition one key, and the second one that makes the reducer do {@code action}. */
   private void startGroup(String action) throws Exception {
-    StartAttempt.Builder start = StartAttempt.newBuilder();
     for (int partition = 0; partition < PARTITION_COUNT; partition++) {
       keys.add(findKey(partition == 1 ? action + " in reduce" : "key", partition));
+    }
+    worker.runMap(job, 0, String.join("\n", keys));
+    startMembers();
+  }
+
+  private void startMembers() {
+    StartAttempt.Builder start = StartAttempt.newBuilder();
+    for (int partition = 0; partition < PARTITION_COUNT; partition++) {
       members.add(Fixtures.createAttempt(job, TaskKind.REDUCE, partition, 0));
     }
     start.setAttempt(members.getFirst());
     members.stream().skip(1).forEach(id -> start.addFurtherMembersBuilder().setAttempt(id));
-    worker.runMap(job, 0, String.join("\n", keys));
     worker.coordinator.send(CoordinatorMessage.newBuilder().setStartAttempt(start));
   }
 
-  private void publishLocation() {
-    AttemptId map = Fixtures.createAttempt(job, TaskKind.MAP, 0, 0);
+  private void publishLocation(int mapIndex) {
+    AttemptId map = Fixtures.createAttempt(job, TaskKind.MAP, mapIndex, 0);
     worker.coordinator.send(
         CoordinatorMessage.newBuilder()
-            .setLocationDelta(Fixtures.createDelta(0, map, worker.getSource())));
+            .setLocationDelta(Fixtures.createDelta(mapIndex, map, worker.getSource())));
   }
 
   /** Checks the rows of each successful member. */

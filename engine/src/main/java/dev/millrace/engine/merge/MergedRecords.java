@@ -19,11 +19,6 @@ public final class MergedRecords extends SortedRecords {
     tree = new LoserTree(cursors.toArray(RecordCursor[]::new));
   }
 
-  /** Returns the source index of the current value. */
-  public int getSourceIndex() {
-    return tree.getWinner().getSourceIndex();
-  }
-
   /** Writes all records with their source indexes, instead of presenting them. */
   void copyRecords(RecordWriter writer) {
     for (; !tree.isExhausted(); tree.advanceWinner()) {

@@ -3,8 +3,6 @@ package dev.millrace.engine.output;
 import dev.millrace.engine.input.StorageFailures;
 import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.program.TaskFailure;
-import dev.millrace.engine.stage.BackgroundWriter;
-import dev.millrace.engine.stage.IdleProcessors;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageOutput;
 import dev.millrace.storage.StoragePath;

@@ -6,24 +6,20 @@ import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.SortedRecords;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.segment.RecordHasher;
-import dev.millrace.engine.stage.PrefetchedRecords;
 import dev.millrace.engine.task.TaskResult.ReduceSummary;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongPredicate;
 
 /**
  * The records that a reducer is fed. The totals are computed here, after the last merge and from
  * the bytes that the program sees, so they expose a record that any stage lost, repeated or
  * changed. A merged segment supplies the terms of the records that were folded into it.
  */
-final class ReduceInput extends SortedRecords implements AutoCloseable {
+final class ReduceInput extends SortedRecords {
   private static final int MAX_DISPLAYED_KEY_CHARACTERS = 200;
   private static final int MAX_RETAINED_KEY_BYTES = 64 << 10;
 
   private final MergedRecords merged;
-  private final LongPredicate shouldPrefetch;
-
   private final TaskContext context;
   private final AtomicLong publishedRecordCount;
   private final RecordHasher hasher = new RecordHasher();
@@ -37,14 +33,8 @@ final class ReduceInput extends SortedRecords implements AutoCloseable {
   private int heaviestKeyLength;
   private byte[] heaviestKey = new byte[0];
 
-  /** Merging moves to another thread once {@code shouldPrefetch} accepts the consumed count. */
-  ReduceInput(
-      MergedRecords merged,
-      LongPredicate shouldPrefetch,
-      TaskContext context,
-      AtomicLong publishedRecordCount) {
+  ReduceInput(MergedRecords merged, TaskContext context, AtomicLong publishedRecordCount) {
     this.merged = merged;
-    this.shouldPrefetch = shouldPrefetch;
     source = merged;
     this.context = context;
     this.publishedRecordCount = publishedRecordCount;
@@ -85,11 +75,6 @@ final class ReduceInput extends SortedRecords implements AutoCloseable {
 
   @Override
   public boolean nextValue() {
-    if (hasUnreadValues
-        && source instanceof MergedRecords
-        && shouldPrefetch.test(hasher.getRecordCount())) {
-      source = new PrefetchedRecords(merged);
-    }
     if (!source.nextValue()) {
       hasUnreadValues = false;
       return false;
@@ -105,13 +90,6 @@ final class ReduceInput extends SortedRecords implements AutoCloseable {
     publishedRecordCount.setOpaque(hasher.getRecordCount());
     context.checkCancelled();
     return true;
-  }
-
-  @Override
-  public void close() {
-    if (source instanceof PrefetchedRecords prefetched) {
-      prefetched.close();
-    }
   }
 
   ReduceSummary createSummary(SegmentStore.Totals fetched, JobProgram program) {

@@ -5,20 +5,15 @@ import dev.millrace.engine.merge.RunStore;
 import dev.millrace.engine.merge.SegmentStore;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
-import dev.millrace.engine.stage.IdleProcessors;
 import dev.millrace.engine.task.TaskResult.ReduceSummary;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongPredicate;
 
 /** Reduces one partition. {@link #compute} waits until its store has every map's segments. */
 public final class ReduceTask implements Task {
 
-  /** After each such number of records, merging may move to another thread. */
-  private static final int IDLE_CHECK_RECORD_COUNT = 1 << 17;
-
   private final TaskDefinition definition;
-  private final LongPredicate shouldPrefetch;
+
   private final TaskResources resources;
 
   private final TaskContext context;
@@ -28,20 +23,6 @@ public final class ReduceTask implements Task {
 
   /** Creates an attempt. The caller fills and closes {@code segments}, which others may share. */
   public ReduceTask(TaskDefinition definition, TaskResources resources, SegmentStore segments) {
-    this(
-        definition,
-        resources,
-        segments,
-        recordCount ->
-            (recordCount + 1) % IDLE_CHECK_RECORD_COUNT == 0 && IdleProcessors.areAvailable());
-  }
-
-  ReduceTask(
-      TaskDefinition definition,
-      TaskResources resources,
-      SegmentStore segments,
-      LongPredicate shouldPrefetch) {
-    this.shouldPrefetch = shouldPrefetch;
     this.definition = definition;
     this.resources = resources;
     this.segments = segments;
@@ -114,9 +95,8 @@ public final class ReduceTask implements Task {
     segments.awaitSegments(context);
     timer.endPhase("fetch");
     ReduceSummary summary;
-    try (RunStore runs = segments.takePartition(definition.taskIndex());
-        var input =
-            new ReduceInput(runs.mergeAll(), shouldPrefetch, context, consumedRecordCount)) {
+    try (RunStore runs = segments.takePartition(definition.taskIndex())) {
+      var input = new ReduceInput(runs.mergeAll(), context, consumedRecordCount);
       if (definition.verifiesPrefix() && getTotals().recordCount() > 0) {
         verifier.verifyReduce(input.copyPrefix(getTotals().recordCount()));
       }

@@ -225,7 +225,6 @@ class SegmentIntegrityTest {
     var program = new ScriptedProgram(splits);
     List<MapOutput> outputs = worker.runMaps(program);
     for (int trial = 0; trial < 5; trial++) {
-      worker.recordsBeforePrefetching = trial % 2 == 0 ? Long.MAX_VALUE : 0;
       TaskFixture.SingleReduce task = worker.createReduce(program, 0, outputs.size());
       for (int mapIndex = 0; mapIndex < outputs.size(); mapIndex++) {
         deliverSegment(task, mapIndex, outputs.get(mapIndex).readSegment(0));

@@ -62,7 +62,6 @@ class ShuffleModelTest {
             directory, records.pickElement(List.of(8 << 10, 64 << 10, 600 << 10, 8 << 20)));
     worker.encoding = records.pickElement(TaskFixture.listEncodings());
     worker.partitionCount = records.pickElement(List.of(1, 2, 5));
-    worker.recordsBeforePrefetching = records.pickElement(List.of(0L, 7L, 300L, Long.MAX_VALUE));
 
     checkShuffle(worker, program, random);
   }

@@ -64,7 +64,6 @@ final class TaskFixture {
   InputSplit split = new InputSplit(List.of());
   int partitionCount = 1;
   long scratchLimitBytes = Long.MAX_VALUE;
-  long recordsBeforePrefetching = Long.MAX_VALUE;
   boolean verifiesPrefix;
   private int attemptCount;
 
@@ -145,11 +144,7 @@ final class TaskFixture {
   }
 
   ReduceTask createReduce(JobProgram program, int partition, SegmentStore segments) {
-    return new ReduceTask(
-        defineTask(program, partition),
-        getResources(),
-        segments,
-        recordCount -> recordCount >= recordsBeforePrefetching);
+    return new ReduceTask(defineTask(program, partition), getResources(), segments);
   }
 
   SingleReduce createReduce(JobProgram program, int partition, int mapCount) {

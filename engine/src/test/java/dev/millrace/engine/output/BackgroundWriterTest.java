@@ -1,4 +1,4 @@
-package dev.millrace.engine.stage;
+package dev.millrace.engine.output;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

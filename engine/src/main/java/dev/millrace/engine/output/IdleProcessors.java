@@ -1,11 +1,11 @@
-package dev.millrace.engine.stage;
+package dev.millrace.engine.output;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Tells whether another thread would find a processor, which repays the copying that it needs. */
-public final class IdleProcessors {
+final class IdleProcessors {
   private static final Path LOAD_FILE = Path.of("/proc/loadavg");
 
   private IdleProcessors() {}
@@ -13,7 +13,7 @@ public final class IdleProcessors {
   /**
    * Returns whether the other runnable threads leave at least half of this process's processors.
    */
-  public static boolean areAvailable() {
+  static boolean areAvailable() {
     try {
       // The fourth field is RUNNABLE/TOTAL, at this instant.
       int runnableCount = Integer.parseInt(Files.readString(LOAD_FILE).split("[ /]", -1)[3]);

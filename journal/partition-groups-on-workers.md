@@ -1,0 +1,61 @@
+# Partition groups on a worker
+
+**Problem.** Each machine served one request for each reducer, and a read of the disk was long only if 32 reducers happened to arrive together
+([cold-shuffle.md](cold-shuffle.md)). Reducers held their slots while they synced, and a preempted one held its slot for up to 3 s and then lost its executor.
+
+Unless a figure is given, the options below were compared by arithmetic, for 1,800 x 640 tasks and 36 GB on 80 slots.
+
+## Fetching
+
+| Option | Verdict |
+|---|---|
+| Accept each partition's segment by itself | After a cut, the partitions lack different maps, and another source's merged output overlaps what some of them have |
+| **Accept an output's whole range, or none of it** | The fetch plan is unchanged. Ranges in transit must now be reserved in memory |
+
+## Memory
+
+| Option | Verdict |
+|---|---|
+| An equal share for each partition | A skewed partition spills beside free memory |
+| Spill the last partition first | Writes the same bytes as any order, but in ever shorter files |
+| **Spill the largest** | Chosen |
+
+A segment of 31 KB was charged 33 KB for its cursor. Only one partition has cursors at a time, so only the largest such sum is reserved now. A group
+of 434 MiB then fits in the budget of 460.
+
+Grouping must never fail a job that passes without it, so a member that reaches the memory or scratch limit is repeated alone before it is charged.
+
+## Reading
+
+A group's range in one file is 250 KB, and a disk with 200 IOPS transfers 512 KiB in each.
+
+| Option | Reads for each range, best and worst | Bytes, worst |
+|---|---|---|
+| The exact range | 1, 1 | 1x |
+| Aligned chunks of 512 KiB | 0.5, 1.5 | 3x |
+| **Chunks, cut to the adjacent partitions that running requests name** | 0.5, about 1 | 1x, unless a neighbor's pages are evicted before it reaches the file, or it has passed the file |
+
+The shared order of sources is gone: with up to 32 sources all are requested at once. With more, neighbors meet less often, and the range alone sets a read's length.
+
+## Writing a map's output
+
+A segment's last block holds the digest of the whole output, so it was overwritten at the end: 640 small writes into a file of 20 MB. They are free while the
+pages are dirty, and 640 disk writes, against 40 for the file, once the kernel writes back continuously. That may explain the writes of 30 to 70 KB seen under a
+memory limit; it was not confirmed there. A trailer with all last blocks would change the format and need a second read for each range. The output is
+built in free pages instead, at the cost of one copy. One that does not fit still has the small writes.
+
+## Cancelling
+
+| Option | Verdict |
+|---|---|
+| Kill the executor sooner | A thread in a disk write does not die sooner, and the compiled code is lost |
+| Abandon the task's thread, and start another in the same JVM | It later unwinds through user code beside the next task, with shared static state |
+| Move every write to another thread | A handover for each buffer, and `open` still blocks |
+| **Report the end at once, and lend the slot to a temporary executor after 0.3 s** | Covers every kind of blocking. The next attempt pays for a cold JVM only in that case |
+
+The last sync of an output runs on its own thread anyway, and is abandoned.
+
+## Alternating jobs
+
+An executor kept 4 programs and the classes of 8, least recently used first, so with 30 jobs in turn every task would load its classes again. It now keeps 64
+while their files are small. It also read `smaps_rollup`, which walks the page tables, whenever the job changed.
