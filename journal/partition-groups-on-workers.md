@@ -35,6 +35,9 @@ A group's range in one file is 250 KB, and a disk with 200 IOPS transfers 512 Ki
 | Aligned chunks of 512 KiB | 0.5, 1.5 | 3x |
 | **Chunks, cut to the adjacent partitions that running requests name** | 0.5, about 1 | 1x, unless a neighbor's pages are evicted before it reaches the file, or it has passed the file |
 
+That alone was wrong for small outputs. In a night of 60 jobs with 700 MB of page cache, a worker waited for its disk 523 times to serve 4 MB, because the
+reducers of a job came one by one. A read under 128 KiB is now widened to aligned blocks of 256 KiB.
+
 The shared order of sources is gone: with up to 32 sources all are requested at once. With more, neighbors meet less often, and the range alone sets a read's length.
 
 ## Writing a map's output

@@ -37,6 +37,9 @@ record FetchHandler(
 
   private static final int CHUNK_BYTES = ChunkLoader.MAX_CHUNK_BYTES;
 
+  /** A shorter read takes a disk as long. */
+  private static final int MIN_READ_BYTES = 256 << 10;
+
   /** Returns why an authenticated {@code request} cannot be served, if it cannot. */
   Optional<String> findRefusal(FetchRequest request) {
     PartitionRange range = getRange(request);
@@ -132,7 +135,7 @@ record FetchHandler(
 
   /**
    * Reads the part of a chunk that {@code request} and the running requests next to it need. They
-   * then share one long read, and no byte is read for a request that may come too late for it.
+   * then share one long read, and little is read for a request that may come too late for it.
    */
   private void loadChunk(Path path, MapOutputFile file, long chunkOffset, FetchRequest request)
       throws IOException {
@@ -143,6 +146,10 @@ record FetchHandler(
       // A corrupt offset of another partition is left to that partition's request.
       start = Math.clamp(file.readUncheckedOffset(shared.first()), start, end);
       end = Math.clamp(file.readUncheckedOffset(shared.getEnd()), start, end);
+    }
+    if (end - start < MIN_READ_BYTES / 2) {
+      start -= start % MIN_READ_BYTES;
+      end = Math.ceilDiv(end, MIN_READ_BYTES) * MIN_READ_BYTES;
     }
     chunkLoader.loadChunk(path, start, (int) (end - start));
     outputs.getStatistics().recordChunkLoad();
