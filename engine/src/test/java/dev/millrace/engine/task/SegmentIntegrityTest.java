@@ -269,7 +269,7 @@ class SegmentIntegrityTest {
   void digestDependsOnValueOrderButNotOnKeyInterleaving() {
     MapSummary original = mapRecords("a1", "b2", "a3");
 
-    assertThat(mapRecords("b2", "a1", "a3")).isEqualTo(original);
+    assertThat(mapRecords("b2", "a1", "a3")).usingRecursiveComparison().isEqualTo(original);
     assertThat(mapRecords("a3", "b2", "a1").digest()).isNotEqualTo(original.digest());
     assertThat(mapRecords("a3", "b2", "a1").produced()).isEqualTo(original.produced());
     assertThat(mapRecords("a2", "b1", "a3").produced()).isNotEqualTo(original.produced());
