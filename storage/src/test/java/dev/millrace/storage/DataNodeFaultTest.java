@@ -2,7 +2,10 @@ package dev.millrace.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
+import java.nio.channels.FileChannel;
+import java.lang.foreign.Arena;
 import dev.millrace.storage.routing.RoutingStorage;
 import java.io.IOException;
 import java.io.InputStream;
@@ -41,6 +44,8 @@ class DataNodeFaultTest {
 
   private static final List<String> DATANODES =
       List.of("datanode0", "datanode1", "datanode2", "datanode3");
+  private static final String FINALIZED = "finalized/subdir0/subdir0";
+  private static final int POSIX_FADV_DONTNEED = 4;
   private static final byte[] CONTENT = new byte[2 * BLOCK_BYTES - 1];
 
   @TempDir static Path directory;
@@ -130,10 +135,38 @@ class DataNodeFaultTest {
     assertThat(listBlocks().getFirst().getLocations()).hasSize(3);
   }
 
+  @Test
+  void readOfALocalRangeLoadsNoLaterPage() throws Exception {
+    int endOffset = 2_000_000;
+    storage.publishFile(file, Arrays.copyOf(CONTENT, 2 * endOffset));
+    List<Path> blockFiles = findBlockFiles(listBlocks().getFirst(), FINALIZED);
+    for (Path blockFile : blockFiles) {
+      Libc.callWithDescriptor(
+          blockFile,
+          descriptor -> Libc.callFunction("posix_fadvise", descriptor, 0, 0, POSIX_FADV_DONTNEED));
+      assumeFalse(isCached(blockFile, endOffset + 65_536), "the file system cannot evict pages");
+    }
+    InputFile input = InputManifest.pinInputs(storage, List.of(file)).files().getFirst();
+    try (InputStream stream =
+        storage.openPinnedFile(input).openRanges(List.of(new FileRange(1, endOffset - 1)))) {
+      assertThat(stream.readAllBytes()).isEqualTo(Arrays.copyOfRange(CONTENT, 1, endOffset));
+    }
+    for (Path blockFile : blockFiles) {
+      assertThat(isCached(blockFile, endOffset + 65_536)).isFalse();
+    }
+  }
+
+  private static boolean isCached(Path path, long offset) throws IOException {
+    try (FileChannel channel = FileChannel.open(path);
+        Arena arena = Arena.ofConfined()) {
+      return channel.map(FileChannel.MapMode.READ_ONLY, offset, 1, arena).isLoaded();
+    }
+  }
+
   private InputFile writeCorruptFile(int corruptReplicaCount) throws Exception {
     storage.publishFile(file, Arrays.copyOf(CONTENT, 1_000));
     waitForReplicaCount(0, 3);
-    List<Path> blockFiles = findBlockFiles(listBlocks().getFirst(), "finalized/subdir0/subdir0");
+    List<Path> blockFiles = findBlockFiles(listBlocks().getFirst(), FINALIZED);
     for (Path blockFile : blockFiles.subList(0, corruptReplicaCount)) {
       Files.write(blockFile, new byte[1_000]);
     }
@@ -155,7 +188,7 @@ class DataNodeFaultTest {
       byte[] expected =
           Arrays.copyOfRange(
               CONTENT, index * BLOCK_BYTES, Math.min(CONTENT.length, (index + 1) * BLOCK_BYTES));
-      assertThat(findBlockFiles(block, "finalized/subdir0/subdir0"))
+      assertThat(findBlockFiles(block, FINALIZED))
           .hasSizeGreaterThanOrEqualTo(3)
           .allSatisfy(
               path -> assertThat(Arrays.mismatch(Files.readAllBytes(path), expected)).isNegative());

@@ -81,7 +81,7 @@ final class ReadAheadStream extends BulkInputStream {
       for (int index = 0; index < unit.getReceivedChunkCount(); index++) {
         byte[] unread = unit.takeChunk(index);
         if (unread != null) {
-          reader.releaseChunk(unread);
+          reader.chunks.releaseChunk(unread);
         }
       }
     }
@@ -157,7 +157,7 @@ final class ReadAheadStream extends BulkInputStream {
   }
 
   private void releaseCurrentChunk() {
-    reader.releaseChunk(chunk);
+    reader.chunks.releaseChunk(chunk);
     chunk = new byte[0];
     position = 0;
     limit = 0;
@@ -225,7 +225,7 @@ final class ReadAheadStream extends BulkInputStream {
       byte[] received;
       do {
         int length = unit.getChunkLength(chunkIndex);
-        received = reader.allocateChunk(length);
+        received = reader.chunks.allocateChunk(length);
         if (input.readNBytes(received, 0, length) < length) {
           throw new EOFException("a replica ended before offset " + unit.range.getEnd());
         }
@@ -242,13 +242,13 @@ final class ReadAheadStream extends BulkInputStream {
   private synchronized boolean deliverChunk(ReadRequest request, int chunkIndex, byte[] received) {
     ReadUnit unit = request.unit;
     if (!unit.requests.contains(request)) {
-      reader.releaseChunk(received);
+      reader.chunks.releaseChunk(received);
       return false;
     }
     request.byteCount += unit.getChunkLength(chunkIndex);
     meter.reads.addBytes(request.replica.host(), unit.getChunkLength(chunkIndex));
     if (!unit.addChunk(chunkIndex, received)) {
-      reader.releaseChunk(received);
+      reader.chunks.releaseChunk(received);
       return true;
     }
     notifyAll();

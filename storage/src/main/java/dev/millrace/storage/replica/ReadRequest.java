@@ -22,6 +22,6 @@ final class ReadRequest {
   int getLagChunkCount() {
     return unit.getReceivedChunkCount()
         - firstChunkIndex
-        - (int) Math.ceilDiv(byteCount, ReplicaReader.CHUNK_BYTES);
+        - (int) Math.ceilDiv(byteCount, ChunkPool.CHUNK_BYTES);
   }
 }

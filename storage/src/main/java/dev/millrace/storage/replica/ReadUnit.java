@@ -45,7 +45,7 @@ final class ReadUnit {
   }
 
   int getChunkCount() {
-    return Math.toIntExact(Math.ceilDiv(range.length(), ReplicaReader.CHUNK_BYTES));
+    return Math.toIntExact(Math.ceilDiv(range.length(), ChunkPool.CHUNK_BYTES));
   }
 
   int getReceivedChunkCount() {
@@ -57,11 +57,11 @@ final class ReadUnit {
   }
 
   int getChunkLength(int chunkIndex) {
-    return (int) Math.min(ReplicaReader.CHUNK_BYTES, getRangeFrom(chunkIndex).length());
+    return (int) Math.min(ChunkPool.CHUNK_BYTES, getRangeFrom(chunkIndex).length());
   }
 
   FileRange getRangeFrom(int chunkIndex) {
-    long skippedBytes = (long) chunkIndex * ReplicaReader.CHUNK_BYTES;
+    long skippedBytes = (long) chunkIndex * ChunkPool.CHUNK_BYTES;
     return new FileRange(range.offset() + skippedBytes, range.length() - skippedBytes);
   }
 

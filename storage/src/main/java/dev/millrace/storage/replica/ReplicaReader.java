@@ -1,5 +1,7 @@
 package dev.millrace.storage.replica;
 
+import static dev.millrace.storage.replica.ChunkPool.CHUNK_BYTES;
+
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.TransferMeter;
 import java.io.InputStream;
@@ -11,9 +13,6 @@ import java.util.concurrent.ExecutorService;
 
 /** Opens read-ahead streams, and holds the threads, buffers and history that they share. */
 public final class ReplicaReader implements AutoCloseable {
-  /** The step in which requests deliver bytes. It fits in the L2 cache. */
-  static final int CHUNK_BYTES = 256 << 10;
-
   /** Eight units of 4 MiB, each of which a disk reads in several times its seek time. */
   private static final int MAX_WINDOW_BYTES = 32 << 20;
 
@@ -24,7 +23,7 @@ public final class ReplicaReader implements AutoCloseable {
   final AvoidedServers avoidedServers = new AvoidedServers(Duration.ofSeconds(5));
   final int windowBytes;
   final int unitBytes;
-  private final BlockingQueue<byte[]> freeChunks;
+  final ChunkPool chunks;
   private final ExecutorService threads = ReplicaThreads.createPool("replica-read");
 
   /** Creates a reader whose window suits this process's heap. */
@@ -36,7 +35,7 @@ public final class ReplicaReader implements AutoCloseable {
   ReplicaReader(int windowBytes) {
     unitBytes = Math.max(1, windowBytes / WINDOW_UNIT_COUNT / CHUNK_BYTES) * CHUNK_BYTES;
     this.windowBytes = unitBytes * WINDOW_UNIT_COUNT;
-    freeChunks = new ArrayBlockingQueue<>(this.windowBytes / CHUNK_BYTES + WINDOW_UNIT_COUNT);
+    chunks = new ChunkPool(this.windowBytes / CHUNK_BYTES + WINDOW_UNIT_COUNT);
   }
 
   /** Starts to read {@code extents} of the file {@code path}, and returns their concatenation. */
@@ -53,20 +52,5 @@ public final class ReplicaReader implements AutoCloseable {
 
   void runInBackground(Runnable action) {
     threads.execute(action);
-  }
-
-  /** A small chunk is not pooled, so many short ranges hold no more memory than their length. */
-  byte[] allocateChunk(int length) {
-    if (length <= CHUNK_BYTES / 2) {
-      return new byte[length];
-    }
-    byte[] chunk = freeChunks.poll();
-    return chunk == null ? new byte[CHUNK_BYTES] : chunk;
-  }
-
-  void releaseChunk(byte[] chunk) {
-    if (chunk.length == CHUNK_BYTES) {
-      freeChunks.offer(chunk);
-    }
   }
 }

@@ -1,6 +1,6 @@
 package dev.millrace.storage.replica;
 
-import static dev.millrace.storage.replica.ReplicaReader.CHUNK_BYTES;
+import static dev.millrace.storage.replica.ChunkPool.CHUNK_BYTES;
 
 import dev.millrace.storage.FileRange;
 import java.io.EOFException;
@@ -140,7 +140,7 @@ final class ReplicaWrite {
       throws IOException, InterruptedException {
     waitUntil(() -> offset < window.getEndOffset() || offset == block.getEndOffset(), channel);
     synchronized (window) {
-      return offset == block.getEndOffset() ? null : window.findChunk(offset);
+      return offset == block.getEndOffset() ? null : window.acquireChunk(offset);
     }
   }
 
@@ -180,6 +180,7 @@ final class ReplicaWrite {
     context.meter().writes.addBytes(target.host(), chunk.length);
     synchronized (window) {
       offset += chunk.length;
+      window.releaseChunk(chunk);
       window.notifyAll();
     }
     if (sync) {

@@ -23,6 +23,7 @@ public final class ReplicaWriter implements AutoCloseable {
   /** The sum of all open outputs' windows. */
   final AtomicLong bufferedBytes = new AtomicLong();
 
+  final ChunkPool chunks;
   final int windowBytes;
   final int syncIntervalBytes;
   private final ExecutorService threads = ReplicaThreads.createPool("replica-write");
@@ -38,6 +39,7 @@ public final class ReplicaWriter implements AutoCloseable {
   ReplicaWriter(int windowBytes, int syncIntervalBytes, long minTimeoutMillis) {
     this.windowBytes = windowBytes;
     this.syncIntervalBytes = syncIntervalBytes;
+    chunks = new ChunkPool(Math.ceilDiv(windowBytes, ChunkPool.CHUNK_BYTES));
     history = new WriteHistory(minTimeoutMillis);
   }
 

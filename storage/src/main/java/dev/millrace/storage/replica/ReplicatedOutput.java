@@ -1,6 +1,6 @@
 package dev.millrace.storage.replica;
 
-import static dev.millrace.storage.replica.ReplicaReader.CHUNK_BYTES;
+import static dev.millrace.storage.replica.ChunkPool.CHUNK_BYTES;
 
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StorageOutput;
@@ -46,7 +46,7 @@ final class ReplicatedOutput extends StorageOutput {
 
   ReplicatedOutput(ReplicaWriter writer, NewFile file, TransferMeter meter) {
     this.file = file;
-    window = new WriteWindow(writer.bufferedBytes);
+    window = new WriteWindow(writer);
     context = new WriteContext(writer, file, window, meter);
   }
 
@@ -56,7 +56,7 @@ final class ReplicatedOutput extends StorageOutput {
     for (int end = offset + length; offset < end; ) {
       if (chunkLength == 0) {
         long remainingBytes = file.getBlockBytes() - chunkOffset % file.getBlockBytes();
-        chunk = new byte[(int) Math.min(CHUNK_BYTES, remainingBytes)];
+        chunk = remainingBytes < CHUNK_BYTES ? new byte[(int) remainingBytes] : context.writer().chunks.allocateChunk(CHUNK_BYTES);
       }
       int count = Math.min(end - offset, chunk.length - chunkLength);
       System.arraycopy(bytes, offset, chunk, chunkLength, count);

@@ -1,5 +1,7 @@
 package dev.millrace.storage.replica;
 
+import java.util.List;
+import java.util.ArrayList;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -10,12 +12,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteWindow {
   private final TreeMap<Long, byte[]> chunksByOffset = new TreeMap<>();
-  private final AtomicLong totalBytes;
+  private final ReplicaWriter writer;
+
+  /** Has a chunk once for each replica that is sending it, even after it has left the window. */
+  private final List<byte[]> acquiredChunks = new ArrayList<>();
+
   private long endOffset;
 
-  /** Creates an empty window whose bytes count toward {@code totalBytes}. */
-  WriteWindow(AtomicLong totalBytes) {
-    this.totalBytes = totalBytes;
+  WriteWindow(ReplicaWriter writer) {
+    this.writer = writer;
   }
 
   long getByteCount() {
@@ -33,11 +38,15 @@ final class WriteWindow {
   void addChunk(byte[] chunk) {
     chunksByOffset.put(endOffset, chunk);
     endOffset += chunk.length;
-    totalBytes.addAndGet(chunk.length);
+    writer.bufferedBytes.addAndGet(chunk.length);
   }
 
   void removeFirstChunk() {
-    totalBytes.addAndGet(-chunksByOffset.pollFirstEntry().getValue().length);
+    byte[] chunk = chunksByOffset.pollFirstEntry().getValue();
+    writer.bufferedBytes.addAndGet(-chunk.length);
+    if (!acquiredChunks.contains(chunk)) {
+      writer.chunks.releaseChunk(chunk);
+    }
   }
 
   void removeAllChunks() {
@@ -46,7 +55,16 @@ final class WriteWindow {
     }
   }
 
-  byte @Nullable [] findChunk(long offset) {
-    return chunksByOffset.get(offset);
+  /** Returns the chunk at {@code offset}, if any. It stays unchanged until it is released. */
+  byte @Nullable [] acquireChunk(long offset) {
+    byte[] chunk = chunksByOffset.get(offset);
+    if (chunk != null) {
+      acquiredChunks.add(chunk);
+    }
+    return chunk;
+  }
+
+  void releaseChunk(byte[] chunk) {
+    acquiredChunks.remove(chunk);
   }
 }

@@ -69,7 +69,7 @@ class ReadAheadStreamTest {
 
   @Test
   void leavesTwoReplicasThatStopInMidBlock() throws IOException {
-    long stopOffset = ExtentCursor.PROBE_BYTES + (5 << 20) + ReplicaReader.CHUNK_BYTES;
+    long stopOffset = ExtentCursor.PROBE_BYTES + (5 << 20) + ChunkPool.CHUNK_BYTES;
     ReadHook stop =
         (offset, _) -> {
           if (offset >= stopOffset) {

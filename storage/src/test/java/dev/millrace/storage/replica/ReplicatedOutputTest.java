@@ -185,7 +185,7 @@ class ReplicatedOutputTest {
           }
         };
     try (var output = writer.openOutput(new FakeNewFile(SERVERS, hook), new TransferMeter())) {
-      output.write(CONTENT, 0, ReplicaReader.CHUNK_BYTES);
+      output.write(CONTENT, 0, ChunkPool.CHUNK_BYTES);
       heartbeats.await();
     }
   }

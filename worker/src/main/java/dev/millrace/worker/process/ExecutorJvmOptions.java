@@ -31,9 +31,7 @@ public final class ExecutorJvmOptions {
           "-Xlog:all=warning,aot*=off,cds*=off,pagesize=off",
           "--enable-native-access=ALL-UNNAMED",
           "--sun-misc-unsafe-memory-access=allow",
-          "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn",
-          // It warns in the task's log whenever a replica is not on a preferred host and port.
-          "-Dorg.slf4j.simpleLogger.log.org.apache.hadoop.hdfs.DataStreamer=error");
+          "-Dorg.slf4j.simpleLogger.defaultLogLevel=warn");
 
   private static final List<String> FOOTPRINT =
       List.of(
