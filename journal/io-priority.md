@@ -25,7 +25,7 @@ which has one first-in, first-out queue for reads and one for writes.
 | Start the write-back of every map output at once | Not kept. A shuffle that fits in the page cache is now deleted without being written |
 | Keep every queue short, whatever the priority | Kept: syncs every 8 MiB ([replica-writes.md](replica-writes.md)), and `WriteBehind` |
 
-`WriteBehind` starts at half of the kernel's background threshold, and has one step of 8 MiB in flight. The kernel still takes over if maps write faster than the disk for long, or when
-pages reach `vm.dirty_expire_centisecs`. It reads the host's counters, so it does not see a cgroup's own threshold.
+`WriteBehind` starts at half of the kernel's background threshold or expiry time, and has one step of 8 MiB in flight. The kernel still takes over if maps write faster than the disk for long.
+It reads the host's counters, so it does not see a cgroup's own threshold.
 
 Tasks that run at the same time still share disks and links equally.

@@ -7,8 +7,6 @@ import dev.millrace.storage.TransferMeter;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ExecutorService;
 
 /** Opens read-ahead streams, and holds the threads, buffers and history that they share. */

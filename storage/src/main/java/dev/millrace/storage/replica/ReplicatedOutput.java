@@ -56,7 +56,10 @@ final class ReplicatedOutput extends StorageOutput {
     for (int end = offset + length; offset < end; ) {
       if (chunkLength == 0) {
         long remainingBytes = file.getBlockBytes() - chunkOffset % file.getBlockBytes();
-        chunk = remainingBytes < CHUNK_BYTES ? new byte[(int) remainingBytes] : context.writer().chunks.allocateChunk(CHUNK_BYTES);
+        chunk =
+            remainingBytes < CHUNK_BYTES
+                ? new byte[(int) remainingBytes]
+                : context.writer().chunks.allocateChunk(CHUNK_BYTES);
       }
       int count = Math.min(end - offset, chunk.length - chunkLength);
       System.arraycopy(bytes, offset, chunk, chunkLength, count);

@@ -1,9 +1,8 @@
 package dev.millrace.storage.replica;
 
-import java.util.List;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -10,7 +10,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -32,12 +32,13 @@ final class WriteBehind {
   private record StoredFile(File file, long length, long modificationMillis) {}
 
   private final Path root;
-  private final BooleanSupplier needsWriteBack;
+  private final LongSupplier cutoffMillis;
   private final Map<File, Long> writtenBytesByFile = new HashMap<>();
 
-  WriteBehind(Path root, BooleanSupplier needsWriteBack) {
+  /** Creates a writer of the files that were last modified before {@code cutoffMillis}. */
+  WriteBehind(Path root, LongSupplier cutoffMillis) {
     this.root = root;
-    this.needsWriteBack = needsWriteBack;
+    this.cutoffMillis = cutoffMillis;
   }
 
   /**
@@ -45,23 +46,30 @@ final class WriteBehind {
    * interrupted.
    */
   static Thread createThread(Path root) {
-    var writeBehind = new WriteBehind(root, WriteBehind::isKernelNearWriteBack);
+    var writeBehind = new WriteBehind(root, WriteBehind::readCutoffMillis);
     return Thread.ofPlatform()
         .daemon()
         .name("write-behind")
         .unstarted(writeBehind::runUntilInterrupted);
   }
 
-  /** Below half of the kernel's threshold, outputs may be deleted without ever being written. */
-  static boolean isNearWriteBack(List<String> vmstatLines) {
-    long thresholdPageCount = parseCounter(vmstatLines, "nr_dirty_background_threshold ");
-    return parseCounter(vmstatLines, "nr_dirty ")
-        > Math.max(MIN_DIRTY_PAGE_COUNT, thresholdPageCount / 2);
+  /**
+   * Selects files halfway to the kernel's limits on the amount and the age of dirty pages. Until
+   * then, outputs may be deleted without ever being written.
+   */
+  static long computeCutoffMillis(List<String> vmstatLines, long expiryMillis, long nowMillis) {
+    long dirtyPageCount = parseCounter(vmstatLines, "nr_dirty ");
+    if (dirtyPageCount <= MIN_DIRTY_PAGE_COUNT) {
+      return Long.MIN_VALUE;
+    }
+    return dirtyPageCount > parseCounter(vmstatLines, "nr_dirty_background_threshold ") / 2
+        ? Long.MAX_VALUE
+        : nowMillis - expiryMillis / 2;
   }
 
   /** Writes for as long as that is needed, and returns the number of bytes. */
   long writeOldestFiles() {
-    if (!needsWriteBack.getAsBoolean()) {
+    if (cutoffMillis.getAsLong() == Long.MIN_VALUE) {
       return 0;
     }
     List<StoredFile> files = listStoredFiles();
@@ -72,14 +80,15 @@ final class WriteBehind {
     for (StoredFile stored : files) {
       long offset = writtenBytesByFile.getOrDefault(stored.file(), 0L);
       while (offset < stored.length()) {
+        if (Thread.currentThread().isInterrupted()
+            || stored.modificationMillis() >= cutoffMillis.getAsLong()) {
+          return totalBytes;
+        }
         long length = Math.min(STEP_BYTES, stored.length() - offset);
         writeRange(stored.file(), offset, length);
         offset += length;
         totalBytes += length;
         writtenBytesByFile.put(stored.file(), offset);
-        if (Thread.currentThread().isInterrupted() || !needsWriteBack.getAsBoolean()) {
-          return totalBytes;
-        }
       }
     }
     return totalBytes;
@@ -119,11 +128,16 @@ final class WriteBehind {
                 "sync_file_range", descriptor, offset, length, SYNC_FILE_RANGE_WRITE_AND_WAIT));
   }
 
-  private static boolean isKernelNearWriteBack() {
+  private static long readCutoffMillis() {
     try {
-      return isNearWriteBack(Files.readAllLines(Path.of("/proc/vmstat")));
+      String centiseconds =
+          Files.readAllLines(Path.of("/proc/sys/vm/dirty_expire_centisecs")).getFirst();
+      return computeCutoffMillis(
+          Files.readAllLines(Path.of("/proc/vmstat")),
+          10 * Long.parseLong(centiseconds),
+          System.currentTimeMillis());
     } catch (IOException _) {
-      return false;
+      return Long.MIN_VALUE;
     }
   }
 

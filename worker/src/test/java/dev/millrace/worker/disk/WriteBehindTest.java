@@ -10,19 +10,20 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class WriteBehindTest {
   @TempDir Path root;
 
   @Test
   void writesEachOutputOnceFromTheOldestAndOpensNoFileOfATask() throws IOException {
+    createFile("jobs/a/after-cutoff.out", 3, 5_000);
     createFile("jobs/a/new.out", 1, 3_000);
     createFile("jobs/b/old.out", 10, 2_000);
     createFile("jobs/b/tasks/spill", 4, 1_000);
     var remainingStepCount = new AtomicInteger();
-    var writeBehind = new WriteBehind(root, () -> remainingStepCount.getAndDecrement() > 0);
+    var writeBehind =
+        new WriteBehind(
+            root, () -> remainingStepCount.getAndDecrement() >= 0 ? 4_000 : Long.MIN_VALUE);
     assertThat(writeBehind.writeOldestFiles()).isZero();
     for (long expectedMebibytes : new long[] {8, 2, 1, 0}) {
       remainingStepCount.set(1);
@@ -30,15 +31,20 @@ class WriteBehindTest {
     }
   }
 
-  @ParameterizedTest
-  @CsvSource({"200000,400000,false", "200001,400000,true", "30000,20000,false"})
-  void startsAtHalfOfALargeThreshold(int dirtyPageCount, int thresholdPageCount, boolean expected) {
+  @Test
+  void startsHalfwayToTheKernelsLimitsIfManyPagesAreDirty() {
+    assertThat(computeCutoffMillis(30_000, 20_000)).isEqualTo(Long.MIN_VALUE);
+    assertThat(computeCutoffMillis(200_000, 400_000)).isEqualTo(85_000);
+    assertThat(computeCutoffMillis(200_001, 400_000)).isEqualTo(Long.MAX_VALUE);
+  }
+
+  private static long computeCutoffMillis(int dirtyPageCount, int thresholdPageCount) {
     List<String> lines =
         List.of(
             "nr_dirty " + dirtyPageCount,
             "nr_dirty_threshold " + 2 * thresholdPageCount,
             "nr_dirty_background_threshold " + thresholdPageCount);
-    assertThat(WriteBehind.isNearWriteBack(lines)).isEqualTo(expected);
+    return WriteBehind.computeCutoffMillis(lines, 30_000, 100_000);
   }
 
   private void createFile(String name, int mebibytes, long modificationMillis) throws IOException {
