@@ -75,3 +75,25 @@ effect instead: jobs that write still end as soon as they would without that wor
 On a loaded machine, `bench/run scheduler --workers 2000 --jobs 1 --maps 300000 --reducers 2000 --rates 20000` assigned 19,000 tasks a second at a peak
 RSS of 1.4 GB. With three replicas for each split, such a job retains 195 MB at its start and its plan has 14 MB, because blocks name hosts by index and pending tasks are
 one reference in each queue. Admitting it still occupies the event loop twice, for about 0.2 s each.
+
+## Rewritten for saturation
+
+**Problem.** Under saturation the most frequent verdict was a slow CPU, because waits for the local disk counted as computing. Fetches that waited for a disk
+counted against links, and nothing limited the number of slow hosts: 254 of 1,000 workers were suspect once.
+
+| Change | Why |
+|---|---|
+| CPU speed is the thread's time on a processor or in its run queue | Paging and write-back are in neither |
+| One cumulative deficit replaces the counters of slow and fast windows | A burst repays a pause, for every kind of resource |
+| A resource falls behind only if its users wait 1.5 times as long for a byte as its active peers' users | The median rate may come from a quieter moment. It changes no time in the model |
+| Only the slowest 15% of the hosts are slow | It also bounds the bias from leaving their attempts out of the typical duration |
+| The gauge for writes and its long window are gone | The writer now sends to each DataNode separately, and leaves a slow one by itself |
+
+| Wrong guess | What happened | Change |
+|---|---|---|
+| A median needs no protection from slow workers | A low-priority job ran only on them, and so cleared their verdicts: 54.0 s against 45.0 in `FaultExperiment` | Their attempts are left out again |
+| A lone straggler cannot move an estimate | The last fetching reducer filled the window with its own projections, and its backup was priced at 22 s instead of 2: 56 s against 30 | Projections count only while half of the wave is in that step |
+| A fetch's disk can be one more resource on its path | In the real night with 700 MB of page cache, 75 of 79 false verdicts were about links. A seek for a tiny segment costs far more for each byte than a scan does, so the disk did not explain it | While the source waits for its disk, the links are not on the path. Each peer that recovers adds to the evidence needed |
+
+A gauge for the scratch disk gains nothing in either experiment. It stays because without it a slow one adds a wave to a short job (11.6 s against at most 10.3 in `BackupTest`).
+The kernel's device statistics were considered again, as a veto on verdicts. They would suppress every disk verdict where hosts share a kernel, so they were not built.

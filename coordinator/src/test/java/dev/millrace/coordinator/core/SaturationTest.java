@@ -14,6 +14,8 @@ import dev.millrace.coordinator.core.view.AttemptState;
 import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.coordinator.core.view.RefusalReason;
 import dev.millrace.coordinator.core.view.WorkerView;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -67,6 +69,49 @@ class SaturationTest {
     assertThat(model.cluster.getTimeline(job))
         .filteredOn(attempt -> attempt.state() == AttemptState.OUTPUT_LOST)
         .isEmpty();
+  }
+
+  @Test
+  void aBacklogOfJobsWithSmallPageCachesDoesUnderOnePercentOfExtraWork() {
+    DiskBoundCluster model = new DiskBoundCluster(241);
+    model.limitPageCaches(4 << 20);
+    List<ModelJob> jobs = new ArrayList<>();
+    for (int index = 0; index < 8; index++) {
+      ModelJob job = model.createFullShuffle("job-" + index, 80);
+      job.mapCpuMillis = 200;
+      job.segmentBytes = 500;
+      job.reduceCpuMillis = 200;
+      jobs.add(job);
+      model.cluster.submitJob(job);
+      model.cluster.runFor(1_000);
+    }
+
+    AttemptCounts attempts =
+        jobs.stream()
+            .map(job -> model.cluster.awaitCommit(job).attempts())
+            .reduce(AttemptCounts::add)
+            .orElseThrow();
+
+    assertThat(attempts.backupSlotMillis())
+        .as("%s", attempts)
+        .isLessThan(attempts.slotMillis() / 100);
+    assertThat(model.cluster.listAvoidances()).isEmpty();
+  }
+
+  @Test
+  void aSlowSourceCausesNoRerunOrCopyWhileAnotherJobWaitsForSlots() {
+    ModelCluster cluster = ModelCluster.withWorkers(20);
+    cluster.submitJob(new ModelJob("other", 5_000, 0));
+    ModelJob job = new ModelJob("job", 100, 10);
+    job.segmentBytes = 150_000;
+    job.copiesSucceed = true;
+    cluster.workers.getFirst().outboundSlowdown = 200;
+    cluster.submitJob(job);
+    cluster.runFor(8_000);
+
+    assertThat(cluster.workers).allMatch(worker -> worker.countCopies() == 0);
+    assertThat(cluster.awaitCommit(job).attempts().backups()).isZero();
+    assertThat(cluster.listAvoidances()).isNotEmpty();
   }
 
   @Test

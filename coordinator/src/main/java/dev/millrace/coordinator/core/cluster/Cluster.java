@@ -47,9 +47,6 @@ public final class Cluster {
   private final SequencedSet<Host> healthyHosts = new LinkedHashSet<>();
   private final SequencedSet<Host> newlyUnhealthyHosts = new LinkedHashSet<>();
 
-  /** The hosts that are, or since the last check have been, unfit for writes. */
-  private final Set<Host> possiblyUnfitHosts = new LinkedHashSet<>();
-
   private final Set<Worker> healthyWorkers = new HashSet<>();
   private final Set<Worker> suspectWorkers = new LinkedHashSet<>();
 
@@ -149,12 +146,6 @@ public final class Cluster {
         + "m: the largest has "
         + (largestBytes >> 20)
         + "m in all of its slots";
-  }
-
-  /** Returns whether one of several hosts is down, is starting, or has a slow disk or link. */
-  public boolean hasHostUnfitForWrites() {
-    possiblyUnfitHosts.removeIf(host -> host.acceptsReplicas(clock.getActiveMillis()));
-    return hasComparableHosts() && !possiblyUnfitHosts.isEmpty();
   }
 
   /** Returns the hosts that have lost their last healthy worker since the previous call. */
@@ -257,7 +248,6 @@ public final class Cluster {
         && lostHosts.firstEntry().getValue() + LOST_HOST_MILLIS <= nowMillis) {
       Host host = lostHosts.pollFirstEntry().getKey();
       host.forgetLoss();
-      possiblyUnfitHosts.remove(host);
       if (!host.isStorage()) {
         hostsByAlias.remove(host.getName());
       }
@@ -271,7 +261,6 @@ public final class Cluster {
 
   /** Must follow each change of whether one of the host's resources is slow. */
   void reindexHost(Host host) {
-    possiblyUnfitHosts.add(host);
     for (Worker worker : host.getWorkers()) {
       Resource previous = worker.getSlowResource();
       worker.updateSlowResource();
@@ -299,9 +288,6 @@ public final class Cluster {
       suspectWorkers.add(worker);
     } else {
       suspectWorkers.remove(worker);
-    }
-    if (host.isDown()) {
-      possiblyUnfitHosts.add(host);
     }
     idleWorkers.reindexWorker(worker);
   }

@@ -164,6 +164,12 @@ final class Gauge {
     }
   }
 
+  boolean hasRecoveredLately(long nowMillis) {
+    return timeoutMillis > 0
+        && deficitMillis == 0
+        && nowMillis - lastDeficitMillis < MAX_TIMEOUT_MILLIS;
+  }
+
   boolean isUnused(long nowMillis) {
     return nowMillis - lastSampleMillis > MAX_TIMEOUT_MILLIS;
   }

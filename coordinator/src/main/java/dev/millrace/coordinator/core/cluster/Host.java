@@ -75,9 +75,7 @@ public final class Host {
 
   /** Returns whether a DataNode here is expected to store a new block at full speed. */
   public boolean acceptsReplicas(long nowMillis) {
-    return !isDown()
-        && gauges.values().stream().noneMatch(Gauge::isSlow)
-        && nowMillis >= startUpEndMillis;
+    return hasHealthyWorker() && nowMillis >= startUpEndMillis;
   }
 
   Gauge getGauge(Resource resource) {

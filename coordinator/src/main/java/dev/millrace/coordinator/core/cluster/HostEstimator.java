@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 public final class HostEstimator {
   private static final int HEARTBEATS_PER_WINDOW = 2;
 
+  /** Half of a heartbeat interval. */
+  private static final double MIN_SHUFFLE_READ_MILLIS = 100;
+
   private final LogicalClock clock;
   private final Cluster cluster;
   private final PeerComparator comparator = new PeerComparator();
@@ -48,9 +51,12 @@ public final class HostEstimator {
         path.forEach(gauge -> comparator.addContention(gauge, waitMillis));
       }
       case SHUFFLE_READ -> {
+        comparator.addFlow(addDisk(host, List.of()), byteCount, waitMillis);
         // Map output that exceeds the page cache is also written back, which nothing reports.
         comparator.addContention(host.getGauge(Resource.DISK), waitMillis);
-        worker.recordShuffleRead();
+        if (waitMillis >= MIN_SHUFFLE_READ_MILLIS) {
+          worker.recordShuffleRead();
+        }
       }
       case UNRECOGNIZED -> {}
     }
@@ -116,9 +122,10 @@ public final class HostEstimator {
     }
     if (cluster.hasComparableHosts()) {
       Host host = source == null ? null : source.getHost();
-      return addDisk(
-          source != null && source.isServingFromDisk() ? host : null,
-          traceLinks(host, receiver.getHost()));
+      // A seek for a small segment takes far longer than any link.
+      return source != null && source.isServingFromDisk()
+          ? addDisk(host, List.of())
+          : traceLinks(host, receiver.getHost());
     }
     return source != null && isRemote
         ? List.of(

@@ -8,7 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.ToDoubleFunction;
+import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,11 +39,15 @@ final class PeerComparator {
   /** A resource whose users also wait for something else needs this much more evidence. */
   private static final double CONTENTION_FACTOR = 4;
 
+  /** Verdicts that soon end are noise. Each such part of the peers adds to the evidence needed. */
+  private static final double NOISY_RECOVERED_FRACTION = 0.05;
+
   /** One transfer or computation, with the resources that it crosses. */
   private record Flow(List<Gauge> path, double amount, double waitMillis) {}
 
-  /** The medians of one kind of resource. */
-  private record Peers(double rate, double waitMillis, double waitPerByte) {}
+  /** The medians of one kind of resource, and the part of them that has lately stopped lagging. */
+  private record Peers(
+      double rate, double waitMillis, double waitPerByte, double recoveredFraction) {}
 
   private final List<Flow> flows = new ArrayList<>();
   private final Map<Gauge, Gauge.Usage> usages = new LinkedHashMap<>();
@@ -87,14 +91,25 @@ final class PeerComparator {
           }
         });
     for (Resource resource : Resource.values()) {
+      List<Gauge> gauges =
+          streamGauges()
+              .filter(gauge -> gauge.resource == resource && gauge.getRate() > 0)
+              .toList();
       peers.put(
           resource,
           new Peers(
-              computeMedian(resource, Gauge::getRate),
-              computeMedian(resource, gauge -> getUsage(gauge).getWaitMillis()),
+              computeMedian(gauges.stream().mapToDouble(Gauge::getRate)),
               computeMedian(
-                  resource,
-                  gauge -> getUsage(gauge).wasLoaded() ? getUsage(gauge).getWaitPerByte() : 0)));
+                  gauges.stream().map(this::getUsage).mapToDouble(Gauge.Usage::getWaitMillis)),
+              computeMedian(
+                  gauges.stream()
+                      .map(this::getUsage)
+                      .filter(usage -> usage.getWaitMillis() > 0)
+                      .mapToDouble(usage -> usage.wasLoaded() ? usage.getWaitPerByte() : 0)),
+              gauges.stream()
+                  .mapToInt(gauge -> gauge.hasRecoveredLately(nowMillis) ? 1 : 0)
+                  .average()
+                  .orElse(0)));
     }
     usages.replaceAll(
         (gauge, usage) -> {
@@ -125,10 +140,10 @@ final class PeerComparator {
         && (!resource.isLink() || usage.getAmount() >= MIN_LINK_BYTES)
         && !gauge.host.isDown()) {
       boolean isContended = 2 * contentionMillis.getOrDefault(gauge, 0.0) >= busyMillis;
-      gauge.addDeficit(
-          Math.min(deficitMillis, windowMillis) / (isContended ? CONTENTION_FACTOR : 1),
-          speed,
-          nowMillis);
+      double evidenceFactor =
+          (isContended ? CONTENTION_FACTOR : 1)
+              * (1 + median.recoveredFraction() / NOISY_RECOVERED_FRACTION);
+      gauge.addDeficit(Math.min(deficitMillis, windowMillis) / evidenceFactor, speed, nowMillis);
     }
   }
 
@@ -175,18 +190,13 @@ final class PeerComparator {
     return typicalRate > 0 ? gauge.computeRate(getUsage(gauge), windowMillis) / typicalRate : 1;
   }
 
-  private double computeMedian(Resource resource, ToDoubleFunction<Gauge> quantity) {
-    double[] values =
-        streamGauges()
-            .filter(gauge -> gauge.resource == resource && gauge.getRate() > 0)
-            .mapToDouble(quantity)
-            .sorted()
-            .toArray();
+  private static double computeMedian(DoubleStream samples) {
+    double[] values = samples.sorted().toArray();
     return values.length < MIN_COMPARABLE_GAUGES ? 0 : values[values.length / 2];
   }
 
   private Peers getPeers(Resource resource) {
-    return peers.computeIfAbsent(resource, _ -> new Peers(0, 0, 0));
+    return peers.computeIfAbsent(resource, _ -> new Peers(0, 0, 0, 0));
   }
 
   private Gauge.Usage getUsage(Gauge gauge) {

@@ -75,10 +75,13 @@ public final class DurationModel {
     return isCold ? Math.max(warmMillis, cold.estimateMillis(sizeBytes)) : warmMillis;
   }
 
-  /** Queues delay a step for a while, so one that waits for storage must be overdue. */
+  /** Queues delay a step for a while, so one that waits for storage must be further behind. */
   boolean isBehindPeers(ProgressMeter meter, long sizeBytes, boolean isCold, long nowMillis) {
     double expectedMillis = estimateMillis(sizeBytes, isCold);
-    double dueFraction = meter.isWaitingForInput() ? 1 : meter.getFraction();
+    double dueFraction =
+        meter.isWaitingForInput()
+            ? Math.min(1, SLOW_FACTOR * meter.getFraction() + NORMAL_SPREAD - 1)
+            : meter.getFraction();
     return expectedMillis > 0
         && meter.projectStepMillis(nowMillis) >= SLOW_FACTOR * expectedMillis
         && meter.getStepMillis(nowMillis) >= dueFraction * expectedMillis + MIN_DELAY_MILLIS;

@@ -9,6 +9,7 @@ import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.coordinator.core.view.AttemptState;
 import dev.millrace.coordinator.core.view.RefusalReason;
 import dev.millrace.protocol.message.AttemptPhase;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -17,7 +18,6 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The only way to start work that serves nothing but speed: backups, reruns of maps whose output is
@@ -29,13 +29,8 @@ public final class ExtraWorkGate {
   private static final double MIN_GAIN_MILLIS = 250;
   private static final double MIN_GAIN_FRACTION = 0.1;
 
-  /**
-   * Precedes a task's third admission, and doubles. A fixed count could leave it on a slow host.
-   */
-  private static final long MIN_BACKOFF_MILLIS = 2_000;
-
-  private static final double MAX_ADMITTED_TASK_FRACTION = 0.5;
-  private static final int MIN_ADMITTED_TASK_LIMIT = 4;
+  /** Doubles with each attempt of a task. A fixed count could leave the task on a slow host. */
+  private static final long BACKOFF_MILLIS = 250;
 
   /** Disks and links are saturated while more than this part of the slots wait for them. */
   private static final double MAX_WAITING_SLOT_FRACTION = 0.5;
@@ -49,7 +44,7 @@ public final class ExtraWorkGate {
   /** What the jobs of one priority and above use. Lower priorities count as idle capacity. */
   private static final class Load {
     private int heldSlotCount;
-    private int runnableJobCount;
+    private final List<Job> runnableJobs = new ArrayList<>();
     private int fetchingReducerCount;
 
     /** The mean number of attempts that wait for healthy disks and links. */
@@ -57,14 +52,16 @@ public final class ExtraWorkGate {
 
     /** The part of {@link #waitingCount} that is reducers whose maps are unfinished. */
     private double prefetchingCount;
-  }
 
-  private record Admission(long nextMillis, long nextBackoffMillis) {}
+    private boolean hasOtherRunnableJob(Job job) {
+      return runnableJobs.stream().anyMatch(other -> !other.equals(job));
+    }
+  }
 
   private record Refusal(Task task, RefusalReason reason) {}
 
   private static final class StageRecord {
-    private final Map<Task, Admission> admissions = new HashMap<>();
+    private final Map<Task, Long> admissionMillis = new HashMap<>();
     private final Set<Refusal> refusals = new HashSet<>();
   }
 
@@ -132,12 +129,13 @@ public final class ExtraWorkGate {
 
   /** Returns whether a map's output of {@code byteCount} bytes may be copied now. */
   public boolean tryAdmitCopy(Task map, long byteCount) {
-    boolean isRefused =
-        byteCount > SMALL_COPY_BYTES && getLoad(map.getJob()).fetchingReducerCount > 0;
-    if (isRefused) {
-      recordRefusal(map, RefusalReason.LINKS_BUSY);
+    Load load = getLoad(map.getJob());
+    if (load.hasOtherRunnableJob(map.getJob())) {
+      return refuseWork(map, RefusalReason.SLOTS_BUSY);
     }
-    return !isRefused;
+    return byteCount <= SMALL_COPY_BYTES
+        || load.fetchingReducerCount == 0
+        || refuseWork(map, RefusalReason.LINKS_BUSY);
   }
 
   /** Withdraws the work whose cause has gone, and discards the measured load. */
@@ -147,7 +145,9 @@ public final class ExtraWorkGate {
       if (!attempt.isRunning()) {
         backupCauses.remove(attempt);
         if (attempt.getState() == AttemptState.CANCELLED && !attempt.getJob().isRemoved()) {
-          getRecord(attempt.getTask()).admissions.remove(attempt.getTask()); // The backup has won.
+          getRecord(attempt.getTask())
+              .admissionMillis
+              .remove(attempt.getTask()); // The backup has won.
         }
       } else if (!requireNonNull(backupCauses.get(attempt)).getAsBoolean()) {
         backupCauses.remove(attempt);
@@ -175,33 +175,16 @@ public final class ExtraWorkGate {
   }
 
   private boolean tryAdmit(Task task, Worker replaced, double gainMillis) {
-    Map<Task, Admission> admissions = getRecord(task).admissions;
-    RefusalReason reason = findRefusalReason(task, replaced, gainMillis);
-    if (reason == null) {
-      long backoffMillis = admissions.getOrDefault(task, new Admission(0, 0)).nextBackoffMillis();
-      admissions.put(
-          task,
-          new Admission(
-              clock.getActiveMillis() + backoffMillis,
-              Math.max(MIN_BACKOFF_MILLIS, 2 * backoffMillis)));
-    } else {
-      recordRefusal(task, reason);
-    }
-    return reason == null;
-  }
-
-  private @Nullable RefusalReason findRefusalReason(Task task, Worker replaced, double gainMillis) {
     Stage stage = task.getStage();
-    Map<Task, Admission> admissions = getRecord(task).admissions;
-    Admission previous = admissions.get(task);
-    if (previous != null && clock.getActiveMillis() < previous.nextMillis()) {
-      return RefusalReason.TASK_LIMIT;
+    Map<Task, Long> admissionMillis = getRecord(task).admissionMillis;
+    Long previousMillis = admissionMillis.get(task);
+    if (previousMillis != null
+        && clock.getActiveMillis() - previousMillis
+            < BACKOFF_MILLIS * Math.pow(2, task.getStartedCount())) {
+      return refuseWork(task, RefusalReason.TASK_LIMIT);
     }
-    if (previous == null
-        && admissions.size()
-            >= Math.max(
-                MIN_ADMITTED_TASK_LIMIT, MAX_ADMITTED_TASK_FRACTION * stage.getTaskCount())) {
-      return RefusalReason.STAGE_LIMIT;
+    if (previousMillis == null && 2 * admissionMillis.size() > stage.getTaskCount()) {
+      return refuseWork(task, RefusalReason.STAGE_LIMIT);
     }
     Load load = getLoad(task.getJob());
     // A map that is certainly needed precedes its job's reducers, which have to wait for it anyway.
@@ -210,9 +193,13 @@ public final class ExtraWorkGate {
             && (replaced.isSilent() ? gainMillis >= MAX_PAUSE_MILLIS : replaced.isSuspect());
     double waitingCount = load.waitingCount - (isCertain ? load.prefetchingCount : 0);
     if (waitingCount > MAX_WAITING_SLOT_FRACTION * cluster.getSlotCount()) {
-      return RefusalReason.IO_SATURATED;
+      return refuseWork(task, RefusalReason.IO_SATURATED);
     }
-    return hasSlot(stage, load, gainMillis, isCertain) ? null : RefusalReason.SLOTS_BUSY;
+    if (!hasSlot(stage, load, gainMillis, isCertain)) {
+      return refuseWork(task, RefusalReason.SLOTS_BUSY);
+    }
+    admissionMillis.put(task, clock.getActiveMillis());
+    return true;
   }
 
   /**
@@ -228,11 +215,14 @@ public final class ExtraWorkGate {
     if (idleSlotCount > stage.getPending().size()) {
       return true;
     }
-    SequencedSet<Attempt> reducers = job.getFetchingReducers();
-    if (reducers.isEmpty()) {
-      return isCertain && !stage.getWinners().isComplete() && load.runnableJobCount <= 1;
+    if (load.hasOtherRunnableJob(job)) {
+      return false;
     }
-    int displacedCount = Math.min(stage.getPending().size() - idleSlotCount, reducers.size() - 1);
+    SequencedSet<Attempt> reducers = job.getFetchingReducers();
+    int displacedCount = stage.getPending().size() - idleSlotCount;
+    if (displacedCount >= reducers.size()) {
+      return isCertain && !stage.getWinners().isComplete();
+    }
     Attempt victim = reducers.reversed().stream().skip(displacedCount).findFirst().orElseThrow();
     return (isCertain || victim.getProgress().isWaitingForTasks())
         && gainMillis > (double) victim.getProgress().getStepMillis(clock.getActiveMillis());
@@ -248,7 +238,9 @@ public final class ExtraWorkGate {
       if (job.getLedger().getPriority() < minPriority) {
         continue;
       }
-      load.runnableJobCount += job.findRunnableStage() == null ? 0 : 1;
+      if (job.findRunnableStage() != null) {
+        load.runnableJobs.add(job);
+      }
       load.fetchingReducerCount += job.getFetchingReducers().size();
       for (Stage stage : List.of(job.getMaps(), job.getReduces())) {
         Set<Assignment> assignments = new HashSet<>();
@@ -267,12 +259,13 @@ public final class ExtraWorkGate {
     return load;
   }
 
-  /** Counts each task once for each reason. */
-  private void recordRefusal(Task task, RefusalReason reason) {
+  /** Counts each task once for each reason, and returns false. */
+  private boolean refuseWork(Task task, RefusalReason reason) {
     if (getRecord(task).refusals.add(new Refusal(task, reason))) {
       task.getJob().getTally().countRefusal(reason);
       graph.getTally().countRefusal(reason);
     }
+    return false;
   }
 
   private StageRecord getRecord(Task task) {

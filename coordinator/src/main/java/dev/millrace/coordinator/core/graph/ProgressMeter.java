@@ -43,8 +43,6 @@ public final class ProgressMeter {
 
   private boolean isWaitingForTasks;
 
-  private long startUpMillis;
-
   private long stepStartMillis;
   private long lastReportMillis;
   private long lastAdvanceMillis;
@@ -109,13 +107,12 @@ public final class ProgressMeter {
             stepMillis - REPORT_LAG_MILLIS - (computeMillis - stepStartComputeMillis), stepMillis);
   }
 
-  /** Returns for how long a map has neither computed nor waited for storage. */
+  /** Returns for how long a map has been stalled without computing or waiting for storage. */
   long getLocalWaitMillis() {
-    return getStepMillis(lastReportMillis)
-        - startUpMillis
-        - silentMillis
-        - computeMillis
-        - blockedMillis;
+    return Math.min(
+            getStalledMillis(lastReportMillis),
+            getStepMillis(lastReportMillis) - computeMillis - blockedMillis)
+        - silentMillis;
   }
 
   long getComputeMillis() {
@@ -184,7 +181,6 @@ public final class ProgressMeter {
   boolean recordProgress(
       AttemptProgress report, boolean isWaiting, int mapCount, long windowMillis, long nowMillis) {
     stepStartMillis += isWaiting ? nowMillis - lastReportMillis : 0;
-    startUpMillis += phase == AttemptPhase.STARTING ? nowMillis - lastReportMillis : 0;
     lastReportMillis = nowMillis;
     isWaitingForTasks = isWaiting && report.getPhase() == AttemptPhase.FETCHING;
     computeMillis = Duration.ofNanos(report.getComputeNanos()).toMillis();

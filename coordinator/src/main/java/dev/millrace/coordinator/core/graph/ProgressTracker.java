@@ -60,8 +60,12 @@ public final class ProgressTracker {
       finishFetchStep(attempt, meter.getSizeBytes(), nowMillis);
     }
     Stage stage = attempt.getStage();
-    // The last attempts of a stage are its slowest, and must not become their own standard.
-    boolean isRepresentative = isMeasured && !stage.isInTail() && !isOnSlowWorker(attempt);
+    // The last attempts in a step are its slowest, and must not become their own standard.
+    boolean isAmongLast =
+        stage.isInTail()
+            || (attempt.isFetching()
+                && 2 * attempt.getJob().getFetchingReducers().size() < stage.getAssignmentCount());
+    boolean isRepresentative = isMeasured && !isAmongLast && !isOnSlowWorker(attempt);
     if (isRepresentative) {
       attempt
           .getStepDurations()
@@ -134,7 +138,7 @@ public final class ProgressTracker {
    * A job of low priority may run only on slow workers, which would then seem to have recovered.
    */
   private static boolean isOnSlowWorker(Attempt attempt) {
-    return attempt.getWorker().getTaskSpeed(attempt.getStage().isMap()) < 1;
+    return attempt.getWorker().getSlowResource() != null;
   }
 
   private static boolean isWaitingForOthers(

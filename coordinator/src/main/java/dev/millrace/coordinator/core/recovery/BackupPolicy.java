@@ -1,7 +1,6 @@
 package dev.millrace.coordinator.core.recovery;
 
 import dev.millrace.coordinator.core.cluster.Cluster;
-import dev.millrace.coordinator.core.cluster.HostEstimator;
 import dev.millrace.coordinator.core.cluster.LivenessMonitor;
 import dev.millrace.coordinator.core.cluster.Resource;
 import dev.millrace.coordinator.core.cluster.Worker;
@@ -27,7 +26,6 @@ public final class BackupPolicy {
   private final LogicalClock clock;
   private final Cluster cluster;
   private final LivenessMonitor liveness;
-  private final HostEstimator estimator;
   private final TaskGraph graph;
   private final ExtraWorkGate gate;
 
@@ -35,13 +33,11 @@ public final class BackupPolicy {
       LogicalClock clock,
       Cluster cluster,
       LivenessMonitor liveness,
-      HostEstimator estimator,
       TaskGraph graph,
       ExtraWorkGate gate) {
     this.clock = clock;
     this.cluster = cluster;
     this.liveness = liveness;
-    this.estimator = estimator;
     this.graph = graph;
     this.gate = gate;
   }
@@ -127,10 +123,8 @@ public final class BackupPolicy {
   private double estimateGainMillis(Attempt attempt) {
     ProgressMeter meter = attempt.getProgress();
     double speed = getSpeed(attempt);
-    double laterDelayMillis = estimateLaterDelayMillis(attempt);
     boolean isSlow =
         speed < 1
-            || laterDelayMillis > 0
             || (attempt.isBehindPeers(clock.getActiveMillis())
                 && !attempt.getJob().getInput().hasOnlySlowReplicas(attempt.getTask()));
     if (!isSlow || cluster.getWorkerCount() == 1) {
@@ -139,29 +133,19 @@ public final class BackupPolicy {
     double peerMillis = attempt.getStepDurations().estimateMedianMillis(attempt.getSizeBytes());
     double stepMillis = peerMillis > 0 ? peerMillis : meter.getPhaseMillis() * speed;
     double remainingMillis = meter.estimateRemainingMillis(clock.getActiveMillis());
-    if (meter.getPhaseMillis() == 0) {
+    if (attempt.getStage().isMap() && attempt.getWorker().isSlow(Resource.SCRATCH_DISK)) {
+      remainingMillis += stepMillis / speed;
+    } else if (meter.getPhaseMillis() == 0) {
       remainingMillis += (1 - meter.getFraction()) * stepMillis / speed;
     }
+    // A backup starts only at half of the load, and so waits half as long as its peers did.
+    double computeMillis =
+        attempt.getStage().getComputeDurations().estimateMedianMillis(attempt.getSizeBytes());
     return ExtraWorkGate.computeGainMillis(
-        estimateBackupMillis(attempt, stepMillis), remainingMillis + laterDelayMillis);
-  }
-
-  /** Returns what a slow worker will add to a later phase: writing map output, or reducing. */
-  private double estimateLaterDelayMillis(Attempt attempt) {
-    long typicalMillis = attempt.getStage().getDurations().getTypicalMillis();
-    Worker worker = attempt.getWorker();
-    if (attempt.getStage().isMap() && worker.isSlow(Resource.SCRATCH_DISK)) {
-      return Math.max(
-          0,
-          (double) typicalMillis / worker.getSpeed(Resource.SCRATCH_DISK)
-              - (double) attempt.getProgress().getStalledMillis(clock.getActiveMillis()));
-    }
-    double speed = attempt.isFetching() ? worker.getSpeed(Resource.CPU) : 1;
-    return (1 / speed - 1)
-        * (double)
-            (typicalMillis > 0
-                ? typicalMillis
-                : attempt.getJob().getMaps().getDurations().getTypicalMillis());
+        attempt.isFetching()
+            ? stepMillis
+            : (estimateFetchMillis(attempt) + stepMillis + computeMillis) / 2,
+        remainingMillis);
   }
 
   /**
@@ -183,34 +167,12 @@ public final class BackupPolicy {
         remainingMillis);
   }
 
-  /**
-   * A backup repeats the steps up to the attempt's. It starts only once disks and links are idle,
-   * and so waits less for them than its peers did.
-   */
-  private double estimateBackupMillis(Attempt attempt, double stepMillis) {
-    if (attempt.isFetching()) {
-      return stepMillis;
-    }
-    Stage stage = attempt.getStage();
-    long sizeBytes = attempt.getSizeBytes();
-    double computeMillis = stage.getComputeDurations().estimateMedianMillis(sizeBytes);
-    double idleMillis =
-        computeMillis > 0
-            ? Math.min(stepMillis, computeMillis + estimateTransferMillis(Resource.DISK, sizeBytes))
-            : stepMillis;
-    return idleMillis + (stage.isMap() ? 0 : estimateFetchMillis(attempt));
-  }
-
-  /** Returns the time to fetch one partition again. */
-  private double estimateFetchMillis(Attempt reducer) {
-    return Math.min(
-        reducer.getJob().getFetchDurations().estimateMedianMillis(reducer.getSizeBytes()),
-        estimateTransferMillis(Resource.INBOUND_LINK, reducer.getSizeBytes()));
-  }
-
-  private double estimateTransferMillis(Resource resource, long byteCount) {
-    double rate = estimator.getTypicalRate(resource);
-    return rate > 0 ? (double) byteCount / rate : Double.POSITIVE_INFINITY;
+  /** Returns the time to fetch one partition again, or 0 for a map. */
+  private static double estimateFetchMillis(Attempt attempt) {
+    return attempt.getStage().isMap()
+        ? 0
+        : attempt.getJob().getFetchDurations().estimateMedianMillis(attempt.getSizeBytes())
+            / attempt.getAssignment().getInitialMemberCount();
   }
 
   /** Returns the lowest speed of the resources that the attempt's current step uses. */

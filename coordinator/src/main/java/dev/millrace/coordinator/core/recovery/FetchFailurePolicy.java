@@ -150,6 +150,9 @@ public final class FetchFailurePolicy {
             .computeIfAbsent(reducer, _ -> new HashMap<>())
             .computeIfAbsent(source.getId(), _ -> new ReportWindow(REPORT_WINDOW_MILLIS));
     ownReports.addReport(worker, nowMillis);
+    if (source.isSilent()) {
+      return; // The liveness monitor decides whether it is lost.
+    }
     ProgressMeter meter = reducer.getProgress();
     long failingMillis = ownReports.getDurationMillis(nowMillis);
     long stalledMillis = Math.min(failingMillis, nowMillis - meter.getLastReceiptMillis());
@@ -241,7 +244,7 @@ public final class FetchFailurePolicy {
       gate.requireRerun(map);
       if (job.getLedger().hasNondeterministicMaps()) {
         catalog.loseOutput(output, message); // A different version is accepted only for a lost one.
-      } else if (!catalog.trySwitchToCopy(map, message)) {
+      } else if (!catalog.trySwitchToCopy(output, message)) {
         graph.setOutputState(map, Task.OutputState.REPLACING, AttemptReason.RERUN);
       }
     }

@@ -1,14 +1,12 @@
 package dev.millrace.coordinator.core.recovery;
 
-import dev.millrace.coordinator.core.cluster.BoundedScan;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.LivenessMonitor;
 import dev.millrace.coordinator.core.cluster.Resource;
 import dev.millrace.coordinator.core.cluster.Worker;
-import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.graph.ExtraWorkGate;
 import dev.millrace.coordinator.core.graph.Job;
-import dev.millrace.coordinator.core.graph.ProgressMeter;
+import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.shuffle.MapOutputReplica;
 import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
@@ -63,7 +61,8 @@ public final class SlowSourcePolicy {
     Worker worker = holder.getWorker();
     if ((gate.isOpenFor(job.getMaps()) || fetchFailures.getUnreachableMillis(worker) > 0)
         && job.needsMapOutput()) {
-      catalog.switchToCopies(holder, "The worker is avoided, because " + worker.describeProblem());
+      String cause = "The worker is avoided, because " + worker.describeProblem();
+      holder.listOutputs().forEach(output -> catalog.trySwitchToCopy(output, cause));
       if (cluster.getHealthyWorkerCount() > 0
           && !job.getLedger().hasNondeterministicMaps()
           && !worker.equals(job.getColocation().getWorker())) {
@@ -105,45 +104,15 @@ public final class SlowSourcePolicy {
     if (!worker.isSlow(bottleneck)) {
       return 0;
     }
-    double waitMillis = estimateUnfetchedBytes(holder) / worker.getSlowRate(bottleneck);
+    Stage reduces = holder.getJob().getReduces();
+    double finishedFraction =
+        (double) reduces.getWinners().getWinnerCount() / reduces.getTaskCount();
+    double waitMillis =
+        (1 - finishedFraction) * (double) holder.getStoredBytes() / worker.getSlowRate(bottleneck);
     double rerunMillis =
         (double) holder.getJob().getMaps().getDurations().getTypicalMillis()
             * Math.ceilDiv(rerunCount, cluster.getHealthySlotCount());
     return ExtraWorkGate.computeGainMillis(
         rerunMillis + waitMillis * worker.getSpeed(bottleneck), waitMillis);
-  }
-
-  /** Assumes that the holder's segments are the last that each reducer gets. */
-  private static double estimateUnfetchedBytes(OutputHolder holder) {
-    Job job = holder.getJob();
-    long receivedBytes = 0;
-    long receivedCount = 0;
-    long lackingCount = 0;
-    List<Attempt> sample = job.getFetchingReducers().stream().limit(BoundedScan.LIMIT).toList();
-    for (Attempt reducer : sample) {
-      ProgressMeter meter = reducer.getProgress();
-      receivedBytes +=
-          meter.getSizeBytes()
-              * meter.getFetchedMapCount()
-              / Math.max(1, job.getMaps().getTaskCount());
-      receivedCount += meter.getFetchedMapCount();
-      lackingCount +=
-          Math.clamp(
-              job.getAvailableOutputCount() - meter.getFetchedMapCount(),
-              0,
-              holder.getOutputCount());
-    }
-    double segmentCount =
-        (double) lackingCount * job.getFetchingReducers().size() / Math.max(1, sample.size())
-            + (double) holder.getOutputCount() * job.getReduces().getPending().size();
-    // Workers fold aggregates when they merge outputs, so a segment can be smaller than its file
-    // shows.
-    double segmentBytes =
-        receivedCount > 0
-            ? (double) receivedBytes / (double) receivedCount
-            : (double) holder.getStoredBytes()
-                / Math.max(1, holder.getOutputCount())
-                / Math.max(1, job.getReduces().getTaskCount());
-    return segmentCount * segmentBytes;
   }
 }

@@ -43,9 +43,9 @@ public final class ReplicaAdvisor {
 
   ReplicaAdvisor() {}
 
-  /** Returns healthy hosts for a file of the coordinator, or none while all hosts are healthy. */
+  /** Returns healthy hosts for a file of the coordinator, or none if storage is to choose. */
   public static List<String> chooseLogHosts(Cluster cluster, long nowMillis) {
-    return cluster.hasHostUnfitForWrites()
+    return cluster.hasComparableHosts()
         ? listNames(new ReplicaAdvisor().chooseHosts(null, List.of(), cluster, nowMillis))
         : List.of();
   }

@@ -98,11 +98,11 @@ public final class Scheduler {
     winners = new WinnerSelector(outbox, graph, catalog, retries, sampler);
     inventories = new InventoryAdopter(outbox, graph, catalog, winners);
     fetchFailures = new FetchFailurePolicy(clock, cluster, graph, catalog, gate);
-    backups = new BackupPolicy(clock, cluster, liveness, estimator, graph, gate);
+    backups = new BackupPolicy(clock, cluster, liveness, graph, gate);
     slowSources = new SlowSourcePolicy(cluster, liveness, fetchFailures, catalog, gate);
     grace = new FailoverGrace(config, clock, graph);
     queue = new JobQueue(clock, cluster);
-    assigner = new TaskAssigner(clock, cluster, estimator, graph, catalog, queue, scans, sampler);
+    assigner = new TaskAssigner(clock, cluster, estimator, graph, queue, scans, sampler);
     membership =
         new WorkerMembership(state, outbox, cluster, liveness, graph, catalog, fetchFailures);
     explainer = new JobExplainer(clock, cluster, graph, fetchFailures);
@@ -249,7 +249,7 @@ public final class Scheduler {
     return cluster.findMemoryRefusal(job);
   }
 
-  /** Returns healthy hosts for the replicas of the log, or none if every host is healthy. */
+  /** Returns healthy hosts for the replicas of the log, or none if storage is to choose. */
   public List<String> chooseReplicaHosts() {
     return ReplicaAdvisor.chooseLogHosts(cluster, clock.getActiveMillis());
   }
@@ -340,14 +340,12 @@ public final class Scheduler {
     assigner.onHeartbeat(worker);
     fetchFailures.onHeartbeat(worker);
     backups.onHeartbeat(worker, heartbeat);
-    if (cluster.hasHostUnfitForWrites()) {
-      for (Assignment assignment : graph.listAssignments(worker)) {
-        for (Attempt member : assignment.listRunningMembers()) {
-          queue
-              .getState(member.getJob())
-              .getReplicas()
-              .replaceUnfitHosts(member, graph, cluster, clock.getActiveMillis());
-        }
+    for (Assignment assignment : graph.listAssignments(worker)) {
+      for (Attempt member : assignment.listRunningMembers()) {
+        queue
+            .getState(member.getJob())
+            .getReplicas()
+            .replaceUnfitHosts(member, graph, cluster, clock.getActiveMillis());
       }
     }
   }

@@ -11,7 +11,6 @@ import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.recovery.VerificationSampler;
-import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.view.AttemptReason;
 import java.util.ArrayList;
@@ -36,7 +35,6 @@ final class TaskAssigner {
   private final Cluster cluster;
   private final HostEstimator estimator;
   private final TaskGraph graph;
-  private final MapOutputTracker catalog;
   private final JobQueue queue;
   private final SharedScans scans;
   private final VerificationSampler sampler;
@@ -51,7 +49,6 @@ final class TaskAssigner {
       Cluster cluster,
       HostEstimator estimator,
       TaskGraph graph,
-      MapOutputTracker catalog,
       JobQueue queue,
       SharedScans scans,
       VerificationSampler sampler) {
@@ -61,7 +58,6 @@ final class TaskAssigner {
     this.cluster = cluster;
     this.estimator = estimator;
     this.graph = graph;
-    this.catalog = catalog;
     this.queue = queue;
     preemptor = new Preemptor(queue, graph, clock);
   }
@@ -164,7 +160,6 @@ final class TaskAssigner {
         stage,
         queue.getState(stage.getJob()),
         cluster,
-        catalog,
         clock.getActiveMillis(),
         isRelaxed,
         queue.getJobCount() == 1);

@@ -9,8 +9,6 @@ import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.JobWorker;
 import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.graph.Task;
-import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
-import dev.millrace.coordinator.core.shuffle.OutputHolder;
 import dev.millrace.coordinator.core.view.AttemptReason;
 import java.util.List;
 import java.util.Objects;
@@ -28,12 +26,6 @@ final class WorkerFilter {
   /** The time that a new executor may need to load and compile the code of a stage. */
   private static final long COLD_START_MILLIS = 5_000;
 
-  /** A worker with a slow link runs maps while it could send all their output in this time. */
-  private static final double MAX_SLOW_SEND_MILLIS = 500;
-
-  /** On a slower worker, a reducer would only fetch its partition for nothing. */
-  private static final double MIN_REDUCER_SPEED = 1.0 / 6;
-
   /** Compilation and a restarted DataNode slow the first few attempts, not only the first. */
   private static final int LAST_WAVE_WARM_ATTEMPTS_PER_SLOT = 8;
 
@@ -42,7 +34,6 @@ final class WorkerFilter {
   private final Stage stage;
   private final Job job;
   private final Cluster cluster;
-  private final MapOutputTracker catalog;
   private final long nowMillis;
   private final long blockedMillis;
   private final long preferenceMillis;
@@ -60,13 +51,11 @@ final class WorkerFilter {
       Stage stage,
       QueuedJob queued,
       Cluster cluster,
-      MapOutputTracker catalog,
       long nowMillis,
       boolean isRelaxed,
       boolean isOnlyJob) {
     this.stage = stage;
     this.cluster = cluster;
-    this.catalog = catalog;
     this.nowMillis = nowMillis;
     this.isRelaxed = isRelaxed;
     job = stage.getJob();
@@ -208,9 +197,7 @@ final class WorkerFilter {
     }
     if (job.hasBackupsEnabled() && stage.getWinners().getWinnerCount() == 0) {
       // If it is still slow, the backup starts no later than a second wave would.
-      return stage.isMap()
-          ? canSendOutput(worker)
-          : worker.getSpeed(Resource.CPU) >= MIN_REDUCER_SPEED;
+      return stage.isMap() ? canSendOutput(worker) : !worker.isSlow(Resource.CPU);
     }
     // A split of one block is read locally.
     boolean receivesInput =
@@ -224,20 +211,9 @@ final class WorkerFilter {
 
   /** Early in a stage, a map whose output has to be replaced after all wastes only an idle slot. */
   private boolean canSendOutput(Worker worker) {
-    if (!stage.feedsReducers()
-        || stage.getPending().size() > EARLY_BACKLOG_WAVES * cluster.getSlotCount()
-        || !worker.isSlow(Resource.OUTBOUND_LINK)) {
-      return true;
-    }
-    int finishedCount = stage.getWinners().getWinnerCount();
-    OutputHolder holder = catalog.findHolder(job, worker);
-    double byteCount =
-        (holder == null ? 0 : (double) holder.getStoredBytes())
-            + (double) job.getLedger().getStoredShuffleBytes()
-                / Math.max(1, finishedCount)
-                * worker.getSlotCount();
-    return finishedCount > 0
-        && byteCount <= MAX_SLOW_SEND_MILLIS * worker.getSlowRate(Resource.OUTBOUND_LINK);
+    return !worker.isSlow(Resource.OUTBOUND_LINK)
+        || !stage.feedsReducers()
+        || stage.getPending().size() > EARLY_BACKLOG_WAVES * cluster.getSlotCount();
   }
 
   /** Prefers another machine than those the task failed on, and failing that another worker. */

@@ -109,7 +109,7 @@ public final class MapOutputTracker implements GraphListener {
         "The map ran again on worker "
             + attempt.getWorker().getId()
             + ", because this worker is slow or unreachable");
-    getOutputs(attempt.getJob()).getCopier().requestCopy(output);
+    getCopier(output.task()).requestCopy(output);
   }
 
   /** Adopts an output from a registration: as the one to fetch, or else as its copy. */
@@ -123,15 +123,18 @@ public final class MapOutputTracker implements GraphListener {
       findProducer(output).ifPresent(Attempt::markOutputRestored);
       graph.cancelAttempts(task.getRunning(), message);
     } else if (!current.id().equals(output.id())
-        || !getOutputs(task.getJob()).getCopier().tryAdoptCopy(current, output)) {
+        || !getCopier(task).tryAdoptCopy(current, output.holder())) {
       graph.sendCancel(worker, output.id());
     }
   }
 
   public void onCopyEnded(Task task, Worker worker, CopyEnded ended) {
-    if (getOutputs(task.getJob()).getCopier().tryEndTransfer(task, worker, ended)
-        && task.getOutputState() == Task.OutputState.REPLACING) {
-      trySwitchToCopy(task, "The worker is slow or unreachable");
+    MapOutputReplica output = findOutput(task);
+    if (output != null && output.id().equals(ended.getAttempt())) {
+      getCopier(task).endTransfer(output, worker, ended.getSucceeded());
+      if (task.getOutputState() == Task.OutputState.REPLACING) {
+        trySwitchToCopy(output, "The worker is slow or unreachable");
+      }
     }
   }
 
@@ -142,8 +145,10 @@ public final class MapOutputTracker implements GraphListener {
       loseOutput(output, "Worker " + worker.getId() + " lost the output: " + lost.getMessage());
       return true;
     }
-    if (output != null && output.id().equals(lost.getAttempt())) {
-      getOutputs(task.getJob()).getCopier().discardCopyOn(output, worker);
+    if (output != null
+        && output.id().equals(lost.getAttempt())
+        && getCopier(task).isMirror(worker, output)) {
+      getCopier(task).discardCopy(output);
     }
     return false;
   }
@@ -160,30 +165,27 @@ public final class MapOutputTracker implements GraphListener {
     holder.getJobOutputs().removeHolder(holder);
   }
 
-  /** Ends the job's reliance on a suspect worker, as far as that needs no rerun. */
-  public void switchToCopies(OutputHolder holder, String cause) {
-    holder.listOutputs().forEach(output -> trySwitchToCopy(output.task(), cause));
-  }
-
-  /** Directs reducers to the copy of a map's output, and returns whether it has a usable one. */
-  public boolean trySwitchToCopy(Task task, String cause) {
-    MapOutputReplica copy = findCopy(task);
-    MapOutputReplica current = findOutput(task);
-    if (copy == null || current == null || !servesBetter(copy.getWorker(), current.getWorker())) {
+  /**
+   * Directs reducers to the copy of a published output, and returns whether it has a usable one.
+   */
+  public boolean trySwitchToCopy(MapOutputReplica output, String cause) {
+    MapOutputReplica copy = findCopy(output);
+    if (copy == null || !servesBetter(copy.getWorker(), output.getWorker())) {
       return false;
     }
+    switchToCopy(output, copy, cause);
     // The two change roles, so a pause or a wrong verdict costs no transfer.
-    switchToCopy(copy, cause).tryAdoptCopy(copy, current);
-    return true;
+    return getCopier(output.task()).tryAdoptCopy(copy, output.holder());
   }
 
   /** Withdraws a published output. Without a copy, its map runs again if a reducer needs it. */
   public void loseOutput(MapOutputReplica output, String message) {
     graph.sendCancel(output.getWorker(), output.id());
     // Even a suspect mirror is worth trying: it may recover, and is otherwise replaced in turn.
-    MapOutputReplica copy = findCopy(output.task());
+    MapOutputReplica copy = findCopy(output);
     if (copy != null) {
-      switchToCopy(copy, message).requestCopy(copy);
+      switchToCopy(output, copy, message);
+      getCopier(output.task()).requestCopy(copy);
       return;
     }
     detachOutput(output, message);
@@ -211,17 +213,15 @@ public final class MapOutputTracker implements GraphListener {
         || (mirror.getServingSpeed() > 0 && source.getServingSpeed() == 0);
   }
 
-  private @Nullable MapOutputReplica findCopy(Task task) {
-    return task.isColocated() ? null : getOutputs(task.getJob()).getCopier().findCopy(task);
+  private @Nullable MapOutputReplica findCopy(MapOutputReplica output) {
+    return output.task().isColocated() ? null : getCopier(output.task()).findCopy(output);
   }
 
-  private OutputCopier switchToCopy(MapOutputReplica copy, String cause) {
+  private void switchToCopy(MapOutputReplica output, MapOutputReplica copy, String cause) {
     String message = cause + "; reducers fetch the copy on worker " + copy.getWorker().getId();
-    OutputCopier copier = copy.holder().getJobOutputs().getCopier();
-    copier.detachCopy(copy);
+    getCopier(output.task()).detachCopy(output);
     attachOutput(copy, message);
     graph.cancelAttempts(copy.task().getRunning(), message);
-    return copier;
   }
 
   private MapOutputReplica createOutput(AttemptId id, Task task, Worker worker, long byteCount) {
@@ -261,5 +261,9 @@ public final class MapOutputTracker implements GraphListener {
 
   private JobShuffleState getOutputs(Job job) {
     return requireNonNull(outputsByJob.get(job));
+  }
+
+  private OutputCopier getCopier(Task task) {
+    return getOutputs(task.getJob()).getCopier();
   }
 }

@@ -8,18 +8,17 @@ import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.ExtraWorkGate;
 import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.Stage;
-import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptResult;
 import dev.millrace.protocol.message.CoordinatorMessage;
-import dev.millrace.protocol.message.CopyEnded;
 import dev.millrace.protocol.message.CopyOutput;
 import dev.millrace.protocol.message.MapResult;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
@@ -43,22 +42,13 @@ final class OutputCopier {
   /** A worker changes its mirror once that holds this much of its output for each reducer. */
   private static final long MIRROR_BYTES_PER_REDUCER = 32 << 10;
 
-  /** One worker's part in copying, as a source and as a mirror. */
-  private static final class Peer {
-    private final OutputHolder holder;
-    private final SequencedSet<MapOutputReplica> outputsToCopy = new LinkedHashSet<>();
-    private int outgoingCount;
-    private @Nullable Peer mirror;
+  private static final class Source {
+    private final SequencedSet<MapOutputReplica> queuedOutputs = new LinkedHashSet<>();
+    private final Set<MapOutputReplica> sentOutputs = new HashSet<>();
+    private @Nullable OutputHolder mirror;
 
     /** The bytes that it has sent to {@link #mirror} since that became its mirror. */
     private long mirroredBytes;
-
-    /** The other workers' outputs of which it holds or downloads a copy. */
-    private final Set<MapOutputReplica> mirroredOutputs = new LinkedHashSet<>();
-
-    private Peer(OutputHolder holder) {
-      this.holder = holder;
-    }
   }
 
   private final Job job;
@@ -66,14 +56,13 @@ final class OutputCopier {
   private final Cluster cluster;
   private final ExtraWorkGate gate;
   private final TaskGraph graph;
-  private final Map<OutputHolder, Peer> peers = new HashMap<>();
+  private final Map<OutputHolder, Source> sources = new HashMap<>();
 
   /** In the order in which they become mirrors. */
-  private final SequencedSet<Peer> candidates = new LinkedHashSet<>();
+  private final SequencedSet<OutputHolder> candidates = new LinkedHashSet<>();
 
-  // A map has at most one of these two.
-  private final Map<Task, Transfer> transfers = new HashMap<>();
-  private final Map<Task, MapOutputReplica> copies = new HashMap<>();
+  /** By the published output. A copy is incomplete while that is in its source's sentOutputs. */
+  private final Map<MapOutputReplica, OutputHolder> mirrors = new LinkedHashMap<>();
 
   OutputCopier(Job job, Outbox outbox, Cluster cluster, ExtraWorkGate gate, TaskGraph graph) {
     this.job = job;
@@ -84,22 +73,30 @@ final class OutputCopier {
   }
 
   void addHolder(OutputHolder holder) {
-    Peer peer = new Peer(holder);
-    peers.put(holder, peer);
-    candidates.add(peer);
+    sources.put(holder, new Source());
+    candidates.add(holder);
   }
 
   /** Requires that the worker is disconnected and has no published outputs any more. */
   void removeHolder(OutputHolder holder) {
-    for (MapOutputReplica output : List.copyOf(getPeer(holder).mirroredOutputs)) {
+    for (MapOutputReplica output :
+        mirrors.entrySet().stream()
+            .filter(entry -> entry.getValue().equals(holder))
+            .map(Map.Entry::getKey)
+            .toList()) {
       discardCopy(output);
       requestCopy(output);
     }
-    candidates.remove(peers.remove(holder));
+    sources.remove(holder);
+    candidates.remove(holder);
   }
 
-  @Nullable MapOutputReplica findCopy(Task task) {
-    return copies.get(task);
+  /** Returns the complete copy of a published output, or null. */
+  @Nullable MapOutputReplica findCopy(MapOutputReplica output) {
+    OutputHolder mirror = mirrors.get(output);
+    return mirror == null || getSource(output).sentOutputs.contains(output)
+        ? null
+        : new MapOutputReplica(output.id(), output.task(), mirror, output.byteCount());
   }
 
   /** Has a published output copied, if that is cheap enough. */
@@ -115,95 +112,64 @@ final class OutputCopier {
         && TRANSFER_OVERHEAD_MILLIS + (double) output.byteCount() / TRANSFER_BYTES_PER_MILLI
             <= LOSS_PROBABILITY * rerunMillis
         && gate.tryAdmitCopy(output.task(), output.byteCount())) {
-      getPeer(output.holder()).outputsToCopy.add(output);
-      startTransfers(getPeer(output.holder()));
+      getSource(output).queuedOutputs.add(output);
+      startTransfers(getSource(output));
     }
   }
 
-  /** Records a complete copy, unless {@code output} has one. */
-  boolean tryAdoptCopy(MapOutputReplica output, MapOutputReplica copy) {
-    if (findMirror(output.task()) != null) {
-      return false;
-    }
-    getPeer(output.holder()).outputsToCopy.remove(output);
-    getPeer(copy.holder()).mirroredOutputs.add(output);
-    copies.put(copy.task(), copy);
-    return true;
+  /** Records that {@code mirror} has a complete copy, unless {@code output} has another mirror. */
+  boolean tryAdoptCopy(MapOutputReplica output, OutputHolder mirror) {
+    getSource(output).queuedOutputs.remove(output);
+    return mirrors.putIfAbsent(output, mirror) == null;
   }
 
-  /** Returns false for a stale report. A failed transfer is not repeated: the map can be rerun. */
-  boolean tryEndTransfer(Task task, Worker worker, CopyEnded ended) {
-    Transfer transfer = transfers.get(task);
-    if (transfer == null
-        || !transfer.mirror().getWorker().equals(worker)
-        || !transfer.output().id().equals(ended.getAttempt())) {
-      return false;
+  /** Ends a transfer to {@code worker}. A failed one is not repeated: the map can be rerun. */
+  void endTransfer(MapOutputReplica output, Worker worker, boolean hasSucceeded) {
+    Source source = getSource(output);
+    if (isMirror(worker, output) && source.sentOutputs.remove(output)) {
+      if (!hasSucceeded) {
+        mirrors.remove(output);
+        source.mirror = null;
+      }
+      startTransfers(source);
     }
-    MapOutputReplica output = transfer.output();
-    Peer source = getPeer(output.holder());
-    removeCopy(output, transfer.mirror());
-    if (ended.getSucceeded()) {
-      tryAdoptCopy(
-          output, new MapOutputReplica(output.id(), task, transfer.mirror(), output.byteCount()));
-    } else {
-      source.mirror = null;
-    }
-    startTransfers(source);
-    return true;
+  }
+
+  boolean isMirror(Worker worker, MapOutputReplica output) {
+    OutputHolder mirror = mirrors.get(output);
+    return mirror != null && mirror.getWorker().equals(worker);
   }
 
   /** Deletes or cancels the copy of a published output. */
   void discardCopy(MapOutputReplica output) {
-    getPeer(output.holder()).outputsToCopy.remove(output);
-    OutputHolder mirror = findMirror(output.task());
+    getSource(output).queuedOutputs.remove(output);
+    getSource(output).sentOutputs.remove(output);
+    OutputHolder mirror = mirrors.remove(output);
     if (mirror != null) {
-      removeCopy(output, mirror);
       graph.sendCancel(mirror.getWorker(), output.id());
     }
   }
 
-  void discardCopyOn(MapOutputReplica output, Worker worker) {
-    OutputHolder mirror = findMirror(output.task());
-    if (mirror != null && mirror.getWorker().equals(worker)) {
-      discardCopy(output);
-    }
+  /** Stops tracking the complete copy of {@code output}, but leaves its file. */
+  void detachCopy(MapOutputReplica output) {
+    mirrors.remove(output);
   }
 
-  /** Stops tracking a copy that is about to be published, but leaves its file. */
-  void detachCopy(MapOutputReplica copy) {
-    removeCopy(
-        requireNonNull(copy.holder().getJobOutputs().findOutput(copy.task())), copy.holder());
-  }
-
-  private @Nullable OutputHolder findMirror(Task task) {
-    Transfer transfer = transfers.get(task);
-    MapOutputReplica copy = copies.get(task);
-    return transfer != null ? transfer.mirror() : copy != null ? copy.holder() : null;
-  }
-
-  private void removeCopy(MapOutputReplica output, OutputHolder mirror) {
-    getPeer(mirror).mirroredOutputs.remove(output);
-    copies.remove(output.task());
-    if (transfers.remove(output.task()) != null) {
-      getPeer(output.holder()).outgoingCount--;
-    }
-  }
-
-  private void startTransfers(Peer source) {
-    while (!source.outputsToCopy.isEmpty()
-        && source.outgoingCount <= source.holder.getWorker().getSlotCount()
-        && job.needsMapOutput()) {
-      Peer mirror = chooseMirror(source);
+  private void startTransfers(Source source) {
+    while (!source.queuedOutputs.isEmpty() && job.needsMapOutput()) {
+      MapOutputReplica output = source.queuedOutputs.getFirst();
+      OutputHolder mirror =
+          source.sentOutputs.size() > output.getWorker().getSlotCount()
+              ? null
+              : chooseMirror(source, output.getWorker());
       if (mirror == null) {
         return;
       }
-      MapOutputReplica output = source.outputsToCopy.removeFirst();
-      transfers.put(output.task(), new Transfer(output, mirror.holder));
-      mirror.mirroredOutputs.add(output);
-      source.outgoingCount++;
+      source.sentOutputs.add(source.queuedOutputs.removeFirst());
       source.mirroredBytes += output.byteCount();
+      mirrors.put(output, mirror);
       outbox.sendMessage(
-          mirror.holder.getWorker().getConnectionId(),
+          mirror.getWorker().getConnectionId(),
           CoordinatorMessage.newBuilder().setCopyOutput(buildCommand(output)));
     }
   }
@@ -223,19 +189,20 @@ final class OutputCopier {
   }
 
   /** Changes to the next candidate, in another rack if possible, once the mirror has its share. */
-  private @Nullable Peer chooseMirror(Peer source) {
-    Peer current = source.mirror != null && canMirror(source.mirror, source) ? source.mirror : null;
+  private @Nullable OutputHolder chooseMirror(Source source, Worker sender) {
+    OutputHolder current =
+        source.mirror != null && canMirror(source.mirror, sender) ? source.mirror : null;
     if (current != null
         && source.mirroredBytes < MIRROR_BYTES_PER_REDUCER * job.getReduces().getTaskCount()) {
       return current;
     }
-    Predicate<Peer> isAlternative = peer -> canMirror(peer, source) && !peer.equals(current);
-    String rack = source.holder.getWorker().getHost().getRack();
-    Peer next =
+    Predicate<OutputHolder> isAlternative =
+        holder -> canMirror(holder, sender) && !holder.equals(current);
+    String rack = sender.getHost().getRack();
+    OutputHolder next =
         job.getInput().hasSeveralRacks()
             ? findCandidate(
-                isAlternative.and(
-                    peer -> !peer.holder.getWorker().getHost().getRack().equals(rack)))
+                isAlternative.and(holder -> !holder.getWorker().getHost().getRack().equals(rack)))
             : null;
     if (next == null) {
       next = findCandidate(isAlternative);
@@ -245,19 +212,18 @@ final class OutputCopier {
     return source.mirror;
   }
 
-  private @Nullable Peer findCandidate(Predicate<Peer> filter) {
-    return BoundedScan.findRotating(candidates, peer -> filter.test(peer) ? peer : null);
+  private @Nullable OutputHolder findCandidate(Predicate<OutputHolder> filter) {
+    return BoundedScan.findRotating(candidates, holder -> filter.test(holder) ? holder : null);
   }
 
-  private boolean canMirror(Peer candidate, Peer source) {
-    Worker worker = candidate.holder.getWorker();
+  private boolean canMirror(OutputHolder candidate, Worker sender) {
+    Worker worker = candidate.getWorker();
     return worker.isHealthy()
-        && !candidate.equals(source)
-        && (!worker.getHost().equals(source.holder.getWorker().getHost())
-            || cluster.getHostCount() == 1);
+        && !worker.equals(sender)
+        && (!worker.getHost().equals(sender.getHost()) || cluster.getHostCount() == 1);
   }
 
-  private Peer getPeer(OutputHolder holder) {
-    return requireNonNull(peers.get(holder));
+  private Source getSource(MapOutputReplica output) {
+    return requireNonNull(sources.get(output.holder()));
   }
 }

@@ -8,7 +8,7 @@ public enum RefusalReason {
   IO_SATURATED,
   /** A large copy would have competed with reducers' fetches. */
   LINKS_BUSY,
-  /** The task had had two extra attempts or more, and the last one too recently. */
+  /** The task's previous extra attempt was too recent. */
   TASK_LIMIT,
   /** The stage had reached its limit of tasks with extra attempts. */
   STAGE_LIMIT

@@ -87,14 +87,15 @@ public final class DiskBoundCluster {
     job.reduceCpuMillis = 200.0 * blockCount / reducerCount;
     job.outputBytes = blockCount * BLOCK_BYTES / reducerCount;
 
-    for (ModelWorker worker : cluster.workers) {
-      worker.cpuSlowdown = random.nextDouble(1, 2);
-      worker.pageCache.setCapacityBytes(
-          random.nextDouble(0.1, 0.5)
-              * (double) (job.getMapOutputBytes() * blockCount)
-              / HOST_COUNT);
-    }
+    cluster.workers.forEach(worker -> worker.cpuSlowdown = random.nextDouble(1, 2));
+    limitPageCaches(job.getMapOutputBytes() * blockCount / HOST_COUNT / 2);
     return job;
+  }
+
+  /** Leaves each host between a fifth of {@code maxBytes} and all of it to cache map output. */
+  public void limitPageCaches(long maxBytes) {
+    cluster.workers.forEach(
+        worker -> worker.pageCache.setCapacityBytes(random.nextDouble(0.2, 1) * (double) maxBytes));
   }
 
   /** Pauses each host for 1.3 to 2.5 s about once a minute, as paging does. */

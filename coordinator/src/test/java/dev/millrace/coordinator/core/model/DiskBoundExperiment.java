@@ -100,6 +100,7 @@ class DiskBoundExperiment {
     JobStatus status = model.cluster.runJob(job);
     model.cluster.getTimeline(job).forEach(timelineConsumer);
     model.cluster.diagnostics.forEach(timelineConsumer);
+    timelineConsumer.accept("Refused: " + status.attempts().refusedExtraWork());
     return status;
   }
 }

@@ -30,7 +30,7 @@ final class ModelAttempt {
   private static final int FETCH_CONCURRENCY = 8;
 
   /** What a seek adds to the read of an uncached segment, after neighbors have shared its cost. */
-  private static final double SEEK_BYTES = 32 << 10;
+  private static final double SEEK_BYTES = 128 << 10;
 
   private static final long FAILURE_REPORT_INTERVAL_MILLIS = 1_000;
   private static final long SILENT_SOURCE_TIMEOUT_MILLIS = 2_000;

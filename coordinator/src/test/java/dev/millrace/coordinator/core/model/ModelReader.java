@@ -105,6 +105,7 @@ final class ModelReader {
     return Collections.min(
         replicas,
         Comparator.<ModelWorker, Boolean>comparing(abandonedSources::contains)
+            .thenComparing(replica -> replica.paused && abandonedSources.contains(replica))
             .thenComparing(replica -> start.getAvoidedHostsList().contains(replica.host))
             .thenComparing(replica -> !isLocal(replica))
             .thenComparing(replica -> !replica.isCached(blockId))

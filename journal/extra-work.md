@@ -1,0 +1,48 @@
+# Extra work only on idle capacity
+
+**Problem.** Without any fault, a shuffle that filled the disks of 20 machines started 1,039 backups and 108 reruns. Each added to the load that had caused it.
+The budget was a quarter of the job's measured slot time, so it grew with congestion. It also ran out while the cluster was idle, and silent workers were exempt from
+the limit on reruns: one pause of 1.5 s reran 81 maps in the model.
+
+## Design
+
+`ExtraWorkGate` admits every backup, copy and rerun of an output that is not lost. It measures what the job's priority and higher ones use, from the
+attempts' reports: held slots, and the part of their time in which they neither compute nor wait for other tasks.
+
+| Option | Outcome |
+|---|---|
+| Measure saturation at the disks' queues | It cannot tell whose work is queued, so a low priority would cost billing its backups. Not built |
+| Treat a worker as lost after 3 s of silence, outside the gate | Dropped before it ran. While the cluster is saturated, the delay until the real timeout costs no throughput |
+| Silence after four heartbeats instead of six | Chosen, because a reaction is now free and is withdrawn |
+| A switch to a copy makes the original the copy | Chosen. Before, each switch started a new transfer, and a suspect mirror lost its copies |
+
+## Wrong guesses
+
+| Guess | What happened | Change |
+|---|---|---|
+| Two extra attempts are enough for a task | Reruns displaced both, and the task stayed behind a slow link: 228 s against 78 in the model | A delay that doubles with each attempt |
+| A cap on all of a stage's backups is harmless | With partition groups, five slow slots of eight hold most of the tasks | Backups that win do not count |
+| Reducers that fetch ahead are no load | They starved the last maps of disk time, and 13 backups all lost | They count, unless the map's worker has a verdict or has been silent for 3 s |
+| A job's own waiting reducer is idle capacity | **In the real night, 17 jobs each started 108 to 507 extra attempts, up to a third of their slot time.** The few reducers that fair sharing had left them justified any number of reruns, which took other jobs' turns. The model had no backlog of jobs | Nothing is displaced or copied while another job of the same priority waits |
+
+## What each rule gains in the model
+
+`DiskBoundExperiment` at deee380, six seeds, one rule disabled. Each cell is the mean over seven kinds of fault of the median and of the worst seed, in seconds.
+
+| Disabled | Rollup, 4 blocks | Parquet | Shuffle | With output | Saturated |
+|---|---|---|---|---|---|
+| Nothing | 22.8, 24.6 | 5.4, 5.9 | 11.8, 12.4 | 28.6, 30.9 | 67.3, 71.4 |
+| The test for idle capacity | 22.8, 23.7 | 5.3, 5.9 | 11.5, 13.2 | 28.3, 30.8 | 65.2, 71.1 |
+| Backups of the last members of long groups | the same | the same | the same | the same | 68.4, 73.0 |
+| Pricing a backup at measured idle rates | 22.8, 24.6 | the same | 11.7, 12.4 | 28.6, 30.8 | 68.4, 72.7 |
+| Backing up a fetching reducer on a slow CPU | 22.8, 24.7 | 5.4, 5.9 | the same | the same | the same |
+| Maps with tiny output on a slow sender | 22.8, 24.5 | the same | the same | the same | the same |
+| Sampling reducers for a slow source's unfetched bytes | the same | the same | the same | 28.6, 30.9 | 67.3, 71.1 |
+
+The last three were deleted, and the price became half of the peers' waits. The gate itself costs up to 3% under real faults, and saves a quarter to a third of
+the shuffles' extra work. The model's disks lose no throughput under load, so it does not show the collapse that the gate prevents.
+
+## On 20 machines
+
+At deee380 the full shuffle at 3,000 IOPS had no verdict and no failed attempt. Its 17 backups took 0.1% of the slot time, and 296 requests were refused.
+Groups and the new writer changed in the same step, so its 90 s against 133 s is not this design's gain alone.
