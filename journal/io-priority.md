@@ -16,6 +16,8 @@ which has one first-in, first-out queue for reads and one for writes.
 | A script writes 1.8 GB of unsynced files at 125 MiB/s, as maps do | `fsync` of 4 KiB | Usually 0.02 s, but 3.8 and 5.4 s on two machines when the kernel's write-back starts |
 | The script starts the write-back of each 20 MiB file itself | The same | At most 0.3 and 0.5 s |
 
+A real shuffle on 20 machines showed the same before `WriteBehind`: where the kernel wrote 900 MB of map output in mid-reduce, the DataNode's syncs took up to 9 s, against a usual 0.9 s.
+
 ## Options
 
 | Option | Result |

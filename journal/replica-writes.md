@@ -51,6 +51,24 @@ peers took 0.1 to 0.9 s; the cause is unknown. In the run with the slow link, ha
 
 A wrong guess: reads would wait behind these writes. A direct read of 4 KiB took at most 41 ms in every run, because these disks cap reads and writes separately.
 
+## Whole jobs
+
+A full shuffle of 53.6 GB on 20 machines at deee380, which also has partition groups. One verified run each:
+
+- At 3,000 IOPS it took 90.1 s, against 133 s for a similar job in 0.2.0, and no attempt failed. DataNodes logged 234 abandoned replicas, 4% of all; see [io-priority.md](io-priority.md).
+- At 200 IOPS with little memory, four attempts failed. Executors stalled for up to 14 s, probably in memory reclaim, and our local HDFS dropped a silent writer after 6 s. That setting
+  only served pipelines, so it is now Hadoop's default. One of the four also showed that `getAdditionalDatanode` throws a `NullPointerException` if no DataNode is kept.
+
+Eight emulated hosts of one slot on a loaded machine, with disks of 20 MiB/s and links of 20 MB/s, shuffled 600 MB. All runs were verified.
+
+| Condition | Seconds |
+|---|---|
+| Healthy | 18.9 17.0 |
+| One disk at a tenth of its rate | 22.0 18.7 |
+| One link at a tenth of its rate | **31.8 32.4** |
+
+In the last run, six of the eight reducers had finished after 22.3 s. The one behind the slow link got its backup when a slot was free, at 21 s, and that took 11 s as a single writer.
+
 ## What it costs
 
 - The writer's link carries two replicas where a pipeline's carries one. When all hosts write, each link's total is unchanged. A single writer is limited to half of its link.

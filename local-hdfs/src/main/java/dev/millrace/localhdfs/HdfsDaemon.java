@@ -49,7 +49,6 @@ public final class HdfsDaemon implements Callable<Integer> {
           entry("dfs.namenode.http-address", "127.0.0.1:0"),
           entry("dfs.datanode.http.address", "127.0.0.1:0"),
           entry("dfs.journalnode.http-address", "127.0.0.1:0"),
-          entry("dfs.client.socket-timeout", "6000"),
           entry("dfs.datanode.socket.write.timeout", "60000"),
           entry("dfs.datanode.synconclose", "true"),
           entry("dfs.datanode.scan.period.hours", "-1"),

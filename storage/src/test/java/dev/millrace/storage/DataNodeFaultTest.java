@@ -105,7 +105,7 @@ class DataNodeFaultTest {
   }
 
   @Test
-  @Order(Integer.MAX_VALUE)
+  @Order(Order.DEFAULT + 1)
   void replacesADataNodeThatIsKilledAsTheLastBlockEnds() throws Exception {
     try (StorageOutput output = storage.createFile(file)) {
       output.write(CONTENT);
@@ -114,6 +114,15 @@ class DataNodeFaultTest {
       output.finish();
     }
     assertStoresThreeReplicas();
+  }
+
+  @Test
+  @Order(Order.DEFAULT + 2)
+  void namesEachFailureIfNoDataNodeRemains() {
+    DATANODES.stream().filter(hdfs::isRunning).forEach(hdfs::killDaemon);
+    assertThatThrownBy(() -> storage.publishFile(file, new byte[1]))
+        .isInstanceOf(StorageUnavailableException.class)
+        .hasMessageContainingAll("fewer than 2 DataNodes", "Connection refused");
   }
 
   @Test

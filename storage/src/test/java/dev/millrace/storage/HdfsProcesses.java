@@ -75,6 +75,10 @@ final class HdfsProcesses implements AutoCloseable {
     assertThat(new ProcessBuilder("kill", "-" + signal, processId).start().waitFor()).isZero();
   }
 
+  boolean isRunning(String name) {
+    return processes.containsKey(name);
+  }
+
   void killDaemon(String name) {
     processes.remove(name).destroyForcibly().onExit().join();
   }

@@ -202,7 +202,7 @@ final class HdfsNewFile implements NewFile {
         Set<String> keptServers, Set<String> excludedServers) throws StorageException {
       Optional<DatanodeInfoWithStorage> added =
           callHadoop(path, () -> chooseNodes(keptServers, excludedServers)).stream()
-              .filter(node -> !keptServers.contains(node.getXferAddr()))
+              .filter(node -> !nodes.contains(node))
               .findFirst();
       added.ifPresent(nodes::add);
       return added.map(this::createTarget);
@@ -210,12 +210,14 @@ final class HdfsNewFile implements NewFile {
 
     private List<DatanodeInfoWithStorage> chooseNodes(
         Set<String> keptServers, Set<String> excludedServers) throws IOException {
+      List<DatanodeInfoWithStorage> keptNodes =
+          nodes.stream().filter(node -> keptServers.contains(node.getXferAddr())).toList();
       try {
         return client.chooseAdditionalNode(
             path.path(),
             status.getFileId(),
             block.getBlock(),
-            nodes.stream().filter(node -> keptServers.contains(node.getXferAddr())).toList(),
+            keptNodes.isEmpty() ? nodes.subList(0, 1) : keptNodes, // The NameNode requires one.
             listNodes(excludedServers));
       } catch (RemoteException e) {
         if (e.getClassName().equals(UnsupportedOperationException.class.getName())) {
