@@ -73,6 +73,24 @@ final class GroupExecutionTest {
     assertThat(computeNanos).isPositive();
   }
 
+  @Test
+  void laterMemberIsVerifiedInAnotherExecutor() throws Exception {
+    startGroup("plain");
+    publishLocation(0);
+    List<Long> pids = new ArrayList<>();
+    for (AttemptId member : members) {
+      pids.add(TestWorker.getExecutorPid(worker.coordinator.takeEnd(member)));
+    }
+    AttemptId second = members.get(2).toBuilder().setNumber(1).build();
+
+    worker.coordinator.send(
+        CoordinatorMessage.newBuilder()
+            .setStartAttempt(
+                StartAttempt.newBuilder().setAttempt(second).setNeedsOtherExecutor(true)));
+
+    assertThat(TestWorker.getExecutorPid(worker.coordinator.takeEnd(second))).isNotIn(pids);
+  }
+
   @ParameterizedTest
   @CsvSource({
     "fail, USER_CODE, result",

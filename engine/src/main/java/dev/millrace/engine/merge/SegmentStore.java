@@ -191,12 +191,15 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
     return runs.takePartition(partition);
   }
 
+  /** Refuses further segments, and ends a running spill. Never blocks. */
+  public synchronized void cancel() {
+    context.cancel();
+  }
+
   /** Frees all that has not been taken. A transfer in progress frees its own when it ends. */
   @Override
   public void close() {
-    synchronized (this) {
-      context.cancel(); // It also ends a running spill.
-    }
+    cancel();
     runs.close();
   }
 

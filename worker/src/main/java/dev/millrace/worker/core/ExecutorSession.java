@@ -7,8 +7,10 @@ import dev.millrace.protocol.message.RunAttempt;
 import dev.millrace.protocol.message.TaskAccount;
 import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.storage.identity.OsAccount;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -25,7 +27,7 @@ final class ExecutorSession {
   /** Its tasks that need two executors, without epoch and number. */
   private final Set<AttemptId> verifiedTasks = new HashSet<>();
 
-  private @Nullable AttemptId latestTask;
+  private List<AttemptId> latestTasks = List.of();
 
   /** The user that it has become, if any. */
   private @Nullable OsAccount account;
@@ -51,8 +53,8 @@ final class ExecutorSession {
     return sentLocations.keySet();
   }
 
-  boolean hasRunTask(AttemptId task) {
-    return Objects.equals(task, latestTask) || verifiedTasks.contains(task);
+  boolean hasRunAnyTask(List<AttemptId> tasks) {
+    return !Collections.disjoint(latestTasks, tasks) || !Collections.disjoint(verifiedTasks, tasks);
   }
 
   /** A job's account is unknown until it is prepared, and differs if the user's groups changed. */
@@ -76,9 +78,9 @@ final class ExecutorSession {
       }
       process.send(ExecutorCommand.newBuilder().setDefineJob(job.definition));
     }
-    latestTask = group.getTaskId();
+    latestTasks = group.taskIds;
     if (group.start.getNeedsOtherExecutor()) {
-      verifiedTasks.add(group.getTaskId());
+      verifiedTasks.addAll(group.taskIds);
     }
     holdsMemory = true;
     forwardLocations(group);

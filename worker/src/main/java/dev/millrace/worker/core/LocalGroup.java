@@ -22,6 +22,9 @@ final class LocalGroup {
   /** Those that have not ended, and the cancelled ones whose outcome the executor still owes. */
   final List<LocalAttempt> members = new ArrayList<>();
 
+  /** For each member, the part of its ID that all attempts of its task share. */
+  final List<AttemptId> taskIds;
+
   /** The member whose user code started last. It may have ended. */
   LocalAttempt current;
 
@@ -43,16 +46,15 @@ final class LocalGroup {
     this.start = start;
     PartitionGroups.listMembers(start).forEach(member -> members.add(new LocalAttempt(member)));
     current = members.getFirst();
+    taskIds =
+        members.stream()
+            .map(member -> member.getId().toBuilder().clearEpoch().clearNumber().build())
+            .toList();
   }
 
   /** Returns the ID of the first member, which names the group's local files. */
   AttemptId getId() {
     return start.getAttempt();
-  }
-
-  /** Returns the part of {@link #getId} that all attempts of its task share. */
-  AttemptId getTaskId() {
-    return getId().toBuilder().clearEpoch().clearNumber().build();
   }
 
   /** Returns the members that have not been reported as ended. */

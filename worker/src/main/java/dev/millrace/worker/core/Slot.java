@@ -113,7 +113,7 @@ final class Slot implements ExecutorStarter.Listener {
 
   /** Returns whether the executor is known to have run another attempt of the same task. */
   boolean hasRunTask(LocalGroup other) {
-    return executor.hasRunTask(other.getTaskId());
+    return executor.hasRunAnyTask(other.taskIds);
   }
 
   /** Returns how many slots' memory an attempt of {@code job} takes. */

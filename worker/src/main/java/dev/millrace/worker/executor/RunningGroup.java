@@ -232,7 +232,12 @@ final class RunningGroup implements PartitionFetcher.Listener {
   private void narrowFetch() {
     SharedFetch started = fetch;
     List<RunningAttempt> needed = members.stream().filter(member -> !member.isCancelled()).toList();
-    if (started == null || needed.isEmpty()) {
+    if (started == null) {
+      return;
+    }
+    if (needed.isEmpty()) {
+      started.fetcher().close();
+      started.segments().cancel();
       return;
     }
     var neededPartitions = new BitSet();
