@@ -104,7 +104,7 @@ three warm jobs; the variants of one series alternated on one cluster. Every out
 
 Further levels saved the reducers 40 to 60 ms in all, for 0.3 to 0.8 s in the daemon. They are deleted, with the rule for idle processors. A batch used to be 32 KiB for each
 reducer, which with 2,000 reducers is more than a worker's whole output, so the merge ran while the reducers waited. The fixed size costs nothing here; its gain on many machines is
-inferred.
+inferred. The overhead of segments was excluded from it afterwards, or 100,000 nearly empty ones would be merged only four outputs at a time.
 
 A merge held 8 bytes for each input and partition, 205 MB for 256 x 100,000. It now reads 512 offsets at a time. Merges are admitted by their worst case,
 336 KiB an input, because the lengths of keys are unknown beforehand. The other thing that one job could grow without a bound was the

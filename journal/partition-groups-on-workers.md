@@ -62,3 +62,19 @@ The last sync of an output runs on its own thread anyway, and is abandoned.
 
 An executor kept 4 programs and the classes of 8, least recently used first, so with 30 jobs in turn every task would load its classes again. It now keeps 64
 while their files are small. It also read `smaps_rollup`, which walks the page tables, whenever the job changed.
+
+## Planted bugs
+
+`WorkerSimulationTest` passed 20,000 seeds with groups. It found one real bug: a killed executor that did not exit kept its slot. Each of these changes fails it:
+
+| Bug | First seed | Invariant |
+|---|---|---|
+| An exit is charged to every member | 16 | `ONLY_THE_CAUSE_IS_CHARGED` |
+| An exit is charged to the oldest member | 22 | The same |
+| A limit is charged without a run alone | 45 | The same |
+| A cancelled member is reported again | 1 | `ENDED_EXACTLY_ONCE` |
+| A registration omits groups | 0 | `REGISTRATION_MATCHES_REPORTS` |
+| A closed temporary slot drops its group | 1 | The same |
+| A detached executor keeps its slot | 1 | `NO_IDLE_SLOT` |
+| One cancelled member detaches its group | 1 | `MEMORY_IS_BOUNDED` |
+| A cancelled member is sent to the next executor | 11 | `CANCELLATION_IS_FINAL` |

@@ -22,6 +22,9 @@ public record MergePolicy(int mapCount, int partitionCount) {
   private static final int MAX_INPUT_COUNT = 256;
   private static final long MIN_BATCH_BYTES = 8 << 20;
 
+  /** An encrypted segment without records, and its offset. */
+  private static final long EMPTY_SEGMENT_BYTES = 47;
+
   /** Returns whether a map's output is merged before any reducer requests it. */
   public boolean isMergedInBackground(long inputBytes, long outputBytes) {
     return mapCount >= MIN_MAP_COUNT
@@ -40,8 +43,9 @@ public record MergePolicy(int mapCount, int partitionCount) {
 
   /** Larger merges give reducers fewer inputs, but leave more outputs unmerged as the maps end. */
   boolean isBatchComplete(int inputCount, long inputBytes) {
+    long recordBytes = inputBytes - EMPTY_SEGMENT_BYTES * inputCount * partitionCount;
     return inputCount >= MAX_INPUT_COUNT
-        || (inputCount >= MIN_INPUT_COUNT && inputBytes >= MIN_BATCH_BYTES);
+        || (inputCount >= MIN_INPUT_COUNT && recordBytes >= MIN_BATCH_BYTES);
   }
 
   /** Returns whether most reducers already have an output, so that its merge would be unused. */
