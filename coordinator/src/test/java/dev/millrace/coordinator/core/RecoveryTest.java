@@ -30,6 +30,17 @@ class RecoveryTest {
   }
 
   @Test
+  void reducersThatWaitForALostOutputKeepTheirSlotsAgainstTheSamePriority() {
+    startShuffle();
+    cluster.submitJob(new ModelJob("other", 100, 0));
+    victim.corruptOutput();
+    cluster.runFor(500);
+
+    assertThat(cluster.getStatus(job).attempts().preempted()).isOne();
+    cluster.awaitCommit(job);
+  }
+
+  @Test
   void finishesOnOneWorkerWithOneSlot() {
     job.request.setMaxAttempts(1);
     startShuffle();

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * Orders jobs for free slots and for preemption, as {@code docs/scheduling.md} lists.
  *
  * <p>A job's rank follows its priority, and then whether its deadline is at risk. Reducers that
- * wait for maps rank just below their job, and below everything once they have waited for long.
+ * start before the maps finish rank just below their job. Any that have waited long for map output
+ * rank below everything.
  */
 final class JobQueue implements GraphListener {
   private static final int NO_DEMAND = -1;
@@ -248,10 +249,12 @@ final class JobQueue implements GraphListener {
     JobLedger ledger = job.getLedger();
     Stage stage = job.findRunnableStage();
     int rank = 4 * (ledger.getPriority() + 1) + (state.isUrgent() ? 2 : 0);
-    boolean wouldWait = job.getReduces().equals(stage) && job.countAwaitedMaps() > 0;
-    int waitingCount = job.countAwaitedMaps() > 0 ? job.getFetchingReducers().size() : 0;
+    boolean wouldWait = job.getReduces().equals(stage) && job.isOutputMissing();
+    int waitingCount = job.isOutputMissing() ? job.getFetchingReducers().size() : 0;
     long waitedMillis = state.updateReducerWait(wouldWait || waitingCount > 0, nowMillis);
-    int waitingRank = waitedMillis < WAITING_REDUCER_RANK_MILLIS ? rank - 1 : LOWEST_RANK;
+    // A short wait for a lost output must not cost reducers what they have fetched.
+    int shortWaitRank = job.getMaps().getWinners().isComplete() ? rank : rank - 1;
+    int waitingRank = waitedMillis < WAITING_REDUCER_RANK_MILLIS ? shortWaitRank : LOWEST_RANK;
     int stageRank = wouldWait ? waitingRank : rank;
     long ageMillis = state.updateAge(job.getHeldSlotCount() > 0, nowMillis);
     Share share =

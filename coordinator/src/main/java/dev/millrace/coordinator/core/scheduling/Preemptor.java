@@ -77,8 +77,7 @@ final class Preemptor {
    * Frees all slots that one task of {@code entry} needs and returns that match, or returns null.
    */
   Placement.@Nullable Match tryPreempt(JobQueue.Entry entry, Placement placement) {
-    if (!queue.hasAttemptsBelow(entry.demandRank()) && !isStarved(entry)) {
-      return null;
+    if (!queue.hasAttemptsBelow(entry.demandRank()) && !isStarved(entry) && !mayDisplaceReducers(entry.job())) { return null;
     }
     Function<Worker, Placement.@Nullable Match> workerProbe =
         worker -> tryPreemptOn(worker, entry, placement);
@@ -94,10 +93,12 @@ final class Preemptor {
           BoundedScan.findFirst(
               next.getLocalHosts(), host -> BoundedScan.findFirst(host.getWorkers(), workerProbe));
     }
+    if (match != null || !mayDisplaceReducers(entry.job())) {
+      return match;
+    }
+    match = BoundedScan.findFirst(entry.job().getFetchingReducers().reversed(), probe);
     // This search reaches each of the job's reducers in time, so a lost map always runs.
-    return match == null && entry.waitingCount() > 0 && entry.isRunnable()
-        ? entry.job().scanFetchingReducers(probe)
-        : match;
+    return match != null ? match : entry.job().scanFetchingReducers(probe);
   }
 
   /** Lists sets of attempts, each in start order, whose youngest {@code entry} may preempt. */
@@ -149,8 +150,7 @@ final class Preemptor {
       return false;
     }
     if (holder.job().equals(entry.job())) {
-      return getRank(victim) < entry.demandRank();
-    }
+      return victim.isFetching() && mayDisplaceReducers(entry.job()); }
     boolean isInQuota = holder.usesQuota() && queue.countFreeQuotaSlots() >= 0;
     // A job whose attempts fail on storage would only waste the slots that it takes.
     if (entry.job().isStorageUnavailable()
@@ -194,7 +194,11 @@ final class Preemptor {
 
   private int getRank(Assignment assignment) {
     JobQueue.Entry holder = requireNonNull(queue.findEntry(assignment.getJob()));
-    return isWaitingForMaps(assignment) ? holder.waitingRank() : holder.getRank();
+    return holder.waitingCount() > 0 && assignment.isFetching() ? holder.waitingRank() : holder.getRank();
+  }
+
+  private static boolean mayDisplaceReducers(Job job) {
+    return job.getMaps().equals(job.findRunnableStage()) && !job.getFetchingReducers().isEmpty();
   }
 
   private static boolean isWaitingForMaps(Assignment assignment) {
