@@ -12,7 +12,6 @@ import dev.millrace.coordinator.core.view.AttemptState;
 import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.coordinator.core.view.WorkerView;
 import dev.millrace.protocol.message.AttemptFailure;
-import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.StartAttempt;
 import dev.millrace.protocol.message.TaskKind;
@@ -267,24 +266,6 @@ class HostTest {
         .filteredOn(attempt -> attempt.reason() == AttemptReason.BACKUP)
         .extracting(AttemptView::workerId)
         .containsExactly("worker-1");
-  }
-
-  @Test
-  void mapsThatHaveLostAReplicaRunFirst() {
-    cluster.addWorkers(3, 1);
-    ModelJob large = new ModelJob("large", 200, 1);
-    large.blockHosts = index -> List.of("host-1", index % 10 == 0 ? "host-0" : "host-2");
-    cluster.submitJob(large);
-    cluster.runFor(1_500);
-    cluster.workers.getFirst().killProcess();
-    cluster.runFor(21_000);
-
-    assertThat(
-            cluster.startedAttempts.stream()
-                .map(AttemptId::getTaskIndex)
-                .filter(index -> index % 10 == 0)
-                .distinct())
-        .hasSize(20);
   }
 
   private List<ModelWorker> listUsedWorkers() {

@@ -146,4 +146,19 @@ class TaskMemoryTest {
 
     cluster.awaitCommit(job);
   }
+
+  @Test
+  void aTaskThatHasReservedSlotsMovesToAWorkerThatBecomesIdle() {
+    cluster.addWorkers(1, 4);
+    ModelJob other = new ModelJob("other", 2, 0);
+    other.mapCpuMillis = 200_000;
+    other.request.setPriority(8);
+    cluster.submitJob(other);
+    job.request.setBackupsEnabled(false);
+    cluster.submitJob(job);
+    cluster.runFor(500);
+    cluster.addWorkers(1, 4);
+
+    assertThat(cluster.awaitCommit(job).summary().elapsedMillis()).isLessThan(30_000);
+  }
 }

@@ -102,18 +102,12 @@ public final class PendingTasks {
     }
   }
 
-  /**
-   * Notes that {@code host} has no healthy worker any more. Its tasks move to the front on their
-   * other hosts, which now have more than their share, and whose loss would leave no replica.
-   */
+  /** Notes that {@code host} has no healthy worker any more. */
   void onHostUnhealthy(Host host) {
     HostTasks local = tasksByHost.get(host);
     for (Task task : local == null ? List.<Task>of() : local.queue.listTasks().reversed()) {
       if (!hasLocalWorker(task)) {
         withoutLocalWorker.addTask(task, true);
-      }
-      for (Host other : task.getLocalHosts()) {
-        requireNonNull(tasksByHost.get(other)).queue.addTask(task, true);
       }
     }
   }

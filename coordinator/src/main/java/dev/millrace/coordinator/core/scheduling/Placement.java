@@ -97,14 +97,14 @@ final class Placement {
       }
     }
     Match immediate =
-        match == null || hasEnoughFreeSlots(match.worker())
+        match == null || hasEnoughFreeSlots(job, match.worker())
             ? null
             : idle.scanHealthyWorkers(
-                other -> hasEnoughFreeSlots(other) ? matchWorker(other) : null);
+                other -> hasEnoughFreeSlots(job, other) ? matchWorker(other) : null);
     return immediate != null ? immediate : match;
   }
 
-  boolean hasEnoughFreeSlots(Worker worker) {
+  static boolean hasEnoughFreeSlots(Job job, Worker worker) {
     return worker.getAssignedSlotCount() + worker.countSlots(job.getLedger().getRequest())
         <= worker.getSlotCount();
   }

@@ -3,9 +3,11 @@ package dev.millrace.coordinator.core.scheduling;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.coordinator.core.cluster.BoundedScan;
+import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.Assignment;
 import dev.millrace.coordinator.core.graph.Attempt;
+import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.state.LogicalClock;
@@ -29,8 +31,10 @@ final class Preemptor {
   private static final int MAX_SCANNED_LISTS = 8;
   private static final long SMALL_JOB_TIMEOUT_MILLIS = 30;
   private static final long FAIR_SHARE_TIMEOUT_MILLIS = 5_000;
+  private static final long QUEUE_TIMEOUT_MILLIS = 5_000;
 
   private final JobQueue queue;
+  private final Cluster cluster;
   private final TaskGraph graph;
   private final LogicalClock clock;
 
@@ -40,7 +44,8 @@ final class Preemptor {
 
   private long passStartSequence;
 
-  Preemptor(JobQueue queue, TaskGraph graph, LogicalClock clock) {
+  Preemptor(JobQueue queue, Cluster cluster, TaskGraph graph, LogicalClock clock) {
+    this.cluster = cluster;
     this.graph = graph;
     this.queue = queue;
     this.clock = clock;
@@ -51,20 +56,25 @@ final class Preemptor {
   }
 
   /**
-   * If a map is queued at {@code worker}, and the head of that queue needs the slots of reducers
-   * that wait for maps, cancels the lowest in rank of the head and those reducers.
+   * Unblocks the queue of {@code worker}. A head that has waited for long moves to another worker.
+   * If a map is queued and the head needs the slots of reducers that wait for maps, the lowest in
+   * rank of the head and those reducers is cancelled.
    */
-  void resolveDeadlock(Worker worker) {
+  void checkWorkerQueue(Worker worker) {
     List<Assignment> running = listRunning(worker);
-    if (running.stream().noneMatch(other -> other.isQueued() && other.getStage().isMap())) {
+    Assignment head = running.stream().filter(Assignment::isQueued).findFirst().orElse(null);
+    if (head == null) {
       return;
     }
-    Assignment head = running.stream().filter(Assignment::isQueued).findFirst().orElseThrow();
     List<Assignment> blocked =
         running.stream()
             .filter(other -> other.equals(head) || (!other.isQueued() && isWaitingForMaps(other)))
             .toList();
-    if (countSlots(blocked) > worker.getSlotCount()) {
+    if (clock.getActiveMillis() - head.getStartMillis() > QUEUE_TIMEOUT_MILLIS
+        && canStartElsewhere(head)) {
+      graph.cancelAssignment(head, AttemptState.CANCELLED, "Another worker has slots for it");
+    } else if (countSlots(blocked) > worker.getSlotCount()
+        && running.stream().anyMatch(other -> other.isQueued() && other.getStage().isMap())) {
       queue.updateEntries();
       graph.cancelAssignment(
           Collections.min(blocked, victimOrder),
@@ -77,7 +87,10 @@ final class Preemptor {
    * Frees all slots that one task of {@code entry} needs and returns that match, or returns null.
    */
   Placement.@Nullable Match tryPreempt(JobQueue.Entry entry, Placement placement) {
-    if (!queue.hasAttemptsBelow(entry.demandRank()) && !isStarved(entry) && !mayDisplaceReducers(entry.job())) { return null;
+    if (!queue.hasAttemptsBelow(entry.demandRank())
+        && !isStarved(entry)
+        && !mayDisplaceReducers(entry.job())) {
+      return null;
     }
     Function<Worker, Placement.@Nullable Match> workerProbe =
         worker -> tryPreemptOn(worker, entry, placement);
@@ -130,13 +143,16 @@ final class Preemptor {
             - worker.getSlotCount();
     List<Assignment> candidates =
         running.stream().filter(other -> mayPreempt(entry, other)).sorted(victimOrder).toList();
+    // A map displaces its own reducer even if it then has to queue, or both could wait for ever.
     Placement.Match match =
-        candidates.isEmpty() || countSlots(candidates) < missingCount
+        candidates.isEmpty()
+                || (countSlots(candidates) < missingCount
+                    && candidates.stream().noneMatch(other -> other.getJob().equals(entry.job())))
             ? null
             : placement.matchWorker(worker);
     if (match != null) {
       String message = "The slot went to job " + entry.job().getLedger().getId();
-      for (int index = 0; missingCount > 0; index++) {
+      for (int index = 0; missingCount > 0 && index < candidates.size(); index++) {
         missingCount -= candidates.get(index).getSlotCount();
         graph.cancelAssignment(candidates.get(index), AttemptState.PREEMPTED, message);
       }
@@ -150,7 +166,8 @@ final class Preemptor {
       return false;
     }
     if (holder.job().equals(entry.job())) {
-      return victim.isFetching() && mayDisplaceReducers(entry.job()); }
+      return victim.isFetching() && mayDisplaceReducers(entry.job());
+    }
     boolean isInQuota = holder.usesQuota() && queue.countFreeQuotaSlots() >= 0;
     // A job whose attempts fail on storage would only waste the slots that it takes.
     if (entry.job().isStorageUnavailable()
@@ -188,13 +205,24 @@ final class Preemptor {
             >= (entry.job().isSmall() ? SMALL_JOB_TIMEOUT_MILLIS : FAIR_SHARE_TIMEOUT_MILLIS);
   }
 
+  private boolean canStartElsewhere(Assignment queued) {
+    Job job = queued.getJob();
+    return (queued.getStage().isMap() && !job.getFetchingReducers().isEmpty())
+        || cluster
+                .getIdleWorkers()
+                .scanHealthyWorkers(idle -> Placement.hasEnoughFreeSlots(job, idle) ? idle : null)
+            != null;
+  }
+
   private List<Assignment> listRunning(Worker worker) {
     return graph.listAssignments(worker).stream().filter(Assignment::isRunning).toList();
   }
 
   private int getRank(Assignment assignment) {
     JobQueue.Entry holder = requireNonNull(queue.findEntry(assignment.getJob()));
-    return holder.waitingCount() > 0 && assignment.isFetching() ? holder.waitingRank() : holder.getRank();
+    return holder.waitingCount() > 0 && assignment.isFetching()
+        ? holder.waitingRank()
+        : holder.getRank();
   }
 
   private static boolean mayDisplaceReducers(Job job) {

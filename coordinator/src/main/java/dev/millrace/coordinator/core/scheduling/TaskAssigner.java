@@ -59,7 +59,7 @@ final class TaskAssigner {
     this.estimator = estimator;
     this.graph = graph;
     this.queue = queue;
-    preemptor = new Preemptor(queue, graph, clock);
+    preemptor = new Preemptor(queue, cluster, graph, clock);
   }
 
   /** Notes that an attempt's executor is now warm for its job. */
@@ -74,7 +74,7 @@ final class TaskAssigner {
   void onHeartbeat(Worker worker) {
     if (!worker.hasFreeSlot()) {
       sendAheadCandidates.add(worker);
-      preemptor.resolveDeadlock(worker);
+      preemptor.checkWorkerQueue(worker);
     }
   }
 
@@ -209,7 +209,7 @@ final class TaskAssigner {
       JobQueue.Entry entry, Placement placement, Placement.@Nullable Match idleMatch) {
     boolean hasLowerRank = queue.hasAttemptsBelow(entry.demandRank());
     Placement.Match preempted =
-        idleMatch != null && placement.hasEnoughFreeSlots(idleMatch.worker())
+        idleMatch != null && Placement.hasEnoughFreeSlots(entry.job(), idleMatch.worker())
             ? null
             : preemptor.tryPreempt(entry, placement);
     Placement.Match match = preempted != null ? preempted : idleMatch;
