@@ -12,6 +12,12 @@
 - The token is sent as a header from local storage. A cookie would need protection against forged requests, and would
   reach every other port on localhost.
 
+## Signing out
+
+Local storage kept the token at the address of a dead coordinator, where no page could clear it. It is now in session storage, which tabs share through a broadcast channel, and a tab
+removes it from the address that it leaves. Revocable sessions on the server were rejected: they need log records, and two sign-ins would still be two sessions.
+A tab that cannot follow the leader, because the certificate is not trusted, keeps its token until it is closed.
+
 ## Following a new leader
 
 Each coordinator is an origin of its own, and none knew the others' HTTP addresses: the configuration lists only control ports. A standby now
