@@ -90,7 +90,7 @@ public final class RoutingStorage implements Storage {
 
   @Override
   public StorageOutput createFile(StoragePath file) throws StorageException {
-    return PacedOutput.wrapOutput(selectStorage(file).createFile(file));
+    return selectStorage(file).createFile(file);
   }
 
   @Override
