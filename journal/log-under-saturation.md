@@ -8,7 +8,7 @@ three such files: the jar and two batches.
 
 | Option | Verdict |
 |---|---|
-| Pace jobs' writes, to leave headroom | Built in its simplest form, a fixed rate for each file: the commit "Pace the writes of jobs to leave headroom for the log", which the next one removes. It costs throughput and does not lower the worst case |
+| Pace jobs' writes, to leave headroom | Built in its simplest form, a fixed rate for each file: the commit "Pace the writes of jobs to leave headroom for the log", which the next one removes. It costs throughput, and its worst start stays above 1 s |
 | Keep the log on disks that tasks do not use | **Chosen.** Every HDFS has such disks, replicated if it is highly available: those of the NameNode's edit log. Batches and small artifacts go into extended attributes |
 | The same with dedicated DataNodes or a storage policy | Not built: it does nothing with default settings |
 | Raft among the coordinators | Not built. It needs three coordinators with disks, and membership changes, where now one or two need no disk. Jars would need replicating too |
