@@ -36,7 +36,8 @@ A group's range in one file is 250 KB, and a disk with 200 IOPS transfers 512 Ki
 | **Chunks, cut to the adjacent partitions that running requests name** | 0.5, about 1 | 1x, unless a neighbor's pages are evicted before it reaches the file, or it has passed the file |
 
 That alone was wrong for small outputs. In a night of 60 jobs with 700 MB of page cache, a worker waited for its disk 523 times to serve 4 MB, because the
-reducers of a job came one by one. A read under 128 KiB is now widened to aligned blocks of 256 KiB.
+reducers of a job came one by one. In a full shuffle at 200 IOPS whose groups were preempted again and again, one worker waited
+29,278 times for 48,589 ranges of 140 KB. A read under 256 KiB is now widened to aligned blocks of 512 KiB, which was not measured by itself.
 
 The shared order of sources is gone: with up to 32 sources all are requested at once. With more, neighbors meet less often, and the range alone sets a read's length.
 
@@ -55,6 +56,9 @@ built in free pages instead, at the cost of one copy. One that does not fit stil
 | Abandon the task's thread, and start another in the same JVM | It later unwinds through user code beside the next task, with shared static state |
 | Move every write to another thread | A handover for each buffer, and `open` still blocks |
 | **Report the end at once, and lend the slot to a temporary executor after 0.3 s** | Covers every kind of blocking. The next attempt pays for a cold JVM only in that case |
+
+At first that applied to any next attempt. In the same full shuffle, one machine ended over 20 executors. In the three bursts that were examined, its disk had just spent up to 10 s on
+reads of 10 to 40 KB. The likely cause is page faults, to which starting JVMs add. A job now waits 10 s for its own cancelled attempt, unless a signal has suspended that executor.
 
 The last sync of an output runs on its own thread anyway, and is abandoned.
 

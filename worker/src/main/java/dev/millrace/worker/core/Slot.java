@@ -56,6 +56,9 @@ final class Slot implements ExecutorStarter.Listener {
   /** A cancelled group keeps its slot this long, so that the next one gets a warm executor. */
   private static final long DETACH_DELAY_MILLIS = 300;
 
+  /** A JVM start adds many reads to a busy disk, which is worth it only if another job waits. */
+  private static final long SAME_JOB_DETACH_DELAY_MILLIS = 10_000;
+
   private final Environment environment;
   private final long defaultHeapBytes;
   private final LeaderLink link;
@@ -91,6 +94,15 @@ final class Slot implements ExecutorStarter.Listener {
   /** Returns whether the executor is so slow to stop a cancelled group that it takes no slot. */
   boolean isDetached() {
     return group != null && group.cancelledMillis >= DETACH_DELAY_MILLIS;
+  }
+
+  /** Returns whether a group of {@code job} may replace a detached one. */
+  boolean isDetachedFor(LocalJob job) {
+    return group != null
+        && isDetached()
+        && (!group.job.equals(job)
+            || group.cancelledMillis >= SAME_JOB_DETACH_DELAY_MILLIS
+            || executor.process.isSuspended());
   }
 
   Readiness rateReadiness(LocalJob job) {

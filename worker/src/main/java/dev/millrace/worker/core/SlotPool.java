@@ -72,7 +72,7 @@ final class SlotPool {
     for (Slot slot : slots) {
       LocalGroup running = slot.getGroup();
       if (running != null) {
-        busyCount += slot.isDetached() ? 0 : slot.countSlots(running.job);
+        busyCount += slot.isDetachedFor(job) ? 0 : slot.countSlots(running.job);
       } else if (best == null || preference.compare(slot, best) > 0) {
         best = slot;
       }

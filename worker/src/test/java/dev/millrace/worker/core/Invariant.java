@@ -15,8 +15,8 @@ enum Invariant {
   DEFINED_JOB_IS_SERVED,
 
   /**
-   * A queued group does not fit into the idle slots, at the latest two heartbeats after a
-   * cancellation.
+   * A queued group does not fit into the idle slots, at the latest two heartbeats after another
+   * job's cancellation and 10 s after one of its own job.
    */
   NO_IDLE_SLOT,
 

@@ -41,6 +41,9 @@ final class SimulatedLeader {
 
   final Register identity;
 
+  /** The sum of the intervals of all heartbeats. */
+  long heartbeatMillis;
+
   /** In the order in which they were started. */
   final Set<AttemptId> runningAttempts = new LinkedHashSet<>();
 
@@ -67,6 +70,10 @@ final class SimulatedLeader {
   private int epoch = 1;
   private int attemptCount;
   private int heartbeatsSinceCancellation;
+
+  /** When each job must no longer wait for its own cancelled groups. */
+  private final Map<JobKey, Long> ownDetachMillis = new HashMap<>();
+
   private final Map<AttemptId, AttemptId> firstMembers = new HashMap<>();
 
   private static final class FakeConnection implements Connection {
@@ -302,6 +309,7 @@ final class SimulatedLeader {
         }
         if (groupsWithCancellation.contains(firstMembers.get(attempt))) {
           heartbeatsSinceCancellation = 0;
+          ownDetachMillis.put(attempt.getJob(), heartbeatMillis + 10_000);
         }
         switch (message.getAttemptEnded().getFailure().getCause()) {
           case EXECUTOR_EXIT, EXECUTOR_KILLED, NO_PROGRESS ->
@@ -360,7 +368,9 @@ final class SimulatedLeader {
     queued.removeAll(assigned);
     if (++heartbeatsSinceCancellation >= 2
         && !hasMaxExecutors.getAsBoolean()
-        && !queued.isEmpty()) {
+        && !queued.isEmpty()
+        && heartbeatMillis
+            >= ownDetachMillis.getOrDefault(queued.getFirst().getFirst().getJob(), 0L)) {
       Invariant.NO_IDLE_SLOT.check(
           !assigned.isEmpty() && countSlots(queued.getFirst().getFirst()) > idleCount, queued);
     }

@@ -119,6 +119,7 @@ final class WorkerSimulationTest {
     }
 
     private void sendHeartbeat(int elapsedMillis) {
+      leader.heartbeatMillis += elapsedMillis;
       time.setNanos(time.getNanos() + elapsedMillis * 1_000_000L);
 
       core.sendHeartbeat(elapsedMillis, 0);

@@ -38,7 +38,7 @@ record FetchHandler(
   private static final int CHUNK_BYTES = ChunkLoader.MAX_CHUNK_BYTES;
 
   /** A shorter read takes a disk as long. */
-  private static final int MIN_READ_BYTES = 256 << 10;
+  private static final int MIN_READ_BYTES = 512 << 10;
 
   /** Returns why an authenticated {@code request} cannot be served, if it cannot. */
   Optional<String> findRefusal(FetchRequest request) {
