@@ -93,35 +93,34 @@ public class RoundTrip {
     var random = new Random(line.getField(0).parseLong());
     int plainRowCount = line.getField(1).parseInt();
     List<String> fragments =
-        new ArrayList<>(
-            List.of(
-                "a",
-                "a",
-                "a",
-                "b; c, d",
-                "\"",
-                "\"",
-                "\\",
-                ",",
-                ";",
-                "|",
-                " ",
-                "\r",
-                "#",
-                "#Fields: x",
-                "sep=",
-                "{",
-                "NULL",
-                "\\N",
-                "1.0",
-                "é",
-                "😀",
-                "\uFEFF",
-                "\u001A",
-                "'"));
-    if (line.getField(3).contentEquals("true")) {
-      fragments.addAll(List.of("\t", "\n", "\r\n"));
-    }
+        List.of(
+            "a",
+            "a",
+            "a",
+            "b; c, d",
+            "\"",
+            "\"",
+            "\\",
+            ",",
+            ";",
+            "|",
+            " ",
+            "\r",
+            "#",
+            "#Fields: x",
+            "sep=",
+            "{",
+            "NULL",
+            "\\N",
+            "1.0",
+            "é",
+            "😀",
+            "\uFEFF",
+            "\u001A",
+            "'",
+            "\t",
+            "\n",
+            "\r\n");
     for (int index = 0; index < plainRowCount + line.getField(2).parseInt(); index++) {
       rows.accept(
           generateValue(

@@ -83,6 +83,10 @@ public final class CsvParser {
     return this;
   }
 
+  public char getDelimiter() {
+    return (char) delimiter;
+  }
+
   public int getFieldCount() {
     return fieldCount;
   }

@@ -37,6 +37,53 @@ class MultiLineCsvTest extends LocalRunFixture {
         .containsExactly("click\t5\n");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "view,\"a\r\nclick,5\r\nb\"\r\n",
+        "\"a \"\"b\"\"\nclick,5\nc\";1\n",
+        "view 5\",\"a\nclick,5\nb\",7\"\n",
+        "view,\"5\\\" a\nclick,5\nb\"\n"
+      })
+  void laterRecordOfSeveralLinesIsRefusedHoweverTheJobParsesIt(String record) throws IOException {
+    writeInput("a.log", "view\n".repeat(5000) + record);
+    for (Object job : List.of(writeSplittingJob(), "--mapper=cat")) {
+      for (int splitBytes : List.of(12_501, 100_000)) {
+        assertThat(captureError(1, job, "--reducers=0", "--split-size", splitBytes))
+            .contains("a.log", "offset 25000", "--input-format csv", "--input-format text");
+      }
+    }
+    assertThat(computeParts(writeSplittingJob(), "--reducers=0", "--input-format=text"))
+        .containsExactly("click\t5\n");
+  }
+
+  @Test
+  void quotedTabDoesNotShiftTheFieldsThatAreReadByIndex() throws IOException {
+    writeInput("part-00000", "\"site\"\tcost\n\"shop\t999\"\t5\n");
+    Path job =
+        writeFile(
+            "Cost.java",
+            """
+            import dev.millrace.api.*;
+            public class Cost implements MapOnlyJob<Integer, Text> {
+              public void map(Line line, Emitter<Integer, Text> output) {
+                output.emit(line.getFieldCount(), line.getField(1));
+              }
+            }
+            """);
+    assertThat(computeParts(job, "--header")).containsExactly("2\t5\n");
+  }
+
+  @Test
+  void ambiguousBackslashPairNeedsAnOption() throws IOException {
+    writeInput("a.csv", "click,\"a\\\\b\"\n");
+    for (Path job : writeJobs()) {
+      assertThat(captureError(1, job, "--reducers=0")).contains("Spark", "--quoting backslash");
+      assertThat(computeParts(job, "--reducers=0", "--quoting=backslash"))
+          .containsExactly("click\ta\\b\n");
+    }
+  }
+
   @Test
   void quotationsInProseAreNotCsv() throws IOException {
     writeInput(

@@ -20,13 +20,12 @@ class RoundTripTest extends LocalRunFixture {
   @ValueSource(strings = {"AllTypes", "TwoTexts", "OneOptionalText", "OneText", "OneNumber"})
   void everyFormatReadsBackEqual(String shape) throws IOException {
 
+    String expected = writeSeeds(shape);
     for (String format : List.of("tsv", "csv", "json", "parquet")) {
-      // The TSV writer refuses tabs and line feeds in a value.
-      String expected = writeSeeds(shape, !format.equals("tsv"));
       Path table = directory.resolve(format);
       List<Object> arguments =
           new ArrayList<>(
-              List.of("run", JOBS, "--sequential", "--split-size=18", "--output-format", format));
+              List.of("run", JOBS, "--sequential", "--split-size=12", "--output-format", format));
       if (format.endsWith("sv")) {
         arguments.add("--output-header");
       }
@@ -51,14 +50,14 @@ class RoundTripTest extends LocalRunFixture {
   }
 
   /** Writes the input of the generating jobs, and returns the description of their rows. */
-  private String writeSeeds(String shape, boolean hasLineFeeds) throws IOException {
+  private String writeSeeds(String shape) throws IOException {
     int rowCount = 0;
     for (int seed = 0; seed < FILE_COUNT; seed++) {
       // Plain rows keep the others out of the sample that decides a file's dialect.
       int plainRowCount = seed % 3 == 2 ? 100 : 0;
       writeInput(
           "seed-%02d".formatted(seed),
-          "%03d\t%03d\t%03d\t%b\n".formatted(seed, plainRowCount, seed * seed, hasLineFeeds));
+          "%03d\t%03d\t%03d\n".formatted(seed, plainRowCount, seed * seed));
       rowCount += plainRowCount + seed * seed;
     }
     String rows = String.join("", computeParts(JOBS, "--class=Describe", "--param=shape=" + shape));

@@ -80,6 +80,18 @@ class TextFormatsTest extends LocalRunFixture {
   }
 
   @Test
+  void ownRowOfNullsIsARecordForColumnsWithoutTypes() throws IOException {
+    writeInput("part-00000.csv", "site,cost\na,1\n,\n");
+    writeInput("part-00001.csv", "cost\n1\n\n");
+    writeInput("c.json", "{\"cost\":1}\n{\"cost\":null}\n");
+    Path job =
+        writeFile(
+            "nulls.py", "INPUT_COLUMNS = ['cost']\ndef map(row):\n    yield str(row['cost']), 1\n");
+    assertThat(String.join("", computeParts(job, "--reducers=0")))
+        .isEqualTo("1\t1\nNone\t1\n".repeat(3));
+  }
+
+  @Test
   void laterQuotedFieldOfTsvIsABadRecordInEveryKindOfJob() throws IOException {
     writeInput("a.tsv", "site_name\tcost\n" + "é\t1\n".repeat(5000) + "\"é\"\t1\n");
     for (Path job : writeJobs()) {

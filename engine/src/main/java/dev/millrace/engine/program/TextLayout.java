@@ -30,8 +30,11 @@ public record TextLayout(
     DOUBLE,
     /** It opens a field in which a backslash escapes a quote or a backslash. */
     BACKSLASH,
-    /** It opens a field of RFC 4180 without a delimiter or an LF, as in Millrace's TSV. */
-    WITHIN_FIELD,
+    /**
+     * Like DOUBLE, but the first rows allow BACKSLASH, so a field that the two read differently is
+     * an error.
+     */
+    DOUBLE_OR_BACKSLASH,
     /** Neither an option nor the first rows say, so a quoted field is an error. */
     UNKNOWN
   }
@@ -99,6 +102,13 @@ public record TextLayout(
 
   public boolean isCsv() {
     return syntax == Syntax.CSV;
+  }
+
+  /**
+   * Returns whether only the first rows, and no option or suffix, say that each line is a record.
+   */
+  public boolean isUndeclaredLines() {
+    return syntax == Syntax.LINES && quoting == Quoting.UNKNOWN;
   }
 
   public boolean isPadded() {

@@ -6,7 +6,7 @@ import re
 
 _create_reader = csv.reader
 _BACKSLASH_ESCAPE = re.compile(r'\\(["\\])')
-_QUOTED_PREFIX = re.compile('"([^"]*(?:""[^"]*)*)("?)')
+_QUOTED_PREFIX = re.compile('"([^"]*(?:""[^"]*)*)"?')
 _IGNORED_IN_NAMES = re.compile(r"[-_ ()\r\n]")
 
 
@@ -47,14 +47,17 @@ class FileLayout:
 
     def parse_by_header(self, line):
         row = self.parse_line(line, self.header_delimiter, bool(self.record_delimiter))
-        if '"' in line and self._quoting in ("WITHIN_FIELD", "UNKNOWN"):
-            return Row((name, self._remove_quotes(field)) for name, field in row.items())
+        if '"' in line and self._quoting == "UNKNOWN":
+            for field in row.values():
+                _check_unquoted(field)
         return row
 
     def _split_line(self, line, delimiter, is_csv):
         if not is_csv:
             return line.split(delimiter)
         if delimiter == self.record_delimiter:
+            if self._quoting == "DOUBLE_OR_BACKSLASH" and "\\\\" in line:
+                _check_escapes(line, delimiter)
             return split_record(line, delimiter, self._quoting == "BACKSLASH", self._is_padded)
         if not self._allows_any_csv and delimiter != self.header_delimiter:
             self.failure = ValueError(
@@ -64,18 +67,6 @@ class FileLayout:
             )
             raise self.failure
         return split_record(line, delimiter, False, False)
-
-    def _remove_quotes(self, field):
-        """Follows QuotedFields.java."""
-        match = _QUOTED_PREFIX.match(field)
-        if not match or (match.end() < len(field) and not match[1].endswith("\\")):
-            return field
-        if self._quoting == "WITHIN_FIELD" and match[2] and match.end() == len(field):
-            return match[1].replace('""', '"')
-        raise ValueError(
-            "a field is quoted, unlike the file's first rows; pass --quoting double or backslash "
-            "to remove quotes, or --quoting none to keep them"
-        )
 
     def _parse_header(self, delimiter, is_csv):
         names = [name.strip() for name in self._split_line(self.header, delimiter, is_csv)]
@@ -111,6 +102,26 @@ def _match_column(columns, name):
 
 def _normalize_name(name):
     return _IGNORED_IN_NAMES.sub("", name).lower()
+
+
+def _check_unquoted(field):
+    """Follows QuotedFields.java."""
+    match = _QUOTED_PREFIX.match(field)
+    if match and (match.end() == len(field) or match[1].endswith("\\")):
+        raise ValueError(
+            "a field is quoted, unlike the file's first rows; pass --quoting double or backslash "
+            "to remove quotes, or --quoting none to keep them"
+        )
+
+
+def _check_escapes(line, delimiter):
+    """Follows QuotedFields.java."""
+    for quoted in _compile_field(delimiter).findall(line):
+        if "\\\\" in quoted and not set(quoted[1:-1].replace("\\\\", "")) & {'"', "\\"}:
+            raise ValueError(
+                "a quoted field has \\\\, which Spark writes for one backslash and other tools for "
+                "two; pass --quoting backslash to read one, or --quoting double to read two"
+            )
 
 
 def split_record(line, delimiter, uses_backslash, is_padded):

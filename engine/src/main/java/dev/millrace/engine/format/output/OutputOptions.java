@@ -125,10 +125,16 @@ public record OutputOptions(
   }
 
   RowWriter createWriter(TableSchema schema, RowSink file) {
+    return createWriter(schema, file, PartitionStore.createInMemory());
+  }
+
+  RowWriter createWriter(TableSchema schema, RowSink file, PartitionStore heldLines) {
     return switch (format) {
       case TSV ->
-          hasHeader ? new QuotingWriter(format, schema, true, file) : new TsvWriter(schema, file);
-      case CSV -> new QuotingWriter(format, schema, hasHeader, file);
+          hasHeader
+              ? new QuotingWriter(format, schema, true, file, heldLines)
+              : new TsvWriter(schema, file);
+      case CSV -> new QuotingWriter(format, schema, hasHeader, file, heldLines);
       case JSON -> new JsonWriter(schema, file);
       case PARQUET -> new ParquetWriter(schema, compression, file);
     };

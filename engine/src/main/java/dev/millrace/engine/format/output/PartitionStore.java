@@ -24,7 +24,7 @@ final class PartitionStore implements AutoCloseable {
   /** Whole rows in the scratch file. */
   private record Extent(long offset, int length, int checksum) {}
 
-  /** Each row is a sequence of columns, and each column its length and its bytes. */
+  /** An encoded row is a sequence of columns, and each column its length and its bytes. */
   static final class Partition {
     private final List<Extent> extents = new ArrayList<>();
     private ByteBuffer rows = ByteBuffer.allocate(0);
@@ -37,9 +37,14 @@ final class PartitionStore implements AutoCloseable {
   private @Nullable RandomAccessFile spill;
   private long spillBytes;
 
-  PartitionStore(Path scratchDirectory, TaskOutput.Limits limits) {
-    this.spillPath = scratchDirectory.resolve("partitioned-rows");
+  PartitionStore(Path spillPath, TaskOutput.Limits limits) {
+    this.spillPath = spillPath;
     this.limits = limits;
+  }
+
+  /** Returns a store that never spills. */
+  static PartitionStore createInMemory() {
+    return new PartitionStore(Path.of(""), new TaskOutput.Limits(Long.MAX_VALUE, _ -> {}));
   }
 
   Partition createPartition() {
@@ -52,26 +57,31 @@ final class PartitionStore implements AutoCloseable {
     for (int index : columnIndexes) {
       Decoder column = row.openColumn(index);
       int length = column.getRemainingLength();
-      ByteBuffer rows = partition.rows;
-      if (rows.remaining() < Integer.BYTES + length) {
-        int capacity = Math.addExact(rows.capacity() + rows.capacity() / 2, Integer.BYTES + length);
-        allocatedBytes += capacity - rows.capacity();
-        partition.rows = ByteBuffer.allocate(capacity).put(rows.flip());
-      }
-      partition.rows.putInt(length).put(column.getBytes(), column.getPosition(), length);
+      reserveBytes(partition, Integer.BYTES + length)
+          .putInt(length)
+          .put(column.getBytes(), column.getPosition(), length);
     }
-    if (allocatedBytes > limits.bufferBytes()) {
-      spillRows();
-    }
+    spillIfFull();
+  }
+
+  /** Adds a formatted row, for {@link #drainBlocks}. */
+  void addBytes(Partition partition, byte[] row, int length) {
+    reserveBytes(partition, length).put(row, 0, length);
+    spillIfFull();
   }
 
   /** Passes a partition's rows to {@code writer} and forgets them. No row may be added later. */
   void drainPartition(
       Partition partition, List<EncodedColumn> columns, Consumer<EncodedRow> writer) {
+    drainBlocks(partition, block -> replayRows(block, columns, writer));
+  }
+
+  /** Like {@link #drainPartition}, in blocks of whole rows. */
+  void drainBlocks(Partition partition, Consumer<byte[]> writer) {
     for (Extent extent : partition.extents) {
-      replayRows(readExtent(extent), columns, writer);
+      writer.accept(readExtent(extent));
     }
-    replayRows(takeRows(partition), columns, writer);
+    writer.accept(takeRows(partition));
   }
 
   @Override
@@ -79,6 +89,7 @@ final class PartitionStore implements AutoCloseable {
     try {
       if (spill != null) {
         spill.close();
+        spill = null;
         Files.delete(spillPath);
       }
     } catch (IOException _) {
@@ -86,12 +97,26 @@ final class PartitionStore implements AutoCloseable {
     }
   }
 
-  private void spillRows() {
+  private ByteBuffer reserveBytes(Partition partition, int length) {
+    ByteBuffer rows = partition.rows;
+    if (rows.remaining() < length) {
+      int capacity = Math.addExact(rows.capacity() + rows.capacity() / 2, length);
+      allocatedBytes += capacity - rows.capacity();
+      partition.rows = ByteBuffer.allocate(capacity).put(rows.flip());
+    }
+    return partition.rows;
+  }
+
+  private void spillIfFull() {
+    if (allocatedBytes <= limits.bufferBytes()) {
+      return;
+    }
     try {
       if (spill == null) {
         Files.createDirectories(spillPath.getParent());
         spill = new RandomAccessFile(spillPath.toFile(), "rw");
       }
+      spill.seek(spillBytes);
       for (Partition partition : partitions) {
         byte[] rows = takeRows(partition);
         if (rows.length > 0) {
@@ -104,7 +129,6 @@ final class PartitionStore implements AutoCloseable {
     } catch (IOException e) {
       throw TaskFailure.forDiskError(e);
     }
-    allocatedBytes = 0;
   }
 
   private byte[] readExtent(Extent extent) {
@@ -122,7 +146,8 @@ final class PartitionStore implements AutoCloseable {
     return rows;
   }
 
-  private static byte[] takeRows(Partition partition) {
+  private byte[] takeRows(Partition partition) {
+    allocatedBytes -= partition.rows.capacity();
     var rows = new byte[partition.rows.position()];
     partition.rows.get(0, rows);
     partition.rows = ByteBuffer.allocate(0);

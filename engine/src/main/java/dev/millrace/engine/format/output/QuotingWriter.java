@@ -5,91 +5,141 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.millrace.api.internal.Bytes;
 import dev.millrace.engine.codec.DataType;
 import dev.millrace.engine.codec.EncodedRow;
-import dev.millrace.engine.codec.RowBuffer;
 import dev.millrace.engine.codec.RowWriter;
 import dev.millrace.engine.codec.TableSchema;
+import dev.millrace.engine.format.output.PartitionStore.Partition;
+import dev.millrace.engine.format.text.HeaderPattern;
 import dev.millrace.engine.format.text.RecordFilter;
 import dev.millrace.engine.program.RowSink;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes CSV, or TSV with a header, with LF line ends. It quotes, as RFC 4180 does, each field that
  * a reader would otherwise change. A null is an empty field.
+ *
+ * <p>A reader takes TSV for quoted only if its first rows are. The header of TSV, and the rows
+ * below it, are therefore held until a row needs quotes, in which case the first name has them too,
+ * or until the file ends.
  */
 final class QuotingWriter implements RowWriter {
   private static final byte[] NO_BYTES = {};
 
   private final RowSink file;
   private final boolean isCsv;
-  private byte[] header = NO_BYTES;
+  private final List<String> names;
+  private final PartitionStore store;
+  private @Nullable Partition heldLines;
+  private @Nullable HeaderPattern header;
   private byte[] line = new byte[256];
   private int length;
+  private boolean hasQuotedField;
 
-  QuotingWriter(OutputFormat format, TableSchema schema, boolean hasHeader, RowSink file) {
+  QuotingWriter(
+      OutputFormat format,
+      TableSchema schema,
+      boolean hasHeader,
+      RowSink file,
+      PartitionStore store) {
     this.file = file;
+    this.store = store;
     isCsv = format == OutputFormat.CSV;
+    names = schema.names().isEmpty() ? List.of("") : schema.names();
     if (hasHeader) {
-      // Readers find the delimiter in the header, so it has no other outside quotes.
-      for (String name : schema.names()) {
-        appendField(name.getBytes(UTF_8), name.matches("[#{\\[].*|.*[\",;|].*"));
+      formatHeader(false);
+      if (isCsv || hasQuotedField) {
+        writeHeader(!isCsv);
+      } else {
+        heldLines = store.createPartition();
       }
-      header = Arrays.copyOf(line, length);
-      endLine(0);
     }
   }
 
   @Override
   public void writeRow(EncodedRow row) {
-    if (!appendFields(row, false)
-        || Arrays.equals(line, 0, length, header, 0, header.length)
-        || (length > 0 && RecordFilter.skipNonText(line, 0) > 0)) {
-      length = 0;
-      appendFields(row, true);
+    boolean isRecord = tryFormatRow(row, 0);
+    if (heldLines != null) {
+      if (isRecord && !hasQuotedField) {
+        store.addBytes(heldLines, line, length);
+        return;
+      }
+      writeHeader(true);
+      isRecord = tryFormatRow(row, 0);
     }
-    endLine(1);
+    // If the header has quotes around every name, a row with one quoted field differs from it.
+    if (!isRecord && !tryFormatRow(row, row.getColumnCount())) {
+      tryFormatRow(row, 1);
+    }
+    file.writeRows(line, 0, length, 1);
   }
 
   @Override
-  public void finish() {}
+  public void finish() {
+    if (heldLines != null) {
+      writeHeader(false);
+    }
+  }
+
+  /** Writes the header and the rows that were held. */
+  private void writeHeader(boolean quotesFirstName) {
+    formatHeader(quotesFirstName);
+    file.writeRows(line, 0, length, 0);
+    if (heldLines != null) {
+      store.drainBlocks(
+          heldLines,
+          block ->
+              file.writeRows(
+                  block, 0, block.length, Bytes.countByte(block, 0, block.length, (byte) '\n')));
+      heldLines = null;
+    }
+  }
+
+  /** Readers find the delimiter in the header, so it has no other outside quotes. */
+  private void formatHeader(boolean quotesFirstName) {
+    length = 0;
+    for (String name : names) {
+      appendField(
+          name.getBytes(UTF_8),
+          (quotesFirstName && length == 0) || name.matches("(?s)|[#{\\[].*|.*[\",;|\\t\\r\\n].*"));
+    }
+    line[length - 1] = '\n';
+    header = new HeaderPattern(Arrays.copyOf(line, length - 1), names, isCsv ? ',' : '\t');
+  }
 
   /**
-   * Returns false at a field of TSV that needs quotes. Its whole row is then quoted, because
-   * readers take a row with both quoted fields and bare quotes for another dialect.
+   * Returns false if a reader would take the line for a header, or remove its first bytes.
+   *
+   * @param quotedFieldCount the number of leading fields that are quoted even without need
    */
-  private boolean appendFields(EncodedRow row, boolean quotesAll) {
+  private boolean tryFormatRow(EncodedRow row, int quotedFieldCount) {
+    length = 0;
+    hasQuotedField = false;
     boolean isOnlyColumn = row.getColumnCount() == 1;
     for (int index = 0; index < row.getColumnCount(); index++) {
       DataType type = row.getColumn(index).type();
       byte @Nullable [] text = row.formatText(index);
       if (text == null) {
         // Many readers skip an empty line, so it is written only where "" is another value.
-        appendField(NO_BYTES, isOnlyColumn && !(header.length > 0 && canBeEmpty(type)));
+        appendField(NO_BYTES, isOnlyColumn && !(header != null && canBeEmpty(type)));
       } else if (text.length == 0) {
         appendField(text, isCsv || isOnlyColumn || type.kind() == DataType.Kind.OPTIONAL);
-      } else if (isCsv) {
-        appendField(text, quotesAll || needsQuotesInCsv(text));
       } else {
-        RowBuffer.checkText(text, 0, text.length, false, type.name());
-        if (!quotesAll && needsQuotesInTsv(text)) {
-          return false;
-        }
-        appendField(text, quotesAll);
+        appendField(
+            text,
+            index < quotedFieldCount || (isCsv ? needsQuotesInCsv(text) : needsQuotesInTsv(text)));
       }
     }
-    return true;
-  }
-
-  private void endLine(int rowCount) {
     if (length == 0) {
       appendField(NO_BYTES, true);
     }
     line[length - 1] = '\n';
-    file.writeRows(line, 0, length, rowCount);
-    length = 0;
+    return RecordFilter.skipNonText(line, 0) == 0
+        && (header == null || !header.matchesAnyOrder(line, 0, length - 1));
   }
 
   private void appendField(byte[] text, boolean isQuoted) {
+    hasQuotedField |= isQuoted;
     int maxLength = Math.addExact(length + 3, Math.multiplyExact(2, text.length));
     if (maxLength > line.length) {
       line = Arrays.copyOf(line, Math.max(maxLength, 2 * length));
@@ -131,11 +181,15 @@ final class QuotingWriter implements RowWriter {
     return false;
   }
 
-  private static boolean needsQuotesInTsv(byte[] text) {
+  /** Readers take a row with both quoted fields and bare quotes for another dialect. */
+  private boolean needsQuotesInTsv(byte[] text) {
     int index = 0;
     while (index < text.length - 1 && text[index] == ' ') {
       index++;
     }
-    return text[index] == '"' || Bytes.containsByte(text, 0, text.length, (byte) '\r');
+    return text[index] == '"'
+        || (heldLines == null && Bytes.containsByte(text, 0, text.length, (byte) '"'))
+        || Bytes.findAnyByte(text, 0, text.length, (byte) '\t', (byte) '\n', (byte) '\r')
+            < text.length;
   }
 }

@@ -55,6 +55,7 @@ public final class TaskOutput implements AutoCloseable {
   private final FileLocator locator;
   private final TaskContext context;
   private final PartitionStore store;
+  private final PartitionStore heldLines;
   private final List<PartFile> finishedFiles = new ArrayList<>();
   private @Nullable TableSink table = new TableSink(this::createWriter);
   private final @Nullable OpenFile recordFile;
@@ -79,7 +80,11 @@ public final class TaskOutput implements AutoCloseable {
     this.options = options;
     this.locator = locator;
     this.context = context;
-    store = new PartitionStore(context.getScratchDirectory(), limits);
+    store = new PartitionStore(context.getScratchDirectory().resolve("partitioned-rows"), limits);
+    heldLines =
+        new PartitionStore(
+            context.getScratchDirectory().resolve("held-lines"),
+            new Limits(limits.bufferBytes() / 8, limits.scratchQuota()));
     StageSettings stage = context.getStage();
     recordFile =
         stage.keepsResult()
@@ -119,6 +124,7 @@ public final class TaskOutput implements AutoCloseable {
       if (records != null) {
         records.finish();
       }
+      heldLines.close();
       table = null; // Its buffers are not kept during the sync.
     }
   }
@@ -139,6 +145,7 @@ public final class TaskOutput implements AutoCloseable {
   @Override
   public void close() {
     try (store;
+        heldLines;
         OutputWriter _ = recordFile == null ? null : recordFile.writer()) {
       if (current != null) {
         current.writer().close();
@@ -154,14 +161,24 @@ public final class TaskOutput implements AutoCloseable {
 
   private RowWriter createWriter(TableSchema schema) {
     if (options.partitionColumns().isEmpty()) {
-      return options.createWriter(schema, Objects.requireNonNull(current).writer());
+      return createFileWriter(schema, Objects.requireNonNull(current).writer());
     }
     return new PartitionedWriter(
         schema,
         options.partitionColumns(),
         store,
-        (directory, stored) -> options.createWriter(stored, openFile(directory)),
+        (directory, stored) -> createFileWriter(stored, openFile(directory)),
         context);
+  }
+
+  private RowWriter createFileWriter(TableSchema schema, OutputWriter file) {
+    RowSink sink =
+        (bytes, offset, length, rowCount) -> {
+          context.checkCancelled();
+          context.reportProgress();
+          file.writeRows(bytes, offset, length, rowCount);
+        };
+    return options.createWriter(schema, options.hasHeader() ? sink : file, heldLines);
   }
 
   private OutputWriter openFile(String directory) {

@@ -49,15 +49,15 @@ final class ByteMatcher {
     return highBits == 0;
   }
 
-  /** Returns whether the loaded groups hold a quote. */
-  boolean containsQuote(int groupCount) {
-    return matchQuoteWords(words, groupCount * Long.BYTES) != 0;
+  /** Returns whether the loaded groups hold {@code target}. */
+  boolean containsByte(char target, int groupCount) {
+    return combineMatches(words, groupCount * Long.BYTES, (byte) target) != 0;
   }
 
-  private static long matchQuoteWords(long[] words, int wordCount) {
+  private static long combineMatches(long[] words, int wordCount, byte target) {
     long matches = 0;
     for (int index = 0; index < wordCount; index++) {
-      matches |= Bytes.matchByte(words[index], (byte) '"');
+      matches |= Bytes.matchByte(words[index], target);
     }
     return matches;
   }

@@ -6,6 +6,7 @@ import dev.millrace.engine.table.ColumnNames;
 import dev.millrace.engine.table.Field;
 import dev.millrace.engine.table.TextColumn;
 import java.time.format.DateTimeParseException;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,9 +76,22 @@ final class ColumnTypes {
         : NUMBER_OR_TIME.matcher(values.get(numericColumnIndex)).matches();
   }
 
+  /**
+   * Returns whether a row without values is a record.
+   *
+   * @param isOwnFile whether Millrace wrote the file, so that the row is no spreadsheet's padding;
+   *     that decides for columns without types
+   */
+  boolean isBlankRowValid(boolean isOwnFile) {
+    return (isOwnFile && !isTyped && !columnIndexes.isEmpty())
+        || isValidRecord(Collections.nCopies(width, ""));
+  }
+
   /** Returns whether the table has one column, in which the job admits nulls. */
-  boolean isEmptyLineNull() {
-    return width == 1 && columnIndexes.keySet().stream().anyMatch(Field::isOptional);
+  boolean isEmptyLineNull(boolean isOwnFile) {
+    return width == 1
+        && columnIndexes.keySet().stream()
+            .anyMatch(field -> field.isOptional() || (isOwnFile && !isTyped));
   }
 
   /**

@@ -6,7 +6,6 @@ import dev.millrace.api.internal.ByteRange;
 import dev.millrace.api.internal.Bytes;
 import dev.millrace.api.internal.CsvParser;
 import dev.millrace.engine.program.TextLayout;
-import dev.millrace.engine.program.TextLayout.Quoting;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +15,7 @@ final class FieldCursor {
   private final char delimiter;
   private final int columnCount;
   private final boolean isCsv;
-  private final Quoting quoting;
+
   private final CsvParser parser;
 
   /** The separators of the current line of a TSV block without an index. */
@@ -36,7 +35,7 @@ final class FieldCursor {
     delimiter = layout.delimiter();
     columnCount = layout.getColumnCount();
     isCsv = layout.isCsv();
-    quoting = layout.quoting();
+
     parser = layout.createCsvParser(delimiter);
     scannedPositions = new int[columnCount + 1];
   }
@@ -58,7 +57,7 @@ final class FieldCursor {
         isIndexed
             ? current.getLastSeparator(lineIndex) - firstSeparator
             : scanLine(current.getLineStart(lineIndex));
-    if (!isIndexedWithoutEscapes && !isCsv) {
+    if (!isIndexedWithoutEscapes && current.file.checksQuotes) {
       checkQuotedFields(Math.min(fieldCount, columnCount));
     }
     if (fieldCount != columnCount) {
@@ -70,8 +69,7 @@ final class FieldCursor {
     byte[] source = bytes;
     int start;
     int end;
-    if (isIndexedWithoutEscapes
-        || (isIndexed && !isCsv && source[positions[firstSeparator + index] + 1] != '"')) {
+    if (isIndexedWithoutEscapes || (isIndexed && !isCsv)) {
       start = positions[firstSeparator + index] + 1;
       end = Math.min(lineEnd, positions[firstSeparator + index + 1]);
       if (isCsv && source[start] == '"') {
@@ -95,7 +93,7 @@ final class FieldCursor {
   }
 
   private Text scanText(int index) {
-    long range = Objects.requireNonNull(block).checkUtf8(getRange(index));
+    long range = Objects.requireNonNull(block).checkCsvContent(getRange(index));
     return TextAccess.wrapCsvField(bytes, range, parser);
   }
 
@@ -107,15 +105,14 @@ final class FieldCursor {
     int end = Math.min(lineEnd, positions[firstSeparator + index + 1]);
     return isCsv
         ? Objects.requireNonNull(block).getCsvContent(start, end)
-        : QuotedFields.findContent(bytes, start, end, quoting);
+        : ByteRange.of(start, end);
   }
 
   /** Checks unread fields too, since the next lines may continue one. */
   private void checkQuotedFields(int fieldCount) {
     for (int index = 0; index < fieldCount; index++) {
-      if (bytes[positions[firstSeparator + index] + 1] == '"') {
-        var _ = getRange(index);
-      }
+      long range = getRange(index);
+      QuotedFields.checkUnquoted(bytes, ByteRange.getStart(range), ByteRange.getEnd(range));
     }
   }
 

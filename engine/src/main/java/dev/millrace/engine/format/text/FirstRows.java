@@ -85,22 +85,24 @@ record FirstRows(byte[] bytes, int limit, boolean isComplete) {
   /**
    * Returns the quoting of rows in a format that may have none. They are quoted if they have a
    * quoted field, and every quote is where a CSV writer puts it.
-   *
-   * @param fallback the result if the rows neither show that nor contradict quoting
    */
-  Quoting detectOptionalQuoting(int start, char delimiter, int width, Quoting fallback) {
+  Quoting detectOptionalQuoting(int start, char delimiter, int width) {
     if (!Bytes.containsByte(bytes, start, limit, (byte) '"')) {
-      return fallback;
+      return Quoting.UNKNOWN;
     }
     Quoting escapes = detectEscapes(start, delimiter, width);
     List<SampleRow> rows = parseRows(start, delimiter, escapes, width, Integer.MAX_VALUE);
-    if (rows.stream().anyMatch(row -> row.isMalformed)) {
-      return Quoting.UNKNOWN;
-    }
     return rows.stream().anyMatch(row -> row.hasQuotedField)
-            && rows.stream().noneMatch(row -> row.hasStrayQuote)
+            && rows.stream().noneMatch(row -> row.hasStrayQuote || row.isMalformed)
         ? escapes
-        : fallback;
+        : Quoting.UNKNOWN;
+  }
+
+  /** Returns whether a row from {@code start} on rules backslash escapes out. */
+  boolean provesDoubleQuoting(int start, char delimiter, int width) {
+    return Bytes.containsByte(bytes, start, limit, (byte) '"')
+        && parseRows(start, delimiter, Quoting.DOUBLE, width, Integer.MAX_VALUE).stream()
+            .anyMatch(row -> row.provesDoubleQuoting);
   }
 
   private long countMalformedRows(int start, char delimiter, Quoting quoting, int width) {

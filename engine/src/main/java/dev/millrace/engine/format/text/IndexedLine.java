@@ -4,6 +4,7 @@ import dev.millrace.api.Line;
 import dev.millrace.api.Text;
 import dev.millrace.api.TextAccess;
 import dev.millrace.api.internal.ByteRange;
+import dev.millrace.api.internal.Bytes;
 import dev.millrace.api.internal.CsvParser;
 import dev.millrace.api.internal.JsonObject;
 import java.util.Arrays;
@@ -41,7 +42,7 @@ final class IndexedLine implements Line {
 
   @Override
   public Text getField(int index) {
-    return getField('\t', index);
+    return getField('\t', index, mayHaveQuotedTab());
   }
 
   @Override
@@ -49,7 +50,7 @@ final class IndexedLine implements Line {
     char delimiter = Dialect.getDelimiter(block.file.namedDialect);
     return Dialect.isCsv(block.file.namedDialect)
         ? getCsvField(delimiter, name)
-        : removeQuotes(getField(delimiter, name));
+        : checkUnquoted(getField(delimiter, name));
   }
 
   @Override
@@ -59,14 +60,21 @@ final class IndexedLine implements Line {
 
   @Override
   public Text getField(char delimiter, int index) {
+    return getField(delimiter, index, false);
+  }
+
+  private Text getField(char delimiter, int index, boolean isQuoted) {
     block.file.requestedDialect = Dialect.ofDelimited(delimiter);
     int fieldStart;
     int fieldEnd;
-    if (isIndexed(Dialect.ofDelimited(delimiter), index)) {
+    if (!isQuoted && isIndexed(Dialect.ofDelimited(delimiter), index)) {
       fieldStart = getFieldStart(index);
       fieldEnd = getFieldEnd(index);
     } else {
-      long range = block.scanField(getStart(), end, delimiter, index);
+      long range =
+          isQuoted
+              ? findFieldWithQuotes(index)
+              : block.scanField(getStart(), end, delimiter, index);
       fieldStart = ByteRange.getStart(range);
       fieldEnd = ByteRange.getEnd(range);
     }
@@ -75,7 +83,7 @@ final class IndexedLine implements Line {
 
   @Override
   public int getFieldCount() {
-    return countFields(Dialect.ofDelimited('\t'));
+    return countFields(mayHaveQuotedTab() ? Dialect.ofCsv('\t') : Dialect.ofDelimited('\t'));
   }
 
   @Override
@@ -102,7 +110,7 @@ final class IndexedLine implements Line {
       range = block.getCsvContent(getFieldStart(index), getFieldEnd(index));
     } else {
       parser = parseCsvFields(delimiter);
-      range = block.checkUtf8(parser.getField(index));
+      range = block.checkCsvContent(parser.getField(index));
     }
     return TextAccess.wrapCsvField(block.bytes, range, parser);
   }
@@ -120,14 +128,24 @@ final class IndexedLine implements Line {
         : Optional.of(TextAccess.wrapJsonValue(block.bytes, block.checkUtf8(range)));
   }
 
-  private Text removeQuotes(Text field) {
-    long range =
-        QuotedFields.findContent(
-            block.bytes,
-            TextAccess.getStart(field),
-            TextAccess.getEnd(field),
-            block.file.layout.quoting());
-    return TextAccess.wrapCsvField(block.bytes, range, block.file.indexedCsv);
+  private Text checkUnquoted(Text field) {
+    if (block.file.checksQuotes) {
+      QuotedFields.checkUnquoted(block.bytes, TextAccess.getStart(field), TextAccess.getEnd(field));
+    }
+    return field;
+  }
+
+  private boolean mayHaveQuotedTab() {
+    return block.file.namedDialect == Dialect.ofCsv('\t')
+        && Bytes.containsByte(block.bytes, getStart(), end, (byte) '"');
+  }
+
+  /** Keeps the quotes, so that equal bytes are equal text in files with and without quoting. */
+  private long findFieldWithQuotes(int index) {
+    long range = block.checkUtf8(parseCsvFields('\t').getField(index));
+    int quoteCount = block.bytes[ByteRange.getEnd(range)] == '"' ? 1 : 0;
+    return ByteRange.of(
+        ByteRange.getStart(range) - quoteCount, ByteRange.getEnd(range) + quoteCount);
   }
 
   private JsonObject getJsonObject() {

@@ -1,13 +1,17 @@
 package dev.millrace.engine.format.text;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import dev.millrace.api.Text;
 import dev.millrace.api.TextAccess;
 import dev.millrace.api.internal.ByteRange;
+import dev.millrace.api.internal.Bytes;
 import dev.millrace.api.internal.JsonObject;
 import dev.millrace.api.internal.Utf8;
 import dev.millrace.engine.table.Column;
 import dev.millrace.engine.table.Field;
 import dev.millrace.engine.table.TextColumn;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -102,10 +106,9 @@ final class JsonColumn extends TextColumn {
       Text text = getFallbackText(row);
       source = TextAccess.getBytes(text);
       valueRange = ByteRange.of(TextAccess.getStart(text), TextAccess.getEnd(text));
-    } else if (isTextField
-        && source[ByteRange.getEnd(valueRange)] != '"'
-        && source[ByteRange.getEnd(valueRange) - 1] == '0') {
-      valueRange = removeZeroFraction(source, valueRange);
+    } else if (isTextField && isDecimalNumber(source, valueRange)) {
+      source = formatNumber(TextAccess.wrapJsonValue(source, valueRange)).getBytes(US_ASCII);
+      valueRange = ByteRange.of(0, source.length);
     } else if (!isValidUtf8) {
       Utf8.checkValid(source, ByteRange.getStart(valueRange), ByteRange.getEnd(valueRange));
     }
@@ -141,15 +144,26 @@ final class JsonColumn extends TextColumn {
     return isAbsent ? text : convertValue(bytes, getRange(row));
   }
 
-  /** pandas writes the ID 7 as the number 7.0 in a file where its column has a null. */
-  private static long removeZeroFraction(byte[] source, long numberRange) {
-    int index = ByteRange.getEnd(numberRange) - 1;
-    while (source[index] == '0') {
-      index--;
+  /** Returns whether a value is a number with a fraction or an exponent. */
+  private static boolean isDecimalNumber(byte[] source, long valueRange) {
+    int start = ByteRange.getStart(valueRange);
+    int end = ByteRange.getEnd(valueRange);
+    return source[end] != '"'
+        && Character.isDigit(source[end - 1])
+        && Bytes.findAnyByte(source, start, end, (byte) '.', (byte) 'e', (byte) 'E') < end;
+  }
+
+  /** Spells a number as Parquet's are, since pandas writes the ID 7 as 7.0 beside a null. */
+  private String formatNumber(Text number) {
+    double magnitude = Math.abs(number.parseDouble());
+    BigDecimal decimal = number.parseBigDecimal().stripTrailingZeros();
+    if (magnitude >= 0x1p53 || (magnitude == 0 && decimal.signum() != 0)) {
+      throw createValueError(
+          "the number "
+              + number
+              + " has no exact text, because a double may have rounded it; declare the component as BigDecimal");
     }
-    return source[index] == '.'
-        ? ByteRange.of(ByteRange.getStart(numberRange), index)
-        : numberRange;
+    return decimal.toPlainString();
   }
 
   private long getRange(int row) {

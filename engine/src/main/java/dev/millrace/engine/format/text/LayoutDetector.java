@@ -10,11 +10,9 @@ import dev.millrace.engine.program.TextLayout.LineRules;
 import dev.millrace.engine.program.TextLayout.Quoting;
 import dev.millrace.engine.program.TextLayout.RepeatedHeader;
 import dev.millrace.engine.table.ColumnNames;
-import dev.millrace.storage.Compression;
 import dev.millrace.storage.StoragePath;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -38,10 +36,14 @@ final class LayoutDetector {
   private static final Pattern JSON_START = Pattern.compile("\\s*(\\{|\\[\\s*(\\{|$))");
   private static final Pattern DELIMITING_COMMA = Pattern.compile("(?<!\\d),(?! )|,(?![\\d ])");
 
+  /** Millrace writes RFC 4180. The names of Spark's files also hold a UUID. */
+  private static final Pattern OWN_FILE_NAME = Pattern.compile("part-\\d+(\\.\\w+){0,2}");
+
   private final StoragePath path;
   private final FirstRows sample;
   private final TextOptions options;
   private final Set<String> requestedNames;
+  private final boolean isOwnFile;
   private boolean isCsv;
   private String delimiters;
 
@@ -49,6 +51,7 @@ final class LayoutDetector {
     this.path = path;
     this.sample = sample;
     this.options = options;
+    isOwnFile = OWN_FILE_NAME.matcher(path.getName()).matches();
     isCsv = options.declaresCsv();
     delimiters =
         options
@@ -131,7 +134,13 @@ final class LayoutDetector {
       return options.getLineLayout();
     }
     char csvDelimiter = delimiters.length() == 1 ? delimiter : ',';
-    return new TextLayout(Syntax.CSV, delimiter, csvDelimiter, quoting, null, Set.of());
+    return new TextLayout(
+        Syntax.CSV,
+        delimiter,
+        csvDelimiter,
+        confirmEscapes(quoting, 0, delimiter, 0),
+        null,
+        Set.of());
   }
 
   private static long countSplitRows(List<SampleRow> rows) {
@@ -237,8 +246,8 @@ final class LayoutDetector {
                 .filter(row -> !mayBeRecord(row, types))
                 .map(row -> row.line)
                 .toList(),
-            types.isValidRecord(Collections.nCopies(width, "")),
-            types.isEmptyLineNull(),
+            types.isBlankRowValid(isOwnFile),
+            types.isEmptyLineNull(isOwnFile),
             isDirective(start),
             types.getNumericColumnIndex());
 
@@ -252,7 +261,7 @@ final class LayoutDetector {
         isQuoted ? Syntax.CSV : options.declaresLines() ? Syntax.LINES : Syntax.DELIMITED,
         delimiter,
         width > 1 && !options.declaresLines() ? delimiter : ',',
-        quoting,
+        confirmEscapes(quoting, start, delimiter, width),
         new TextLayout.Header(
             header.line, header.values, header.nextStart, titleLines, isPadded, separator, rules),
         Set.of());
@@ -268,17 +277,17 @@ final class LayoutDetector {
     if (impliesQuoting(start, header.delimiter)) {
       return sample.detectEscapes(start, header.delimiter, header.getWidth());
     }
-    // TSV without a suffix is what Millrace writes, which quotes only the rare field that needs it.
-    int compressionSuffixCount =
-        Compression.fromFileName(path.getName()) == Compression.NONE ? 0 : 1;
-    boolean hasSuffix =
-        path.getName().chars().filter(character -> character == '.').count()
-            > compressionSuffixCount;
-    return sample.detectOptionalQuoting(
-        start,
-        header.delimiter,
-        header.getWidth(),
-        hasSuffix ? Quoting.UNKNOWN : Quoting.WITHIN_FIELD);
+    return sample.detectOptionalQuoting(start, header.delimiter, header.getWidth());
+  }
+
+  /** Returns {@code quoting}, unless it is DOUBLE only by default. */
+  private Quoting confirmEscapes(Quoting quoting, int start, char delimiter, int width) {
+    return quoting != Quoting.DOUBLE
+            || options.findQuoting().isPresent()
+            || isOwnFile
+            || sample.provesDoubleQuoting(start, delimiter, width)
+        ? quoting
+        : Quoting.DOUBLE_OR_BACKSLASH;
   }
 
   /** Fails if a line above the header at {@code start} may be a record, or the real header. */

@@ -7,6 +7,7 @@ import dev.millrace.api.internal.CsvParser;
 import dev.millrace.api.internal.DelimitedFields;
 import dev.millrace.api.internal.JsonObject;
 import dev.millrace.api.internal.Utf8;
+import dev.millrace.engine.program.TextLayout.Quoting;
 
 /** Consecutive records of one file, with the positions of their fields in one dialect. */
 public final class LineBlock {
@@ -132,6 +133,14 @@ public final class LineBlock {
       Utf8.checkValid(bytes, ByteRange.getStart(range), ByteRange.getEnd(range));
     }
     return range;
+  }
+
+  /** Returns {@code range}, a field's content, or throws if it is invalid or ambiguous. */
+  long checkCsvContent(long range) {
+    if (file.layout.quoting() == Quoting.DOUBLE_OR_BACKSLASH) {
+      QuotedFields.checkEscapes(bytes, range);
+    }
+    return checkUtf8(range);
   }
 
   private long removePadding(int start, int end) {

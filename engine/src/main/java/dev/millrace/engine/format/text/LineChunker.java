@@ -9,6 +9,8 @@ import dev.millrace.engine.program.InputTally;
 import dev.millrace.engine.program.TextLayout;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LineChunker {
   private static final byte LINE_FEED = '\n';
+  private static final byte QUOTE = '"';
 
   /** How far past the range the first search for the last line's LF reads. */
   private static final int LOOKAHEAD_BYTES = 2048;
@@ -38,6 +41,8 @@ final class LineChunker {
   private final TextLayout layout;
   private final @Nullable CsvParser csvParser;
   private final InputTally tally;
+  private final List<CsvParser> undeclaredParsers =
+      List.of(new CsvParser(','), new CsvParser(';'), new CsvParser(',', true, false, 0));
 
   // buffer[position, limit) was read but not handed out, and buffer[0] is at bufferOffset.
   private byte[] buffer = new byte[0];
@@ -102,7 +107,12 @@ final class LineChunker {
     if (!bufferOwnedLine()) {
       return null;
     }
-    int end = csvParser == null ? findChunkEnd() : findRecordBoundary(csvParser, findChunkEnd());
+    int end = findChunkEnd();
+    if (csvParser != null) {
+      end = findRecordBoundary(csvParser, end);
+    } else if (layout.isUndeclaredLines() && !PlainLines.startsAsTsvOrJson(buffer, position, end)) {
+      end = checkNoMultiLineRecord(end);
+    }
 
     var chunk = new InputChunk(buffer, position, end, path, getOffset(position), layout, tally);
     position = end;
@@ -197,7 +207,7 @@ final class LineChunker {
 
   /** Returns the end of the CSV record that holds the line before index {@code lineEnd}. */
   private int findRecordBoundary(CsvParser parser, int lineEnd) throws IOException {
-    int afterQuote = Bytes.findAfterLastByte(buffer, position, lineEnd, (byte) '"');
+    int afterQuote = Bytes.findAfterLastByte(buffer, position, lineEnd, QUOTE);
     if (afterQuote == position) {
       return lineEnd;
     }
@@ -213,6 +223,49 @@ final class LineChunker {
       offset = findNextRecord(parser, offset, false);
     }
     return getIndex(Math.max(offset, endOffset));
+  }
+
+  /**
+   * Fails if a line before index {@code end} starts a CSV record of several lines. Skipping that
+   * line would leave the others as records. Returns {@code end}, which moves if the buffer is
+   * refilled.
+   */
+  private int checkNoMultiLineRecord(int end) throws IOException {
+    long endOffset = getOffset(end);
+    int quote = Bytes.findByte(buffer, position, end, QUOTE);
+    while (quote < end) {
+      int lineFeed = Bytes.findByte(buffer, quote, end, LINE_FEED);
+      long nextOffset = getOffset(lineFeed + 1);
+      // The last quote of a line that ends inside a field opens that field, or is escaped.
+      int beforeLastQuote = Bytes.findAfterLastByte(buffer, quote, lineFeed, QUOTE) - 2;
+      if (beforeLastQuote < position || "\n,;\"\\".indexOf(buffer[beforeLastQuote]) >= 0) {
+        checkSingleLineRecord(
+            getOffset(Bytes.findAfterLastByte(buffer, position, quote, LINE_FEED)), nextOffset);
+      }
+      end = getIndex(endOffset);
+      quote = Bytes.findByte(buffer, getIndex(nextOffset), end, QUOTE);
+    }
+    return end;
+  }
+
+  /** Quotations in prose have a space after the comma, or are the only value. */
+  private void checkSingleLineRecord(long offset, long nextLineOffset) throws IOException {
+    for (CsvParser parser : undeclaredParsers) {
+      long nextOffset = findNextRecord(parser, offset, false);
+      if (nextOffset > nextLineOffset) {
+        int start = RecordFilter.skipNonText(buffer, getIndex(offset));
+        int end = RecordFilter.removeCarriageReturn(buffer, start, getIndex(nextOffset) - 1);
+        var row =
+            new SampleRow(Arrays.copyOfRange(buffer, start, end), parser.getDelimiter(), parser, 0);
+        if (row.countValues() > 1 && row.paddedFieldCount == 0) {
+          throw new InvalidInputException(
+              path,
+              ("the line at offset %d starts a CSV record with line breaks inside quoted fields, but the first rows are not CSV."
+                      + " Pass --input-format csv, or --input-format text to read each line as a record")
+                  .formatted(offset));
+        }
+      }
+    }
   }
 
   /**

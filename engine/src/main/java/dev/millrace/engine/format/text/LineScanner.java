@@ -90,7 +90,9 @@ public final class LineScanner {
         isValid && Dialect.isIndexable(requestedDialect) ? requestedDialect : Dialect.NONE;
     // The masks know only RFC 4180, which agrees with backslash escapes where neither has one.
     boolean usesBackslash = file.layout.quoting() == TextLayout.Quoting.BACKSLASH;
-    if (usesBackslash && Bytes.containsByte(bytes, start, end, (byte) '\\')) {
+    if ((usesBackslash || file.layout.quoting() == TextLayout.Quoting.DOUBLE_OR_BACKSLASH)
+        && matcher.containsByte('\\', Math.ceilDiv(length, Long.SIZE))
+        && (usesBackslash || Bytes.contains(bytes, start, end, QuotedFields.BACKSLASH_PAIR))) {
       return scanRecords(chunk, file, end);
     }
     // Only regular quoting proves that no record of a CSV file spans lines.
@@ -115,7 +117,7 @@ public final class LineScanner {
     position = end;
     boolean needsUnquoting =
         quoting == Quoting.ESCAPED
-            || (file.checksQuotes && matcher.containsQuote(Math.ceilDiv(length, Long.SIZE)));
+            || (file.checksQuotes && matcher.containsByte('"', Math.ceilDiv(length, Long.SIZE)));
     return createBlock(chunk, file, dialect, isValid, needsUnquoting);
   }
 

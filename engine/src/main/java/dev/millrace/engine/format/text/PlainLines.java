@@ -34,19 +34,22 @@ final class PlainLines {
         return false;
       }
     }
-    return !options.needsFirstLines() || hasOnlyTsvOrJsonLines(sample);
+    return !options.needsFirstLines()
+        || startsAsTsvOrJson(
+            sample, Bytes.findByte(sample, 0, sample.length, (byte) '\n') + 1, sample.length);
   }
 
-  private static boolean hasOnlyTsvOrJsonLines(byte[] sample) {
-    int start = Bytes.findByte(sample, 0, sample.length, (byte) '\n') + 1;
-    int limit = Bytes.findAfterLastByte(sample, 0, sample.length, (byte) '\n');
+  /** Returns whether the whole lines in a sample of {@code sample[start, end)} are TSV or JSON. */
+  static boolean startsAsTsvOrJson(byte[] sample, int start, int end) {
+    int limit =
+        Bytes.findAfterLastByte(sample, start, Math.min(end, start + SAMPLE_BYTES), (byte) '\n');
     boolean hasLine = start < limit;
     while (start < limit) {
-      int end = Bytes.findByte(sample, start, limit, (byte) '\n');
-      if (sample[start] != '{' && !Bytes.containsByte(sample, start, end, (byte) '\t')) {
+      int lineFeed = Bytes.findByte(sample, start, limit, (byte) '\n');
+      if (sample[start] != '{' && !Bytes.containsByte(sample, start, lineFeed, (byte) '\t')) {
         return false;
       }
-      start = end + 1;
+      start = lineFeed + 1;
     }
     return hasLine;
   }

@@ -1,33 +1,50 @@
 package dev.millrace.engine.format.text;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.millrace.api.internal.ByteRange;
 import dev.millrace.api.internal.Bytes;
-import dev.millrace.engine.program.TextLayout.Quoting;
 
-/** Interprets a field that starts with a quote, in a file that is not read as CSV. */
+/** Refuses the quoted fields whose meaning a file's dialect leaves open. */
 final class QuotedFields {
+  static final byte[] BACKSLASH_PAIR = {'\\', '\\'};
+
   private QuotedFields() {}
 
   /**
-   * Returns the {@link ByteRange} of the content of the field {@code bytes[start, end)}. A
-   * quotation with text after it is data, because no writer quotes a field so.
-   *
-   * @throws IllegalArgumentException if the field is quoted in a way that {@code quoting} excludes
+   * Throws if the content of a CSV field, in {@code range}, is quoted and has ambiguous escapes.
    */
-  static long findContent(byte[] bytes, int start, int end, Quoting quoting) {
-    if (start == end || bytes[start] != '"' || quoting == Quoting.NONE) {
-      return ByteRange.of(start, end);
+  static void checkEscapes(byte[] bytes, long range) {
+    int start = ByteRange.getStart(range);
+    int end = ByteRange.getEnd(range);
+    if (bytes[end] == '"'
+        && Bytes.contains(bytes, start, end, BACKSLASH_PAIR)
+        && !provesDoubleQuoting(new String(bytes, start, end - start, ISO_8859_1))) {
+      throw new IllegalArgumentException(
+          "a quoted field has \\\\, which Spark writes for one backslash and other tools for two;"
+              + " pass --quoting backslash to read one, or --quoting double to read two");
     }
-    int firstQuote = Bytes.findByte(bytes, start + 1, end, (byte) '"');
-    int quote = firstQuote;
+  }
+
+  /** Returns whether a writer of backslash escapes never puts {@code content} between quotes. */
+  static boolean provesDoubleQuoting(String content) {
+    return content.contains("\"") || content.replace("\\\\", "").contains("\\");
+  }
+
+  /**
+   * Throws if the field {@code bytes[start, end)} is quoted. A quotation with text after it is
+   * data, because no writer quotes a field so.
+   */
+  static void checkUnquoted(byte[] bytes, int start, int end) {
+    if (start == end || bytes[start] != '"') {
+      return;
+    }
+    int quote = Bytes.findByte(bytes, start + 1, end, (byte) '"');
     while (quote + 1 < end && bytes[quote + 1] == '"') {
       quote = Bytes.findByte(bytes, quote + 2, end, (byte) '"');
     }
     if (quote + 1 < end && bytes[quote - 1] != '\\') {
-      return ByteRange.of(start, end);
-    }
-    if (quote + 1 == end && quoting == Quoting.WITHIN_FIELD) {
-      return ByteRange.of(start + 1, quote, firstQuote < quote);
+      return;
     }
     throw new IllegalArgumentException(
         "a field is quoted, unlike the file's first rows; pass --quoting double or backslash to"

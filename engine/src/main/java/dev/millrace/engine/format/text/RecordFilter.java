@@ -1,6 +1,7 @@
 package dev.millrace.engine.format.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import dev.millrace.api.internal.Bytes;
 import dev.millrace.engine.program.InputTally.SkipReason;
@@ -42,6 +43,7 @@ public final class RecordFilter {
 
   private final TextLayout layout;
   private final @Nullable Header header;
+  private final @Nullable HeaderPattern headerPattern;
   private final List<String> normalizedNames;
 
   /** Has bit {@code length % 64} set for the length of the header and of each line above it. */
@@ -54,12 +56,17 @@ public final class RecordFilter {
     this.layout = layout;
     header = layout.header();
     normalizedNames = header == null ? List.of() : normalizeNames(header.names());
+    headerPattern =
+        header == null
+            ? null
+            : new HeaderPattern(header.line(), header.names(), layout.delimiter());
     repeatedLengthMask =
         header == null
             ? 0
             : header.rules().repeatedTitles().stream()
                 .mapToLong(line -> 1L << line.length)
-                .reduce(1L << header.line().length, (left, right) -> left | right);
+                .reduce(
+                    requireNonNull(headerPattern).getLengthMask(), (left, right) -> left | right);
     numericColumnIndex =
         header == null || header.rules().repeatedHeader() == RepeatedHeader.KEEP
             ? -1
@@ -160,12 +167,15 @@ public final class RecordFilter {
     return (repeatedLengthMask & (1L << length)) != 0;
   }
 
-  private static Verdict classifyRepetition(Header header, byte[] bytes, int start, int end) {
+  private Verdict classifyRepetition(Header header, byte[] bytes, int start, int end) {
     RepeatedHeader rule = header.rules().repeatedHeader();
     if (rule == RepeatedHeader.KEEP) {
       return Verdict.RECORD;
     }
-    if (Arrays.equals(bytes, start, end, header.line(), 0, header.line().length)) {
+    if (requireNonNull(headerPattern).matchesAnyOrder(bytes, start, end)) {
+      if (!headerPattern.matchesInOrder(bytes, start, end)) {
+        return Verdict.DIFFERENT_HEADER;
+      }
       return rule == RepeatedHeader.SKIP ? Verdict.REPEATED_HEADER : Verdict.HEADER_OR_RECORD;
     }
     for (byte[] line : header.rules().repeatedTitles()) {

@@ -23,6 +23,7 @@ final class SampleRow {
   boolean isMalformed;
   boolean hasQuotedField;
   boolean hasStrayQuote;
+  boolean provesDoubleQuoting;
 
   /** The number of delimiters that a space follows. */
   int paddedFieldCount;
@@ -73,6 +74,7 @@ final class SampleRow {
         paddedFieldCount++;
       }
       values.add(TextAccess.wrapCsvField(line, range, parser).toString().trim());
+      provesDoubleQuoting |= isQuoted && QuotedFields.provesDoubleQuoting(values.getLast());
     }
   }
 }

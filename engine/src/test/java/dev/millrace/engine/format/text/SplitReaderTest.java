@@ -23,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -137,8 +138,8 @@ class SplitReaderTest {
                 + "\nSite, Campaign, (Cost)");
     assertThat(readInSplits(file, 7, 4, true))
         .extracting(InputRecord::text)
-        .hasSize(9 + records.size())
-        .containsSequence(records);
+        .isEqualTo(
+            Stream.concat(Collections.nCopies(9, "a,b,1").stream(), records.stream()).toList());
   }
 
   @Test

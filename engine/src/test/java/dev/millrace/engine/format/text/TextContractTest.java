@@ -44,7 +44,12 @@ class TextContractTest {
     String escapedRow = "\"a\\\\b\",\"27\\\" screen\"\n";
     assertThat(readRows(PrintSearches.class, "a.csv", rows + escapedRow))
         .containsExactly("[a\\b, [US]]", "[a\\b, [27\" screen]]");
-    assertThat(readRows(PrintSearches.class, "a.csv", rows)).containsExactly("[a\\\\b, [US]]");
+    assertThatThrownBy(createTester(PrintSearches.class, "a.csv", rows)::runJob)
+        .hasMessageContainingAll("Bad record", "--quoting backslash", "--quoting double");
+    for (String evidence : List.of("\"27\"\" screen\",US", "\"C:\\temp\",US")) {
+      assertThat(readRows(PrintSearches.class, "a.csv", rows + evidence))
+          .startsWith("[a\\\\b, [US]]");
+    }
 
     JobTester late =
         createTester(
@@ -53,6 +58,33 @@ class TextContractTest {
     assertThat(late.setInputOption(InputOption.QUOTING, "backslash").runJob().getRows())
         .startsWith("[a\\b, [US]]")
         .endsWith("[a\\b, [27\" screen]]");
+  }
+
+  @Test
+  void onlyAnAmbiguousBackslashPairThatTheJobReadsIsABadRecord() {
+    String content =
+        "query,country,note\n"
+            + "x,US,\n".repeat(FILLER_ROW_COUNT)
+            + "a\\\\b,US,\"a\\\\b\"\n\"\\\\host\\share\",US,\n\"a\\\\b\",US,\n";
+    JobTester tester = createTester(PrintSearches.class, "a.csv", content).setMaxBadRecords(1);
+    assertThat(tester.runJob().badRecords()).containsExactly("\"a\\\\b\",US,");
+    assertThat(tester.setInputOption(InputOption.QUOTING, "double").runJob().getRows())
+        .endsWith("[a\\\\b, [US]]", "[\\\\host\\share, [US]]", "[a\\\\b, [US]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "query,country\na,US\ncountry,query\nDE,b",
+        "query\tcountry\r\na\tUS\r\ncountry\tquery\r\nDE\tb",
+        "\"query\",\"country\"\na,US\ncountry,query\nDE,b",
+        "\"query\"\tcountry\na\tUS\nquery\tcountry\nb\tDE"
+      })
+  void laterHeaderOfATableWithoutNumbersNeedsAnOption(String content) {
+    JobTester tester = createTester(PrintSearches.class, "a", content).setMaxBadRecords(9);
+    assertThatThrownBy(tester::runJob).hasMessageContainingAll("offset", "--repeated-header");
+    assertThat(tester.setInputOption(InputOption.REPEATED_HEADER, "keep").runJob().getRows())
+        .hasSize(3);
   }
 
   @Test
@@ -68,6 +100,8 @@ class TextContractTest {
   @ValueSource(strings = {"\"last\"\tUS\t", "last\tUS\t\"first\ninner\tUS\tsecond\""})
   void laterQuotedFieldInTsvIsABadRecord(String lastRecord) {
     String content = "query\tcountry\tnote\n" + "x\tUS\t\n".repeat(FILLER_ROW_COUNT) + lastRecord;
+    assertThatThrownBy(createTester(PrintSearches.class, "part-00000", content)::runJob)
+        .hasMessageContainingAll("Bad record", "--quoting");
     JobTester tester = createTester(PrintSearches.class, "a.tsv", content);
     assertThatThrownBy(tester::runJob).hasMessageContainingAll("Bad record", "--quoting");
     assertThat(tester.setInputOption(InputOption.QUOTING, "double").runJob().getRows())
@@ -80,7 +114,7 @@ class TextContractTest {
   @Test
   void validRecordIsARecordWhateverItResembles() {
     String content =
-        "query,country\ncountry,US\ncountry,query\n,\n\"query\",country\nQUERY,COUNTRY";
+        "query,country\ncountry,US\n\"country\",\"query\"\n,\n\"query\",country\nQUERY,COUNTRY";
     assertThat(readRows(PrintSearches.class, "a.csv", content))
         .containsExactly(
             "[country, [US]]",
@@ -250,10 +284,16 @@ class TextContractTest {
   }
 
   @Test
-  void wholeJsonNumberIsOneText() {
-    String content = "{\"query\":70.0,\"country\":\"1.0\"}\n{\"query\":70,\"country\":1.50}";
+  void jsonNumberHasOneText() {
+    String content =
+        "{\"query\":70.0,\"country\":\"1.0\"}\n{\"query\":70,\"country\":1.50}\n{\"query\":7E+1,\"country\":15e-1}";
     assertThat(readRows(PrintSearches.class, "a.json", content))
-        .containsExactly("[70, [1.0]]", "[70, [1.50]]");
+        .containsExactly("[70, [1.0]]", "[70, [1.5]]", "[70, [1.5]]");
+    for (String number : List.of("2.385000012345679e+17", "1e999999999", "1e-999999999")) {
+      assertThatThrownBy(
+              createTester(PrintSearches.class, "a.json", "{\"query\":" + number + "}")::runJob)
+          .hasMessageContaining("Bad record");
+    }
   }
 
   private static JobTester createTester(
