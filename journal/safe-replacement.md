@@ -64,3 +64,10 @@ An output `table/dt=X` whose rows have the column `dt` is ambiguous without `--p
 hold the column. Dropping it silently would change the files of jobs that meant to keep it, so the client refuses the command.
 It needs the columns before any task runs, which for a job with its own `reduce` come from the static types at its calls of `write`.
 A missing column or a wrong result type is refused only if every call is known and wrong, because a parameter may select among them.
+
+The coordinator has no row types, so it only refuses a submission whose output names a partition column without the backfill's setting.
+
+## A restored log
+
+A copy of the log that predates a later round lacks that round's identity, and the staging directory is gone after the commit. A marker in the output would break
+"part files and nothing else", and could not follow a moved output. Taking any directory at the path as the commit could report a false success. The job fails, and says that it may have committed.

@@ -21,8 +21,18 @@ options, quoted TSV, decimal commas and the test of what a valid record is.
 A job that maps lines has no types. Failing on every repeated header would refuse each `getmerge`, so for it a record has a number where the first rows have one.
 The first version counted a second table's rows among those first rows, and `id,site` followed by `site,id` then had no numeric column; an existing test caught it.
 
-A reordered header in a table without numbers is a valid record, so it is now data, where 0.2.0 refused it. A job with its own CSV parser gets the lines of an
-undeclared file whose first rows are not CSV, without the check for quotes that 0.2.0 had. To narrow that, more first rows count as CSV: ragged ones, and those of a `.log`.
+The first version read a reordered header in a table without numbers as data, because it is a valid record; the rows below it then had their columns swapped. Columns are bound by name,
+so `HeaderPattern` now counts the same names in another order as equal to the header. Such a line has one of two known lengths, so the existing mask of lengths finds it, and the writer quotes such a row.
+A later header that also renames or adds a column, in a table without numbers, stays data: `country,US` under `query,country` looks the same.
+
+## Where the first rows do not decide
+
+| Input | Rule | What remains, and why |
+|---|---|---|
+| A CSV record of several lines, after first rows that are not CSV | The first version passed the fragments to jobs with their own parser. Now the chunker fails the job, since skipping one line would leave the others. It searches only chunks that do not start as TSV or JSON, and parses only lines whose last quote can be open | A record with a space before its quote, or with one value, cannot be told from a quotation in prose |
+| `"a\\b"` | Spark means one backslash, and RFC 4180 two. Reading two made one value two keys across files. Without evidence in the first rows or in the field, it is a bad record. 0.2.0 did that only for Spark's file names | Our own CSV must read back equal, and CSV has no marker, so `part-00000.csv` is taken as RFC 4180. A Spark file renamed to that is misread |
+| A cell `123.0` read as text | Unchanged. JSON numbers have a type, so they are spelled as Parquet's are | A version `1.0` is the same bytes, and our own output must read back equal. A `long` component reads both IDs as one |
+| A row of only delimiters, for a job without types | Keeping it for Python's untyped columns broke the test of a spreadsheet's blank rows: `int(None)`. So it is a record only in Millrace's part files, and is otherwise skipped and counted | Padding and a row of nulls are the same bytes. A job that maps lines has no nulls, and always skips it |
 
 ## Reading back our own TSV
 
@@ -31,11 +41,12 @@ A quoted field after unquoted first rows is a bad record, but the writer cannot 
 | Option | Why not |
 |---|---|
 | Always quote the header, or in files over 16 KiB | Changes the first line of ordinary outputs |
-| Spool the file, and quote the header only if needed | Writes every such output twice |
+| **Hold the rows, and quote the first name only if one needs quotes** | Chosen second. Rows beyond 4 MiB go through scratch space once; the cost was not measured. Files without such a row keep their bytes |
+| Quote a field of the first row instead | Changes a key for `cut` and for jobs that read by index |
 | Read all TSV without a suffix as CSV | 4 MiB of reading ahead for each split of a file without quotes |
-| **In TSV without a suffix, unquote a field that holds no tab or LF** | Chosen. The writer refuses those two, so records stay lines |
+| In TSV without a suffix, unquote a field that holds no tab or LF | Chosen first, and removed: it stripped the quotes of other tools' data without a message, and the writer had to refuse tabs and LFs |
 
-The seeded round trip found that a quoted field ending in a backslash, beside the bare quotes of a JSON list, reads as Spark's dialect; the writer now quotes all of such a row.
+The seeded round trip found that a quoted field ending in a backslash, beside the bare quotes of a JSON list, reads as Spark's dialect; once a file is quoted, the writer quotes every field with a quote.
 `byte[]` was written in hexadecimal and read raw. pyarrow refused our JSON's `"NaN"` in a column of numbers, so it has no quotes now.
 
 DuckDB and pyarrow read the test's scalar columns equal from all four formats, with two exceptions. DuckDB reads a JSON decimal through a double. Empty text that is not `Optional` stays
@@ -46,6 +57,16 @@ unquoted in TSV, for `cut` and for jobs that read by index, so a reader that tak
 Each map reports which columns it found, and the coordinator sums that over the logged winners, so the evidence survives a restart and follows reruns.
 The coordinator has no readers, so the check before the first record runs in the client. It leaves out HDFS paths of a job on a cluster: one client
 would open every file of the main job before any task starts. A planning task on the workers would close that gap, and was not built.
+
+On a machine with a load of 80, a command that fails at the last file took 2.2 to 2.4 s with 51 local CSV files, and 6.4 and 6.7 s (12 s more CPU) with 20,001. A job of priority 9 therefore waits at most 0.5 s.
+
+| Option for HDFS | Why not |
+|---|---|
+| The same check in the client | With one file it took 1.8, 1.9 and 2.0 s against 0.9, 1.0 and 1.2 s locally. Every typed job would pay for starting the HDFS client |
+| In the coordinator, which has a warm client and the manifest | It would parse users' footers and compressed data, and wait behind saturated disks |
+| In the client while the job runs, and cancel it | Records are mapped first, and the report would say "cancelled" without the cause |
+
+Any complete check costs a seek in every file before the first map, which is the delay that the main job must not have.
 
 ## Variants and speed
 
@@ -64,3 +85,7 @@ Median thread CPU milliseconds of `bench/run program` over 120 MB of events, on 
 | Input record, TSV, testing each field for a quote | 111, 148, 152 | 123, 135, 139 |
 
 One vectorized search of each block replaced that test. On one core beside the `Line` job with a header, the input record then took 114 and 121 against 102 and 112.
+
+The rules for undecided input were timed over 1.4 million rows of TSV with a header, before and after: 109 and 119 against 119 and 113 by index, and 133 and 132 against 153 and 134 with an input record.
+A profile of the input record shows no single cause for its 10%: `FieldCursor.getText` has 8% of the samples, which `Line` also spends on finding a field, `trim` 1.4%, and the generated factory with `getChild` 2.3%.
+It also counts each line's fields and searches each block for quotes, which reading by index omits.

@@ -14,21 +14,43 @@ import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.pipeline.PipelineGraph;
 import dev.millrace.storage.routing.RoutingStorage;
-import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the {@link ColumnCheck} of a job in the client. */
 record InputPreflight(JobDefinition job, boolean readsRemoteFiles) {
-  /** Reports a mismatch as a failed job, also as JSON if {@code printsJson}. */
-  void checkColumns(boolean printsJson) throws IOException {
-    try (Storage storage = new RoutingStorage()) {
-      new ColumnCheck(storage, name -> listFiles(storage, name))
-          .checkJob(new JobSettings(job.program().settings()));
-    } catch (TaskFailure e) {
-      if (printsJson) {
-        JsonOption.printJson(LocalResult.createFailed(job, e.getMessage()));
+  /**
+   * Reports a mismatch as a failed job, also as JSON if {@code printsJson}. Files that are
+   * unchecked after {@code timeoutMillis} are left to their tasks.
+   */
+  void checkColumns(boolean printsJson, long timeoutMillis)
+      throws InterruptedException, ExecutionException {
+    var check =
+        new FutureTask<@Nullable Void>(
+            () -> {
+              try (Storage storage = new RoutingStorage()) {
+                new ColumnCheck(storage, name -> listFiles(storage, name))
+                    .checkJob(new JobSettings(job.program().settings()));
+              }
+              return null;
+            });
+    Thread.ofPlatform().daemon().name("column-check").start(check);
+    try {
+      check.get(timeoutMillis, TimeUnit.MILLISECONDS);
+    } catch (TimeoutException _) {
+      check.cancel(true);
+    } catch (ExecutionException e) {
+      if (!(e.getCause() instanceof TaskFailure failure)) {
+        throw e;
       }
-      throw new CommandException(ExitCode.FAILED, e.getMessage(), e);
+      if (printsJson) {
+        JsonOption.printJson(LocalResult.createFailed(job, failure.getMessage()));
+      }
+      throw new CommandException(ExitCode.FAILED, failure.getMessage(), failure);
     }
   }
 

@@ -19,6 +19,8 @@ import picocli.CommandLine.Spec;
 
 /** The options that run a job, or a sample of its maps, in this process. */
 public final class SequentialOptions {
+  private static final long TOP_PRIORITY_CHECK_MILLIS = 500;
+
   @Spec(Spec.Target.MIXEE)
   private CommandSpec command = CommandSpec.create();
 
@@ -58,7 +60,12 @@ public final class SequentialOptions {
           JobDefinition job = submission.applyPathRules(baseDefiner.call());
           if (commitsOutput()) {
             // A cluster would idle while one client opened each file of a large job on HDFS.
-            new InputPreflight(job, sequential).checkColumns(submission.isJson());
+            new InputPreflight(job, sequential)
+                .checkColumns(
+                    submission.isJson(),
+                    !sequential && submission.hasTopPriority()
+                        ? TOP_PRIORITY_CHECK_MILLIS
+                        : Long.MAX_VALUE);
           }
           return totalOrder ? KeySampler.addKeyRanges(job) : job;
         };

@@ -61,6 +61,10 @@ public final class SubmitOptions {
     }
   }
 
+  public boolean hasTopPriority() {
+    return scheduling.hasTopPriority();
+  }
+
   public boolean isJson() {
     return json.isEnabled();
   }

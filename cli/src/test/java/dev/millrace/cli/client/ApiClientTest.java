@@ -10,6 +10,7 @@ import dev.millrace.cli.submit.JobRunner;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.coordinator.core.view.JobState;
+import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.coordinator.http.api.ApiError;
 import dev.millrace.coordinator.http.api.ErrorCode;
 import dev.millrace.coordinator.http.api.Json;
@@ -174,6 +175,18 @@ class ApiClientTest {
     assertThatThrownBy(() -> new JobRunner(createClient(LONG_TIMEOUT, url), true).waitForJob("day"))
         .isInstanceOf(CommandException.class)
         .hasMessageContaining("its ID now belongs to");
+  }
+
+  @Test
+  void committedJobWhoseOutputWasNeverSeenExitsWithFailure() throws IOException {
+    for (String warning :
+        List.of("Another warning.", JobStatus.OUTPUT_REMOVED_WARNING + " More.")) {
+      Map<String, Object> status =
+          Map.of("id", "day", "state", JobState.COMMITTED, "warnings", List.of(warning));
+      URI url = startServer(exchange -> sendJson(exchange, 200, status));
+      assertThat(new JobRunner(createClient(LONG_TIMEOUT, url), true).waitForJob("day"))
+          .isEqualTo(warning.startsWith("Another") ? 0 : 1);
+    }
   }
 
   private static Map<String, Object> createStatus(String requestId, JobState state) {

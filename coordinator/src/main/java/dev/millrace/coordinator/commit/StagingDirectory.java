@@ -85,7 +85,11 @@ final class StagingDirectory {
       return new StorageResult.Published();
     }
     if (!exists) {
-      throw createDeletedError();
+      throw new StorageException(
+          createDeletedError().getMessage()
+              + ". If the state directory was restored from a copy, the job may have committed after that copy was made; check "
+              + output
+              + " before a rerun");
     }
     return new StorageResult.Done();
   }

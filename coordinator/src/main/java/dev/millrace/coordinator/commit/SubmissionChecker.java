@@ -7,6 +7,7 @@ import dev.millrace.protocol.message.Artifact;
 import dev.millrace.protocol.message.InputRange;
 import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.protocol.message.OverwriteMode;
+import dev.millrace.storage.Backfill;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputManifest;
 import dev.millrace.storage.ListingScope;
@@ -51,6 +52,7 @@ final class SubmissionChecker {
       if (!output.isLocal() && output.startsWith(output.withPath("/.reserved"))) {
         return new StorageResult.Failed("Output " + output + " must not be inside /.reserved");
       }
+      Backfill.checkOutput(output, request.getProgram().getSettingsMap());
       boolean outputExists = storage.exists(output);
       if (outputExists && request.getOverwrite() == OverwriteMode.OVERWRITE_NONE) {
         return new StorageResult.OutputExists();

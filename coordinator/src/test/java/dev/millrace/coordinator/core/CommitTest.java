@@ -173,6 +173,18 @@ class CommitTest {
   }
 
   @Test
+  void warnsOfAnOutputThatWasRemovedBeforeTheCommitWasConfirmed() {
+    cluster.storageOverride =
+        operation ->
+            operation instanceof PublishOutput ? new StorageResult.PublishedAndRemoved() : null;
+    cluster.runJob(job);
+    cluster.restartCoordinator();
+
+    assertThat(cluster.getStatus(job).summary().state()).isEqualTo(JobState.COMMITTED);
+    assertThat(cluster.getStatus(job).warnings()).contains(JobStatus.OUTPUT_REMOVED_WARNING);
+  }
+
+  @Test
   void cancelsAPublicationThatStorageKeepsRefusing() {
     cluster.storageOverride =
         operation ->

@@ -29,6 +29,7 @@ import dev.millrace.protocol.message.WorkerMessage;
 import dev.millrace.protocol.security.ClusterKeys;
 import dev.millrace.protocol.transport.MessageConnection;
 import dev.millrace.protocol.transport.MessageServer;
+import dev.millrace.storage.Backfill;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.file.FileStorage;
 import java.io.ByteArrayInputStream;
@@ -202,6 +203,26 @@ class CoordinatorServerTest {
       }
       assertThat(received.toByteArray()).isEqualTo(content);
     }
+  }
+
+  @Test
+  void refusesAPartitionInsideOneOfTheSameColumn() throws Exception {
+    CoordinatorServer server = awaitLeader(startServer("first"), "first");
+    JobRequest.Builder job = createRequest(directory.resolve("table/dt=1"));
+    job.getProgramBuilder().putSettings(Backfill.PARTITION_COLUMNS_SETTING, "dt,country");
+    for (String partition : List.of("", "dt=2/")) {
+      job.getProgramBuilder().putSettings(Backfill.SETTING, partition);
+      assertThatThrownBy(() -> server.getService().call(new Request.SubmitJob(CALLER, job.build())))
+          .hasMessageContaining("output.backfill must hold dt=1/");
+    }
+    job.getProgramBuilder().putSettings(Backfill.SETTING, "dt=1/");
+    assertThat(
+            server
+                .getService()
+                .call(new Request.SubmitJob(CALLER, job.build()))
+                .summary()
+                .failure())
+        .isNull();
   }
 
   @Test

@@ -30,7 +30,7 @@ public final class ColumnCheck {
   }
 
   /**
-   * Checks a job, or each stage of a pipeline.
+   * Checks a job, or each stage of a pipeline. After an interrupt it opens no further file.
    *
    * @throws dev.millrace.engine.program.TaskFailure if a column is missing or ambiguous
    */
@@ -58,8 +58,10 @@ public final class ColumnCheck {
     if (projection.fields().isEmpty()) {
       return;
     }
+    Thread caller = Thread.currentThread();
     Optional<SchemaException> mismatch =
         inputLister.apply(inputName).parallelStream()
+            .filter(_ -> !caller.isInterrupted())
             .flatMap(file -> findMismatch(file, settings, projection).stream())
             .findFirst();
     if (mismatch.isPresent()) {

@@ -9,6 +9,7 @@ import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.KeyShape;
 import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.table.ColumnNames;
+import dev.millrace.storage.Backfill;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -31,7 +32,7 @@ public record OutputOptions(
     List<String> partitionColumns) {
   private static final String FORMAT = "output.format";
   private static final String HEADER = "output.header";
-  private static final String PARTITION_COLUMNS = "output.partition-by";
+  private static final String PARTITION_COLUMNS = Backfill.PARTITION_COLUMNS_SETTING;
 
   /** Readers skip a directory whose name starts with an underscore or a dot. */
   private static final Pattern COLUMN_NAME = Pattern.compile("\\p{L}[\\p{L}\\p{N}_]*");

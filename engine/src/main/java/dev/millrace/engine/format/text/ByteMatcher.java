@@ -51,10 +51,10 @@ final class ByteMatcher {
 
   /** Returns whether the loaded groups hold {@code target}. */
   boolean containsByte(char target, int groupCount) {
-    return combineMatches(words, groupCount * Long.BYTES, (byte) target) != 0;
+    return matchAnyWords(words, groupCount * Long.BYTES, (byte) target) != 0;
   }
 
-  private static long combineMatches(long[] words, int wordCount, byte target) {
+  private static long matchAnyWords(long[] words, int wordCount, byte target) {
     long matches = 0;
     for (int index = 0; index < wordCount; index++) {
       matches |= Bytes.matchByte(words[index], target);

@@ -26,6 +26,7 @@ final class FieldCursor {
   private int[] positions = {};
   private boolean isIndexed;
   private boolean isIndexedWithoutEscapes;
+  private boolean checksQuotes;
 
   private int firstSeparator;
   private int lineEnd;
@@ -44,7 +45,8 @@ final class FieldCursor {
     block = next;
     bytes = next.bytes;
     isIndexed = next.dialect == dialect;
-    isIndexedWithoutEscapes = isIndexed && !next.needsUnquoting && !next.isPadded;
+    isIndexedWithoutEscapes = isIndexed && !(isCsv && (next.needsUnquoting || next.isPadded));
+    checksQuotes = next.file.checksQuotes && (!isIndexed || next.needsUnquoting);
     positions = isIndexed ? next.positions : scannedPositions;
   }
 
@@ -57,7 +59,7 @@ final class FieldCursor {
         isIndexed
             ? current.getLastSeparator(lineIndex) - firstSeparator
             : scanLine(current.getLineStart(lineIndex));
-    if (!isIndexedWithoutEscapes && current.file.checksQuotes) {
+    if (checksQuotes) {
       checkQuotedFields(Math.min(fieldCount, columnCount));
     }
     if (fieldCount != columnCount) {
@@ -69,7 +71,7 @@ final class FieldCursor {
     byte[] source = bytes;
     int start;
     int end;
-    if (isIndexedWithoutEscapes || (isIndexed && !isCsv)) {
+    if (isIndexedWithoutEscapes) {
       start = positions[firstSeparator + index] + 1;
       end = Math.min(lineEnd, positions[firstSeparator + index + 1]);
       if (isCsv && source[start] == '"') {

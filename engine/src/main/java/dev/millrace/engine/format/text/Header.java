@@ -1,15 +1,11 @@
 package dev.millrace.engine.format.text;
 
-import dev.millrace.api.Text;
-import dev.millrace.api.TextAccess;
-import dev.millrace.api.internal.CsvParser;
 import dev.millrace.api.internal.Utf8;
 import dev.millrace.engine.program.TextLayout;
 import dev.millrace.engine.table.ColumnNames;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 
 /** The column names of a file, as one dialect splits its header line. */
 final class Header {
@@ -22,20 +18,21 @@ final class Header {
   final int dialect;
   private final byte[] line;
   private final int columnCount;
-  private final Map<String, Integer> indexesByExactName = new HashMap<>();
-  private final Map<String, Integer> indexesByNormalizedName = new HashMap<>();
+  private final List<String> names;
 
   /** Its keys are the job's own strings, which later lookups match by identity. */
   private final Map<String, Integer> indexesByRequestedName = new HashMap<>();
 
   Header(byte[] line, int dialect, TextLayout layout) {
     Utf8.checkValid(line, 0, line.length);
-    List<Text> names = splitNames(line, dialect, layout);
-    for (int index = 0; index < names.size(); index++) {
-      String name = names.get(index).trim().toString();
-      indexesByExactName.merge(name, index, (_, _) -> AMBIGUOUS);
-      indexesByNormalizedName.merge(ColumnNames.normalizeName(name), index, (_, _) -> AMBIGUOUS);
-    }
+    char delimiter = Dialect.getDelimiter(dialect);
+    names =
+        new SampleRow(
+                line,
+                delimiter,
+                Dialect.isCsv(dialect) ? layout.createCsvParser(delimiter) : null,
+                0)
+            .values;
     this.dialect = dialect;
     this.line = line;
     this.columnCount = names.size();
@@ -44,31 +41,32 @@ final class Header {
   /** Refuses a line with another number of fields, in which any of them may have shifted. */
   int getColumnIndex(String name, int fieldCount) {
     Integer index = indexesByRequestedName.get(name);
-    return index != null && fieldCount == columnCount ? index : findColumnIndex(name, fieldCount);
+    return index != null && index >= 0 && fieldCount == columnCount
+        ? index
+        : findColumnIndex(name, fieldCount);
   }
 
   private int findColumnIndex(String name, int fieldCount) {
-    int index =
-        indexesByExactName.getOrDefault(
-            name, indexesByNormalizedName.getOrDefault(ColumnNames.normalizeName(name), ABSENT));
-    if (index < 0 || fieldCount != columnCount) {
-      throw new IllegalArgumentException(describeError(name, index, fieldCount));
+    Integer cached = indexesByRequestedName.get(name);
+    int index = cached != null ? cached : findOnlyIndex(names, name);
+    if (cached == null && index == ABSENT) {
+      index =
+          findOnlyIndex(
+              names.stream().map(ColumnNames::normalizeName).toList(),
+              ColumnNames.normalizeName(name));
     }
     if (indexesByRequestedName.size() < MAX_CACHED_NAME_COUNT) {
       indexesByRequestedName.put(name, index);
     }
+    if (index < 0 || fieldCount != columnCount) {
+      throw new IllegalArgumentException(describeError(name, index, fieldCount));
+    }
     return index;
   }
 
-  private static List<Text> splitNames(byte[] line, int dialect, TextLayout layout) {
-    char delimiter = Dialect.getDelimiter(dialect);
-    if (!Dialect.isCsv(dialect)) {
-      return TextAccess.wrapBytes(line, 0, line.length).split(delimiter);
-    }
-    CsvParser record = layout.createCsvParser(delimiter).parseRecord(line, 0, line.length);
-    return IntStream.range(0, record.getFieldCount())
-        .mapToObj(index -> TextAccess.wrapCsvField(line, record.getField(index), record))
-        .toList();
+  private static int findOnlyIndex(List<String> names, String name) {
+    int index = names.indexOf(name);
+    return index < 0 ? ABSENT : index == names.lastIndexOf(name) ? index : AMBIGUOUS;
   }
 
   private String describeError(String name, int index, int fieldCount) {

@@ -3,7 +3,6 @@ package dev.millrace.engine.format.text;
 import dev.millrace.engine.input.RangeSequence;
 import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.InputSource;
-import dev.millrace.engine.program.InputTally;
 import dev.millrace.storage.InputSplit;
 import dev.millrace.storage.Storage;
 import java.util.concurrent.Executor;
@@ -12,16 +11,6 @@ import org.jspecify.annotations.Nullable;
 /** Reads the lines that a split owns. */
 public final class SplitReader implements InputSource, AutoCloseable {
   private final RangeSequence<InputChunk> chunks;
-
-  /** Creates a reader of UTF-8 lines that only the job interprets. */
-  public SplitReader(Storage storage, InputSplit split, boolean hasHeader) {
-    this(
-        storage,
-        split,
-        Runnable::run,
-        range ->
-            RangeReader.open(storage, range, TextOptions.forLines(hasHeader), new InputTally()));
-  }
 
   /** See {@link RangeSequence} for {@code lastCheckExecutor}. */
   public SplitReader(

@@ -7,7 +7,6 @@ import dev.millrace.engine.program.TextLayout;
 import dev.millrace.engine.program.TextLayout.Quoting;
 import dev.millrace.engine.table.Field;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -20,12 +19,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record TextOptions(
     @Nullable Syntax syntax, List<Field> fields, boolean isVerbatim, JobSettings settings) {
-  /** Returns the options of UTF-8 lines that only the job interprets. */
-  public static TextOptions forLines(boolean hasHeader) {
-    return new TextOptions(
-        Syntax.LINES, List.of(), true, new JobSettings(Map.of()).withHeader(hasHeader));
-  }
-
   /** Returns whether the file, unless it is JSON, has column names. */
   boolean hasHeader() {
     return !fields.isEmpty() || settings.hasHeader();

@@ -8,6 +8,7 @@ import dev.millrace.api.Decimal;
 import dev.millrace.api.Emitter;
 import dev.millrace.api.Job;
 import dev.millrace.api.Line;
+import dev.millrace.api.MapOnlyJob;
 import dev.millrace.api.Mapper;
 import dev.millrace.api.Max;
 import dev.millrace.api.Output;
@@ -44,6 +45,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -261,6 +264,36 @@ final class TaskOutputTest {
             () -> runJob(WriteValues.class, 1, createOptions(OutputFormat.PARQUET), input))
         .isInstanceOf(TaskFailure.class)
         .hasMessageContainingAll("Cannot write a row for key", expected);
+  }
+
+  record DatedText(String day, String text, long offset) {}
+
+static class WriteDatedTexts implements MapOnlyJob<Void, DatedText> {
+@Override
+public void map(Line line, Emitter<Void, DatedText> output) {
+      String text = line.getField(1).toString().translateEscapes();
+      output.emit(null, new DatedText(line.getField(0).toString(), text, line.getOffset()));
+    }
+  }
+
+  @Test
+  void tsvHeaderShowsWhetherAnyRowIsQuoted() throws Exception {
+    var options = new OutputOptions(OutputFormat.TSV, OutputCompression.NONE, true, List.of("day"));
+    String input = "1\tplain\n2\t5\" disk\n3\tplain\n".repeat(5000) + "2\ta\\tb\\nc\n";
+    Path output = runJob(WriteDatedTexts.class, 0, options, input); for (int day : List.of(1, 3)) {
+      assertThat(output.resolve("day=" + day + "/part-00000"))
+          .hasContent(
+              "text\toffset\n"
+                  + IntStream.range(0, 5000)
+                      .mapToObj(index -> "plain\t" + (26 * index + 9 * (day - 1)) + "\n")
+                      .collect(Collectors.joining()));
+    }
+    Path quoted = output.resolve("day=2/part-00000");
+    assertThat(quoted).content().startsWith("\"text\"\toffset\n5\" disk\t8\n");
+    assertThat(
+            queryRows(
+                "SELECT text, count(*) FROM read_csv('" + quoted + "') GROUP BY 1 ORDER BY 1"))
+        .containsExactly("5\" disk|5000", "a\tb\nc|1");
   }
 
   @Test

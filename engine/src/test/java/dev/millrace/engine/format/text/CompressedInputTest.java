@@ -110,11 +110,12 @@ class CompressedInputTest {
   void magicNumberReplacesAMissingSuffix() throws IOException {
     assertRefused("plain text\n".getBytes(UTF_8));
     InputFile file = InputFixture.writeFile(directory.resolve("part-0"), compress(LONG_TEXT));
-    assertThat(InputFixture.readInSplits(file, 20_000, 1000, TextOptions.forLines(false)))
+    assertThat(InputFixture.readInSplits(file, 20_000, 1000, InputFixture.createLineOptions(false)))
         .extracting(InputFixture.InputRecord::text)
         .isEqualTo(LONG_TEXT.lines().toList());
     InputFile misnamed = InputFixture.writeFile(directory.resolve("input.tsv"), compress("a\n"));
-    assertThat(InputFixture.readInSplits(misnamed, 5, 9, TextOptions.forLines(false))).hasSize(1);
+    assertThat(InputFixture.readInSplits(misnamed, 5, 9, InputFixture.createLineOptions(false)))
+        .hasSize(1);
   }
 
   @Test

@@ -84,7 +84,8 @@ class HadoopCodecsTest {
     parameters.setCompressionLevel(0);
     writeText(new GzipCompressorOutputStream(content, parameters), LONG_TEXT);
     InputFile file = InputFixture.writeFile(directory.resolve("part-0"), content.toByteArray());
-    assertThatThrownBy(() -> InputFixture.readInSplits(file, 9000, 99, TextOptions.forLines(false)))
+    assertThatThrownBy(
+            () -> InputFixture.readInSplits(file, 9000, 99, InputFixture.createLineOptions(false)))
         .hasMessageContaining("add the suffix .gz");
   }
 

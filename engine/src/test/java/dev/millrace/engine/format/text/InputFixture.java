@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.InputTally;
+import dev.millrace.engine.program.JobSettings;
+import dev.millrace.engine.program.Syntax;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputManifest;
 import dev.millrace.storage.InputSplit;
@@ -16,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
 /** Writes input files and reads their records. */
 final class InputFixture {
@@ -34,8 +37,22 @@ final class InputFixture {
     return new InputSplit(List.of(new InputSplit.Range(file, start, end - start)));
   }
 
+  /** Returns the options of UTF-8 lines that only the job interprets. */
+  static TextOptions createLineOptions(boolean hasHeader) {
+    return new TextOptions(
+        Syntax.LINES, List.of(), true, new JobSettings(Map.of()).withHeader(hasHeader));
+  }
+
+  static SplitReader openReader(Storage storage, InputSplit split, boolean hasHeader) {
+    return new SplitReader(
+        storage,
+        split,
+        Runnable::run,
+        range -> RangeReader.open(storage, range, createLineOptions(hasHeader), new InputTally()));
+  }
+
   static List<String> readLines(InputFile file) {
-    try (var reader = new SplitReader(STORAGE, createSplit(file, 0, file.length()), false)) {
+    try (var reader = openReader(STORAGE, createSplit(file, 0, file.length()), false)) {
       List<InputRecord> records = readRecords(reader, true);
       assertThat(reader.getProcessedBytes()).isEqualTo(file.length());
       return records.stream().map(InputRecord::text).toList();

@@ -149,7 +149,7 @@ class SplitReaderTest {
       files.add(writeFile(directory.resolve("données " + files.size()), content.getBytes(UTF_8)));
     }
     InputSplit split = SplitPlanner.planSplits(files, 1 << 30).getFirst();
-    try (var reader = new SplitReader(STORAGE, split, true)) {
+    try (var reader = InputFixture.openReader(STORAGE, split, true)) {
       assertThat(readRecords(reader, true))
           .containsExactly(new InputRecord(3, "a", "h1"), new InputRecord(7, "b", "h2"));
       assertThat(reader.getProcessedBytes()).isEqualTo(split.getLength());
@@ -206,7 +206,8 @@ class SplitReaderTest {
   @ValueSource(ints = {0, 200_000, 200_001})
   void failsWhenTheFileIsRewrittenDuringTheRead(int newLineCount) throws IOException {
     InputFile file = writeText("a\n".repeat(200_000));
-    try (var reader = new SplitReader(STORAGE, createSplit(file, 0, file.length()), false)) {
+    try (var reader =
+        InputFixture.openReader(STORAGE, createSplit(file, 0, file.length()), false)) {
       assertThat(reader.readChunk()).isNotNull();
       Path path = Files.writeString(directory.resolve("input.txt"), "b\n".repeat(newLineCount));
       Files.setLastModifiedTime(path, FileTime.fromMillis(1000));
@@ -222,7 +223,8 @@ class SplitReaderTest {
 
   private static List<InputRecord> readInSplits(
       InputFile file, int splitBytes, int chunkBytes, boolean hasHeader) {
-    return InputFixture.readInSplits(file, splitBytes, chunkBytes, TextOptions.forLines(hasHeader));
+    return InputFixture.readInSplits(
+        file, splitBytes, chunkBytes, InputFixture.createLineOptions(hasHeader));
   }
 
   private static List<InputRecord> parseExpectedRecords(String content, boolean hasHeader) {

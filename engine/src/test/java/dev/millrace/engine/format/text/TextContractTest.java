@@ -75,7 +75,7 @@ class TextContractTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "query,country\na,US\ncountry,query\nDE,b",
+        "query,country\na,US\ncountry,query\nDE,b", "query, country\na, US\nCountry, Query\nDE, b", "query,country\na,US\n\"country\",\"query\"\nDE,b",
         "query\tcountry\r\na\tUS\r\ncountry\tquery\r\nDE\tb",
         "\"query\",\"country\"\na,US\ncountry,query\nDE,b",
         "\"query\"\tcountry\na\tUS\nquery\tcountry\nb\tDE"
@@ -114,7 +114,7 @@ class TextContractTest {
   @Test
   void validRecordIsARecordWhateverItResembles() {
     String content =
-        "query,country\ncountry,US\n\"country\",\"query\"\n,\n\"query\",country\nQUERY,COUNTRY";
+        "query,country\ncountry,US\n\"country\",query\n,\n\"query\",country\nQUERY,COUNTRY";
     assertThat(readRows(PrintSearches.class, "a.csv", content))
         .containsExactly(
             "[country, [US]]",
