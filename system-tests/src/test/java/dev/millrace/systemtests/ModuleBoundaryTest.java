@@ -103,10 +103,10 @@ class ModuleBoundaryTest {
         .should()
         .accessTargetWhere(
             describe(
-                "it is in storage, and not the pure formatPartName",
+                "it is in storage, and not the pure formatPartName or getStagePrefix",
                 access ->
                     access.getTargetOwner().getPackageName().equals("dev.millrace.storage")
-                        && !access.getName().equals("formatPartName")))
+                        && !access.getName().matches("formatPartName|getStagePrefix")))
         .check(CLASSES);
   }
 

@@ -11,6 +11,7 @@ import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.StorageUnavailableException;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /**
@@ -90,10 +91,11 @@ public final class StorageOperationRunner {
 
   private static StorageResult runListing(Listing listing) {
     var scope = new ListingScope();
+    Predicate<String> isAffectedBy = uri -> scope.isAffectedBy(StoragePath.parse(uri));
     try {
-      return new StorageResult.Listed(listing.run(scope), scope);
+      return new StorageResult.Listed(listing.run(scope), isAffectedBy);
     } catch (StorageException e) {
-      return new StorageResult.Listed(convertFailure(e), scope);
+      return new StorageResult.Listed(convertFailure(e), isAffectedBy);
     }
   }
 

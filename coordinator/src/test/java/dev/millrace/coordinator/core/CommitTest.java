@@ -215,7 +215,9 @@ class CommitTest {
                   when isSwapping.get() && !plan.request().getJobId().equals("job") ->
                   new StorageResult.Listed(
                       new StorageResult.Failed("Input does not exist"),
-                      plan.request().getJobId().equals("reader") ? scope : new ListingScope());
+                      uri ->
+                          plan.request().getJobId().equals("reader")
+                              && scope.isAffectedBy(StoragePath.parse(uri)));
               default -> null;
             };
     job.request.setOverwrite(OverwriteMode.OVERWRITE_ALL);

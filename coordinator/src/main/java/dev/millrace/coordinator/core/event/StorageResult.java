@@ -1,8 +1,8 @@
 package dev.millrace.coordinator.core.event;
 
 import dev.millrace.protocol.log.JobPlan;
-import dev.millrace.storage.ListingScope;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** The outcome of a {@link StorageOperation}. */
 public sealed interface StorageResult {
@@ -13,8 +13,11 @@ public sealed interface StorageResult {
   /** The identity and the digest of the directory that is to become the output. */
   record Assembled(String outputIdentity, String outputDigest) implements StorageResult {}
 
-  /** The {@code result} of an operation that lists the input, and the paths on which it depends. */
-  record Listed(StorageResult result, ListingScope scope) implements StorageResult {}
+  /**
+   * The {@code result} of an operation that lists the input, and a test of whether replacing an
+   * output URI can change it.
+   */
+  record Listed(StorageResult result, Predicate<String> isAffectedBy) implements StorageResult {}
 
   /** The first difference between storage and an earlier job. */
   record Compared(Difference difference) implements StorageResult {}

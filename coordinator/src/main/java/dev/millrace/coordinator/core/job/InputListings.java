@@ -8,7 +8,6 @@ import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.core.state.DurableState;
 import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.protocol.message.OverwriteMode;
-import dev.millrace.storage.StoragePath;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,7 +32,7 @@ final class InputListings {
   private static final long SWAP_TIMEOUT_MILLIS = 1_000;
 
   /** A job that moves directories at {@code output} between its commit decision and its end. */
-  private record Swap(String jobId, StoragePath output) {}
+  private record Swap(String jobId, String output) {}
 
   private record Listing(
       String user, StorageOperation operation, Consumer<StorageResult> callback, int repeatCount) {}
@@ -95,7 +94,7 @@ final class InputListings {
     state.getActiveJobs().forEach(job -> findSwap(job).ifPresent(swaps::add));
     Swap conflict =
         swaps.stream()
-            .filter(swap -> listed.scope().isAffectedBy(swap.output()))
+            .filter(swap -> listed.isAffectedBy().test(swap.output()))
             .findFirst()
             .orElse(null);
     if (conflict == null) {
@@ -116,7 +115,7 @@ final class InputListings {
 
   private static Optional<Swap> findSwap(JobLedger job) {
     return job.isCommitDecided() && job.getPlan().getOverwrite() != OverwriteMode.OVERWRITE_NONE
-        ? Optional.of(new Swap(job.getId(), StoragePath.parse(job.getPlan().getOutputUri())))
+        ? Optional.of(new Swap(job.getId(), job.getPlan().getOutputUri()))
         : Optional.empty();
   }
 }

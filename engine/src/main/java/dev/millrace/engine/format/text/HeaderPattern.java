@@ -1,14 +1,11 @@
 package dev.millrace.engine.format.text;
 
-import java.util.Locale;
-import java.util.BitSet;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.millrace.api.internal.Bytes;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.regex.Pattern;
+import java.util.Locale;
 
 /** Matches the lines that repeat a header, with its names in the same order or in another. */
 public final class HeaderPattern {
@@ -30,17 +27,23 @@ public final class HeaderPattern {
     // One name has only two spellings, and a writer needs one of them for a record.
     unquotedLine = names.size() == 1 ? line : joinedNames.getBytes(UTF_8);
     // pandas names unnamed columns 0, 1 and so on, and rows of small integers permute those.
-    reorderedSpellings = joinedNames.chars().anyMatch(Character::isLetter)
-        ? List.of(line, Arrays.equals(line, unquotedLine) ? quotedLine : unquotedLine) : List.of();
+    reorderedSpellings =
+        joinedNames.chars().anyMatch(Character::isLetter)
+            ? List.of(line, Arrays.equals(line, unquotedLine) ? quotedLine : unquotedLine)
+            : List.of();
     for (byte[] spelling : reorderedSpellings) {
-      for (byte value : spelling) { alphabet.set(value & 0xdf); }
+      for (byte value : spelling) {
+        alphabet.set(value & 0xdf);
+      }
     }
   }
 
   /** Returns whether {@code bytes[start, end)} has the header's names in any order. */
   public boolean matchesAnyOrder(byte[] bytes, int start, int end) {
     for (byte[] spelling : reorderedSpellings) {
-      if (end - start == spelling.length && isReordered(bytes, start, spelling)) { return true; }
+      if (end - start == spelling.length && isReordered(bytes, start, spelling)) {
+        return true;
+      }
     }
     return matchesInOrder(bytes, start, end);
   }
@@ -53,21 +56,27 @@ public final class HeaderPattern {
   /** Returns a mask with bit {@code length % 64} set for the length of each matching line. */
   long getLengthMask() {
     long mask = (1L << line.length) | (1L << unquotedLine.length);
-    for (byte[] spelling : reorderedSpellings) { mask |= 1L << spelling.length; }
+    for (byte[] spelling : reorderedSpellings) {
+      mask |= 1L << spelling.length;
+    }
     return mask;
   }
 
   private boolean isReordered(byte[] bytes, int start, byte[] spelling) {
     for (int index = 0; index < spelling.length; index++) {
-      if (!alphabet.get(bytes[start + index] & 0xdf)) { return false; }
+      if (!alphabet.get(bytes[start + index] & 0xdf)) {
+        return false;
+      }
     }
     List<String> fields = splitFields(Arrays.copyOfRange(bytes, start, start + spelling.length));
     List<String> names = splitFields(spelling);
-    return !fields.equals(names) && fields.stream().sorted().toList().equals(names.stream().sorted().toList());
+    return !fields.equals(names)
+        && fields.stream().sorted().toList().equals(names.stream().sorted().toList());
   }
 
   /** Keeps quotes, but neither case nor padding. */
   private List<String> splitFields(byte[] bytes) {
-    return new SampleRow(bytes, delimiter, null, 0).values.stream().map(value -> value.toLowerCase(Locale.ROOT)).toList();
+    return new SampleRow(bytes, delimiter, null, 0)
+        .values.stream().map(value -> value.toLowerCase(Locale.ROOT)).toList();
   }
 }

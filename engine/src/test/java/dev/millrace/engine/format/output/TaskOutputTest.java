@@ -268,9 +268,9 @@ final class TaskOutputTest {
 
   record DatedText(String day, String text, long offset) {}
 
-static class WriteDatedTexts implements MapOnlyJob<Void, DatedText> {
-@Override
-public void map(Line line, Emitter<Void, DatedText> output) {
+  static class WriteDatedTexts implements MapOnlyJob<Void, DatedText> {
+    @Override
+    public void map(Line line, Emitter<Void, DatedText> output) {
       String text = line.getField(1).toString().translateEscapes();
       output.emit(null, new DatedText(line.getField(0).toString(), text, line.getOffset()));
     }
@@ -280,7 +280,8 @@ public void map(Line line, Emitter<Void, DatedText> output) {
   void tsvHeaderShowsWhetherAnyRowIsQuoted() throws Exception {
     var options = new OutputOptions(OutputFormat.TSV, OutputCompression.NONE, true, List.of("day"));
     String input = "1\tplain\n2\t5\" disk\n3\tplain\n".repeat(5000) + "2\ta\\tb\\nc\n";
-    Path output = runJob(WriteDatedTexts.class, 0, options, input); for (int day : List.of(1, 3)) {
+    Path output = runJob(WriteDatedTexts.class, 0, options, input);
+    for (int day : List.of(1, 3)) {
       assertThat(output.resolve("day=" + day + "/part-00000"))
           .hasContent(
               "text\toffset\n"

@@ -75,7 +75,9 @@ class TextContractTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "query,country\na,US\ncountry,query\nDE,b", "query, country\na, US\nCountry, Query\nDE, b", "query,country\na,US\n\"country\",\"query\"\nDE,b",
+        "query,country\na,US\ncountry,query\nDE,b",
+        "query, country\na, US\nCountry, Query\nDE, b",
+        "query,country\na,US\n\"country\",\"query\"\nDE,b",
         "query\tcountry\r\na\tUS\r\ncountry\tquery\r\nDE\tb",
         "\"query\",\"country\"\na,US\ncountry,query\nDE,b",
         "\"query\"\tcountry\na\tUS\nquery\tcountry\nb\tDE"
