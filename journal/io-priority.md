@@ -30,4 +30,4 @@ A real shuffle on 20 machines showed the same before `WriteBehind`: where the ke
 `WriteBehind` starts at half of the kernel's background threshold or expiry time, and has one step of 8 MiB in flight. The kernel still takes over if maps write faster than the disk for long.
 It reads the host's counters, so it does not see a cgroup's own threshold.
 
-Tasks that run at the same time still share disks and links equally.
+Its gain in a real job has not been measured. Tasks that run at the same time still share disks and links equally.

@@ -59,6 +59,9 @@ A full shuffle of 53.6 GB on 20 machines at deee380, which also has partition gr
 - At 200 IOPS with little memory, four attempts failed. Executors stalled for up to 14 s, probably in memory reclaim, and our local HDFS dropped a silent writer after 6 s. That setting
   only served pipelines, so it is now Hadoop's default. One of the four also showed that `getAdditionalDatanode` throws a `NullPointerException` if no DataNode is kept.
 
+A shuffle of 12.6 GB on those machines at 7bf7734, one verified run each, took 20.5 s healthy, 20.6 s with one disk slowed in mid-job, and **30.4 s** with one bad link. In that run the 76 reducers
+on healthy hosts had finished after 22.9 s. The four behind the link got their second attempts at 25.0 to 27.6 s.
+
 Eight emulated hosts of one slot on a loaded machine, with disks of 20 MiB/s and links of 20 MB/s, shuffled 600 MB. All runs were verified.
 
 | Condition | Seconds |
