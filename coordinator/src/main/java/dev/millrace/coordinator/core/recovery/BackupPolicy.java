@@ -21,7 +21,7 @@ import java.util.function.ToLongFunction;
 /** Asks the {@link ExtraWorkGate} for a backup of each attempt that a new one would overtake. */
 public final class BackupPolicy {
   /** An executor reports ten times a second, so one that is silent for this long is frozen. */
-  private static final long FROZEN_EXECUTOR_MILLIS = 1_000;
+  public static final long FROZEN_EXECUTOR_MILLIS = 1_000;
 
   private final LogicalClock clock;
   private final Cluster cluster;

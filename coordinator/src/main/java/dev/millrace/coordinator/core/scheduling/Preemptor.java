@@ -10,7 +10,11 @@ import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
+import dev.millrace.coordinator.core.recovery.BackupPolicy;
+import dev.millrace.coordinator.core.shuffle.MapOutputReplica;
+import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
 import dev.millrace.coordinator.core.state.LogicalClock;
+import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.coordinator.core.view.AttemptState;
 import java.util.Collections;
 import java.util.Comparator;
@@ -32,10 +36,13 @@ final class Preemptor {
   private static final long SMALL_JOB_TIMEOUT_MILLIS = 30;
   private static final long FAIR_SHARE_TIMEOUT_MILLIS = 5_000;
   private static final long QUEUE_TIMEOUT_MILLIS = 5_000;
+  private static final double MAX_DISPLACED_SLOT_FRACTION = 0.25;
+  private static final int MIN_DISPLACEMENT_LIMIT = 4;
 
   private final JobQueue queue;
   private final Cluster cluster;
   private final TaskGraph graph;
+  private final MapOutputTracker outputs;
   private final LogicalClock clock;
 
   /** The lowest rank first, and then the youngest, which loses the least work. */
@@ -44,7 +51,13 @@ final class Preemptor {
 
   private long passStartSequence;
 
-  Preemptor(JobQueue queue, Cluster cluster, TaskGraph graph, LogicalClock clock) {
+  Preemptor(
+      JobQueue queue,
+      Cluster cluster,
+      TaskGraph graph,
+      MapOutputTracker outputs,
+      LogicalClock clock) {
+    this.outputs = outputs;
     this.cluster = cluster;
     this.graph = graph;
     this.queue = queue;
@@ -143,21 +156,57 @@ final class Preemptor {
             - worker.getSlotCount();
     List<Assignment> candidates =
         running.stream().filter(other -> mayPreempt(entry, other)).sorted(victimOrder).toList();
+    Placement.Match match = candidates.isEmpty() ? null : placement.matchWorker(worker);
+    if (match == null) {
+      return null;
+    }
+    boolean isSpeculative = isSpeculative(match.task());
+    if (isSpeculative) {
+      candidates = candidates.stream().filter(other -> yieldsToSpeculation(other, entry)).toList();
+    }
     // A map displaces its own reducer even if it then has to queue, or both could wait for ever.
-    Placement.Match match =
-        candidates.isEmpty()
-                || (countSlots(candidates) < missingCount
-                    && candidates.stream().noneMatch(other -> other.getJob().equals(entry.job())))
-            ? null
-            : placement.matchWorker(worker);
-    if (match != null) {
-      String message = "The slot went to job " + entry.job().getLedger().getId();
-      for (int index = 0; missingCount > 0 && index < candidates.size(); index++) {
-        missingCount -= candidates.get(index).getSlotCount();
-        graph.cancelAssignment(candidates.get(index), AttemptState.PREEMPTED, message);
+    if (countSlots(candidates) < missingCount
+        && candidates.stream().noneMatch(other -> other.getJob().equals(entry.job()))) {
+      return null;
+    }
+    String message = "The slot went to job " + entry.job().getLedger().getId();
+    for (int index = 0; missingCount > 0 && index < candidates.size(); index++) {
+      Assignment victim = candidates.get(index);
+      missingCount -= victim.getSlotCount();
+      graph.cancelAssignment(victim, AttemptState.PREEMPTED, message);
+      if (isSpeculative && victim.getJob().equals(entry.job())) {
+        entry.state().countDisplacedReducer();
       }
     }
     return match;
+  }
+
+  /**
+   * Speculative work preempts only lower priorities, and a fixed number of its job's reducers,
+   * which could otherwise hold all slots while they wait for one slow worker.
+   */
+  private boolean yieldsToSpeculation(Assignment victim, JobQueue.Entry entry) {
+    if (!victim.getJob().equals(entry.job())) {
+      return victim.getJob().getLedger().getPriority() < entry.job().getLedger().getPriority();
+    }
+    return entry.state().getDisplacedReducerCount()
+        < Math.max(MIN_DISPLACEMENT_LIMIT, MAX_DISPLACED_SLOT_FRACTION * cluster.getSlotCount());
+  }
+
+  /** Returns whether the next attempt of {@code task} only races a process that still responds. */
+  private boolean isSpeculative(Task task) {
+    if (task.getNextReason() == AttemptReason.BACKUP) {
+      return task.getRunning().stream()
+          .anyMatch(
+              attempt ->
+                  !attempt.getWorker().isSilent()
+                      && attempt.getProgress().getSilentMillis()
+                          < BackupPolicy.FROZEN_EXECUTOR_MILLIS);
+    }
+    MapOutputReplica output = task.getStage().feedsReducers() ? outputs.findOutput(task) : null;
+    return output != null
+        && task.getNextReason() == AttemptReason.SLOW_SOURCE
+        && !output.getWorker().isSilent();
   }
 
   private boolean mayPreempt(JobQueue.Entry entry, Assignment victim) {

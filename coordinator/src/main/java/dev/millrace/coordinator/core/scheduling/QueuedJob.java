@@ -25,6 +25,9 @@ final class QueuedJob {
   /** Its deadline is at risk, so it goes before the other jobs of its priority. */
   private boolean isUrgent;
 
+  /** The reduce assignments that its own speculative maps have preempted. */
+  private int displacedReducerCount;
+
   /** When its first attempt started, or -1. */
   private long firstStartMillis = -1;
 
@@ -52,6 +55,14 @@ final class QueuedJob {
     if (localityWaitSinceMillis < 0) {
       localityWaitSinceMillis = nowMillis;
     }
+  }
+
+  int getDisplacedReducerCount() {
+    return displacedReducerCount;
+  }
+
+  void countDisplacedReducer() {
+    displacedReducerCount++;
   }
 
   boolean isUrgent() {

@@ -102,7 +102,7 @@ public final class Scheduler {
     slowSources = new SlowSourcePolicy(cluster, liveness, fetchFailures, catalog, gate);
     grace = new FailoverGrace(config, clock, graph);
     queue = new JobQueue(clock, cluster);
-    assigner = new TaskAssigner(clock, cluster, estimator, graph, queue, scans, sampler);
+    assigner = new TaskAssigner(clock, cluster, estimator, graph, catalog, queue, scans, sampler);
     membership =
         new WorkerMembership(state, outbox, cluster, liveness, graph, catalog, fetchFailures);
     explainer = new JobExplainer(clock, cluster, graph, fetchFailures);

@@ -11,6 +11,7 @@ import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.recovery.VerificationSampler;
+import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.view.AttemptReason;
 import java.util.ArrayList;
@@ -49,6 +50,7 @@ final class TaskAssigner {
       Cluster cluster,
       HostEstimator estimator,
       TaskGraph graph,
+      MapOutputTracker catalog,
       JobQueue queue,
       SharedScans scans,
       VerificationSampler sampler) {
@@ -59,7 +61,7 @@ final class TaskAssigner {
     this.estimator = estimator;
     this.graph = graph;
     this.queue = queue;
-    preemptor = new Preemptor(queue, cluster, graph, clock);
+    preemptor = new Preemptor(queue, cluster, graph, catalog, clock);
   }
 
   /** Notes that an attempt's executor is now warm for its job. */
