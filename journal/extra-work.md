@@ -46,3 +46,9 @@ the shuffles' extra work. The model's disks lose no throughput under load, so it
 
 At deee380 the full shuffle at 3,000 IOPS had no verdict and no failed attempt. Its 17 backups took 0.1% of the slot time, and 296 requests were refused.
 Groups and the new writer changed in the same step, so its 90 s against 133 s is not this design's gain alone.
+
+**At 200 IOPS and 900 MB of page cache, deee380 was no better than the release:** 356 s, with 1,777 backups, 234 reruns and 5,739 preempted attempts. A false verdict made all
+reducers count as waiting for that source, the gate took them for idle, reruns displaced them, and they fetched again in smaller reads. The gate's measure depended on the verdict that it
+was to guard against. It now also uses [the kernels' counters](host-estimator.md#rewritten-for-saturation), and no reducer gives way while most disks are saturated.
+
+Forbidding all displacement was run in the model. With one slow sender every slot holds a reducer that waits for it, so no rerun starts: the median full shuffle took 26.8 s instead of 11.6.

@@ -96,4 +96,8 @@ counted against links, and nothing limited the number of slow hosts: 254 of 1,00
 | A fetch's disk can be one more resource on its path | In the real night with 700 MB of page cache, 75 of 79 false verdicts were about links. A seek for a tiny segment costs far more for each byte than a scan does, so the disk did not explain it | While the source waits for its disk, the links are not on the path. Each peer that recovers adds to the evidence needed |
 
 A gauge for the scratch disk gains nothing in either experiment. It stays because without it a slow one adds a wave to a short job (11.6 s against at most 10.3 in `BackupTest`).
-The kernel's device statistics were considered again, as a veto on verdicts. They would suppress every disk verdict where hosts share a kernel, so they were not built.
+
+**Rejecting the kernel's device statistics a second time was wrong.** At 200 IOPS and 900 MB of page cache, deee380 found 43 slow disks, 20 slow links and 37 unreachable
+sources on healthy machines in one job. Paging, write-back and seeks take disk time that no transfer reports, so no rule over transfers can tell them from slowness.
+Heartbeats now carry the counters of `/proc/diskstats`. They are only a veto: a disk that is busy and completes a quarter of its peers' bytes or requests is saturated, and then
+no wait that it could explain counts. A slow disk that the kernel does not see is still found from transfers. Hosts that share a busy kernel hide each other's slow disks.

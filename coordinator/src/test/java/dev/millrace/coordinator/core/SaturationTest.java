@@ -115,6 +115,25 @@ class SaturationTest {
   }
 
   @Test
+  void pagingThatStarvesReadsAndFetchesMakesNoHostSuspect() {
+    DiskBoundCluster model = new DiskBoundCluster(251);
+    ModelCluster cluster = model.cluster;
+    for (long startMillis = 2_000; startMillis < 60_000; startMillis += 3_000) {
+      ModelWorker worker = cluster.workers.get((int) (startMillis / 3_000));
+      cluster.scheduleAction(startMillis, () -> worker.hiddenDiskRequestCount = 200);
+      cluster.scheduleAction(startMillis + 8_000, () -> worker.hiddenDiskRequestCount = 0);
+    }
+    cluster.isFetchBlocked = (_, source) -> source.hiddenDiskRequestCount > 0;
+
+    AttemptCounts attempts =
+        cluster.runJob(model.createSaturatingShuffle("job", 800, 320)).attempts();
+
+    assertThat(cluster.listAvoidances()).isEmpty();
+    assertThat(attempts.reruns()).as("%s", attempts).isZero();
+    assertThat(attempts.backupSlotMillis()).isLessThan(attempts.slotMillis() / 100);
+  }
+
+  @Test
   void workForAPausedWorkerIsWithdrawnWhenItResumes() {
     ModelCluster cluster = ModelCluster.withWorkers(10);
     ModelJob job = new ModelJob("job", 12, 1);

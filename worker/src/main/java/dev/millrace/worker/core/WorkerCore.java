@@ -8,6 +8,7 @@ import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.CopyOutput;
 import dev.millrace.protocol.message.DefineJob;
+import dev.millrace.protocol.message.DiskActivity;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.GroupMember;
 import dev.millrace.protocol.message.Heartbeat;
@@ -170,8 +171,9 @@ public final class WorkerCore {
   }
 
   /** Advances the timeouts by {@code elapsedMillis}, and returns the number of running attempts. */
-  public int sendHeartbeat(int elapsedMillis, long freeDiskBytes) {
-    Heartbeat.Builder heartbeat = Heartbeat.newBuilder().setFreeDiskBytes(freeDiskBytes);
+  public int sendHeartbeat(int elapsedMillis, long freeDiskBytes, DiskActivity activity) {
+    Heartbeat.Builder heartbeat =
+        Heartbeat.newBuilder().setFreeDiskBytes(freeDiskBytes).setDiskActivity(activity);
     attempts.advanceTime(elapsedMillis);
     for (Slot slot : attempts.getSlots()) {
       LocalGroup group = slot.getGroup();

@@ -2,6 +2,7 @@ package dev.millrace.worker.daemon;
 
 import dev.millrace.protocol.config.HostPort;
 import dev.millrace.protocol.message.ArtifactRequest;
+import dev.millrace.protocol.message.DiskActivity;
 import dev.millrace.protocol.message.Register;
 import dev.millrace.protocol.security.ClusterKeys;
 import dev.millrace.worker.core.Environment;
@@ -9,6 +10,7 @@ import dev.millrace.worker.core.EventTime;
 import dev.millrace.worker.core.WorkerCore;
 import dev.millrace.worker.disk.DataDirectories;
 import dev.millrace.worker.disk.DataDirectory;
+import dev.millrace.worker.disk.DiskActivityMeter;
 import dev.millrace.worker.disk.InventoryFile;
 import dev.millrace.worker.disk.JobPaths;
 import dev.millrace.worker.disk.UserDirectories;
@@ -94,12 +96,15 @@ public final class WorkerDaemon implements AutoCloseable {
 
   /** Runs until {@link #close}, or throws if the data directory belongs to another cluster. */
   public void sendHeartbeats() throws IOException {
+    DiskActivityMeter diskMeter = new DiskActivityMeter(disks);
     for (long count = 1; !closed; count++) {
       int intervalMillis = events.callEvent(core::getHeartbeatIntervalMillis);
       LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(intervalMillis));
       link.checkCluster();
+      DiskActivity activity = diskMeter.takeActivity();
       int attemptCount =
-          events.callEvent(() -> core.sendHeartbeat(intervalMillis, disks.getFreeBytes()));
+          events.callEvent(
+              () -> core.sendHeartbeat(intervalMillis, disks.getFreeBytes(), activity));
       link.searchIfLeaderIsNeeded();
       // A full collection would stall every reducer that fetches from this worker.
       if (attemptCount == 0 || count % HEARTBEATS_PER_BUSY_TRIM == 0) {

@@ -42,6 +42,7 @@ public final class DataDirectory implements AutoCloseable {
   private final FileChannel lockChannel;
   private final ArtifactCache artifactCache;
   private final DiskQueue queue;
+  final DeviceActivity device;
   private final Thread writeBehindThread;
   private volatile String clusterId = "";
   private volatile long freeBytes;
@@ -50,7 +51,8 @@ public final class DataDirectory implements AutoCloseable {
     this.root = root;
     this.lockChannel = lockChannel;
     artifactCache = new ArtifactCache(getArtifactDirectory(root));
-    queue = new DiskQueue(this::tryWriteProbeFile, DeviceActivity.of(root)::countCompletedRequests);
+    device = DeviceActivity.of(root);
+    queue = new DiskQueue(this::tryWriteProbeFile, () -> device.readTotals().getRequestCount());
     writeBehindThread = WriteBehind.createThread(root);
     freeBytes = root.toFile().getUsableSpace();
   }

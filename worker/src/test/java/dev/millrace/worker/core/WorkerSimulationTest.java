@@ -8,6 +8,7 @@ import static java.util.stream.Collectors.toSet;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptGroup;
 import dev.millrace.protocol.message.AttemptId;
+import dev.millrace.protocol.message.DiskActivity;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.Register;
 import java.util.ArrayList;
@@ -122,7 +123,7 @@ final class WorkerSimulationTest {
       leader.heartbeatMillis += elapsedMillis;
       time.setNanos(time.getNanos() + elapsedMillis * 1_000_000L);
 
-      core.sendHeartbeat(elapsedMillis, 0);
+      core.sendHeartbeat(elapsedMillis, 0, DiskActivity.getDefaultInstance());
     }
 
     private void runUntilIdle() {

@@ -69,8 +69,16 @@ class DiskQueueTest {
             "   7       0 loop0 1 90 90 90 2 90 90 90 0 90 90",
             " 254      16 vdb 10 90 90 90 20 90 90 90 0 90 90");
 
-    assertThat(new DeviceActivity(254, 16).countCompletedRequests(lines)).isEqualTo(30);
-    assertThat(new DeviceActivity(0, 45).countCompletedRequests(lines)).isEqualTo(33);
+    assertThat(new DeviceActivity(254, 16).parseTotals(lines).getRequestCount()).isEqualTo(30);
+    assertThat(new DeviceActivity(0, 45).parseTotals(lines).getRequestCount()).isEqualTo(33);
+  }
+
+  @Test
+  void readsTheBytesAndTheBusyTimeOfADevice() {
+    var totals = new DeviceActivity(8, 0).parseTotals(List.of(" 8 0 sda 1 2 3 4 5 6 7 8 9 10 11"));
+
+    assertThat(totals.getByteCount()).isEqualTo((3 + 7) * 512);
+    assertThat(totals.getBusyMillis()).isEqualTo(10);
   }
 
   private void advanceSeconds(int secondCount, int requestsPerSecond) {

@@ -56,6 +56,7 @@ public final class Cluster {
   private final IdleWorkers idleWorkers = new IdleWorkers();
   private int slotCount;
   private int healthySlotCount;
+  private boolean areDisksSaturated;
 
   /** The number of hosts that have a worker. */
   private int hostCount;
@@ -119,6 +120,11 @@ public final class Cluster {
 
   public int getHealthyWorkerCount() {
     return healthyWorkers.size();
+  }
+
+  /** Returns whether the kernels of most hosts show busy, healthy disks. */
+  public boolean areDisksSaturated() {
+    return areDisksSaturated;
   }
 
   public boolean hasComparableHosts() {
@@ -252,6 +258,10 @@ public final class Cluster {
         hostsByAlias.remove(host.getName());
       }
     }
+  }
+
+  void setDisksSaturated(boolean saturated) {
+    areDisksSaturated = saturated;
   }
 
   void setSilent(Worker worker, boolean isSilent) {

@@ -21,6 +21,7 @@ public final class Host {
   private boolean isStorage;
   private final List<Worker> workers = new ArrayList<>();
   private final Map<Resource, Gauge> gauges = new EnumMap<>(Resource.class);
+  final DiskLoad diskLoad = new DiskLoad();
   private int healthyWorkerCount;
   private boolean isLost;
   private long startUpEndMillis;
@@ -60,6 +61,11 @@ public final class Host {
       }
     }
     return isLost || !workers.isEmpty();
+  }
+
+  /** Returns whether its kernel shows that its disks are busy and healthy. */
+  public boolean hasSaturatedDisk() {
+    return diskLoad.isSaturated();
   }
 
   public boolean hasSlowDisk() {

@@ -1,6 +1,8 @@
 package dev.millrace.coordinator.core.cluster;
 
 import dev.millrace.coordinator.core.state.LogicalClock;
+import dev.millrace.protocol.message.Heartbeat;
+import dev.millrace.protocol.message.TransferKind;
 import dev.millrace.protocol.message.TransferTotal;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -23,6 +25,10 @@ public final class HostEstimator {
   private final Set<Gauge> slowGauges = new LinkedHashSet<>();
   private long windowStartMillis;
 
+  // The medians of the disks that their kernels last showed busy.
+  private double typicalDiskByteRate;
+  private double typicalDiskRequestRate;
+
   public HostEstimator(LogicalClock clock, Cluster cluster) {
     this.clock = clock;
     this.cluster = cluster;
@@ -33,48 +39,67 @@ public final class HostEstimator {
     return comparator.getTypicalRate(resource);
   }
 
-  /** Records what {@code worker} has transferred since its previous heartbeat. */
-  public void recordTransfer(Worker worker, TransferTotal increment) {
+  public void onHeartbeat(Worker worker, Heartbeat heartbeat) {
+    if (worker.equals(worker.getHost().getWorkers().getFirst())) {
+      worker.getHost().diskLoad.addActivity(heartbeat.getDiskActivity());
+    }
+    heartbeat.getTransfersList().forEach(increment -> recordTransfer(worker, increment));
+  }
+
+  private void recordTransfer(Worker worker, TransferTotal increment) {
     double waitMillis = (double) increment.getWaitNanos() / 1e6;
     double byteCount = (double) increment.getByteCount();
     Host host = worker.getHost();
     Host peer = cluster.findHost(increment.getPeerHost());
-    switch (increment.getKind()) {
-      case BLOCK_READ ->
-          comparator.addFlow(addDisk(peer, traceLinks(peer, host)), byteCount, waitMillis);
-      case SHUFFLE_FETCH ->
-          comparator.addFlow(traceFetch(increment, worker), byteCount, waitMillis);
-      case BLOCK_WRITE -> {
-        List<Gauge> path = peer == null ? List.of() : addDisk(peer, traceLinks(host, peer));
-        comparator.addFlow(path, byteCount, waitMillis);
-        // A sync takes seconds, in which no byte moves.
-        path.forEach(gauge -> comparator.addContention(gauge, waitMillis));
-      }
-      case SHUFFLE_READ -> {
-        comparator.addFlow(addDisk(host, List.of()), byteCount, waitMillis);
-        // Map output that exceeds the page cache is also written back, which nothing reports.
-        comparator.addContention(host.getGauge(Resource.DISK), waitMillis);
-        if (waitMillis >= MIN_SHUFFLE_READ_MILLIS) {
-          worker.recordShuffleRead();
-        }
-      }
-      case UNRECOGNIZED -> {}
+    List<Gauge> path =
+        switch (increment.getKind()) {
+          case BLOCK_READ -> addDisk(peer, traceLinks(peer, host));
+          case BLOCK_WRITE -> peer == null ? List.of() : addDisk(peer, traceLinks(host, peer));
+          case SHUFFLE_FETCH -> traceFetch(increment, worker);
+          case SHUFFLE_READ -> addDisk(host, List.of());
+          case UNRECOGNIZED -> List.of();
+        };
+    // A sync takes seconds in which no byte moves, and a fetch can wait for a spill or for paging.
+    boolean isContended =
+        increment.getKind() == TransferKind.BLOCK_WRITE
+            || (increment.getKind() == TransferKind.SHUFFLE_FETCH
+                && path.stream().anyMatch(gauge -> gauge.host.hasSaturatedDisk()));
+    comparator.addFlow(path, byteCount, waitMillis, isContended);
+    if (increment.getKind() == TransferKind.SHUFFLE_READ && waitMillis >= MIN_SHUFFLE_READ_MILLIS) {
+      worker.recordShuffleRead();
     }
   }
 
   /** Records that an attempt has used a resource for {@code millis} at a relative speed. */
   public void recordSpeed(Worker worker, Resource resource, double speed, long millis) {
     comparator.addFlow(
-        List.of(worker.getOwnGauge(resource)), speed * (double) millis, (double) millis);
+        List.of(worker.getOwnGauge(resource)), speed * (double) millis, (double) millis, false);
   }
 
   public void updateEstimates(int heartbeatIntervalMillis) {
     long windowMillis = clock.getActiveMillis() - windowStartMillis;
     if (windowMillis >= (long) HEARTBEATS_PER_WINDOW * heartbeatIntervalMillis) {
       windowStartMillis = clock.getActiveMillis();
+      compareDisks();
       comparator.endWindow((double) windowMillis, windowStartMillis);
       selectSlowGauges();
     }
+  }
+
+  private void compareDisks() {
+    List<DiskLoad> disks =
+        cluster.getWorkers().stream().map(worker -> worker.getHost().diskLoad).distinct().toList();
+    List<DiskLoad> busyDisks = disks.stream().filter(DiskLoad::isBusy).toList();
+    // A minority of busy disks may be the slow ones.
+    if (cluster.hasComparableHosts() && 3 * busyDisks.size() > disks.size()) {
+      typicalDiskByteRate =
+          PeerComparator.computeMedian(busyDisks.stream().mapToDouble(DiskLoad::getByteRate));
+      typicalDiskRequestRate =
+          PeerComparator.computeMedian(busyDisks.stream().mapToDouble(DiskLoad::getRequestRate));
+    }
+    disks.forEach(disk -> disk.compareWithPeers(typicalDiskByteRate, typicalDiskRequestRate));
+    cluster.setDisksSaturated(
+        2 * disks.stream().filter(DiskLoad::isSaturated).count() > disks.size());
   }
 
   /** Marks the lagging resources of the slowest hosts as slow, up to the limit on such hosts. */
@@ -123,9 +148,10 @@ public final class HostEstimator {
     if (cluster.hasComparableHosts()) {
       Host host = source == null ? null : source.getHost();
       // A seek for a small segment takes far longer than any link.
-      return source != null && source.isServingFromDisk()
-          ? addDisk(host, List.of())
-          : traceLinks(host, receiver.getHost());
+      if (source != null && source.isServingFromDisk()) {
+        return addDisk(host, List.of());
+      }
+      return traceLinks(host, receiver.getHost());
     }
     return source != null && isRemote
         ? List.of(

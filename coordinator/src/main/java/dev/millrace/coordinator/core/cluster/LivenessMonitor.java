@@ -94,14 +94,13 @@ public final class LivenessMonitor {
   }
 
   /**
-   * Returns for how long a worker has been silent, or 0 if it is not or if its peers explain that.
-   * Overload explains up to half of the timeout, and a silent majority explains any silence.
+   * Returns whether a worker is silent, and its peers do not explain that. Overload explains up to
+   * half of the timeout, and a silent majority explains any silence.
    */
-  public long getIsolatedSilenceMillis(Worker worker) {
-    long silenceMillis = getSilenceMillis(worker);
-    boolean isExplained =
-        isMajoritySilent() || (isOverloaded() && silenceMillis <= config.workerTimeoutMillis() / 2);
-    return worker.isSilent() && !isExplained ? silenceMillis : 0;
+  public boolean isProbablyDead(Worker worker) {
+    return worker.isSilent()
+        && !isMajoritySilent()
+        && (!isOverloaded() || getSilenceMillis(worker) > config.workerTimeoutMillis() / 2);
   }
 
   /** Returns whether so many workers are or were silent that overload is the likely cause. */

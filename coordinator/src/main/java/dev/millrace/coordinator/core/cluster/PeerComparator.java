@@ -63,14 +63,13 @@ final class PeerComparator {
     return usages.keySet().stream();
   }
 
-  void addFlow(List<Gauge> path, double amount, double waitMillis) {
+  /** A contended flow may also have waited for work that no flow reports. */
+  void addFlow(List<Gauge> path, double amount, double waitMillis, boolean isContended) {
+    if (isContended) {
+      path.forEach(gauge -> contentionMillis.merge(gauge, waitMillis, Double::sum));
+    }
     flows.add(new Flow(path, amount, waitMillis));
     path.forEach(gauge -> getUsage(gauge).addSample(amount, waitMillis));
-  }
-
-  /** Records time in which the gauge's users may have waited for a load that it does not count. */
-  void addContention(Gauge gauge, double millis) {
-    contentionMillis.merge(gauge, millis, Double::sum);
   }
 
   /** Judges the flows of the last {@code windowMillis}, and starts the next window. */
@@ -133,13 +132,17 @@ final class PeerComparator {
             && usage.getBottleneckMillis()
                 >= BACKLOG_WAIT_FACTOR * Math.max(windowMillis, median.waitMillis());
     double deficitMillis = busyMillis * (1 - (hasBacklog ? speed : speed / resource.slowSpeed));
+    boolean isContended =
+        2 * (usage.getWaitMillis() - contentionMillis.getOrDefault(gauge, 0.0)) < busyMillis;
+    boolean waitsForDisk = resource.isLink() ? isContended : resource != Resource.CPU;
     if (deficitMillis <= 0) {
       gauge.repayDeficit(-deficitMillis);
     } else if (usage.getBottleneckMillis() > 0
         && usage.getWaitPerByte() > LONGER_WAIT_FACTOR * median.waitPerByte()
         && (!resource.isLink() || usage.getAmount() >= MIN_LINK_BYTES)
+        && !(waitsForDisk && gauge.host.hasSaturatedDisk())
         && !gauge.host.isDown()) {
-      boolean isContended = 2 * contentionMillis.getOrDefault(gauge, 0.0) >= busyMillis;
+
       double evidenceFactor =
           (isContended ? CONTENTION_FACTOR : 1)
               * (1 + median.recoveredFraction() / NOISY_RECOVERED_FRACTION);
@@ -190,7 +193,7 @@ final class PeerComparator {
     return typicalRate > 0 ? gauge.computeRate(getUsage(gauge), windowMillis) / typicalRate : 1;
   }
 
-  private static double computeMedian(DoubleStream samples) {
+  static double computeMedian(DoubleStream samples) {
     double[] values = samples.sorted().toArray();
     return values.length < MIN_COMPARABLE_GAUGES ? 0 : values[values.length / 2];
   }

@@ -15,7 +15,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 
@@ -46,6 +45,7 @@ public final class ExtraWorkGate {
     private int heldSlotCount;
     private final List<Job> runnableJobs = new ArrayList<>();
     private int fetchingReducerCount;
+    private boolean isFetchingFromDisks;
 
     /** The mean number of attempts that wait for healthy disks and links. */
     private double waitingCount;
@@ -81,11 +81,9 @@ public final class ExtraWorkGate {
     this.graph = graph;
   }
 
-  /**
-   * Returns by how much an alternative is clearly faster. Only a positive gain is worth a request.
-   */
-  public static double computeGainMillis(double alternativeMillis, double currentMillis) {
-    return currentMillis - (1 + MIN_GAIN_FRACTION) * alternativeMillis - MIN_GAIN_MILLIS;
+  /** Returns whether an alternative is faster by enough to be worth a request. */
+  public static boolean isFaster(double alternativeMillis, double currentMillis) {
+    return currentMillis > (1 + MIN_GAIN_FRACTION) * alternativeMillis + MIN_GAIN_MILLIS;
   }
 
   /**
@@ -98,19 +96,18 @@ public final class ExtraWorkGate {
   /**
    * Queues a backup of {@code attempt}, unless it is refused.
    *
-   * @param gainMillis how much sooner the backup is expected to end
    * @param cause is polled until the attempt ends, and withdraws the backup by returning false
    */
-  public void requestBackup(Attempt attempt, double gainMillis, BooleanSupplier cause) {
-    if (tryAdmit(attempt.getTask(), attempt.getWorker(), gainMillis)) {
+  public void requestBackup(Attempt attempt, BooleanSupplier cause) {
+    if (tryAdmit(attempt.getTask(), attempt.getWorker())) {
       backupCauses.put(attempt, cause);
       graph.requestBackup(attempt.getTask());
     }
   }
 
   /** Like {@link #requestBackup}, for a finished map whose output is on {@code source}. */
-  public void requestRerun(Task map, Worker source, double gainMillis, BooleanSupplier cause) {
-    if (tryAdmit(map, source, gainMillis)) {
+  public void requestRerun(Task map, Worker source, BooleanSupplier cause) {
+    if (tryAdmit(map, source)) {
       rerunCauses.put(map, cause);
       map.avoidWorker(source);
       graph.setOutputState(
@@ -174,7 +171,7 @@ public final class ExtraWorkGate {
     records.remove(job.getReduces());
   }
 
-  private boolean tryAdmit(Task task, Worker replaced, double gainMillis) {
+  private boolean tryAdmit(Task task, Worker replaced) {
     Stage stage = task.getStage();
     Map<Task, Long> admissionMillis = getRecord(task).admissionMillis;
     Long previousMillis = admissionMillis.get(task);
@@ -190,12 +187,16 @@ public final class ExtraWorkGate {
     // A map that is certainly needed precedes its job's reducers, which have to wait for it anyway.
     boolean isCertain =
         stage.feedsReducers()
-            && (replaced.isSilent() ? gainMillis >= MAX_PAUSE_MILLIS : replaced.isSuspect());
-    double waitingCount = load.waitingCount - (isCertain ? load.prefetchingCount : 0);
-    if (waitingCount > MAX_WAITING_SLOT_FRACTION * cluster.getSlotCount()) {
+            && replaced.isSuspect()
+            && (!replaced.isSilent()
+                || clock.getActiveMillis() - replaced.getLastHeardMillis() >= MAX_PAUSE_MILLIS);
+    if (isSaturated(load, isCertain)) {
       return refuseWork(task, RefusalReason.IO_SATURATED);
     }
-    if (!hasSlot(stage, load, gainMillis, isCertain)) {
+    int neededSlotCount = load.heldSlotCount + (stage.isMap() ? stage.getPending().size() : 0);
+    if (neededSlotCount >= cluster.getHealthySlotCount()
+        && (load.hasOtherRunnableJob(task.getJob())
+            || !mayPrecedeReducers(stage, replaced, isCertain))) {
       return refuseWork(task, RefusalReason.SLOTS_BUSY);
     }
     admissionMillis.put(task, clock.getActiveMillis());
@@ -203,29 +204,27 @@ public final class ExtraWorkGate {
   }
 
   /**
-   * Without an idle slot, a map may displace a waiting reducer of its job, if that loses less by
-   * fetching again than the map gains.
+   * A reducer that waits for maps leaves its slot idle. A pause must outlast what it has fetched.
    */
-  private boolean hasSlot(Stage stage, Load load, double gainMillis, boolean isCertain) {
-    Job job = stage.getJob();
-    int idleSlotCount = cluster.getHealthySlotCount() - load.heldSlotCount;
-    if (!stage.feedsReducers()) {
-      return idleSlotCount > 0;
+  private boolean mayPrecedeReducers(Stage stage, Worker replaced, boolean isCertain) {
+    if (!stage.isMap() || stage.getJob().getFetchingReducers().isEmpty()) {
+      return isCertain;
     }
-    if (idleSlotCount > stage.getPending().size()) {
-      return true;
-    }
-    if (load.hasOtherRunnableJob(job)) {
-      return false;
-    }
-    SequencedSet<Attempt> reducers = job.getFetchingReducers();
-    int displacedCount = stage.getPending().size() - idleSlotCount;
-    if (displacedCount >= reducers.size()) {
-      return isCertain && !stage.getWinners().isComplete();
-    }
-    Attempt victim = reducers.reversed().stream().skip(displacedCount).findFirst().orElseThrow();
-    return (isCertain || victim.getProgress().isWaitingForTasks())
-        && gainMillis > (double) victim.getProgress().getStepMillis(clock.getActiveMillis());
+    ProgressMeter youngest = stage.getJob().getFetchingReducers().getLast().getProgress();
+    return !cluster.areDisksSaturated()
+        && (isCertain
+            || (youngest.isWaitingForTasks()
+                && (!replaced.isSilent()
+                    || youngest.getStepMillis(replaced.getLastHeardMillis()) < 0)));
+  }
+
+  /** The kernels show that disks are saturated, and the attempts by whom. */
+  private boolean isSaturated(Load load, boolean precedesReducers) {
+    double waitingCount = load.waitingCount - (precedesReducers ? load.prefetchingCount : 0);
+
+    return waitingCount > MAX_WAITING_SLOT_FRACTION * cluster.getSlotCount()
+        || (cluster.areDisksSaturated()
+            && (waitingCount > cluster.getHostCount() || load.isFetchingFromDisks));
   }
 
   private Load getLoad(Job job) {
@@ -256,6 +255,10 @@ public final class ExtraWorkGate {
         }
       }
     }
+    load.isFetchingFromDisks =
+        load.fetchingReducerCount > 0
+            && cluster.getWorkers().stream().filter(Worker::isServingFromDisk).count()
+                > cluster.getHostCount() / 4;
     return load;
   }
 

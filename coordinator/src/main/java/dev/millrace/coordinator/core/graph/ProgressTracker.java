@@ -166,18 +166,12 @@ public final class ProgressTracker {
     }
   }
 
-  /**
-   * A map that hardly waits may write nothing, and so does not show that the disk is fast. One that
-   * competes with fetches does not show that it is slow.
-   */
+  /** A map that hardly waits may write nothing, and so does not show that the disk is fast. */
   private void measureScratchDisk(Attempt attempt) {
     double typicalMillis =
         attempt.getStage().getDurations().estimateMillis(attempt.getSizeBytes(), attempt.isCold());
     long waitMillis = attempt.getProgress().getLocalWaitMillis();
-    if (attempt.getStage().isMap()
-        && typicalMillis > 0
-        && 2 * waitMillis > typicalMillis
-        && !attempt.getWorker().isServingFromDisk()) {
+    if (attempt.getStage().isMap() && typicalMillis > 0 && 2 * waitMillis > typicalMillis) {
       estimator.recordSpeed(
           attempt.getWorker(),
           Resource.SCRATCH_DISK,

@@ -16,7 +16,7 @@ import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.protocol.message.AttemptProgress;
 import dev.millrace.protocol.message.Heartbeat;
 import java.util.List;
-import java.util.function.ToLongFunction;
+import java.util.function.Predicate;
 
 /** Asks the {@link ExtraWorkGate} for a backup of each attempt that a new one would overtake. */
 public final class BackupPolicy {
@@ -44,9 +44,8 @@ public final class BackupPolicy {
 
   public void checkSilentWorkers() {
     for (Worker worker : List.copyOf(cluster.getSuspectWorkers())) {
-      long silenceMillis = liveness.getIsolatedSilenceMillis(worker);
-      if (silenceMillis > 0) {
-        checkAttempts(worker, _ -> silenceMillis);
+      if (liveness.isProbablyDead(worker)) {
+        checkAttempts(worker, _ -> true);
       }
     }
   }
@@ -60,28 +59,21 @@ public final class BackupPolicy {
             .reduce(0, Math::max);
     checkAttempts(
         worker,
-        attempt -> {
-          long silenceMillis =
-              attempt.isQueued() ? longestMillis : attempt.getProgress().getSilentMillis();
-          return silenceMillis >= FROZEN_EXECUTOR_MILLIS ? silenceMillis : 0;
-        });
+        attempt ->
+            (attempt.isQueued() ? longestMillis : attempt.getProgress().getSilentMillis())
+                >= FROZEN_EXECUTOR_MILLIS);
   }
 
-  private void checkAttempts(Worker worker, ToLongFunction<Attempt> silenceMillis) {
+  private void checkAttempts(Worker worker, Predicate<Attempt> isSilent) {
     for (Attempt attempt : graph.listAttempts(worker)) {
       if (attempt.isRunning() && gate.isOpenFor(attempt.getStage())) {
-        attempt
-            .getJob()
-            .runIsolated(() -> checkAttempt(attempt, silenceMillis.applyAsLong(attempt)));
+        attempt.getJob().runIsolated(() -> checkAttempt(attempt, isSilent.test(attempt)));
       }
     }
   }
 
-  /** A silence is expected to last as long again. */
-  private void checkAttempt(Attempt attempt, long silenceMillis) {
-    boolean isSilent = silenceMillis > 0;
-    updateStraggler(
-        attempt, isSilent ? (double) silenceMillis : estimateGainMillis(attempt), isSilent);
+  private void checkAttempt(Attempt attempt, boolean isSilent) {
+    updateStraggler(attempt, isSilent, isBackupFaster(attempt));
     if (attempt.getAssignment().getInitialMemberCount() == 1) {
       return;
     }
@@ -92,23 +84,21 @@ public final class BackupPolicy {
         index++) {
       updateStraggler(
           members.get(index),
-          isSilent
-              ? (double) silenceMillis
-              : estimateWaitingGainMillis(attempt, index - currentIndex),
-          isSilent);
+          isSilent,
+          isBackupOfWaitingMemberFaster(attempt, index - currentIndex));
     }
   }
 
-  private void updateStraggler(Attempt attempt, double gainMillis, boolean isSilent) {
+  private void updateStraggler(Attempt attempt, boolean isSilent, boolean isSlow) {
     Task task = attempt.getTask();
-    attempt.setStraggling(gainMillis > 0);
+    attempt.setStraggling(isSilent || isSlow);
     if (attempt.isStraggling()
         && task.needsResult()
         && !task.isBackupRequested()
         && !task.isColocated()
         && task.getRunning().stream().allMatch(Attempt::isStraggling)) {
       gate.requestBackup(
-          attempt, gainMillis, () -> attempt.isStraggling() || hasUsefulBackup(attempt, isSilent));
+          attempt, () -> attempt.isStraggling() || hasUsefulBackup(attempt, isSilent));
     }
   }
 
@@ -119,8 +109,8 @@ public final class BackupPolicy {
         && (!wasSilent || backup.getProgress().isAheadOf(attempt.getProgress()));
   }
 
-  /** Returns how much sooner a backup would end, or 0 if nothing shows that the attempt is slow. */
-  private double estimateGainMillis(Attempt attempt) {
+  /** Returns false if nothing shows that the attempt is slow. */
+  private boolean isBackupFaster(Attempt attempt) {
     ProgressMeter meter = attempt.getProgress();
     double speed = getSpeed(attempt);
     boolean isSlow =
@@ -128,7 +118,7 @@ public final class BackupPolicy {
             || (attempt.isBehindPeers(clock.getActiveMillis())
                 && !attempt.getJob().getInput().hasOnlySlowReplicas(attempt.getTask()));
     if (!isSlow || cluster.getWorkerCount() == 1) {
-      return 0;
+      return false;
     }
     double peerMillis = attempt.getStepDurations().estimateMedianMillis(attempt.getSizeBytes());
     double stepMillis = peerMillis > 0 ? peerMillis : meter.getPhaseMillis() * speed;
@@ -141,7 +131,7 @@ public final class BackupPolicy {
     // A backup starts only at half of the load, and so waits half as long as its peers did.
     double computeMillis =
         attempt.getStage().getComputeDurations().estimateMedianMillis(attempt.getSizeBytes());
-    return ExtraWorkGate.computeGainMillis(
+    return ExtraWorkGate.isFaster(
         attempt.isFetching()
             ? stepMillis
             : (estimateFetchMillis(attempt) + stepMillis + computeMillis) / 2,
@@ -149,20 +139,20 @@ public final class BackupPolicy {
   }
 
   /**
-   * Like {@link #estimateGainMillis}, for the member that waits {@code distance} behind {@code
+   * Like {@link #isBackupFaster}, for the member that waits {@code distance} behind {@code
    * current}.
    */
-  private double estimateWaitingGainMillis(Attempt current, int distance) {
+  private boolean isBackupOfWaitingMemberFaster(Attempt current, int distance) {
     Stage stage = current.getStage();
     if (current.isFetching()
         || !(current.isStraggling() || stage.isInTail() || getSpeed(current) < 1)) {
-      return estimateGainMillis(current);
+      return isBackupFaster(current);
     }
     double typicalMillis = (double) stage.getDurations().getTypicalMillis();
     double remainingMillis =
         current.getProgress().estimateRemainingMillis(clock.getActiveMillis())
             + distance * typicalMillis / getSpeed(current);
-    return ExtraWorkGate.computeGainMillis(
+    return ExtraWorkGate.isFaster(
         DurationModel.SLOW_FACTOR * (estimateFetchMillis(current) + typicalMillis),
         remainingMillis);
   }

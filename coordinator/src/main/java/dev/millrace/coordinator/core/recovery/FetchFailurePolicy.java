@@ -30,7 +30,8 @@ import java.util.Set;
  * Tasks that keep being escalated join the job's {@link Colocation}, so every job ends.
  *
  * <p>A saturated cluster also delays fetches, and every reaction adds load. So only a reducer that
- * receives nothing is stuck, and its timeout is longer while the source serves others.
+ * receives nothing is stuck, and its timeout is longer while the source serves others or either
+ * disk is saturated.
  */
 public final class FetchFailurePolicy {
   private static final int QUORUM = 3;
@@ -38,10 +39,10 @@ public final class FetchFailurePolicy {
   private static final long REPORT_WINDOW_MILLIS = 3_000;
   private static final long MIN_FAILURE_MILLIS = 900;
   private static final long MIN_STUCK_MILLIS = 3_500;
+  private static final long BUSY_STUCK_MILLIS = 60_000;
   private static final long UNREACHABLE_TIMEOUT_MILLIS = 8_000;
   private static final int MAX_REDUCER_MOVES = 2;
   private static final int MAX_RERUNS_BEFORE_COLOCATION = 2;
-  private static final int BUSY_SOURCE_TIMEOUT_FACTOR = 4;
 
   /** A reducer that fails on more sources than this, and on most workers, is not counted. */
   private static final int MAX_CREDIBLE_SOURCES = 2;
@@ -156,7 +157,10 @@ public final class FetchFailurePolicy {
     ProgressMeter meter = reducer.getProgress();
     long failingMillis = ownReports.getDurationMillis(nowMillis);
     long stalledMillis = Math.min(failingMillis, nowMillis - meter.getLastReceiptMillis());
-    boolean isBusy = source.hasDeliveredSince(nowMillis - MIN_FAILURE_MILLIS);
+    boolean isBusy =
+        source.hasDeliveredSince(nowMillis - MIN_FAILURE_MILLIS)
+            || source.getHost().hasSaturatedDisk()
+            || worker.getHost().hasSaturatedDisk();
     String message = "Cannot fetch from worker " + source.getId() + ": " + report.getMessage();
     if (!isBusy && failingMillis >= MIN_FAILURE_MILLIS && isConfirmedByQuorum(reducer, source)) {
       if (getUnreachableMillis(source) >= UNREACHABLE_TIMEOUT_MILLIS) {
@@ -164,8 +168,7 @@ public final class FetchFailurePolicy {
       }
     } else if (stalledMillis
         >= Math.max(
-            (isBusy ? BUSY_SOURCE_TIMEOUT_FACTOR : 1) * MIN_STUCK_MILLIS,
-            meter.getStepMillis(nowMillis) / 2)) {
+            isBusy ? BUSY_STUCK_MILLIS : MIN_STUCK_MILLIS, meter.getStepMillis(nowMillis) / 2)) {
       ownReports.clear();
       escalateStuckFetch(reducer, holder, message);
     }

@@ -74,35 +74,30 @@ public final class SlowSourcePolicy {
     }
   }
 
-  /** An outage is expected to last as long again. */
   private void requestReruns(OutputHolder holder) {
     Worker worker = holder.getWorker();
-    long outageMillis =
-        Math.max(
-            liveness.getIsolatedSilenceMillis(worker), fetchFailures.getUnreachableMillis(worker));
+    boolean isDown =
+        liveness.isProbablyDead(worker) || fetchFailures.getUnreachableMillis(worker) > 0;
     // A rerun gains nothing if it would have to read its input through a slow link too.
     List<Task> maps =
         holder.listOutputs().stream()
             .map(MapOutputReplica::task)
             .filter(map -> map.getOutputState() == Task.OutputState.AVAILABLE && !map.isColocated())
-            .filter(map -> outageMillis > 0 || !map.getJob().getInput().hasOnlySlowReplicas(map))
+            .filter(map -> isDown || !map.getJob().getInput().hasOnlySlowReplicas(map))
             .toList();
-    double gainMillis =
-        outageMillis > 0 ? (double) outageMillis : estimateGainMillis(holder, maps.size());
-    if (gainMillis > 0) {
-      maps.forEach(
-          map -> gate.requestRerun(map, worker, gainMillis, () -> worker.getServingSpeed() < 1));
+    if (isDown || areRerunsFaster(holder, maps.size())) {
+      maps.forEach(map -> gate.requestRerun(map, worker, () -> worker.getServingSpeed() < 1));
     }
   }
 
-  private double estimateGainMillis(OutputHolder holder, int rerunCount) {
+  private boolean areRerunsFaster(OutputHolder holder, int rerunCount) {
     Worker worker = holder.getWorker();
     Resource bottleneck =
         worker.isSlow(Resource.DISK) && worker.isServingFromDisk()
             ? Resource.DISK
             : Resource.OUTBOUND_LINK;
     if (!worker.isSlow(bottleneck)) {
-      return 0;
+      return false;
     }
     Stage reduces = holder.getJob().getReduces();
     double finishedFraction =
@@ -112,7 +107,7 @@ public final class SlowSourcePolicy {
     double rerunMillis =
         (double) holder.getJob().getMaps().getDurations().getTypicalMillis()
             * Math.ceilDiv(rerunCount, cluster.getHealthySlotCount());
-    return ExtraWorkGate.computeGainMillis(
+    return ExtraWorkGate.isFaster(
         rerunMillis + waitMillis * worker.getSpeed(bottleneck), waitMillis);
   }
 }

@@ -322,7 +322,7 @@ public final class Scheduler {
             .setPing(
                 Ping.newBuilder()
                     .setHeartbeatIntervalMillis(liveness.getHeartbeatIntervalMillis())));
-    heartbeat.getTransfersList().forEach(increment -> estimator.recordTransfer(worker, increment));
+    estimator.onHeartbeat(worker, heartbeat);
     for (AttemptProgress report : heartbeat.getAttemptsList()) {
       Attempt attempt = graph.findAttempt(worker, report.getAttempt());
       if (attempt != null

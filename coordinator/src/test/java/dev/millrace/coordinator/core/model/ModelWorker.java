@@ -11,6 +11,7 @@ import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.CopyEnded;
 import dev.millrace.protocol.message.CopyOutput;
+import dev.millrace.protocol.message.DiskActivity;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.GroupMember;
 import dev.millrace.protocol.message.Heartbeat;
@@ -75,6 +76,9 @@ public final class ModelWorker {
   public double outboundSlowdown = 1;
   public double inboundSlowdown = 1;
 
+  /** The requests at its disk that no transfer reports, such as those of paging. */
+  public int hiddenDiskRequestCount;
+
   /** Every command to start an attempt that it has received. */
   public final List<StartAttempt> receivedStarts = new ArrayList<>();
 
@@ -107,6 +111,8 @@ public final class ModelWorker {
   private int heartbeatIntervalMillis = 200;
   private long nextHeartbeatMillis;
   private long diskGapEndMillis;
+  private long reportedDiskStepCount;
+  private long reportedDiskBytes;
   private boolean hasReadMapOutputInStep;
 
   /** How much of each block the page cache holds, the least recently read first. */
@@ -268,6 +274,9 @@ public final class ModelWorker {
     double burstFactor = sinceGapMillis < 0 ? 0.001 : sinceGapMillis < DISK_GAP_MILLIS ? 2 : 1;
     disk.startStep(burstFactor * stepMillis * cluster.diskBytesPerMilli / diskSlowdown);
     pageCache.writeBack();
+    for (int index = 0; index < hiddenDiskRequestCount; index++) {
+      disk.addUse(disk.getShare());
+    }
     hasReadMapOutputInStep = false;
     outbound.startStep(stepMillis * cluster.outboundRate.applyAsDouble(this) / outboundSlowdown);
     inbound.startStep(stepMillis * cluster.inboundRate.applyAsDouble(this) / inboundSlowdown);
@@ -295,6 +304,7 @@ public final class ModelWorker {
           WorkerMessage.newBuilder()
               .setHeartbeat(
                   Heartbeat.newBuilder()
+                      .setDiskActivity(takeDiskActivity())
                       .addAllTransfers(
                           transfers.values().stream().map(TransferTotal.Builder::build).toList())
                       .addAllAttempts(
@@ -304,6 +314,18 @@ public final class ModelWorker {
                               .toList())));
       transfers.clear();
     }
+  }
+
+  private DiskActivity.Builder takeDiskActivity() {
+    long byteCount = (long) disk.getTotalBytes() - reportedDiskBytes;
+    long stepCount = disk.getSaturatedStepCount() - reportedDiskStepCount;
+    reportedDiskBytes += byteCount;
+    reportedDiskStepCount += stepCount;
+    return DiskActivity.newBuilder()
+        .setElapsedMillis(heartbeatIntervalMillis)
+        .setBusyMillis(stepCount * ModelCluster.STEP_MILLIS)
+        .setByteCount(byteCount)
+        .setRequestCount(byteCount >> 17);
   }
 
   private void startCopy(CopyOutput copy) {

@@ -7,6 +7,7 @@ final class SharedRate {
 
   private int previousRequestCount;
   private double totalBytes;
+  private long saturatedStepCount;
   private int requestCount;
   private double usedBytes;
   private double excessBytes;
@@ -21,6 +22,10 @@ final class SharedRate {
 
   double getTotalBytes() {
     return totalBytes;
+  }
+
+  long getSaturatedStepCount() {
+    return saturatedStepCount;
   }
 
   void addUse(double byteCount) {
@@ -38,6 +43,7 @@ final class SharedRate {
             ? availableBytes
             : Math.clamp(
                 share * availableBytes / usedBytes, availableBytes / requestCount, availableBytes);
+    saturatedStepCount += 2 * usedBytes > availableBytes ? 1 : 0;
     previousRequestCount = requestCount;
     requestCount = 0;
     usedBytes = 0;
