@@ -106,6 +106,15 @@ Further levels saved the reducers 40 to 60 ms in all, for 0.3 to 0.8 s in the da
 reducer, which with 2,000 reducers is more than a worker's whole output, so the merge ran while the reducers waited. The fixed size costs nothing here; its gain on many machines is
 inferred. The overhead of segments was excluded from it afterwards, or 100,000 nearly empty ones would be merged only four outputs at a time.
 
+All changes together, on the same sums: five alternating clusters, each the median of three warm jobs, at a load average of about 25.
+
+| | Job, s | Daemon CPU, s | Its collector, s |
+|---|---|---|---|
+| 0.2.0 | 2.34, 3.22, 2.75, 2.78, 3.67 | 3.4, 4.3, 4.2, 4.3, 4.6 | 0.31 to 0.37 |
+| d21bfe9 | 4.13, 2.09, 1.88, 2.02, 1.60 | 4.8, 2.9, 2.8, 3.3, 2.3 | 0.11 to 0.19 |
+
+The first pair is unexplained.
+
 A merge held 8 bytes for each input and partition, 205 MB for 256 x 100,000. It now reads 512 offsets at a time. Merges are admitted by their worst case,
 336 KiB an input, because the lengths of keys are unknown beforehand. The other thing that one job could grow without a bound was the
 results that a worker keeps for its next registration. Forgetting old ones would lose map outputs at a failover, so the job fails instead.

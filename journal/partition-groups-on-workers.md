@@ -67,6 +67,9 @@ The last sync of an output runs on its own thread anyway, and is abandoned.
 An executor kept 4 programs and the classes of 8, least recently used first, so with 30 jobs in turn every task would load its classes again. It now keeps 64
 while their files are small. It also read `smaps_rollup`, which walks the page tables, whenever the job changed.
 
+Thirty copies of the `String` rollup under different names, submitted together to two slots, took 431 CPU seconds in the executors with 0.2.0 and 131 at
+d21bfe9, with equal outputs and no executor replaced. That is one run each on a loaded machine, and includes every other change between the two.
+
 ## Planted bugs
 
 `WorkerSimulationTest` passed 20,000 seeds with groups. It found one real bug: a killed executor that did not exit kept its slot. Each of these changes fails it:
