@@ -33,11 +33,7 @@ pages say when the leader took over and what it lacks.
 The chart drew only finished partitions, so when a hot key killed its reducer, the rest looked even. An attempt now keeps the size and key from its last
 heartbeat. A reducer that dies before its first heartbeat still has neither, and the chart then counts its partition as of unknown size.
 
-## The estimated end
+## A leader that hangs
 
-The first estimate was up to 13 times too long while tasks were compiling, and 3 times too long with an assumed cost of reducers. It also
-counted queued maps as slots and finished fetches as still to do, and ignored a skewed partition. Those three are corrected, and no end is shown
-until it rests on measured tasks, so a job that shuffles much shows none during its maps. The changes were not measured separately.
-
-Hiding the estimate at first also hid that a job without slots would miss its deadline, so that flag uses the unmeasured estimate too.
-One late sample was still wrong: 10.8 s shown with 1.9 s left.
+A timed-out `fetch` throws a `DOMException`, whose numeric `code` the page took for an API error, so it never looked for another leader. It now
+tests the error's class, and probes the other coordinators every 3 s while a refresh is unanswered.

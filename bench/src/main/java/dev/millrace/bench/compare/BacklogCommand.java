@@ -1,5 +1,9 @@
 package dev.millrace.bench.compare;
 
+import dev.millrace.cli.submit.PreparedProgram;
+import java.util.TreeMap;
+import static java.util.Objects.requireNonNull;
+
 import dev.millrace.cli.client.ApiClient;
 import dev.millrace.cli.cluster.ConnectionOptions;
 import dev.millrace.cli.generate.Dataset;
@@ -185,9 +189,10 @@ public final class BacklogCommand implements Callable<Integer> {
         clients.add(scheduleClient(threads, seconds, () -> runJob(billing)));
       }
       double maxListingSeconds = 0;
+var estimateErrors = new EstimateErrors();
       while (!clients.stream().allMatch(Future::isDone)) {
         double requestSeconds = getElapsedSeconds();
-        verifier.client().listJobs();
+        estimateErrors.addSamples(verifier.client().listJobs());
         maxListingSeconds = Math.max(maxListingSeconds, getElapsedSeconds() - requestSeconds);
         Thread.sleep(500);
       }
@@ -199,10 +204,17 @@ public final class BacklogCommand implements Callable<Integer> {
           "Slowest job list: %.2f s. Failover: %b.%n",
           maxListingSeconds,
           !verifier.client().findTakeoverTime().equals(takeoverTime));
+runs.stream().filter(run -> run.status != null).collect(Collectors.groupingBy(run -> classifyJob(run.job), TreeMap::new, Collectors.mapping(run -> requireNonNull(run.status).summary(), Collectors.toList())))
+.forEach((group, summaries) -> System.out.println("Estimates of " + group + " jobs: " + estimateErrors.formatErrors(summaries)));
     }
   }
 
-  private Future<?> scheduleClient(
+  private static String classifyJob(Job job) {
+if (job.priority == BILLING_PRIORITY) { return "top-priority"; }
+return job.name.startsWith("SMALL") ? "small" : "large";
+}
+
+private Future<?> scheduleClient(
       ExecutorService threads, double startSeconds, Callable<?> client) {
     return threads.submit(
         () -> {
@@ -262,7 +274,7 @@ public final class BacklogCommand implements Callable<Integer> {
     return file;
   }
 
-  /** Class names are random, so that the cluster has seen none of the jobs. */
+  /** Class names are random, so that no worker has seen the code. Job names repeat in each run. */
   private List<Job> prepareQueries(
       List<Query> queries,
       Dataset dataset,
@@ -284,12 +296,12 @@ public final class BacklogCommand implements Callable<Integer> {
       Path source =
           Files.writeString(
               jobDirectory.resolve(className + ".java"), query.formatJavaSource(className));
-      boolean isParquet = query.style() == Query.Style.PARQUET;
+      PreparedProgram program = Workload.prepareProgram(List.of(source.toString()), jobDirectory);
+boolean isParquet = query.style() == Query.Style.PARQUET;
       var engine =
           new MillraceEngine(
               verifier.client(),
-              List.of(),
-              Workload.prepareProgram(List.of(source.toString()), jobDirectory),
+              List.of(), new PreparedProgram(name, program.settings(), program.parameters(), program.artifacts()),
               isParquet ? StoragePath.parse(parquetUri) : text,
               query.keyFields().isEmpty() ? 0 : isSmall ? 1 : reducerCount,
               isParquet || isSmall ? null : splitBytes,

@@ -1,9 +1,11 @@
 package dev.millrace.cli.submit;
 
+import dev.millrace.coordinator.core.view.TimeBreakdown;
 import static dev.millrace.cli.support.Formats.formatCount;
 import static dev.millrace.cli.support.Formats.formatDuration;
 import static dev.millrace.cli.support.Formats.formatTime;
 import static dev.millrace.protocol.config.ByteSizes.formatBytes;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.millrace.cli.support.Formats;
@@ -28,7 +30,7 @@ import java.util.stream.Stream;
 
 /** Formats a job's status as text. */
 public final class JobFormatter {
-  private static final int MAX_PHASE_COUNT = 5;
+  
 
   private JobFormatter() {}
 
@@ -68,7 +70,7 @@ public final class JobFormatter {
             .addRow("Submitted", formatTime(job.submitEpochMillis()))
             .addRow("Elapsed", formatDuration(job.elapsedMillis()));
     if (job.estimatedEndEpochMillis() != null) {
-      table.addRow("Estimated end", formatTime(job.estimatedEndEpochMillis()));
+      table.addRow("Estimated end", "%s (%s to %s)".formatted(formatTime(job.estimatedEndEpochMillis()), formatTime(requireNonNull(job.earliestEndEpochMillis())), formatTime(requireNonNull(job.latestEndEpochMillis()))));
     } else if (!job.state().isTerminal()) {
       table.addRow("Estimated end", "unknown");
     }
@@ -97,14 +99,12 @@ public final class JobFormatter {
       return "";
     }
     String time = formatTime(job.deadlineEpochMillis());
-    if (job.state().isTerminal()) {
-      return job.atRisk() && !job.cancelled() ? time + " MISSED" : time;
-    }
-    if (job.atRisk()) {
-      return time + " AT RISK";
-    }
-    return job.estimatedEndEpochMillis() == null ? time + " (end unknown)" : time;
-  }
+return switch (job.deadlineState()) {
+case null -> time;
+case UNKNOWN -> time + " (end unknown)";
+case ON_TRACK, AT_RISK, MISSED, MET -> time + " " + job.deadlineState().name().replace('_', ' ');
+};
+}
 
   public static String formatTasks(TaskCounts tasks) {
     return formatCount(tasks.finished()) + "/" + formatCount(tasks.total());
@@ -113,13 +113,15 @@ public final class JobFormatter {
   private static String formatStage(StageView stage) {
     return switch (stage.state()) {
       case PENDING -> "not started";
-      case RUNNING -> "running for " + formatDuration(stage.elapsedMillis());
+      case QUEUED -> "queued for " + formatDuration(stage.elapsedMillis());
+case RUNNING -> "running for " + formatDuration(stage.elapsedMillis()) + "; finished maps have read " + formatCount(stage.inputRecords(), "record");
+case CANCELLED -> "cancelled after " + formatDuration(stage.elapsedMillis());
       case FAILED -> "failed after " + formatDuration(stage.elapsedMillis());
       case FINISHED ->
           "%s to %s in %s; %s, %s"
               .formatted(
                   formatCount(stage.inputRecords(), "record"),
-                  formatCount(stage.resultRecords()),
+                  formatCount(requireNonNull(stage.resultRecords())),
                   formatDuration(stage.elapsedMillis()),
                   formatCount(stage.mapCount(), "map"),
                   formatCount(stage.reducerCount(), "reduce"));
@@ -154,17 +156,7 @@ public final class JobFormatter {
       table.addRow("Block reads", formatReads(status.attempts()));
     }
     status.stages().forEach(stage -> table.addRow("Stage " + stage.name(), formatStage(stage)));
-    if (!status.phaseMillis().isEmpty()) {
-      table.addRow(
-          "Task time",
-          formatTimes(
-              status.phaseMillis().entrySet().stream()
-                  .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
-                  .limit(MAX_PHASE_COUNT)));
-    }
-    if (!status.milestoneMillis().isEmpty()) {
-      table.addRow("Timeline", formatTimes(status.milestoneMillis().entrySet().stream()));
-    }
+if (status.time() != null) { addTimes(table, status.time()); }
     if (status.skewedPartition() != null) {
       table.addRow("Skew", formatSkew(status.skewedPartition()));
     } else if (status.summary().state() != JobState.COMMITTED) {
@@ -216,15 +208,16 @@ public final class JobFormatter {
     }
   }
 
-  private static String formatTimes(Stream<Map.Entry<String, Long>> namedMillis) {
-    return namedMillis
-        .map(entry -> entry.getKey() + " " + formatDuration(entry.getValue()))
-        .collect(Collectors.joining(", "));
-  }
+private static void addTimes(Table table, TimeBreakdown time) {
+table.addRow("Time", "waiting for slots %s, reading %s, computing %s, shuffling %s, writing %s, committing %s".formatted(formatDuration(time.waitingMillis()), formatDuration(time.readingMillis()), formatDuration(time.computingMillis()), formatDuration(time.shufflingMillis()), formatDuration(time.writingMillis()), formatDuration(time.committingMillis())));
+for (TimeBreakdown.WorkerCostView worker : time.workers()) {
+table.addRow(worker.lost() ? "Lost worker" : "Slow worker", "%s cost %s of task time in %s".formatted(worker.workerId(), formatDuration(worker.taskMillis()), formatCount(worker.attemptCount(), "attempt")));
+}
+}
 
   private static String formatSkew(PartitionView partition) {
     return "partition "
-        + partition.index()
+        + partition.index() + (partition.stage() == null ? "" : " of stage " + partition.stage())
         + " has "
         + formatVolume(partition.shuffleRecords(), partition.shuffleBytes())
         + "; its heaviest key '"

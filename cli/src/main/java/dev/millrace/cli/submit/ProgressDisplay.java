@@ -1,5 +1,6 @@
 package dev.millrace.cli.submit;
 
+import dev.millrace.coordinator.core.view.DeadlineState;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.millrace.cli.support.Formats;
@@ -84,7 +85,7 @@ final class ProgressDisplay implements AutoCloseable {
       line.add("about " + Formats.formatDuration(Math.max(0, remainingMillis)) + " left");
     }
     if (job.atRisk()) {
-      line.add("DEADLINE AT RISK");
+      line.add(job.deadlineState() == DeadlineState.MISSED ? "DEADLINE MISSED" : "DEADLINE AT RISK");
     }
     return line.toString();
   }

@@ -37,7 +37,7 @@ record JobRedactor(Caller caller) {
         job.elapsedMillis(),
         job.deadlineEpochMillis(),
         job.estimatedEndEpochMillis(),
-        job.atRisk(),
+        job.earliestEndEpochMillis(), job.latestEndEpochMillis(), job.deadlineState(), job.atRisk(),
         hideText(job.waitingFor()),
         hideText(job.failure()),
         job.cancelled());
@@ -53,7 +53,7 @@ record JobRedactor(Caller caller) {
         job.totals(),
         job.attempts(),
         Map.of(),
-        job.phaseMillis(),
+        job.time(), job.phaseMillis(),
         job.milestoneMillis(),
         skewed == null ? null : hideKey(skewed),
         hideText(job.badRecordsUri()),
@@ -119,6 +119,6 @@ record JobRedactor(Caller caller) {
         partition.shuffleRecords(),
         partition.keyCount(),
         HIDDEN_TEXT,
-        partition.heaviestKeyRecords());
+        partition.heaviestKeyRecords(), partition.stage());
   }
 }

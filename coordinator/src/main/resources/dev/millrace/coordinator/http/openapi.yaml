@@ -338,6 +338,8 @@ components:
         queuedJobs: {type: integer}
         runningJobs: {type: integer}
         atRiskJobs: {type: integer}
+        onTrackJobs: {type: integer}
+        missedJobs: {type: integer}
         pendingTasks: {type: integer, format: int64}
         logStallMillis: {type: integer, format: int64}
         submittedJobs: {type: integer, format: int64}
@@ -405,6 +407,7 @@ components:
         totals: {$ref: "#/components/schemas/DataTotals"}
         attempts: {$ref: "#/components/schemas/AttemptCounts"}
         counters: {type: object, additionalProperties: {type: integer, format: int64}}
+        time: {oneOf: [{$ref: "#/components/schemas/TimeBreakdown"}, {type: "null"}]}
         phaseMillis: {type: object, additionalProperties: {type: integer, format: int64}}
         milestoneMillis: {type: object, additionalProperties: {type: integer, format: int64}}
         skewedPartition: {oneOf: [{$ref: "#/components/schemas/PartitionView"}, {type: "null"}]}
@@ -421,9 +424,9 @@ components:
         mapCount: {type: integer}
         reducerCount: {type: integer}
         inputRecords: {type: integer, format: int64}
-        resultRecords: {type: integer, format: int64}
+        resultRecords: {type: [integer, "null"], format: int64}
         elapsedMillis: {type: integer, format: int64}
-    StageState: {type: string, enum: [PENDING, RUNNING, FINISHED, FAILED]}
+    StageState: {type: string, enum: [PENDING, QUEUED, RUNNING, FINISHED, FAILED, CANCELLED]}
     JobSubmission:
       type: object
       required: [id, program, inputUris, outputUri]
@@ -465,6 +468,9 @@ components:
         elapsedMillis: {type: integer, format: int64}
         deadlineEpochMillis: {type: [integer, "null"], format: int64}
         estimatedEndEpochMillis: {type: [integer, "null"], format: int64}
+        earliestEndEpochMillis: {type: [integer, "null"], format: int64}
+        latestEndEpochMillis: {type: [integer, "null"], format: int64}
+        deadlineState: {oneOf: [{$ref: "#/components/schemas/DeadlineState"}, {type: "null"}]}
         atRisk: {type: boolean}
         waitingFor: {type: [string, "null"]}
         failure: {type: [string, "null"]}
@@ -503,6 +509,7 @@ components:
         keyCount: {type: integer, format: int64}
         heaviestKey: {type: string}
         heaviestKeyRecords: {type: integer, format: int64}
+        stage: {type: [string, "null"]}
     PriorityChange:
       type: object
       required: [priority]
@@ -540,6 +547,26 @@ components:
     TaskKind:
       type: string
       enum: [MAP, REDUCE]
+    TimeBreakdown:
+      type: object
+      properties:
+        waitingMillis: {type: integer, format: int64}
+        readingMillis: {type: integer, format: int64}
+        computingMillis: {type: integer, format: int64}
+        shufflingMillis: {type: integer, format: int64}
+        writingMillis: {type: integer, format: int64}
+        committingMillis: {type: integer, format: int64}
+        workers: {type: array, items: {$ref: "#/components/schemas/WorkerCostView"}}
+    WorkerCostView:
+      type: object
+      properties:
+        workerId: {type: string}
+        lost: {type: boolean}
+        attemptCount: {type: integer, format: int64}
+        taskMillis: {type: integer, format: int64}
+    DeadlineState:
+      type: string
+      enum: [UNKNOWN, ON_TRACK, AT_RISK, MISSED, MET]
     TokenRequest:
       type: object
       required: [user]

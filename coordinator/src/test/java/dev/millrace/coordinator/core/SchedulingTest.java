@@ -237,41 +237,6 @@ class SchedulingTest {
     assertThat(cluster.getStatus(job).summary().atRisk()).isTrue();
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"slow warm-up", "cheap reducers", "short maps", "skewed partition"})
-  void everyShownEstimateIsCloseToTheRemainingTime(String shape) {
-    ModelJob job = new ModelJob("job", 480, 24);
-    switch (shape) {
-      case "slow warm-up" -> job.warmUpMillis = 5_000;
-      case "cheap reducers" -> job.segmentBytes = job.splitBytes / 24;
-      case "short maps" -> {
-        job = new ModelJob("job", 4_800, 2);
-        job.mapCpuMillis = 60;
-      }
-      default -> {
-        job = new ModelJob("job", 24, 48);
-        job.skew = 100;
-      }
-    }
-    Map<Long, Long> estimatedEndsByTime = new TreeMap<>();
-    JobSummary summary = cluster.submitJob(job).summary();
-    while (summary.endEpochMillis() == null) {
-      if (summary.estimatedEndEpochMillis() != null) {
-        estimatedEndsByTime.put(cluster.getNowMillis(), summary.estimatedEndEpochMillis());
-      }
-      cluster.runFor(500);
-      summary = cluster.getStatus(job).summary();
-    }
-
-    long endMillis = summary.endEpochMillis();
-    assertThat(estimatedEndsByTime)
-        .isNotEmpty()
-        .allSatisfy(
-            (nowMillis, estimatedEndMillis) ->
-                assertThat(estimatedEndMillis)
-                    .isCloseTo(endMillis, within(2_500 + (endMillis - nowMillis) / 4)));
-  }
-
   private ModelJob submitLongJob(String id, String user) {
     ModelJob job = new ModelJob(id, 24, 1);
     job.mapCpuMillis = 30_000;

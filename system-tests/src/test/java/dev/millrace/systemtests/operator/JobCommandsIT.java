@@ -36,7 +36,7 @@ class JobCommandsIT {
     job.waitUntilStarted();
 
     assertThat(cluster.runCommand("status", job.id()).stdout())
-        .contains("RUNNING", "AT RISK", "Waiting for", "red\\x1b[31m");
+        .contains("RUNNING", "MISSED", "Waiting for", "red\\x1b[31m");
     assertThat(cluster.queryJson("priority", job.id(), 9).get("priority").asInt()).isEqualTo(9);
     assertThat(cluster.queryJson("jobs", "--active").findValuesAsText("id"))
         .containsExactly(job.id());

@@ -66,7 +66,7 @@ final class HistoryRetention {
         activity.maps(),
         activity.reduces(),
         activity.progress(),
-        activity.remainingTime(),
+        activity.end(),
         activity.isStalled(),
         activity.waitingFor(),
         earlier.attempts().add(activity.attempts()),

@@ -275,14 +275,18 @@ final class JobDriver implements JobListener {
   }
 
   JobTotals buildTotals() {
-    JobTotals.Builder totals = ledger.buildTotals().putAllMilestoneMillis(milestoneMillis);
+    JobTotals.Builder totals = buildLedgerTotals();
     if (commitWarning != null) {
       totals.addWarnings(commitWarning);
     }
     return pipeline.addTotals(totals.build());
   }
 
-  /** Returns the storage error that the job is waiting on. */
+  private JobTotals.Builder buildLedgerTotals() {
+return ledger.buildTotals().putAllMilestoneMillis(milestoneMillis).setTimes(scheduler.getTimes(ledger));
+}
+
+/** Returns the storage error that the job is waiting on. */
   @Nullable String getStorageOutage() {
     return tombstoneFailure != null ? tombstoneFailure : storage.getOutage();
   }
@@ -350,7 +354,7 @@ final class JobDriver implements JobListener {
   }
 
   private void planNextStage() {
-    JobTotals totals = ledger.buildTotals().putAllMilestoneMillis(milestoneMillis).build();
+    JobTotals totals = buildLedgerTotals().build();
     storage.runOperation(
         new StorageOperation.PlanNextStage(
             ledger.getKey(),

@@ -1,10 +1,12 @@
 package dev.millrace.coordinator.core.job;
 
+import dev.millrace.coordinator.core.view.DeadlineState;
+import dev.millrace.coordinator.core.scheduling.EndEstimate;
+import java.util.Optional;
 import dev.millrace.coordinator.core.event.Command;
 import dev.millrace.coordinator.core.event.RejectionReason;
 import dev.millrace.coordinator.core.event.RequestRejectedException;
 import dev.millrace.coordinator.core.scheduling.JobActivity;
-import dev.millrace.coordinator.core.scheduling.RemainingTime;
 import dev.millrace.coordinator.core.state.DurableState;
 import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.LogicalClock;
@@ -115,7 +117,7 @@ public final class JobQueries {
           summarizeActiveJob(driver, activity),
           driver.buildTotals(),
           activity,
-          driver.ledger.findLargestPartition().orElse(null),
+          driver.ledger.findLargestPartition(),
           null,
           driver.ledger.getSubmission());
     }
@@ -123,12 +125,7 @@ public final class JobQueries {
   }
 
   private static JobStatus buildEndedStatus(JobEnded job, JobActivity activity) {
-    PartitionSummary largest =
-        job.getPartitionsList().stream()
-            .max(
-                Comparator.comparingLong(
-                    partition -> partition.getReduce().getConsumed().getByteCount()))
-            .orElse(null);
+Optional<PartitionSummary> largest = job.getSubmission().getPlan().hasPipeline() ? Optional.empty() : job.getPartitionsList().stream().max(Comparator.comparingLong(PipelineProgress::getShuffleBytes));
     String badRecordsUri =
         job.getCommitted() && job.getTotals().getBadRecords() > 0
             ? job.getSubmission().getPlan().getBadRecordsUri()
@@ -182,17 +179,15 @@ public final class JobQueries {
     JobRequest request = ledger.getRequest();
     PipelineProgress pipeline = driver.pipeline;
     JobState jobState =
-        activity.attempts().started() == 0 && !pipeline.hasFinishedStages()
+        activity.attempts().started() == 0 && activity.maps().finished() == 0 && !pipeline.hasFinishedStages()
             ? JobState.QUEUED
             : JobState.RUNNING;
     long nowMillis = clock.getEpochMillis();
     long submitMillis = ledger.getSubmission().getSubmitEpochMillis();
-    boolean isStalled =
-        activity.isStalled()
-            || driver.getStorageOutage() != null
-            || outbox.getLogStallMillis() >= REPORTED_LOG_STALL_MILLIS;
-    RemainingTime remaining = activity.remainingTime();
-    long estimatedEndMillis = nowMillis + (remaining == null ? 0 : remaining.millis());
+boolean isStorageStalled = driver.getStorageOutage() != null || outbox.getLogStallMillis() >= REPORTED_LOG_STALL_MILLIS;
+EndEstimate end = isStorageStalled ? null : activity.end();
+EndEstimate shownEnd = end != null && end.isBounded() ? end : null;
+DeadlineState deadlineState = request.hasDeadlineEpochMillis() ? classifyDeadline(request.getDeadlineEpochMillis(), end, isStorageStalled || activity.isStalled()) : null;
     return new JobSummary(
         request.getJobId(),
         request.getName(),
@@ -207,16 +202,31 @@ public final class JobQueries {
         null,
         Math.max(0, nowMillis - submitMillis),
         getDeadline(request),
-        remaining != null && remaining.isMeasured() && !isStalled && pipeline.isInLastStage()
-            ? estimatedEndMillis
-            : null,
-        isAfterDeadline(request, isStalled ? Long.MAX_VALUE : estimatedEndMillis),
+shownEnd == null ? null : shownEnd.expectedEpochMillis(), shownEnd == null ? null : shownEnd.earliestEpochMillis(), shownEnd == null ? null : shownEnd.latestEpochMillis(), deadlineState,
+deadlineState == DeadlineState.AT_RISK || deadlineState == DeadlineState.MISSED,
         explainWait(driver, activity),
         null,
         false);
   }
 
-  private @Nullable String explainWait(JobDriver driver, JobActivity activity) {
+  private DeadlineState classifyDeadline(long deadlineEpochMillis, @Nullable EndEstimate end, boolean isStalled) {
+if (clock.getEpochMillis() > deadlineEpochMillis) { return DeadlineState.MISSED; }
+if (end == null ? isStalled : end.expectedEpochMillis() > deadlineEpochMillis) { return DeadlineState.AT_RISK; }
+return end != null && end.isBounded() ? DeadlineState.ON_TRACK : DeadlineState.UNKNOWN;
+}
+
+private static @Nullable DeadlineState classifyEndedJob(JobEnded job) {
+JobRequest request = job.getSubmission().getRequest();
+if (!request.hasDeadlineEpochMillis() || isCancelled(job)) { return null; }
+if (job.getEndEpochMillis() > request.getDeadlineEpochMillis()) { return DeadlineState.MISSED; }
+return job.getCommitted() ? DeadlineState.MET : null;
+}
+
+private static boolean isCancelled(JobEnded job) {
+return !job.getCommitted() && job.getFailure().startsWith(JobSummary.CANCELLATION_PREFIX);
+}
+
+private @Nullable String explainWait(JobDriver driver, JobActivity activity) {
     if (driver.getStorageOutage() != null) {
       return "storage, which is unavailable: " + driver.getStorageOutage();
     }
@@ -254,17 +264,17 @@ public final class JobQueries {
         Math.max(0, job.getEndEpochMillis() - submitMillis),
         getDeadline(request),
         null,
-        isAfterDeadline(request, job.getEndEpochMillis()),
+        null, null, classifyEndedJob(job), classifyEndedJob(job) == DeadlineState.MISSED,
         null,
         job.getCommitted() ? null : job.getFailure(),
-        !job.getCommitted() && job.getFailure().startsWith(JobSummary.CANCELLATION_PREFIX));
+        isCancelled(job));
   }
 
   private static JobStatus buildStatus(
       JobSummary summary,
       JobTotals totals,
       JobActivity activity,
-      @Nullable PartitionSummary largest,
+      Optional<PartitionSummary> largest,
       @Nullable String badRecordsUri,
       JobSubmitted submission) {
     JobRequest request = submission.getRequest();
@@ -289,36 +299,23 @@ public final class JobQueries {
     totals.getMilestoneMillisMap().entrySet().stream()
         .sorted(Map.Entry.comparingByValue())
         .forEachOrdered(entry -> milestoneMillis.put(entry.getKey(), entry.getValue()));
-    PartitionView skewed =
-        largest != null
-                && !submission.getPlan().hasPipeline()
-                && PartitionSkew.isSkewed(
-                    largest.getReduce().getConsumed().getByteCount(),
-                    totals.getProduced().getByteCount(),
-                    totals.getReducerCount())
-            ? JobReports.toView(largest)
-            : null;
+var pipeline = new PipelineProgress(submission);
     return new JobStatus(
         summary,
         data,
         activity.attempts(),
         new TreeMap<>(totals.getCountersMap()),
-        phaseMillis,
-        milestoneMillis,
-        skewed,
+        TimeBreakdowns.buildBreakdown(pipeline.listTotals(totals), summary.elapsedMillis()), phaseMillis, milestoneMillis, pipeline.findSkewedPartition(totals, largest).map(JobReports::toView).orElse(null),
         badRecordsUri,
         List.copyOf(totals.getWarningsList()),
         activity.recentFailures(),
         request.getRequestId().isEmpty() ? null : request.getRequestId(),
-        new PipelineProgress(submission)
-            .listStages(summary.state().isTerminal(), summary.elapsedMillis()));
+        pipeline.listStages(summary, totals));
   }
 
   private static @Nullable Long getDeadline(JobRequest request) {
     return request.hasDeadlineEpochMillis() ? request.getDeadlineEpochMillis() : null;
   }
 
-  private static boolean isAfterDeadline(JobRequest request, long epochMillis) {
-    return request.hasDeadlineEpochMillis() && epochMillis > request.getDeadlineEpochMillis();
-  }
+  
 }

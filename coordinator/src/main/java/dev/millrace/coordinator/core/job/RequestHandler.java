@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core.job;
 
+import dev.millrace.coordinator.core.view.DeadlineState;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.coordinator.core.event.Caller;
@@ -198,8 +199,7 @@ public final class RequestHandler {
         cluster.busySlots(),
         queuedCount,
         jobs.size() - queuedCount,
-        atRiskCount,
-        cluster.pendingTasks(),
+        atRiskCount, (int) jobs.stream().filter(job -> job.deadlineState() == DeadlineState.ON_TRACK).count(), (int) jobs.stream().filter(job -> job.deadlineState() == DeadlineState.MISSED).count(), cluster.pendingTasks(),
         outbox.getLogStallMillis(),
         registry.getSubmittedCount(),
         registry.getCommittedCount(),

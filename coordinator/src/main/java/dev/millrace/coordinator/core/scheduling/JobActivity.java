@@ -10,13 +10,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * The scheduler's part of a job's status.
  *
- * @param isStalled whether it has work but cannot do any, so that nothing bounds its end
+ * @param isStalled whether it has work but cannot do any
  */
 public record JobActivity(
     TaskCounts maps,
     TaskCounts reduces,
     double progress,
-    @Nullable RemainingTime remainingTime,
+    @Nullable EndEstimate end,
     boolean isStalled,
     @Nullable String waitingFor,
     AttemptCounts attempts,

@@ -25,13 +25,15 @@ final class JobExplainer {
   private final Cluster cluster;
   private final TaskGraph graph;
   private final FetchFailurePolicy fetchFailures;
+private final EndEstimator ends;
 
   JobExplainer(
-      LogicalClock clock, Cluster cluster, TaskGraph graph, FetchFailurePolicy fetchFailures) {
+      LogicalClock clock, Cluster cluster, TaskGraph graph, FetchFailurePolicy fetchFailures, EndEstimator ends) {
     this.clock = clock;
     this.cluster = cluster;
     this.graph = graph;
     this.fetchFailures = fetchFailures;
+this.ends = ends;
   }
 
   JobActivity describeJob(Job job) {
@@ -44,26 +46,25 @@ final class JobExplainer {
         countTasks(job.getMaps()),
         countTasks(job.getReduces()),
         progress,
-        estimateRemainingTime(job),
+        isBlocked(job) ? null : ends.estimateEnd(job),
         isStalled(job),
         explainWait(job, nowMillis),
         job.getTally().toView(),
         job.getTimeline().listRecentFailures());
   }
 
-  @Nullable RemainingTime estimateRemainingTime(Job job) {
-    return RemainingTime.estimateForJob(job, cluster.getSlotCount(), clock.getActiveMillis());
-  }
+/** Returns whether free slots would not let the job run. */
+private boolean isBlocked(Job job) {
+return job.isStorageUnavailable() || (lacksAttempts(job) && cluster.findMemoryRefusal(job.getLedger().getRequest()) != null);
+}
 
-  private boolean isStalled(Job job) {
-    if (job.isStorageUnavailable()) {
-      return true;
-    }
-    return job.findRunnableStage() != null
-        && job.countRunningAttempts() == 0
-        && (cluster.getIdleWorkers().isEmpty()
-            || cluster.findMemoryRefusal(job.getLedger().getRequest()) != null);
-  }
+private boolean isStalled(Job job) {
+return isBlocked(job) || (lacksAttempts(job) && cluster.getIdleWorkers().isEmpty());
+}
+
+private static boolean lacksAttempts(Job job) {
+return job.findRunnableStage() != null && job.countRunningAttempts() == 0;
+}
 
   private static TaskCounts countTasks(Stage stage) {
     // An output task that counts as finished never runs again (P4). A map promises nothing.
@@ -82,7 +83,7 @@ final class JobExplainer {
   }
 
   /** Returns the work that running attempts have done, in tasks, from a sample of the oldest. */
-  static double estimateRunningProgress(Stage stage) {
+  private static double estimateRunningProgress(Stage stage) {
     return stage.getRunning().stream()
         .limit(BoundedScan.LIMIT)
         .filter(attempt -> attempt.getReason() != AttemptReason.BACKUP)

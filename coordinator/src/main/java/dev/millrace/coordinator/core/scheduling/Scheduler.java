@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core.scheduling;
 
+import dev.millrace.protocol.log.JobTimes;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.coordinator.core.cluster.Cluster;
@@ -76,7 +77,9 @@ public final class Scheduler {
   private final SharedScans scans = new SharedScans();
   private final TaskAssigner assigner;
   private final WorkerMembership membership;
-  private final JobExplainer explainer;
+  private final TimeRecorder times;
+private final EndEstimator ends;
+private final JobExplainer explainer;
   private long lastSweepMillis;
   private boolean hasNewWorkers;
   private boolean passDue;
@@ -105,9 +108,12 @@ public final class Scheduler {
     assigner = new TaskAssigner(clock, cluster, estimator, graph, catalog, queue, scans, sampler);
     membership =
         new WorkerMembership(state, outbox, cluster, liveness, graph, catalog, fetchFailures);
-    explainer = new JobExplainer(clock, cluster, graph, fetchFailures);
+    times = new TimeRecorder(outbox, clock, cluster);
+ends = new EndEstimator(state.getHistory(), clock, cluster, graph, queue, times);
+explainer = new JobExplainer(clock, cluster, graph, fetchFailures, ends);
     graph.addListener(catalog);
     graph.addListener(queue);
+graph.addListener(times);
   }
 
   /** Adds a job that is new, or {@code recovered} from the log of a previous leader. */
@@ -138,6 +144,8 @@ public final class Scheduler {
     grace.removeJob(job);
     queue.removeJob(job);
     scans.removeJob(job);
+times.removeJob(job);
+ends.removeJob(job);
     passDue = true;
     return new RemovedJob(explainer.describeJob(job), job.getTimeline().toFinalTimeline(clock));
   }
@@ -226,13 +234,18 @@ public final class Scheduler {
       passDue = false;
       exhaustivePassDue = false;
     }
+times.updateChangedJobs();
   }
 
   public JobActivity describeJob(JobKey key) {
     return findJob(key).map(explainer::describeJob).orElse(JobActivity.NONE);
   }
 
-  public List<AttemptView> buildTimeline(JobKey key) {
+  public JobTimes getTimes(JobLedger ledger) {
+return findJob(ledger.getKey()).map(times::getTimes).orElse(ledger.getTimes());
+}
+
+public List<AttemptView> buildTimeline(JobKey key) {
     return findJob(key).map(job -> job.getTimeline().listAttempts()).orElse(List.of());
   }
 
@@ -290,11 +303,13 @@ public final class Scheduler {
     slowSources.checkSources();
     cluster.takeNewlyUnhealthyHosts().forEach(graph::onHostUnhealthy);
     queue.refreshTimedRanks();
+ends.sampleSharesIfDue();
     for (Job job : graph.listJobs()) {
       job.runIsolated(() -> retries.checkPathsShared(job));
       job.runIsolated(() -> retries.checkTaskMemory(job));
 
       job.runIsolated(() -> checkDeadline(job));
+job.runIsolated(() -> times.logTimesIfDue(job));
       if (hasNewWorkers) {
         job.runIsolated(() -> PartitionGrouper.shrinkOversizedGroups(job, cluster, graph));
       }
@@ -308,9 +323,9 @@ public final class Scheduler {
     long availableMillis = request.getDeadlineEpochMillis() - clock.getEpochMillis();
     if (!request.hasDeadlineEpochMillis() || availableMillis <= 0) {
       queue.setUrgent(job, false);
-    } else if (!queue.isUrgent(job) && job.getHeldSlotCount() > 0) {
-      RemainingTime remaining = explainer.estimateRemainingTime(job);
-      queue.setUrgent(job, remaining != null && remaining.millis() > availableMillis);
+    } else if (!queue.isUrgent(job)) {
+EndEstimate end = ends.estimateEnd(job);
+queue.setUrgent(job, end != null && end.expectedEpochMillis() > request.getDeadlineEpochMillis());
     }
   }
 
@@ -369,6 +384,7 @@ public final class Scheduler {
       cluster.clearFault(attempt.getWorker(), Worker.Fault.LOCAL_FAILURE);
       assigner.onSuccess(attempt);
       progress.onSuccess(attempt, ended);
+times.onSuccess(attempt, ended);
       winners.onSuccess(attempt, ended.getResult());
     } else {
       retries.onFailure(attempt, ended.getFailure());

@@ -1,5 +1,7 @@
 package dev.millrace.coordinator.core.state;
 
+import dev.millrace.protocol.log.JobTimes;
+import dev.millrace.protocol.log.TimesRecorded;
 import dev.millrace.protocol.LogRecords;
 import dev.millrace.protocol.log.AttemptSpent;
 import dev.millrace.protocol.log.CommitDecided;
@@ -54,6 +56,7 @@ public final class JobLedger {
   private int priority;
   private int commitRound;
   private @Nullable CommitDecided decision;
+private JobTimes times = JobTimes.getDefaultInstance();
 
   JobLedger(JobSubmitted submission) {
     this.submission = submission;
@@ -97,7 +100,12 @@ public final class JobLedger {
     return plannedInputBytes;
   }
 
-  public List<InputFileSummary> getInputFiles() {
+  public long getFinishedInputBytes() { return totals.getInputBytes(); }
+
+/** Returns the times as they were last logged. */
+public JobTimes getTimes() { return times; }
+
+public List<InputFileSummary> getInputFiles() {
     return inputFiles;
   }
 
@@ -270,7 +278,9 @@ public final class JobLedger {
     return builder;
   }
 
-  void setPriority(int priority) {
+  void setTimes(JobTimes times) { this.times = times; }
+
+void setPriority(int priority) {
     this.priority = priority;
   }
 
@@ -320,6 +330,7 @@ public final class JobLedger {
                 PriorityChanged.newBuilder().setJob(getKey()).setPriority(priority)));
     maps.writeSnapshot(snapshot);
     reduces.writeSnapshot(snapshot);
+if (times.hasMaps()) { snapshot.addRecord(LogRecord.newBuilder().setTimesRecorded(TimesRecorded.newBuilder().setJob(getKey()).setTimes(times))); }
     if (decision != null) {
       snapshot.addRecord(LogRecord.newBuilder().setCommitDecided(decision));
     }

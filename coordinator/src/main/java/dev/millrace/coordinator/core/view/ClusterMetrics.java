@@ -10,7 +10,7 @@ public record ClusterMetrics(
     int busySlots,
     int queuedJobs,
     int runningJobs,
-    int atRiskJobs,
+    int atRiskJobs, int onTrackJobs, int missedJobs,
     long pendingTasks,
     long logStallMillis,
     long submittedJobs,

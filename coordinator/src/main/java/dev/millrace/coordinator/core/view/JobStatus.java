@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  * A job's status. Its size does not depend on the number of tasks.
  *
  * @param counters summed over one winning attempt of each task
+ * @param time null for a job that release 0.2.0 ran
  * @param phaseMillis the winning attempts' time in each phase, summed over tasks
  * @param milestoneMillis the time from submission to each step of the job, in order
  * @param skewedPartition the largest finished partition, if it is far above the mean
@@ -20,7 +21,7 @@ public record JobStatus(
     DataTotals totals,
     AttemptCounts attempts,
     Map<String, Long> counters,
-    Map<String, Long> phaseMillis,
+    @Nullable TimeBreakdown time, Map<String, Long> phaseMillis,
     Map<String, Long> milestoneMillis,
     @Nullable PartitionView skewedPartition,
     @Nullable String badRecordsUri,

@@ -6,8 +6,9 @@ import org.jspecify.annotations.Nullable;
  * One row of the job list.
  *
  * @param progress from 0 to 1
- * @param atRisk whether the job has missed its deadline, is estimated to miss it, or has one and is
- *     making no progress
+ * @param earliestEndEpochMillis with {@code latestEndEpochMillis}, the range of the estimated end
+ * @param deadlineState null without a deadline, after a cancellation, or after a failure before it
+ * @param atRisk whether {@code deadlineState} is AT_RISK or MISSED
  * @param waitingFor what an active job is waiting for
  * @param failure why the job failed
  * @param cancelled whether it failed because a user cancelled it
@@ -27,7 +28,7 @@ public record JobSummary(
     long elapsedMillis,
     @Nullable Long deadlineEpochMillis,
     @Nullable Long estimatedEndEpochMillis,
-    boolean atRisk,
+    @Nullable Long earliestEndEpochMillis, @Nullable Long latestEndEpochMillis, @Nullable DeadlineState deadlineState, boolean atRisk,
     @Nullable String waitingFor,
     @Nullable String failure,
     boolean cancelled) {

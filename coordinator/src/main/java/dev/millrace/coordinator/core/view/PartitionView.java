@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core.view;
 
+import org.jspecify.annotations.Nullable;
 /**
  * One output task's rows and the shuffled records behind them.
  *
@@ -16,4 +17,4 @@ public record PartitionView(
     long shuffleRecords,
     long keyCount,
     String heaviestKey,
-    long heaviestKeyRecords) {}
+    long heaviestKeyRecords, @Nullable String stage) {}

@@ -1,9 +1,10 @@
 package dev.millrace.coordinator.core.view;
 
+import org.jspecify.annotations.Nullable;
 /**
- * One stage of a pipeline. The counts of a stage that has not finished are 0.
+ * One stage of a pipeline. The counts of a pending stage are 0.
  *
- * @param resultRecords what its reducers wrote or, in a map-only stage, its maps emitted
+ * @param resultRecords what its reducers wrote or, in a map-only stage, its maps emitted; null until it has finished
  */
 public record StageView(
     String name,
@@ -11,5 +12,5 @@ public record StageView(
     int mapCount,
     int reducerCount,
     long inputRecords,
-    long resultRecords,
+    @Nullable Long resultRecords,
     long elapsedMillis) {}

@@ -1,6 +1,7 @@
 // Sign-in, routing and polling. A page is {title, elements, refreshData}; refreshData takes
-// the time at which the leader took over, and resolves to false once the page can no longer change.
+// the time at which the leader took over.
 import {
+  ApiError,
   callApi,
   clearToken,
   getToken,
@@ -24,6 +25,8 @@ const MIN_REFRESH_INTERVAL_MILLIS = 1000;
 const MAX_REFRESH_INTERVAL_MILLIS = 15_000;
 // A page that is expensive to load refreshes less often, which bounds its load on the coordinator.
 const REFRESH_INTERVAL_FACTOR = 10;
+// While a refresh is unanswered, the other coordinators are probed at this interval.
+const LEADER_PROBE_INTERVAL_MILLIS = 3000;
 
 const main = document.querySelector("main");
 const errorBanner = document.querySelector("#connection-error");
@@ -94,11 +97,17 @@ function hideConnectionError() {
 async function followLeader(error) {
   const urls = listOtherCoordinators(error.leaderUrl);
   showError(
-    error.code ? "This coordinator does not lead. " : "This coordinator does not answer. ",
+    error.code === "NOT_LEADER"
+      ? "This coordinator does not lead. "
+      : "This coordinator does not answer. ",
     lastRefreshMillis && `The figures below are from ${formatTime(lastRefreshMillis)}. `,
     "Looking for the leader. ",
     urls.map((url) => createButton(`Open ${url}`, () => moveToCoordinator(url), url)),
   );
+  await moveToLeader(urls);
+}
+
+async function moveToLeader(urls) {
   const leaderUrl = await findLeader(urls);
   if (leaderUrl) moveToCoordinator(leaderUrl);
 }
@@ -113,9 +122,12 @@ async function showCurrentPage() {
   if (!getToken()) return showSignIn();
 
   let page;
-  let canChange = true;
   while (navigation === navigationCount) {
     let startMillis = performance.now();
+    const probeTimer = setInterval(
+      () => navigation === navigationCount && followLeader({}),
+      LEADER_PROBE_INTERVAL_MILLIS,
+    );
     try {
       if (!page) {
         const caller = await callApi("/caller");
@@ -125,23 +137,26 @@ async function showCurrentPage() {
         document.title = `${page.title} · Millrace`;
         main.replaceChildren(...page.elements);
       }
-      // Every tab follows the leader, also one that is hidden or shows an ended job.
+      // Every tab follows the leader, also one that is hidden.
       const takeoverEpochMillis = await refreshLeadership();
-      if (canChange && !document.hidden) {
-        canChange = await page.refreshData(takeoverEpochMillis);
+      if (!document.hidden) {
+        await page.refreshData(takeoverEpochMillis);
         lastRefreshMillis = Date.now();
       }
       hideConnectionError();
     } catch (error) {
       if (navigation !== navigationCount) return;
       if (error.code === "UNAUTHENTICATED") return showSignIn(error.message);
-      if (error.code && error.code !== "NOT_LEADER") {
+      if (error instanceof ApiError && error.code !== "NOT_LEADER") {
         showError(error.message);
+        if (error.code === "UNAVAILABLE") await moveToLeader(listOtherCoordinators());
       } else {
         await followLeader(error);
       }
       // A timeout is no measure of the page's cost.
       startMillis = performance.now();
+    } finally {
+      clearInterval(probeTimer);
     }
     const delayMillis = Math.max(
       MIN_REFRESH_INTERVAL_MILLIS,

@@ -8,7 +8,11 @@ const TONES = {
   COMMITTED: "success",
   FINISHED: "success",
   HEALTHY: "success",
+  ON_TRACK: "success",
+  MET: "success",
   SUSPECT: "warning",
+  AT_RISK: "warning",
+  MISSED: "danger",
   FAILED: "danger",
   LOST: "danger",
 };
@@ -16,6 +20,7 @@ const TONES = {
 export const getTone = (state) => TONES[state] ?? "neutral";
 export const getJobState = (job) => (job.cancelled ? "CANCELLED" : job.state);
 export const isActive = (job) => job.state !== "COMMITTED" && job.state !== "FAILED";
+export const findUnfinishedStage = (job) => job.stages.find(({ state }) => state !== "FINISHED");
 
 /** Creates an element from a selector such as "div.card". Null and false children are skipped. */
 export function createElement(selector, ...children) {
@@ -89,7 +94,7 @@ export function matchesFilter(filter, ...fields) {
   return fields.join(" ").toLowerCase().includes(filter.value.toLowerCase());
 }
 
-/** Each column is [title, row => content] or [title, row => content, "numeric"]. */
+/** Each column is [title, row => content] or [title, row => content, className]. */
 export function createTable(columns, rows, emptyText) {
   if (rows.length === 0) return createElement("div.muted", emptyText);
   const createRow = (tag, getContent) =>

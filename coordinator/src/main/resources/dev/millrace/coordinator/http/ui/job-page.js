@@ -70,6 +70,7 @@ export function createJobPage(jobId, caller) {
   const logTable = new PagedTable(LOG_COLUMNS, LOG_PAGE_SIZE);
   const logFilter = createFilter("Filter logs", renderLogs);
   let report = null;
+  let attempts = [];
   let logs = [];
 
   function renderLogs() {
@@ -92,14 +93,22 @@ export function createJobPage(jobId, caller) {
     }
   }
 
+  /** An ended job changes only when its ID is run again. */
+  async function isUnchanged() {
+    if (!report || isActive(report.status)) return false;
+    if (attempts.some((attempt) => attempt.state === "RUNNING")) return false;
+    return (await callApi(path)).submitEpochMillis === report.status.submitEpochMillis;
+  }
+
   async function refreshData(takeoverEpochMillis) {
-    let attempts;
-    [report, attempts] = await Promise.all(
+    if (await isUnchanged()) return;
+    const [newReport, newAttempts] = await Promise.all(
       ["report", "attempts"].map((name) => callApi(`${path}/${name}`)),
     );
-    const job = report.status;
+    const job = newReport.status;
     const isOwner = canActAsOwner(caller, job);
-    logs = isOwner ? orderLogs(await callApi(`${path}/logs`), attempts) : null;
+    logs = isOwner ? orderLogs(await callApi(`${path}/logs`), newAttempts) : null;
+    [report, attempts] = [newReport, newAttempts];
 
     updateChildren(heading, sections.createHeading(job));
     actions.updateJob(job);
@@ -115,12 +124,11 @@ export function createJobPage(jobId, caller) {
     updateChildren(
       measurements,
       sections.createReconciliation(report),
-      sections.createPhaseTimes(job),
+      sections.createTimeBreakdown(job),
     );
     updateChildren(details, sections.createErrors(job), sections.createCounters(job, isOwner));
     renderFiles(isOwner);
     renderLogs();
-    return isActive(job) || attempts.some((attempt) => attempt.state === "RUNNING");
   }
 
   const createTableCard = (className, title, control, table) =>

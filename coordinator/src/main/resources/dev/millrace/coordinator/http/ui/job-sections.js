@@ -7,6 +7,7 @@ import {
   createNotice,
   createStatistic,
   createTable,
+  findUnfinishedStage,
   getJobState,
   getTone,
   isActive,
@@ -38,35 +39,45 @@ export function createHeading(job) {
 }
 
 function createDeadlineNotice(job) {
-  if (!job.deadlineEpochMillis || job.cancelled) return null;
-  const deadline = formatTime(job.deadlineEpochMillis);
-  if (job.atRisk) {
-    return createNotice("warning", isActive(job) ? "Deadline at risk" : "Deadline missed", deadline);
-  }
-  return (
-    isActive(job) &&
-    !job.estimatedEndEpochMillis &&
-    createNotice("neutral", "End unknown", `Too little has run to compare it with ${deadline}.`)
-  );
+  const titles = {
+    UNKNOWN: "End unknown",
+    ON_TRACK: "On track",
+    AT_RISK: "Deadline at risk",
+    MISSED: "Deadline missed",
+    MET: "Deadline met",
+  };
+  const range = job.estimatedEndEpochMillis
+    ? `The job should end between ${formatTime(job.earliestEndEpochMillis)} and ${formatTime(job.latestEndEpochMillis)}.`
+    : null;
+  if (!job.deadlineState) return range && createNotice("neutral", "Estimate", range);
+  const deadline = `Due ${formatTime(job.deadlineEpochMillis)}. `;
+  return createNotice(getTone(job.deadlineState), titles[job.deadlineState], [deadline, range]);
 }
+
+const formatPartition = (index, stage) => `Partition ${index}${stage ? ` of stage ${stage}` : ""}`;
 
 /** A partition that is still running, or has failed, is known only from its attempts. */
 function createSkewNotice(job, attempts) {
+  const stageName = findUnfinishedStage(job)?.name ?? null;
   const attempt = attempts.findLast(
-    ({ partition, state }) => partition?.skewed && (state === "RUNNING" || state === "FAILED"),
+    ({ partition, state, stage }) =>
+      partition?.skewed && stage === stageName && (state === "RUNNING" || state === "FAILED"),
   );
   const partition = job.skewedPartition;
-  if (attempt && attempt.taskIndex !== partition?.index && job.state !== "COMMITTED") {
-    const share = `${formatBytes(attempt.partition.storedBytes)} of ${formatBytes(job.totals.storedShuffleBytes)}`;
-    const detail = attempt.partition.description;
-    return createNotice("warning", "Skew", `Partition ${attempt.taskIndex} has ${share}. ${detail}`);
+  const hasFinished = attempt?.taskIndex === partition?.index && partition?.stage === stageName;
+  if (attempt && !hasFinished && job.state !== "COMMITTED") {
+    const { storedBytes, description } = attempt.partition;
+    const total = stageName ? "" : ` of ${formatBytes(job.totals.storedShuffleBytes)}`;
+    const name = formatPartition(attempt.taskIndex, stageName);
+    const text = `${name} has ${formatBytes(storedBytes)}${total}. ${description}`;
+    return createNotice("warning", "Skew", text);
   }
   return (
     partition &&
     createNotice(
       "warning",
       "Skew",
-      `Partition ${partition.index} has ${formatBytes(partition.shuffleBytes)}. Its heaviest key, ${partition.heaviestKey}, has ${formatCount(partition.heaviestKeyRecords)} records.`,
+      `${formatPartition(partition.index, partition.stage)} has ${formatBytes(partition.shuffleBytes)}. Its heaviest key, ${partition.heaviestKey}, has ${formatCount(partition.heaviestKeyRecords)} records.`,
     )
   );
 }
@@ -88,12 +99,18 @@ export function createTimelineNotice(job, attempts, takeoverEpochMillis) {
 }
 
 export function createStages({ stages }) {
+  const formatIfStarted = (format) => (stage) => stage.state !== "PENDING" && format(stage);
+  // Only finished maps have reported their records.
+  const formatRecordsIn = ({ state, inputRecords }) =>
+    state === "FINISHED"
+      ? formatCount(inputRecords)
+      : inputRecords > 0 && `at least ${formatCount(inputRecords)}`;
   const columns = [
     ["Stage", (stage) => stage.name],
     ["State", (stage) => createBadge(stage.state)],
-    ["Records in", (stage) => formatCount(stage.inputRecords), "numeric"],
-    ["Records out", (stage) => formatCount(stage.resultRecords), "numeric"],
-    ["Elapsed", (stage) => formatDuration(stage.elapsedMillis), "numeric"],
+    ["Records in", formatIfStarted(formatRecordsIn), "numeric"],
+    ["Records out", ({ resultRecords: count }) => count !== null && formatCount(count), "numeric"],
+    ["Elapsed", formatIfStarted((stage) => formatDuration(stage.elapsedMillis)), "numeric"],
   ];
   return stages?.length > 0 && createCard("Stages", createTable(columns, stages));
 }
@@ -171,17 +188,29 @@ export function createReconciliation({ status, reconciliation: totals }) {
   return createCard(["Reconciliation ", badge], createTable(columns, rows));
 }
 
-export function createPhaseTimes(job) {
-  const longestFirst = Object.entries(job.phaseMillis).sort(
-    (first, second) => second[1] - first[1],
-  );
-  const totalMillis = Object.values(job.phaseMillis).reduce((sum, millis) => sum + millis, 0);
-  const columns = [
-    ["Phase", ([name]) => name],
-    ["Share", ([, millis]) => createMeter(millis / totalMillis)],
-    ["All tasks", ([, millis]) => formatDuration(millis), "numeric"],
+export function createTimeBreakdown({ time, elapsedMillis }) {
+  if (!time) return null;
+  const parts = [
+    ["Waiting for slots", time.waitingMillis],
+    ["Reading", time.readingMillis],
+    ["Computing", time.computingMillis],
+    ["Shuffling", time.shufflingMillis],
+    ["Writing", time.writingMillis],
+    ["Committing", time.committingMillis],
   ];
-  return createCard("Task time", createTable(columns, longestFirst, "No task has finished."));
+  const columns = [
+    ["", ([name]) => name],
+    ["Share", ([, millis]) => createMeter(millis / elapsedMillis)],
+    ["Wall time", ([, millis]) => formatDuration(millis), "numeric"],
+  ];
+  const workers = time.workers.map(({ workerId, lost, taskMillis, attemptCount }) =>
+    createElement(
+      "p",
+      lost ? createBadge("LOST") : createBadge("SLOW", "warning"),
+      ` ${workerId} cost ${formatDuration(taskMillis)} of task time in ${formatCount(attemptCount)} attempt(s).`,
+    ),
+  );
+  return createCard("Time", createTable(columns, parts), workers);
 }
 
 export function createCounters(job, isVisible) {

@@ -22,12 +22,13 @@ const COLUMNS = [
       createLink(`#/jobs/${encodeURIComponent(job.id)}`, job.name || job.id),
       createElement("div.muted", job.id),
     ],
+    "name",
   ],
   ["State", (job) => createBadge(getJobState(job))],
   ["Progress", (job) => createMeter(job.progress, getTone(getJobState(job)))],
   ["Maps", (job) => formatTasks(job.maps), "numeric"],
   ["Reduces", (job) => formatTasks(job.reduces), "numeric"],
-  ["User", (job) => job.user],
+  ["User", (job) => job.user, "name"],
   ["Priority", (job) => job.priority, "numeric"],
   ["Submitted", (job) => formatTime(job.submitEpochMillis), "numeric"],
   ["Elapsed", (job) => formatDuration(job.elapsedMillis), "numeric"],
@@ -35,20 +36,18 @@ const COLUMNS = [
   ["Deadline", createDeadlineCell, "numeric"],
 ];
 
-const hasUnknownEnd = (job) => isActive(job) && !job.atRisk && !job.estimatedEndEpochMillis;
-
 function createDeadlineCell(job) {
   if (!job.deadlineEpochMillis) return null;
-  const badge = hasUnknownEnd(job)
-    ? createBadge("UNKNOWN")
-    : job.atRisk && !job.cancelled && createBadge(isActive(job) ? "AT_RISK" : "LATE", "warning");
-  return [badge, " ", formatTime(job.deadlineEpochMillis)];
+  return [
+    job.deadlineState && createBadge(job.deadlineState),
+    createElement("div.muted", formatTime(job.deadlineEpochMillis)),
+  ];
 }
 
 function createClusterStatistics(cluster, jobs) {
   const countJobs = (state) =>
     formatCount(jobs.filter((job) => getJobState(job) === state).length);
-  const unknownCount = jobs.filter((job) => job.deadlineEpochMillis && hasUnknownEnd(job)).length;
+  const unknownCount = jobs.filter((job) => job.deadlineState === "UNKNOWN").length;
   return [
     createStatistic(
       "Running jobs",
@@ -57,8 +56,8 @@ function createClusterStatistics(cluster, jobs) {
     ),
     createStatistic(
       "Deadlines at risk",
-      formatCount(cluster.atRiskJobs),
-      unknownCount > 0 ? `${formatCount(unknownCount)} more with an unknown end` : "among active jobs",
+      formatCount(cluster.atRiskJobs - cluster.missedJobs),
+      `${formatCount(cluster.onTrackJobs)} on track, ${formatCount(cluster.missedJobs)} missed, ${formatCount(unknownCount)} unknown`,
     ),
     createStatistic(
       "Busy slots",
@@ -99,7 +98,6 @@ export function createJobsPage() {
     jobs = newestFirst.sort((first, second) => isActive(second) - isActive(first));
     updateChildren(statistics, createClusterStatistics(cluster, jobs));
     renderList();
-    return true;
   }
 
   const heading = createElement("div.row", createElement("h1.spacer", "Jobs"), filter);

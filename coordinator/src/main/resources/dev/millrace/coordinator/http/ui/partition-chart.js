@@ -1,5 +1,5 @@
 import { Chart, getColor } from "./chart.js";
-import { createCard, createElement } from "./components.js";
+import { createElement, findUnfinishedStage, updateChildren } from "./components.js";
 import { formatBytes, formatCount } from "./format.js";
 
 const HEIGHT = 190;
@@ -25,7 +25,7 @@ function listPartitions(job, finishedPartitions, attempts) {
   return [...partitions.values()].sort((first, second) => first.size - second.size);
 }
 
-/** The size of each partition. A column for several partitions shows the largest. */
+/** The size of each partition of one stage. A column for several partitions shows the largest. */
 export class PartitionChart {
   #chart = new Chart(
     "Partition sizes",
@@ -36,20 +36,49 @@ export class PartitionChart {
   #partitions = [];
   #partitionCount = 0;
   #columns = [];
+  #stageSelect = Object.assign(createElement("select"), { ariaLabel: "Stage", hidden: true });
+  #chosenStageName = null;
 
-  element = createCard("Partition sizes", this.#summary, this.#chart.element);
+  element = createElement(
+    "section.card.partitions",
+    createElement("div.row", createElement("h2.spacer", "Partition sizes"), this.#stageSelect),
+    this.#summary,
+    this.#chart.element,
+  );
 
-  updateData(job, finishedPartitions, attempts) {
-    this.#partitions = listPartitions(job, finishedPartitions, attempts);
-    this.#partitionCount = job.reduces.total || job.maps.total;
+  /** A pipeline has the finished partitions of its published stages, and those of attempts. */
+  updateData(job, finishedPartitions, allAttempts) {
+    const unfinishedName = findUnfinishedStage(job)?.name ?? null;
+    const attempts = allAttempts.filter(
+      ({ partition, stage }) => partition && stage === unfinishedName,
+    );
+    const names = new Set([...finishedPartitions, ...attempts].map(({ stage }) => stage));
+    const stages = job.stages.filter(({ name }) => names.has(name));
+    const stage = stages.find(({ name }) => name === this.#chosenStageName) ?? stages.at(-1);
+    this.element.hidden = job.stages.length > 0 && !stage;
+    updateChildren(
+      this.#stageSelect,
+      stages.map(({ name }) => createElement("option", name)),
+    );
+    Object.assign(this.#stageSelect, { hidden: stages.length < 2, value: stage?.name });
+    this.#stageSelect.onchange = () => {
+      this.#chosenStageName = this.#stageSelect.value;
+      this.updateData(job, finishedPartitions, allAttempts);
+    };
+
+    const selectStage = (items) => items.filter((item) => item.stage === (stage?.name ?? null));
+    this.#partitions = listPartitions(job, selectStage(finishedPartitions), selectStage(attempts));
+    this.#partitionCount = stage
+      ? stage.reducerCount || stage.mapCount
+      : job.reduces.total || job.maps.total;
     const knownCount = this.#partitions.length;
     const formatSize = (index) => formatBytes(this.#partitions.at(index).size);
     const sizes = knownCount
       ? `Smallest ${formatSize(0)}, median ${formatSize(knownCount >> 1)}, largest ${formatSize(-1)}.`
       : "";
-    const unknownCount = job.stages?.length ? 0 : this.#partitionCount - knownCount;
+    const unknownCount = this.#partitionCount - knownCount;
     const caveat = unknownCount > 0 ? ` ${formatCount(unknownCount)} of unknown size.` : "";
-    this.#summary.textContent = sizes + caveat;
+    this.#summary.textContent = (stage ? `Stage ${stage.name}. ` : "") + sizes + caveat;
     this.#drawChart();
   }
 

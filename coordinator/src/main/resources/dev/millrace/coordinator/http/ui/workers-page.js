@@ -73,7 +73,6 @@ export function createWorkersPage() {
         ),
     );
     renderList();
-    return true;
   }
 
   const heading = createElement("div.row", createElement("h1.spacer", "Workers"), filter);

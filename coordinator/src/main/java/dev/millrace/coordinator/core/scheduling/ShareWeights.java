@@ -1,0 +1,61 @@
+package dev.millrace.coordinator.core.scheduling;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import dev.millrace.coordinator.core.graph.Job;
+import java.util.List;
+import java.util.Map;
+import dev.millrace.protocol.log.StepTimes;
+/** Measures how far shared scans and locality move each job's maps from an equal share. */
+final class ShareWeights {
+  /** A task counts only at its end, so the first waves of a job are assumed to be fair. */
+  private static final int ASSUMED_WAVE_COUNT = 2;
+
+  private static final class Usage {
+    private long sampledTaskMillis = -1;
+    private int sampleCount;
+private double ownMillis;
+    private double peerMillis;
+  }
+
+  private final TimeRecorder times;
+  private final Map<Job, Usage> usages = new HashMap<>();
+
+  ShareWeights(TimeRecorder times) {
+    this.times = times;
+  }
+
+  /** Compares the map time that {@code peers}, which have equal claims, got since the last call. */
+  void samplePeers(List<Job> peers) {
+    List<Usage> contenders = new ArrayList<>();
+    double totalMillis = 0;
+    for (Job job : peers) {
+      Usage usage = usages.computeIfAbsent(job, _ -> new Usage());
+      long taskMillis = TimeRecorder.sumTaskMillis(times.getTimes(job).getMaps());
+      if (usage.sampledTaskMillis >= 0 && !job.getMaps().getPending().isEmpty()) {
+        contenders.add(usage);
+        usage.ownMillis += (double) (taskMillis - usage.sampledTaskMillis);
+        totalMillis += (double) (taskMillis - usage.sampledTaskMillis);
+      }
+      usage.sampledTaskMillis = taskMillis;
+    }
+    for (Usage usage : contenders) {
+      // Older samples fade in proportion to the job's age.
+usage.sampleCount++;
+double decay = Math.pow(usage.sampleCount / (usage.sampleCount + 1.0), 2);
+usage.ownMillis *= decay;
+usage.peerMillis = decay * (usage.peerMillis + totalMillis / contenders.size());
+    }
+  }
+
+  /** Returns the job's share so far, relative to an equal one. */
+  double computeWeight(Job job, StepTimes maps) {
+    Usage usage = usages.get(job);
+    double assumedMillis = (double) maps.getLongestTaskMillis() * ASSUMED_WAVE_COUNT * Math.max(1, job.getHeldSlotCount());
+    return usage == null || assumedMillis == 0 ? 1 : (usage.ownMillis + assumedMillis) / (usage.peerMillis + assumedMillis);
+  }
+
+  void removeJob(Job job) {
+    usages.remove(job);
+  }
+}

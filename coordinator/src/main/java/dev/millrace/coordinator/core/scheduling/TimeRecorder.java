@@ -1,0 +1,247 @@
+package dev.millrace.coordinator.core.scheduling;
+
+import dev.millrace.coordinator.core.graph.Attempt;
+import dev.millrace.protocol.message.AttemptEnded;
+import dev.millrace.coordinator.core.view.AttemptState;
+import dev.millrace.coordinator.core.cluster.Cluster;
+import java.util.Collection;
+import java.util.Comparator;
+import java.time.Duration;
+import dev.millrace.coordinator.core.graph.GraphListener;
+import java.util.HashMap;
+import dev.millrace.coordinator.core.graph.Job;
+import dev.millrace.protocol.log.JobTimes;
+import java.util.LinkedHashSet;
+import java.util.List;
+import dev.millrace.protocol.log.LogRecord;
+import dev.millrace.coordinator.core.state.LogicalClock;
+import java.util.Map;
+import dev.millrace.coordinator.core.state.Outbox;
+import java.util.SequencedSet;
+import dev.millrace.coordinator.core.graph.Stage;
+import dev.millrace.protocol.log.StepTimes;
+import dev.millrace.coordinator.core.graph.Task;
+import dev.millrace.protocol.log.TimesRecorded;
+import java.util.TreeMap;
+import dev.millrace.protocol.log.WorkerCost;
+import static java.util.Objects.requireNonNull;
+
+/** Measures each active job's {@link JobTimes}, and logs them for a successor. */
+public final class TimeRecorder implements GraphListener {
+  private static final long MIN_LOG_INTERVAL_MILLIS = 1_000;
+
+  /** A successor lacks at most this part of a long job's running time. */
+  private static final double MAX_UNLOGGED_FRACTION = 0.02;
+
+  private static final int MAX_LISTED_WORKERS = 10;
+
+  private static final class Account {
+    private final JobTimes.Builder times;
+    private final Map<String, WorkerCost> costsByWorkerId = new TreeMap<>();
+
+    /** The worker of each map's latest successful rerun. */
+    private final Map<Task, String> rerunWorkerIds = new HashMap<>();
+
+    // How the time since updateEpochMillis counts. The rest of it is waiting.
+    private double mapFraction;
+    private double reduceFraction;
+    private boolean isCommitting;
+
+    private long updateEpochMillis;
+    private long lastMapEndEpochMillis;
+    private double loggedRunningMillis;
+
+    private Account(JobTimes logged) {
+      times = logged.toBuilder().clearWorkers();
+      logged.getWorkersList().forEach(cost -> costsByWorkerId.put(cost.getWorkerId(), cost));
+      loggedRunningMillis = getRunningMillis();
+    }
+
+    private double getRunningMillis() {
+      return times.getMapsBuilder().getRunningMillis() + times.getReducesBuilder().getRunningMillis();
+    }
+  }
+
+  private final Outbox outbox;
+  private final LogicalClock clock;
+  private final Cluster cluster;
+  private final Map<Job, Account> accounts = new HashMap<>();
+  private final SequencedSet<Job> changedJobs = new LinkedHashSet<>();
+
+  TimeRecorder(Outbox outbox, LogicalClock clock, Cluster cluster) {
+    this.outbox = outbox;
+    this.clock = clock;
+    this.cluster = cluster;
+  }
+
+  /** Returns the duration of a step's successful attempts. */
+  public static long sumTaskMillis(StepTimes step) {
+    return step.getReadingMillis() + step.getComputingMillis() + step.getShufflingMillis() + step.getWritingMillis();
+  }
+
+  /** Adds two costs of one worker. */
+  public static WorkerCost addCosts(WorkerCost first, WorkerCost second) {
+    return first.toBuilder()
+        .setIsLost(first.getIsLost() || second.getIsLost())
+        .setAttemptCount(first.getAttemptCount() + second.getAttemptCount())
+        .setTaskMillis(first.getTaskMillis() + second.getTaskMillis())
+        .build();
+  }
+
+  public static List<WorkerCost> listHighestCosts(Collection<WorkerCost> costs) {
+    return costs.stream()
+        .sorted(Comparator.comparingLong(WorkerCost::getTaskMillis).reversed())
+        .limit(MAX_LISTED_WORKERS)
+        .toList();
+  }
+
+  /** Returns the task's part of its step: by input bytes for a map, and equal for reduces. */
+  static double computeWeight(Task task) {
+    long plannedBytes = task.getJob().getLedger().getPlannedInputBytes();
+    return task.getStage().isMap() && plannedBytes > 0
+        ? (double) task.getInputBytes() / (double) plannedBytes
+        : 1.0 / task.getStage().getTaskCount();
+  }
+
+  @Override
+  public void onJobChanged(Job job) {
+    changedJobs.add(job);
+  }
+
+  @Override
+  public void onAttemptEnded(Attempt attempt) {
+    Task task = attempt.getTask();
+    String workerId = attempt.getWorker().getId();
+    long durationMillis = attempt.getEndEpochMillis() - attempt.getStartEpochMillis();
+    boolean hasSucceeded = attempt.getState() == AttemptState.SUCCEEDED;
+    if (attempt.isQueued() && !hasSucceeded) {
+      return;
+    }
+    if (attempt.getState() == AttemptState.LOST) {
+      addCost(attempt, workerId, /* isLost= */ true, durationMillis);
+    } else if (hasSucceeded && task.hasWinner()) {
+      String producerId = getAccount(attempt.getJob()).rerunWorkerIds.put(task, workerId);
+      addCost(
+          attempt,
+          producerId == null ? task.getWinner().getWorkerId() : producerId,
+          task.getOutputState() == Task.OutputState.MISSING,
+          durationMillis);
+    } else if (attempt.getWorker().isSuspect() || (attempt.isStraggling() && task.hasWinner())) {
+      double usefulMillis =
+          hasSucceeded ? attempt.getStage().getDurations().estimateMillis(task.getInputBytes(), attempt.isCold()) : 0;
+      // A reducer's duration depends on its keys, and includes its wait for maps.
+      if (!hasSucceeded || (attempt.getStage().isMap() && usefulMillis > 0)) {
+        addCost(attempt, workerId, attempt.getState() == AttemptState.FAILED, durationMillis - (long) usefulMillis);
+      }
+    }
+  }
+
+  /** Divides the duration of a running attempt that has just reported success. */
+  void onSuccess(Attempt attempt, AttemptEnded ended) {
+    Account account = getAccount(attempt.getJob());
+    boolean isMap = attempt.getStage().isMap();
+    long nowMillis = clock.getEpochMillis();
+    long durationMillis = attempt.isAdopted() ? ended.getElapsedMillis() : nowMillis - attempt.getStartEpochMillis();
+    long blockedMillis = Duration.ofNanos(ended.getBlockedNanos()).toMillis();
+    long syncMillis = sumPhaseMillis(ended, "sync");
+    long readingMillis = isMap ? Math.max(0, blockedMillis - syncMillis) : 0;
+    long writingMillis = isMap ? syncMillis : Math.max(blockedMillis, syncMillis);
+    long shufflingMillis = sumPhaseMillis(ended, "spill", "sort", "combine", "write", "fetch", "merge");
+    if (isMap && !attempt.getTask().hasWinner()) {
+      account.lastMapEndEpochMillis = nowMillis;
+    } else if (!isMap) {
+      long overlapMillis = Math.max(0, account.lastMapEndEpochMillis - (nowMillis - durationMillis));
+      durationMillis -= overlapMillis;
+      shufflingMillis = Math.max(0, shufflingMillis - overlapMillis);
+    }
+    long computingMillis = Math.max(0, durationMillis - readingMillis - shufflingMillis - writingMillis);
+    StepTimes.Builder step = isMap ? account.times.getMapsBuilder() : account.times.getReducesBuilder();
+    step.setReadingMillis(step.getReadingMillis() + readingMillis)
+        .setComputingMillis(step.getComputingMillis() + computingMillis)
+        .setShufflingMillis(step.getShufflingMillis() + shufflingMillis)
+        .setWritingMillis(step.getWritingMillis() + writingMillis)
+        .setMeasuredFraction(step.getMeasuredFraction() + computeWeight(attempt.getTask()))
+        .setLongestTaskMillis(Math.max(step.getLongestTaskMillis(), durationMillis));
+if (isMap && !attempt.isCold()) {
+step.setWarmMillis(step.getWarmMillis() + durationMillis).setWarmFraction(step.getWarmFraction() + computeWeight(attempt.getTask()));
+}
+}
+
+JobTimes getTimes(Job job) {
+    Account account = updateAccount(job);
+    return account.times.clone().addAllWorkers(listHighestCosts(account.costsByWorkerId.values())).build();
+  }
+
+  /** Must follow each scheduling pass. */
+  void updateChangedJobs() {
+    while (!changedJobs.isEmpty()) {
+      updateAccount(changedJobs.removeFirst());
+    }
+  }
+
+  void logTimesIfDue(Job job) {
+    Account account = updateAccount(job);
+    if (account.getRunningMillis() - account.loggedRunningMillis
+        >= Math.max(MIN_LOG_INTERVAL_MILLIS, MAX_UNLOGGED_FRACTION * account.loggedRunningMillis)) {
+      account.loggedRunningMillis = account.getRunningMillis();
+      outbox.appendRecord(
+          LogRecord.newBuilder()
+              .setTimesRecorded(TimesRecorded.newBuilder().setJob(job.getLedger().getKey()).setTimes(getTimes(job))));
+    }
+  }
+
+  void removeJob(Job job) {
+    accounts.remove(job);
+    changedJobs.remove(job);
+  }
+
+  private Account getAccount(Job job) {
+    return accounts.computeIfAbsent(job, _ -> new Account(job.getLedger().getTimes()));
+  }
+
+  private Account updateAccount(Job job) {
+    Account account = getAccount(job);
+    long elapsedMillis = clock.getEpochMillis() - account.updateEpochMillis;
+    StepTimes.Builder maps = account.times.getMapsBuilder();
+    StepTimes.Builder reduces = account.times.getReducesBuilder();
+    maps.setRunningMillis(maps.getRunningMillis() + account.mapFraction * (double) elapsedMillis);
+    reduces.setRunningMillis(reduces.getRunningMillis() + account.reduceFraction * (double) elapsedMillis);
+    if (account.isCommitting) {
+      account.times.setCommittingMillis(account.times.getCommittingMillis() + elapsedMillis);
+    }
+    boolean isMapping = !job.getMaps().getWinners().isComplete();
+    account.mapFraction = isMapping ? computeServedFraction(job.getMaps()) : 0;
+    account.reduceFraction = isMapping ? 0 : computeServedFraction(job.getReduces());
+    account.isCommitting = job.getLedger().isComplete();
+    account.updateEpochMillis = clock.getEpochMillis();
+    return account;
+  }
+
+  /** Returns the slots that a step holds, relative to those that it would hold on an idle cluster. */
+  private double computeServedFraction(Stage stage) {
+    if (stage.getRunning().isEmpty() || stage.getWinners().isComplete()) {
+      return 0;
+    }
+    if (stage.getPending().isEmpty()) {
+      return 1;
+    }
+    double demandedSlotCount = (double) stage.getTaskCount() * stage.getRunning().getFirst().getAssignment().getSlotCount();
+    return Math.min(1, stage.getJob().getHeldSlotCount() / Math.min(demandedSlotCount, cluster.getSlotCount()));
+  }
+
+  private void addCost(Attempt attempt, String workerId, boolean isLost, long taskMillis) {
+    if (taskMillis > 0) {
+      WorkerCost cost =
+          WorkerCost.newBuilder().setWorkerId(workerId).setIsLost(isLost).setAttemptCount(1).setTaskMillis(taskMillis).build();
+      getAccount(attempt.getJob()).costsByWorkerId.merge(workerId, cost, TimeRecorder::addCosts);
+    }
+  }
+
+  private static long sumPhaseMillis(AttemptEnded ended, String... phases) {
+    long nanos = 0;
+    for (String phase : phases) {
+      nanos += ended.getResult().getPhaseNanosOrDefault(phase, 0);
+    }
+    return Duration.ofNanos(nanos).toMillis();
+  }
+}

@@ -1,0 +1,86 @@
+package dev.millrace.coordinator.core;
+
+import dev.millrace.coordinator.core.view.JobStatus;
+import dev.millrace.coordinator.core.model.ModelCluster;
+import dev.millrace.coordinator.core.model.ModelJob;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.millrace.protocol.message.TaskKind;
+import org.junit.jupiter.api.Test;
+import dev.millrace.coordinator.core.view.TimeBreakdown;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+class TimeBreakdownTest {
+  private final ModelCluster cluster = ModelCluster.withWorkers(12);
+
+  @Test
+  void dividesTheElapsedTimeAndKeepsItAcrossAFailover() {
+    ModelJob blocker = new ModelJob("blocker", 120, 0);
+    blocker.request.setPriority(8);
+    cluster.submitJob(blocker);
+    ModelJob job = new ModelJob("job", 120, 12);
+    job.reduceCpuMillis = 5_000;
+    job.outcomeEditor = (_, ended) -> {
+      boolean isMap = ended.getAttempt().getKind() == TaskKind.MAP;
+      ended.setBlockedNanos(isMap ? 300_000_000 : 4_000_000_000L).getResultBuilder().putPhaseNanos("sort", isMap ? 200_000_000 : 0);
+    };
+
+    JobStatus status = cluster.runJob(job);
+
+    TimeBreakdown time = status.time();
+    assertThat(time.waitingMillis()).isCloseTo(10_000, within(600L));
+    assertThat(time.readingMillis()).isCloseTo(3_000, within(300L));
+    assertThat(time.computingMillis()).isCloseTo(6_000, within(600L));
+    assertThat(time.shufflingMillis()).isCloseTo(2_000, within(200L));
+    assertThat(time.writingMillis()).isCloseTo(4_000, within(400L));
+    assertThat(time.committingMillis()).isBetween(5L, 100L);
+    assertThat(time.workers()).isEmpty();
+    cluster.compactLog();
+    cluster.restartCoordinator();
+    assertThat(cluster.getStatus(job).time()).isEqualTo(time);
+  }
+
+  @Test
+  void aJobWithHalfOfTheSlotsWaitsHalfOfItsTime() {
+    cluster.submitJob(new ModelJob("other", 1_000, 0));
+
+    JobStatus status = cluster.runJob(new ModelJob("job", 240, 0));
+
+    assertThat(status.time().waitingMillis()).isCloseTo(status.summary().elapsedMillis() / 2, within(2_000L));
+  }
+
+  @Test
+  void aLostWorkerAndTheTimeSoFarSurviveAFailoverDuringTheJob() {
+    ModelJob job = new ModelJob("job", 240, 2);
+    cluster.submitJob(job);
+    cluster.runFor(5_500);
+    cluster.workers.getFirst().killProcess();
+    cluster.runFor(8_000);
+    cluster.compactLog();
+    cluster.restartCoordinator();
+
+    TimeBreakdown time = cluster.awaitCommit(job).time();
+
+    assertThat(time.computingMillis()).isGreaterThan(20_000);
+    assertThat(time.workers()).singleElement().satisfies(worker -> {
+      assertThat(worker.workerId()).isEqualTo("worker-0");
+      assertThat(worker.lost()).isTrue();
+      assertThat(worker.taskMillis()).isCloseTo(5_500, within(500L));
+    });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void namesAWorkerThatIsTenTimesSlower(boolean hasBackups) {
+    cluster.workers.getFirst().cpuSlowdown = 10;
+    ModelJob job = new ModelJob("job", 48, 2);
+    job.request.setBackupsEnabled(hasBackups);
+
+    assertThat(cluster.runJob(job).time().workers()).singleElement().satisfies(worker -> {
+      assertThat(worker.workerId()).isEqualTo("worker-0");
+      assertThat(worker.lost()).isFalse();
+      assertThat(worker.taskMillis()).isBetween(hasBackups ? 1_000L : 8_000L, 11_000L);
+    });
+  }
+}
