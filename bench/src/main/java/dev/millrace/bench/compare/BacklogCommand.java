@@ -1,7 +1,5 @@
 package dev.millrace.bench.compare;
 
-import dev.millrace.cli.submit.PreparedProgram;
-import java.util.TreeMap;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.cli.client.ApiClient;
@@ -12,6 +10,7 @@ import dev.millrace.cli.generate.EventFormat;
 import dev.millrace.cli.generate.EventGenerator;
 import dev.millrace.cli.generate.ExpectedTotals;
 import dev.millrace.cli.generate.RowSummary;
+import dev.millrace.cli.submit.PreparedProgram;
 import dev.millrace.cli.support.ByteSizeConverter;
 import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.storage.StoragePath;
@@ -29,6 +28,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -189,7 +189,7 @@ public final class BacklogCommand implements Callable<Integer> {
         clients.add(scheduleClient(threads, seconds, () -> runJob(billing)));
       }
       double maxListingSeconds = 0;
-var estimateErrors = new EstimateErrors();
+      var estimateErrors = new EstimateErrors();
       while (!clients.stream().allMatch(Future::isDone)) {
         double requestSeconds = getElapsedSeconds();
         estimateErrors.addSamples(verifier.client().listJobs());
@@ -204,17 +204,32 @@ var estimateErrors = new EstimateErrors();
           "Slowest job list: %.2f s. Failover: %b.%n",
           maxListingSeconds,
           !verifier.client().findTakeoverTime().equals(takeoverTime));
-runs.stream().filter(run -> run.status != null).collect(Collectors.groupingBy(run -> classifyJob(run.job), TreeMap::new, Collectors.mapping(run -> requireNonNull(run.status).summary(), Collectors.toList())))
-.forEach((group, summaries) -> System.out.println("Estimates of " + group + " jobs: " + estimateErrors.formatErrors(summaries)));
+      runs.stream()
+          .filter(run -> run.status != null)
+          .collect(
+              Collectors.groupingBy(
+                  run -> classifyJob(run.job),
+                  TreeMap::new,
+                  Collectors.mapping(
+                      run -> requireNonNull(run.status).summary(), Collectors.toList())))
+          .forEach(
+              (group, summaries) ->
+                  System.out.println(
+                      "Estimates of "
+                          + group
+                          + " jobs: "
+                          + estimateErrors.formatErrors(summaries)));
     }
   }
 
   private static String classifyJob(Job job) {
-if (job.priority == BILLING_PRIORITY) { return "top-priority"; }
-return job.name.startsWith("SMALL") ? "small" : "large";
-}
+    if (job.priority == BILLING_PRIORITY) {
+      return "top-priority";
+    }
+    return job.name.startsWith("SMALL") ? "small" : "large";
+  }
 
-private Future<?> scheduleClient(
+  private Future<?> scheduleClient(
       ExecutorService threads, double startSeconds, Callable<?> client) {
     return threads.submit(
         () -> {
@@ -297,11 +312,13 @@ private Future<?> scheduleClient(
           Files.writeString(
               jobDirectory.resolve(className + ".java"), query.formatJavaSource(className));
       PreparedProgram program = Workload.prepareProgram(List.of(source.toString()), jobDirectory);
-boolean isParquet = query.style() == Query.Style.PARQUET;
+      boolean isParquet = query.style() == Query.Style.PARQUET;
       var engine =
           new MillraceEngine(
               verifier.client(),
-              List.of(), new PreparedProgram(name, program.settings(), program.parameters(), program.artifacts()),
+              List.of(),
+              new PreparedProgram(
+                  name, program.settings(), program.parameters(), program.artifacts()),
               isParquet ? StoragePath.parse(parquetUri) : text,
               query.keyFields().isEmpty() ? 0 : isSmall ? 1 : reducerCount,
               isParquet || isSmall ? null : splitBytes,

@@ -101,7 +101,9 @@ record MillraceEngine(
         + status.milestoneMillis()
         + " "
         + status.attempts()
-        + (status.stages().isEmpty() ? "" : " " + status.stages()) + " " + status.time();
+        + (status.stages().isEmpty() ? "" : " " + status.stages())
+        + " "
+        + status.time();
   }
 
   /** Each input of a pipeline is the subdirectory with its name; the default one is "events". */

@@ -1,6 +1,5 @@
 package dev.millrace.cli.submit;
 
-import dev.millrace.coordinator.core.view.TimeBreakdown;
 import static dev.millrace.cli.support.Formats.formatCount;
 import static dev.millrace.cli.support.Formats.formatDuration;
 import static dev.millrace.cli.support.Formats.formatTime;
@@ -19,18 +18,15 @@ import dev.millrace.coordinator.core.view.JobSummary;
 import dev.millrace.coordinator.core.view.PartitionView;
 import dev.millrace.coordinator.core.view.StageView;
 import dev.millrace.coordinator.core.view.TaskCounts;
+import dev.millrace.coordinator.core.view.TimeBreakdown;
 import dev.millrace.coordinator.core.view.UnfinishedPartition;
 import dev.millrace.protocol.AttemptNames;
-import java.util.Comparator;
 import java.util.LongSummaryStatistics;
-import java.util.Map;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Formats a job's status as text. */
 public final class JobFormatter {
-  
 
   private JobFormatter() {}
 
@@ -70,7 +66,13 @@ public final class JobFormatter {
             .addRow("Submitted", formatTime(job.submitEpochMillis()))
             .addRow("Elapsed", formatDuration(job.elapsedMillis()));
     if (job.estimatedEndEpochMillis() != null) {
-      table.addRow("Estimated end", "%s (%s to %s)".formatted(formatTime(job.estimatedEndEpochMillis()), formatTime(requireNonNull(job.earliestEndEpochMillis())), formatTime(requireNonNull(job.latestEndEpochMillis()))));
+      table.addRow(
+          "Estimated end",
+          "%s (%s to %s)"
+              .formatted(
+                  formatTime(job.estimatedEndEpochMillis()),
+                  formatTime(requireNonNull(job.earliestEndEpochMillis())),
+                  formatTime(requireNonNull(job.latestEndEpochMillis()))));
     } else if (!job.state().isTerminal()) {
       table.addRow("Estimated end", "unknown");
     }
@@ -99,12 +101,13 @@ public final class JobFormatter {
       return "";
     }
     String time = formatTime(job.deadlineEpochMillis());
-return switch (job.deadlineState()) {
-case null -> time;
-case UNKNOWN -> time + " (end unknown)";
-case ON_TRACK, AT_RISK, MISSED, MET -> time + " " + job.deadlineState().name().replace('_', ' ');
-};
-}
+    return switch (job.deadlineState()) {
+      case null -> time;
+      case UNKNOWN -> time + " (end unknown)";
+      case ON_TRACK, AT_RISK, MISSED, MET ->
+          time + " " + job.deadlineState().name().replace('_', ' ');
+    };
+  }
 
   public static String formatTasks(TaskCounts tasks) {
     return formatCount(tasks.finished()) + "/" + formatCount(tasks.total());
@@ -114,8 +117,12 @@ case ON_TRACK, AT_RISK, MISSED, MET -> time + " " + job.deadlineState().name().r
     return switch (stage.state()) {
       case PENDING -> "not started";
       case QUEUED -> "queued for " + formatDuration(stage.elapsedMillis());
-case RUNNING -> "running for " + formatDuration(stage.elapsedMillis()) + "; finished maps have read " + formatCount(stage.inputRecords(), "record");
-case CANCELLED -> "cancelled after " + formatDuration(stage.elapsedMillis());
+      case RUNNING ->
+          "running for "
+              + formatDuration(stage.elapsedMillis())
+              + "; finished maps have read "
+              + formatCount(stage.inputRecords(), "record");
+      case CANCELLED -> "cancelled after " + formatDuration(stage.elapsedMillis());
       case FAILED -> "failed after " + formatDuration(stage.elapsedMillis());
       case FINISHED ->
           "%s to %s in %s; %s, %s"
@@ -156,7 +163,9 @@ case CANCELLED -> "cancelled after " + formatDuration(stage.elapsedMillis());
       table.addRow("Block reads", formatReads(status.attempts()));
     }
     status.stages().forEach(stage -> table.addRow("Stage " + stage.name(), formatStage(stage)));
-if (status.time() != null) { addTimes(table, status.time()); }
+    if (status.time() != null) {
+      addTimes(table, status.time());
+    }
     if (status.skewedPartition() != null) {
       table.addRow("Skew", formatSkew(status.skewedPartition()));
     } else if (status.summary().state() != JobState.COMMITTED) {
@@ -208,16 +217,32 @@ if (status.time() != null) { addTimes(table, status.time()); }
     }
   }
 
-private static void addTimes(Table table, TimeBreakdown time) {
-table.addRow("Time", "waiting for slots %s, reading %s, computing %s, shuffling %s, writing %s, committing %s".formatted(formatDuration(time.waitingMillis()), formatDuration(time.readingMillis()), formatDuration(time.computingMillis()), formatDuration(time.shufflingMillis()), formatDuration(time.writingMillis()), formatDuration(time.committingMillis())));
-for (TimeBreakdown.WorkerCostView worker : time.workers()) {
-table.addRow(worker.lost() ? "Lost worker" : "Slow worker", "%s cost %s of task time in %s".formatted(worker.workerId(), formatDuration(worker.taskMillis()), formatCount(worker.attemptCount(), "attempt")));
-}
-}
+  private static void addTimes(Table table, TimeBreakdown time) {
+    table.addRow(
+        "Time",
+        "waiting for slots %s, reading %s, computing %s, shuffling %s, writing %s, committing %s"
+            .formatted(
+                formatDuration(time.waitingMillis()),
+                formatDuration(time.readingMillis()),
+                formatDuration(time.computingMillis()),
+                formatDuration(time.shufflingMillis()),
+                formatDuration(time.writingMillis()),
+                formatDuration(time.committingMillis())));
+    for (TimeBreakdown.WorkerCostView worker : time.workers()) {
+      table.addRow(
+          worker.lost() ? "Lost worker" : "Slow worker",
+          "%s cost %s of task time in %s"
+              .formatted(
+                  worker.workerId(),
+                  formatDuration(worker.taskMillis()),
+                  formatCount(worker.attemptCount(), "attempt")));
+    }
+  }
 
   private static String formatSkew(PartitionView partition) {
     return "partition "
-        + partition.index() + (partition.stage() == null ? "" : " of stage " + partition.stage())
+        + partition.index()
+        + (partition.stage() == null ? "" : " of stage " + partition.stage())
         + " has "
         + formatVolume(partition.shuffleRecords(), partition.shuffleBytes())
         + "; its heaviest key '"

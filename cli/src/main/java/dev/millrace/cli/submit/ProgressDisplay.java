@@ -1,9 +1,9 @@
 package dev.millrace.cli.submit;
 
-import dev.millrace.coordinator.core.view.DeadlineState;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.millrace.cli.support.Formats;
+import dev.millrace.coordinator.core.view.DeadlineState;
 import dev.millrace.coordinator.core.view.JobSummary;
 import java.io.PrintStream;
 import java.util.StringJoiner;
@@ -85,7 +85,8 @@ final class ProgressDisplay implements AutoCloseable {
       line.add("about " + Formats.formatDuration(Math.max(0, remainingMillis)) + " left");
     }
     if (job.atRisk()) {
-      line.add(job.deadlineState() == DeadlineState.MISSED ? "DEADLINE MISSED" : "DEADLINE AT RISK");
+      line.add(
+          job.deadlineState() == DeadlineState.MISSED ? "DEADLINE MISSED" : "DEADLINE AT RISK");
     }
     return line.toString();
   }

@@ -37,7 +37,10 @@ record JobRedactor(Caller caller) {
         job.elapsedMillis(),
         job.deadlineEpochMillis(),
         job.estimatedEndEpochMillis(),
-        job.earliestEndEpochMillis(), job.latestEndEpochMillis(), job.deadlineState(), job.atRisk(),
+        job.earliestEndEpochMillis(),
+        job.latestEndEpochMillis(),
+        job.deadlineState(),
+        job.atRisk(),
         hideText(job.waitingFor()),
         hideText(job.failure()),
         job.cancelled());
@@ -53,7 +56,8 @@ record JobRedactor(Caller caller) {
         job.totals(),
         job.attempts(),
         Map.of(),
-        job.time(), job.phaseMillis(),
+        job.time(),
+        job.phaseMillis(),
         job.milestoneMillis(),
         skewed == null ? null : hideKey(skewed),
         hideText(job.badRecordsUri()),
@@ -119,6 +123,7 @@ record JobRedactor(Caller caller) {
         partition.shuffleRecords(),
         partition.keyCount(),
         HIDDEN_TEXT,
-        partition.heaviestKeyRecords(), partition.stage());
+        partition.heaviestKeyRecords(),
+        partition.stage());
   }
 }

@@ -57,9 +57,11 @@ final class PrometheusMetrics {
       addGauge("slots.busy", "Slots that run an attempt", cluster.busySlots());
       addGauge("jobs.queued", "Jobs with no started attempt", cluster.queuedJobs());
       addGauge("jobs.running", "Jobs that are running or committing", cluster.runningJobs());
-      addGauge("jobs.at.risk", "Active jobs whose deadline is at risk or missed", cluster.atRiskJobs());
-addGauge("jobs.on.track", "Active jobs estimated to meet their deadline", cluster.onTrackJobs());
-addGauge("jobs.missed", "Active jobs past their deadline", cluster.missedJobs());
+      addGauge(
+          "jobs.at.risk", "Active jobs whose deadline is at risk or missed", cluster.atRiskJobs());
+      addGauge(
+          "jobs.on.track", "Active jobs estimated to meet their deadline", cluster.onTrackJobs());
+      addGauge("jobs.missed", "Active jobs past their deadline", cluster.missedJobs());
       addGauge("tasks.pending", "Tasks that wait for a slot", cluster.pendingTasks());
       addGauge(
           "log.stall.seconds",

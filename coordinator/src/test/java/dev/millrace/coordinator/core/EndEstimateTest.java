@@ -1,20 +1,21 @@
 package dev.millrace.coordinator.core;
 
-import java.util.ArrayList;
-import dev.millrace.coordinator.core.view.DeadlineState;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import dev.millrace.coordinator.core.event.Request;
 import dev.millrace.coordinator.core.model.DiskBoundCluster;
+import dev.millrace.coordinator.core.model.ModelCluster;
+import dev.millrace.coordinator.core.model.ModelJob;
+import dev.millrace.coordinator.core.view.DeadlineState;
 import dev.millrace.coordinator.core.view.JobSummary;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import dev.millrace.coordinator.core.model.ModelCluster;
-import dev.millrace.coordinator.core.model.ModelJob;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.millrace.coordinator.core.event.Request;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.within;
 
 class EndEstimateTest {
   private final ModelCluster cluster = ModelCluster.withWorkers(12);
@@ -26,8 +27,13 @@ class EndEstimateTest {
     List<JobSummary> samples = sampleUntilEnd(createJob("job", shape));
 
     JobSummary ended = samples.removeLast();
-    assertThat(samples).hasSizeGreaterThan(5).allSatisfy(sample ->
-        assertThat(sample.estimatedEndEpochMillis()).isCloseTo(ended.endEpochMillis(), within(computeToleranceMillis(sample, ended))));
+    assertThat(samples)
+        .hasSizeGreaterThan(5)
+        .allSatisfy(
+            sample ->
+                assertThat(sample.estimatedEndEpochMillis())
+                    .isCloseTo(
+                        ended.endEpochMillis(), within(computeToleranceMillis(sample, ended))));
   }
 
   @ParameterizedTest
@@ -37,14 +43,22 @@ class EndEstimateTest {
 
     JobSummary ended = samples.removeLast();
     samples.removeIf(sample -> sample.estimatedEndEpochMillis() == null);
-if (shape.equals("skewed partition")) { // Nothing shows the cost of its reducers before they run.
-samples.removeIf(sample -> sample.reduces().finished() == 0); }
+    if (shape.equals(
+        "skewed partition")) { // Nothing shows the cost of its reducers before they run.
+      samples.removeIf(sample -> sample.reduces().finished() == 0);
+    }
     assertThat(samples).hasSizeGreaterThan((int) ended.elapsedMillis() / 1_000);
     for (JobSummary sample : samples) {
-      assertThat(ended.endEpochMillis()).as("%s", sample).isBetween(sample.earliestEndEpochMillis() - 1_000, sample.latestEndEpochMillis() + 2_500);
+      assertThat(ended.endEpochMillis())
+          .as("%s", sample)
+          .isBetween(
+              sample.earliestEndEpochMillis() - 1_000, sample.latestEndEpochMillis() + 2_500);
       long nowMillis = sample.submitEpochMillis() + sample.elapsedMillis();
-      if (sample.latestEndEpochMillis() - nowMillis <= 4 * (sample.earliestEndEpochMillis() - nowMillis)) {
-        assertThat(sample.estimatedEndEpochMillis()).as("%s", sample).isCloseTo(ended.endEpochMillis(), within(computeToleranceMillis(sample, ended)));
+      if (sample.latestEndEpochMillis() - nowMillis
+          <= 4 * (sample.earliestEndEpochMillis() - nowMillis)) {
+        assertThat(sample.estimatedEndEpochMillis())
+            .as("%s", sample)
+            .isCloseTo(ended.endEpochMillis(), within(computeToleranceMillis(sample, ended)));
       }
     }
   }
@@ -64,8 +78,10 @@ samples.removeIf(sample -> sample.reduces().finished() == 0); }
 
     List<JobSummary> samples = sampleUntilEnd(job);
 
-    assertThat(samples.getFirst().estimatedEndEpochMillis()).isCloseTo(samples.getLast().endEpochMillis(), within(2_000L));
-    assertThat(samples.stream().map(JobSummary::deadlineState).distinct()).containsExactly(DeadlineState.AT_RISK, DeadlineState.MISSED);
+    assertThat(samples.getFirst().estimatedEndEpochMillis())
+        .isCloseTo(samples.getLast().endEpochMillis(), within(2_000L));
+    assertThat(samples.stream().map(JobSummary::deadlineState).distinct())
+        .containsExactly(DeadlineState.AT_RISK, DeadlineState.MISSED);
   }
 
   @Test
@@ -80,45 +96,68 @@ samples.removeIf(sample -> sample.reduces().finished() == 0); }
 
     cluster.submitJob(job);
 
-assertThat(cluster.sendRequest(new Request.GetMetrics()).onTrackJobs()).isEqualTo(1);
-    assertThat(sampleUntilEnd(job).stream().map(JobSummary::deadlineState).distinct()).containsExactly(DeadlineState.ON_TRACK, DeadlineState.MET);
+    assertThat(cluster.sendRequest(new Request.GetMetrics()).onTrackJobs()).isEqualTo(1);
+    assertThat(sampleUntilEnd(job).stream().map(JobSummary::deadlineState).distinct())
+        .containsExactly(DeadlineState.ON_TRACK, DeadlineState.MET);
   }
 
-  @Test void nineInTenRepeatedJobsOfASaturatedNightAreWithinTwentyPercentAtTheirMidpoint() {
+  @Test
+  void nineInTenRepeatedJobsOfASaturatedNightAreWithinTwentyPercentAtTheirMidpoint() {
     DiskBoundCluster model = new DiskBoundCluster(3);
     model.cluster.cachedBlockCount = 1_696 / 4 / 20;
     runNight(model, 0);
 
     List<Double> errors = runNight(model, 1);
 
-    assertThat(errors).hasSize(32).filteredOn(error -> Math.abs(error) > 0.2).hasSizeLessThanOrEqualTo(3);
+    assertThat(errors)
+        .hasSize(32)
+        .filteredOn(error -> Math.abs(error) > 0.2)
+        .hasSizeLessThanOrEqualTo(3);
     assertThat(errors.subList(30, 32)).allMatch(error -> Math.abs(error) <= 0.2);
   }
 
-  /** Returns each job's error relative to its duration. The last two have the top priority, and arrive after 30 s and 200 s. */
+  /**
+   * Returns each job's error relative to its duration. The last two have the top priority, and
+   * arrive after 30 s and 200 s.
+   */
   private static List<Double> runNight(DiskBoundCluster model, int nightIndex) {
     ModelCluster cluster = model.cluster;
     Map<String, List<JobSummary>> samplesById = new LinkedHashMap<>();
     for (int index = 0; index < 32; index++) {
       String id = "job-" + nightIndex + "-" + index;
-      ModelJob job = index < 6 ? model.createParquetRollup(id) : index == 6 ? model.createFullShuffle(id, 160) : model.createRollup(id, 4);
+      ModelJob job =
+          index < 6
+              ? model.createParquetRollup(id)
+              : index == 6 ? model.createFullShuffle(id, 160) : model.createRollup(id, 4);
       job.inputName = index < 6 ? "parquet" : "text";
       job.mapCpuMillis *= 0.3 + 0.2 * (index % 5);
       job.request.setName("job-" + index).setPriority(index < 30 ? 0 : 8);
-      cluster.scheduleAction(index < 30 ? model.drawMillis(30_000) : 30_000 + 170_000L * (index - 30), () -> cluster.postRequest(cluster.buildSubmission(job)));
+      cluster.scheduleAction(
+          index < 30 ? model.drawMillis(30_000) : 30_000 + 170_000L * (index - 30),
+          () -> cluster.postRequest(cluster.buildSubmission(job)));
       samplesById.put(id, new ArrayList<>());
     }
-    while (samplesById.values().stream().anyMatch(samples -> samples.isEmpty() || !samples.getLast().state().isTerminal())) {
+    while (samplesById.values().stream()
+        .anyMatch(samples -> samples.isEmpty() || !samples.getLast().state().isTerminal())) {
       cluster.runFor(500);
-      cluster.sendRequest(new Request.ListJobs()).stream().filter(job -> samplesById.containsKey(job.id())).forEach(job -> samplesById.get(job.id()).add(job));
+      cluster.sendRequest(new Request.ListJobs()).stream()
+          .filter(job -> samplesById.containsKey(job.id()))
+          .forEach(job -> samplesById.get(job.id()).add(job));
     }
-return samplesById.values().stream().map(EndEstimateTest::computeMidpointError).toList();
+    return samplesById.values().stream().map(EndEstimateTest::computeMidpointError).toList();
   }
 
   private static double computeMidpointError(List<JobSummary> samples) {
     JobSummary ended = samples.getLast();
-    Long estimatedMillis = samples.stream().filter(sample -> 2 * sample.elapsedMillis() >= ended.elapsedMillis()).findFirst().orElseThrow().estimatedEndEpochMillis();
-    return estimatedMillis == null ? Double.POSITIVE_INFINITY : (double) (estimatedMillis - ended.endEpochMillis()) / (double) ended.elapsedMillis();
+    Long estimatedMillis =
+        samples.stream()
+            .filter(sample -> 2 * sample.elapsedMillis() >= ended.elapsedMillis())
+            .findFirst()
+            .orElseThrow()
+            .estimatedEndEpochMillis();
+    return estimatedMillis == null
+        ? Double.POSITIVE_INFINITY
+        : (double) (estimatedMillis - ended.endEpochMillis()) / (double) ended.elapsedMillis();
   }
 
   private static long computeToleranceMillis(JobSummary sample, JobSummary ended) {

@@ -1,15 +1,16 @@
 package dev.millrace.coordinator.core;
 
-import dev.millrace.coordinator.core.view.JobStatus;
-import dev.millrace.coordinator.core.model.ModelCluster;
-import dev.millrace.coordinator.core.model.ModelJob;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.millrace.protocol.message.TaskKind;
-import org.junit.jupiter.api.Test;
-import dev.millrace.coordinator.core.view.TimeBreakdown;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+
+import dev.millrace.coordinator.core.model.ModelCluster;
+import dev.millrace.coordinator.core.model.ModelJob;
+import dev.millrace.coordinator.core.view.JobStatus;
+import dev.millrace.coordinator.core.view.TimeBreakdown;
+import dev.millrace.protocol.message.TaskKind;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TimeBreakdownTest {
   private final ModelCluster cluster = ModelCluster.withWorkers(12);
@@ -21,10 +22,14 @@ class TimeBreakdownTest {
     cluster.submitJob(blocker);
     ModelJob job = new ModelJob("job", 120, 12);
     job.reduceCpuMillis = 5_000;
-    job.outcomeEditor = (_, ended) -> {
-      boolean isMap = ended.getAttempt().getKind() == TaskKind.MAP;
-      ended.setBlockedNanos(isMap ? 300_000_000 : 4_000_000_000L).getResultBuilder().putPhaseNanos("sort", isMap ? 200_000_000 : 0);
-    };
+    job.outcomeEditor =
+        (_, ended) -> {
+          boolean isMap = ended.getAttempt().getKind() == TaskKind.MAP;
+          ended
+              .setBlockedNanos(isMap ? 300_000_000 : 4_000_000_000L)
+              .getResultBuilder()
+              .putPhaseNanos("sort", isMap ? 200_000_000 : 0);
+        };
 
     JobStatus status = cluster.runJob(job);
 
@@ -47,7 +52,8 @@ class TimeBreakdownTest {
 
     JobStatus status = cluster.runJob(new ModelJob("job", 240, 0));
 
-    assertThat(status.time().waitingMillis()).isCloseTo(status.summary().elapsedMillis() / 2, within(2_000L));
+    assertThat(status.time().waitingMillis())
+        .isCloseTo(status.summary().elapsedMillis() / 2, within(2_000L));
   }
 
   @Test
@@ -63,11 +69,14 @@ class TimeBreakdownTest {
     TimeBreakdown time = cluster.awaitCommit(job).time();
 
     assertThat(time.computingMillis()).isGreaterThan(20_000);
-    assertThat(time.workers()).singleElement().satisfies(worker -> {
-      assertThat(worker.workerId()).isEqualTo("worker-0");
-      assertThat(worker.lost()).isTrue();
-      assertThat(worker.taskMillis()).isCloseTo(5_500, within(500L));
-    });
+    assertThat(time.workers())
+        .singleElement()
+        .satisfies(
+            worker -> {
+              assertThat(worker.workerId()).isEqualTo("worker-0");
+              assertThat(worker.lost()).isTrue();
+              assertThat(worker.taskMillis()).isCloseTo(5_500, within(500L));
+            });
   }
 
   @ParameterizedTest
@@ -77,10 +86,13 @@ class TimeBreakdownTest {
     ModelJob job = new ModelJob("job", 48, 2);
     job.request.setBackupsEnabled(hasBackups);
 
-    assertThat(cluster.runJob(job).time().workers()).singleElement().satisfies(worker -> {
-      assertThat(worker.workerId()).isEqualTo("worker-0");
-      assertThat(worker.lost()).isFalse();
-      assertThat(worker.taskMillis()).isBetween(hasBackups ? 1_000L : 8_000L, 11_000L);
-    });
+    assertThat(cluster.runJob(job).time().workers())
+        .singleElement()
+        .satisfies(
+            worker -> {
+              assertThat(worker.workerId()).isEqualTo("worker-0");
+              assertThat(worker.lost()).isFalse();
+              assertThat(worker.taskMillis()).isBetween(hasBackups ? 1_000L : 8_000L, 11_000L);
+            });
   }
 }

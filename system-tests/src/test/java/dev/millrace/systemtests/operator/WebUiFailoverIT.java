@@ -1,8 +1,5 @@
 package dev.millrace.systemtests.operator;
 
-import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.protocol.transport.LoopbackPorts;
@@ -19,6 +16,9 @@ import java.security.cert.CertificateFactory;
 import java.util.Base64;
 import java.util.List;
 import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.By;
 import org.openqa.selenium.WebDriverException;
 import org.openqa.selenium.WindowType;
@@ -26,7 +26,9 @@ import org.openqa.selenium.WindowType;
 /** The page follows a new leader, over HTTPS, in a browser that trusts only cluster.crt. */
 @Execution(ExecutionMode.CONCURRENT)
 class WebUiFailoverIT extends WebUiTestBase {
-  @ParameterizedTest @ValueSource(booleans = {false, true}) void followsNewLeaderAndSaysWhatItLacks(boolean leaderHangs) throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void followsNewLeaderAndSaysWhatItLacks(boolean leaderHangs) throws Exception {
     Path keys = directory.resolve("keys");
     Cli.runCommand("keys", "generate", "--dir", keys).requireSuccess();
     startBrowser(
@@ -59,7 +61,11 @@ class WebUiFailoverIT extends WebUiTestBase {
       browser.get(urls.get(0) + "/#/jobs/running");
       waitForText("Waiting for");
 
-      if (leaderHangs) { first.pause(); } else { first.kill(); }
+      if (leaderHangs) {
+        first.pause();
+      } else {
+        first.kill();
+      }
 
       waitForText("only the successful ones are shown");
       assertThat(browser.getCurrentUrl()).isEqualTo(urls.get(1) + "/#/jobs/running");
@@ -71,7 +77,8 @@ class WebUiFailoverIT extends WebUiTestBase {
       waitForText("Workers that have been down since before then are not listed");
       assertThat(Cli.runCommand("status", "ended", connection).stdout()).contains("New leader");
 
-      first.kill(); first.start();
+      first.kill();
+      first.start();
       assertSignOutLeavesNoToken(urls);
     }
   }

@@ -1,12 +1,13 @@
 package dev.millrace.systemtests.operator;
 
-import org.openqa.selenium.By;
-import java.nio.file.Files;
-import org.openqa.selenium.Keys;
-import java.util.List;
-import java.nio.file.Path;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
 
 /** The page of a pipeline that is queued, cancelled, and run again under the same ID. */
 class WebUiPipelineIT extends WebUiTestBase {
@@ -64,7 +65,10 @@ class WebUiPipelineIT extends WebUiTestBase {
       cluster.runCommand(arguments, "--detach").requireSuccess();
       browser.get(cluster.queryJson("ui").get("url").asText());
       waitForText("At risk");
-      assertThat(browser.executeScript("const table = document.querySelector('.table'); return table.scrollWidth - table.clientWidth")).isEqualTo(0L);
+      assertThat(
+              browser.executeScript(
+                  "const table = document.querySelector('.table'); return table.scrollWidth - table.clientWidth"))
+          .isEqualTo(0L);
 
       browser.get(url + "/#/jobs/skewed");
       waitForText("counts Queued");
@@ -77,12 +81,16 @@ class WebUiPipelineIT extends WebUiTestBase {
       Files.createFile(gate);
       cluster.runCommand(arguments).requireSuccess();
       waitForText("Deadline met");
-      assertThat(readText("main")).contains("total Finished 4 1", "Waiting for slots").doesNotContain("was cancelled");
+      assertThat(readText("main"))
+          .contains("total Finished 4 1", "Waiting for slots")
+          .doesNotContain("was cancelled");
       assertThat(readText(".notice.warning")).contains("of stage counts", "hot-key", "60,000");
       assertThat(readText(".partitions .legend")).matches("Stage total.*largest \\d+ B\\.");
       browser.findElement(By.cssSelector(".partitions select")).sendKeys(Keys.HOME);
-      assertThat(readText(".partitions .legend")).matches("Stage counts.*largest [\\d.]+ [KM]iB\\.");
-      assertThat(cluster.runCommand("status", "skewed").stdout()).contains("MET", "of stage counts", "waiting for slots");
+      assertThat(readText(".partitions .legend"))
+          .matches("Stage counts.*largest [\\d.]+ [KM]iB\\.");
+      assertThat(cluster.runCommand("status", "skewed").stdout())
+          .contains("MET", "of stage counts", "waiting for slots");
     }
   }
 }

@@ -17,7 +17,13 @@ public sealed interface StorageResult {
    * The {@code result} of an operation that lists the input, and a test of whether replacing an
    * output URI can change it.
    */
-  record Listed(StorageResult result, Predicate<String> isAffectedBy) implements StorageResult {}
+  record Listed(StorageResult result, Predicate<String> isAffectedBy) implements StorageResult {
+    /** Omits the predicate, whose identity hash would differ between traces of one seed. */
+    @Override
+    public String toString() {
+      return "Listed[result=" + result + "]";
+    }
+  }
 
   /** The first difference between storage and an earlier job. */
   record Compared(Difference difference) implements StorageResult {}

@@ -6,9 +6,9 @@ public interface GraphListener {
   default void onJobChanged(Job job) {}
 
   /** The attempt has ended. A result of it is not recorded yet. */
-default void onAttemptEnded(Attempt attempt) {}
+  default void onAttemptEnded(Attempt attempt) {}
 
-/** The job has been defined on a worker. */
+  /** The job has been defined on a worker. */
   default void onWorkerJoined(JobWorker jobWorker) {}
 
   /** The worker's first reducer of the job has started to fetch, or its last one has stopped. */

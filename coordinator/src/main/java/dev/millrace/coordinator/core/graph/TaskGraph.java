@@ -277,7 +277,7 @@ public final class TaskGraph {
     }
     attempt.getJob().getTally().countEnd(attempt);
     tally.countEnd(attempt);
-listeners.forEach(listener -> listener.onAttemptEnded(attempt));
+    listeners.forEach(listener -> listener.onAttemptEnded(attempt));
     if (state == AttemptState.FAILED) {
       attempt.getJob().getTimeline().addFailure(attempt);
     }

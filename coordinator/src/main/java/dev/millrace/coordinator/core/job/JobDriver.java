@@ -283,10 +283,13 @@ final class JobDriver implements JobListener {
   }
 
   private JobTotals.Builder buildLedgerTotals() {
-return ledger.buildTotals().putAllMilestoneMillis(milestoneMillis).setTimes(scheduler.getTimes(ledger));
-}
+    return ledger
+        .buildTotals()
+        .putAllMilestoneMillis(milestoneMillis)
+        .setTimes(scheduler.getTimes(ledger));
+  }
 
-/** Returns the storage error that the job is waiting on. */
+  /** Returns the storage error that the job is waiting on. */
   @Nullable String getStorageOutage() {
     return tombstoneFailure != null ? tombstoneFailure : storage.getOutage();
   }

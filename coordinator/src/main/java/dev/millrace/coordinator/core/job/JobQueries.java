@@ -1,23 +1,20 @@
 package dev.millrace.coordinator.core.job;
 
-import dev.millrace.coordinator.core.view.DeadlineState;
-import dev.millrace.coordinator.core.scheduling.EndEstimate;
-import java.util.Optional;
 import dev.millrace.coordinator.core.event.Command;
 import dev.millrace.coordinator.core.event.RejectionReason;
 import dev.millrace.coordinator.core.event.RequestRejectedException;
+import dev.millrace.coordinator.core.scheduling.EndEstimate;
 import dev.millrace.coordinator.core.scheduling.JobActivity;
 import dev.millrace.coordinator.core.state.DurableState;
 import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
-import dev.millrace.coordinator.core.state.PartitionSkew;
 import dev.millrace.coordinator.core.view.DataTotals;
+import dev.millrace.coordinator.core.view.DeadlineState;
 import dev.millrace.coordinator.core.view.JobReport;
 import dev.millrace.coordinator.core.view.JobState;
 import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.coordinator.core.view.JobSummary;
-import dev.millrace.coordinator.core.view.PartitionView;
 import dev.millrace.coordinator.core.view.TaskCounts;
 import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.log.JobSubmitted;
@@ -28,6 +25,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -125,7 +123,11 @@ public final class JobQueries {
   }
 
   private static JobStatus buildEndedStatus(JobEnded job, JobActivity activity) {
-Optional<PartitionSummary> largest = job.getSubmission().getPlan().hasPipeline() ? Optional.empty() : job.getPartitionsList().stream().max(Comparator.comparingLong(PipelineProgress::getShuffleBytes));
+    Optional<PartitionSummary> largest =
+        job.getSubmission().getPlan().hasPipeline()
+            ? Optional.empty()
+            : job.getPartitionsList().stream()
+                .max(Comparator.comparingLong(PipelineProgress::getShuffleBytes));
     String badRecordsUri =
         job.getCommitted() && job.getTotals().getBadRecords() > 0
             ? job.getSubmission().getPlan().getBadRecordsUri()
@@ -179,15 +181,23 @@ Optional<PartitionSummary> largest = job.getSubmission().getPlan().hasPipeline()
     JobRequest request = ledger.getRequest();
     PipelineProgress pipeline = driver.pipeline;
     JobState jobState =
-        activity.attempts().started() == 0 && activity.maps().finished() == 0 && !pipeline.hasFinishedStages()
+        activity.attempts().started() == 0
+                && activity.maps().finished() == 0
+                && !pipeline.hasFinishedStages()
             ? JobState.QUEUED
             : JobState.RUNNING;
     long nowMillis = clock.getEpochMillis();
     long submitMillis = ledger.getSubmission().getSubmitEpochMillis();
-boolean isStorageStalled = driver.getStorageOutage() != null || outbox.getLogStallMillis() >= REPORTED_LOG_STALL_MILLIS;
-EndEstimate end = isStorageStalled ? null : activity.end();
-EndEstimate shownEnd = end != null && end.isBounded() ? end : null;
-DeadlineState deadlineState = request.hasDeadlineEpochMillis() ? classifyDeadline(request.getDeadlineEpochMillis(), end, isStorageStalled || activity.isStalled()) : null;
+    boolean isStorageStalled =
+        driver.getStorageOutage() != null
+            || outbox.getLogStallMillis() >= REPORTED_LOG_STALL_MILLIS;
+    EndEstimate end = isStorageStalled ? null : activity.end();
+    EndEstimate shownEnd = end != null && end.isBounded() ? end : null;
+    DeadlineState deadlineState =
+        request.hasDeadlineEpochMillis()
+            ? classifyDeadline(
+                request.getDeadlineEpochMillis(), end, isStorageStalled || activity.isStalled())
+            : null;
     return new JobSummary(
         request.getJobId(),
         request.getName(),
@@ -202,31 +212,43 @@ DeadlineState deadlineState = request.hasDeadlineEpochMillis() ? classifyDeadlin
         null,
         Math.max(0, nowMillis - submitMillis),
         getDeadline(request),
-shownEnd == null ? null : shownEnd.expectedEpochMillis(), shownEnd == null ? null : shownEnd.earliestEpochMillis(), shownEnd == null ? null : shownEnd.latestEpochMillis(), deadlineState,
-deadlineState == DeadlineState.AT_RISK || deadlineState == DeadlineState.MISSED,
+        shownEnd == null ? null : shownEnd.expectedEpochMillis(),
+        shownEnd == null ? null : shownEnd.earliestEpochMillis(),
+        shownEnd == null ? null : shownEnd.latestEpochMillis(),
+        deadlineState,
+        deadlineState == DeadlineState.AT_RISK || deadlineState == DeadlineState.MISSED,
         explainWait(driver, activity),
         null,
         false);
   }
 
-  private DeadlineState classifyDeadline(long deadlineEpochMillis, @Nullable EndEstimate end, boolean isStalled) {
-if (clock.getEpochMillis() > deadlineEpochMillis) { return DeadlineState.MISSED; }
-if (end == null ? isStalled : end.expectedEpochMillis() > deadlineEpochMillis) { return DeadlineState.AT_RISK; }
-return end != null && end.isBounded() ? DeadlineState.ON_TRACK : DeadlineState.UNKNOWN;
-}
+  private DeadlineState classifyDeadline(
+      long deadlineEpochMillis, @Nullable EndEstimate end, boolean isStalled) {
+    if (clock.getEpochMillis() > deadlineEpochMillis) {
+      return DeadlineState.MISSED;
+    }
+    if (end == null ? isStalled : end.expectedEpochMillis() > deadlineEpochMillis) {
+      return DeadlineState.AT_RISK;
+    }
+    return end != null && end.isBounded() ? DeadlineState.ON_TRACK : DeadlineState.UNKNOWN;
+  }
 
-private static @Nullable DeadlineState classifyEndedJob(JobEnded job) {
-JobRequest request = job.getSubmission().getRequest();
-if (!request.hasDeadlineEpochMillis() || isCancelled(job)) { return null; }
-if (job.getEndEpochMillis() > request.getDeadlineEpochMillis()) { return DeadlineState.MISSED; }
-return job.getCommitted() ? DeadlineState.MET : null;
-}
+  private static @Nullable DeadlineState classifyEndedJob(JobEnded job) {
+    JobRequest request = job.getSubmission().getRequest();
+    if (!request.hasDeadlineEpochMillis() || isCancelled(job)) {
+      return null;
+    }
+    if (job.getEndEpochMillis() > request.getDeadlineEpochMillis()) {
+      return DeadlineState.MISSED;
+    }
+    return job.getCommitted() ? DeadlineState.MET : null;
+  }
 
-private static boolean isCancelled(JobEnded job) {
-return !job.getCommitted() && job.getFailure().startsWith(JobSummary.CANCELLATION_PREFIX);
-}
+  private static boolean isCancelled(JobEnded job) {
+    return !job.getCommitted() && job.getFailure().startsWith(JobSummary.CANCELLATION_PREFIX);
+  }
 
-private @Nullable String explainWait(JobDriver driver, JobActivity activity) {
+  private @Nullable String explainWait(JobDriver driver, JobActivity activity) {
     if (driver.getStorageOutage() != null) {
       return "storage, which is unavailable: " + driver.getStorageOutage();
     }
@@ -264,7 +286,10 @@ private @Nullable String explainWait(JobDriver driver, JobActivity activity) {
         Math.max(0, job.getEndEpochMillis() - submitMillis),
         getDeadline(request),
         null,
-        null, null, classifyEndedJob(job), classifyEndedJob(job) == DeadlineState.MISSED,
+        null,
+        null,
+        classifyEndedJob(job),
+        classifyEndedJob(job) == DeadlineState.MISSED,
         null,
         job.getCommitted() ? null : job.getFailure(),
         isCancelled(job));
@@ -299,13 +324,16 @@ private @Nullable String explainWait(JobDriver driver, JobActivity activity) {
     totals.getMilestoneMillisMap().entrySet().stream()
         .sorted(Map.Entry.comparingByValue())
         .forEachOrdered(entry -> milestoneMillis.put(entry.getKey(), entry.getValue()));
-var pipeline = new PipelineProgress(submission);
+    var pipeline = new PipelineProgress(submission);
     return new JobStatus(
         summary,
         data,
         activity.attempts(),
         new TreeMap<>(totals.getCountersMap()),
-        TimeBreakdowns.buildBreakdown(pipeline.listTotals(totals), summary.elapsedMillis()), phaseMillis, milestoneMillis, pipeline.findSkewedPartition(totals, largest).map(JobReports::toView).orElse(null),
+        TimeBreakdowns.buildBreakdown(pipeline.listTotals(totals), summary.elapsedMillis()),
+        phaseMillis,
+        milestoneMillis,
+        pipeline.findSkewedPartition(totals, largest).map(JobReports::toView).orElse(null),
         badRecordsUri,
         List.copyOf(totals.getWarningsList()),
         activity.recentFailures(),
@@ -316,6 +344,4 @@ var pipeline = new PipelineProgress(submission);
   private static @Nullable Long getDeadline(JobRequest request) {
     return request.hasDeadlineEpochMillis() ? request.getDeadlineEpochMillis() : null;
   }
-
-  
 }

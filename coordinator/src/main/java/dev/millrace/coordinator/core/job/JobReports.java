@@ -59,7 +59,8 @@ final class JobReports {
         reduce.getConsumed().getRecordCount(),
         reduce.getKeyCount(),
         reduce.getHeaviestKey(),
-        reduce.getHeaviestKeyRecords(), partition.getStage().isEmpty() ? null : partition.getStage());
+        reduce.getHeaviestKeyRecords(),
+        partition.getStage().isEmpty() ? null : partition.getStage());
   }
 
   private static OutputFileView toFileView(int taskIndex, StagedFile file) {

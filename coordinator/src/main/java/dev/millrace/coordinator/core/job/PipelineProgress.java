@@ -1,13 +1,11 @@
 package dev.millrace.coordinator.core.job;
 
-import java.util.Comparator;
-import dev.millrace.coordinator.core.view.JobSummary;
-import java.util.Optional;
-import dev.millrace.coordinator.core.state.PartitionSkew;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.millrace.coordinator.core.state.JobLedger;
+import dev.millrace.coordinator.core.state.PartitionSkew;
+import dev.millrace.coordinator.core.view.JobSummary;
 import dev.millrace.coordinator.core.view.StageState;
 import dev.millrace.coordinator.core.view.StageView;
 import dev.millrace.coordinator.core.view.TaskCounts;
@@ -22,8 +20,10 @@ import dev.millrace.protocol.message.StagedFile;
 import dev.millrace.storage.Backfill;
 import dev.millrace.storage.pipeline.StageLayout;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.ToIntFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -63,8 +63,12 @@ record PipelineProgress(JobSubmitted submission) {
     FinishedStage.Builder stage =
         FinishedStage.newBuilder().setJob(ledger.getKey()).setEndEpochMillis(endEpochMillis);
     String name = requireNonNull(findStageName());
-ledger.findLargestPartition().ifPresent(largest -> stage.setLargestPartition(largest.toBuilder().clearOutputs().setStage(name)));
-for (PartitionSummary partition : JobReports.listPartitions(ledger)) {
+    ledger
+        .findLargestPartition()
+        .ifPresent(
+            largest ->
+                stage.setLargestPartition(largest.toBuilder().clearOutputs().setStage(name)));
+    for (PartitionSummary partition : JobReports.listPartitions(ledger)) {
       PartitionSummary.Builder published = partition.toBuilder().clearOutputs().setStage(name);
       for (StagedFile file : partition.getOutputsList()) {
         if (file.getPath().startsWith(ROW_PREFIX)) {
@@ -171,32 +175,50 @@ for (PartitionSummary partition : JobReports.listPartitions(ledger)) {
     return trimmed.build();
   }
 
-/** Returns the totals of the finished stages, and then {@code totals}. */
-List<JobTotals> listTotals(JobTotals totals) {
-return Stream.concat(streamStages().map(FinishedStage::getTotals), Stream.of(totals)).toList();
-}
+  /** Returns the totals of the finished stages, and then {@code totals}. */
+  List<JobTotals> listTotals(JobTotals totals) {
+    return Stream.concat(streamStages().map(FinishedStage::getTotals), Stream.of(totals)).toList();
+  }
 
-/**
- * Returns the largest partition that is skewed within its stage.
- *
- * @param totals of the whole job
- * @param largest the largest finished partition of the ledger
- */
-Optional<PartitionSummary> findSkewedPartition(JobTotals totals, Optional<PartitionSummary> largest) {
-long shuffleBytes = subtractStages(totals, stage -> stage.getProduced().getByteCount());
-int reducerCount = (int) subtractStages(totals, JobTotals::getReducerCount);
-Stream<PartitionSummary> current = largest.stream().filter(partition -> PartitionSkew.isSkewed(getShuffleBytes(partition), shuffleBytes, reducerCount))
-  .map(partition -> partition.toBuilder().setStage(requireNonNullElse(findStageName(), "")).build());
-Stream<PartitionSummary> finished = streamStages().filter(stage -> PartitionSkew.isSkewed(getShuffleBytes(stage.getLargestPartition()), stage.getTotals().getProduced().getByteCount(), stage.getTotals().getReducerCount())).map(FinishedStage::getLargestPartition);
-return Stream.concat(finished, current).max(Comparator.comparingLong(PipelineProgress::getShuffleBytes));
-}
+  /**
+   * Returns the largest partition that is skewed within its stage.
+   *
+   * @param totals of the whole job
+   * @param largest the largest finished partition of the ledger
+   */
+  Optional<PartitionSummary> findSkewedPartition(
+      JobTotals totals, Optional<PartitionSummary> largest) {
+    long shuffleBytes = subtractStages(totals, stage -> stage.getProduced().getByteCount());
+    int reducerCount = (int) subtractStages(totals, JobTotals::getReducerCount);
+    Stream<PartitionSummary> current =
+        largest.stream()
+            .filter(
+                partition ->
+                    PartitionSkew.isSkewed(getShuffleBytes(partition), shuffleBytes, reducerCount))
+            .map(
+                partition ->
+                    partition.toBuilder()
+                        .setStage(requireNonNullElse(findStageName(), ""))
+                        .build());
+    Stream<PartitionSummary> finished =
+        streamStages()
+            .filter(
+                stage ->
+                    PartitionSkew.isSkewed(
+                        getShuffleBytes(stage.getLargestPartition()),
+                        stage.getTotals().getProduced().getByteCount(),
+                        stage.getTotals().getReducerCount()))
+            .map(FinishedStage::getLargestPartition);
+    return Stream.concat(finished, current)
+        .max(Comparator.comparingLong(PipelineProgress::getShuffleBytes));
+  }
 
-static long getShuffleBytes(PartitionSummary partition) {
-return partition.getReduce().getConsumed().getByteCount();
-}
+  static long getShuffleBytes(PartitionSummary partition) {
+    return partition.getReduce().getConsumed().getByteCount();
+  }
 
-/** Lists the stages of {@code job}, whose {@code totals} include the finished ones. */
-List<StageView> listStages(JobSummary job, JobTotals totals) {
+  /** Lists the stages of {@code job}, whose {@code totals} include the finished ones. */
+  List<StageView> listStages(JobSummary job, JobTotals totals) {
     List<StageView> views = new ArrayList<>();
     long startMillis = 0;
     for (FinishedStage stage : getPlan().getFinishedStagesList()) {
@@ -212,27 +234,41 @@ List<StageView> listStages(JobSummary job, JobTotals totals) {
               Math.max(0, endMillis - startMillis)));
       startMillis = endMillis;
     }
-String currentName = findStageName();
-if (currentName != null) {
-views.add(new StageView(currentName, getCurrentState(job, totals), (int) subtractStages(totals, JobTotals::getMapCount), (int) subtractStages(totals, JobTotals::getReducerCount), subtractStages(totals, JobTotals::getInputRecords), null, Math.max(0, job.elapsedMillis() - startMillis)));
-}
-while (views.size() < getPlan().getStageNamesCount()) {
-views.add(new StageView(getPlan().getStageNames(views.size()), StageState.PENDING, 0, 0, 0, null, 0));
-}
-return views;
-}
+    String currentName = findStageName();
+    if (currentName != null) {
+      views.add(
+          new StageView(
+              currentName,
+              getCurrentState(job, totals),
+              (int) subtractStages(totals, JobTotals::getMapCount),
+              (int) subtractStages(totals, JobTotals::getReducerCount),
+              subtractStages(totals, JobTotals::getInputRecords),
+              null,
+              Math.max(0, job.elapsedMillis() - startMillis)));
+    }
+    while (views.size() < getPlan().getStageNamesCount()) {
+      views.add(
+          new StageView(
+              getPlan().getStageNames(views.size()), StageState.PENDING, 0, 0, 0, null, 0));
+    }
+    return views;
+  }
 
-private StageState getCurrentState(JobSummary job, JobTotals totals) {
-if (job.state().isTerminal()) {
-return job.cancelled() ? StageState.CANCELLED : StageState.FAILED;
-}
-return job.maps().running() + job.reduces().running() == 0 && subtractStages(totals, JobTotals::getFinishedMapCount) == 0 ? StageState.QUEUED : StageState.RUNNING;
-}
+  private StageState getCurrentState(JobSummary job, JobTotals totals) {
+    if (job.state().isTerminal()) {
+      return job.cancelled() ? StageState.CANCELLED : StageState.FAILED;
+    }
+    return job.maps().running() + job.reduces().running() == 0
+            && subtractStages(totals, JobTotals::getFinishedMapCount) == 0
+        ? StageState.QUEUED
+        : StageState.RUNNING;
+  }
 
-/** Returns the ledger's part of a count in the job's {@code totals}. */
-private long subtractStages(JobTotals totals, ToLongFunction<JobTotals> getCount) {
-return getCount.applyAsLong(totals) - streamStages().map(FinishedStage::getTotals).mapToLong(getCount).sum();
-}
+  /** Returns the ledger's part of a count in the job's {@code totals}. */
+  private long subtractStages(JobTotals totals, ToLongFunction<JobTotals> getCount) {
+    return getCount.applyAsLong(totals)
+        - streamStages().map(FinishedStage::getTotals).mapToLong(getCount).sum();
+  }
 
   private PipelinePlan getPlan() {
     return submission.getPlan().getPipeline();

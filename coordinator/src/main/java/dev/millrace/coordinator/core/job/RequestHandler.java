@@ -1,6 +1,5 @@
 package dev.millrace.coordinator.core.job;
 
-import dev.millrace.coordinator.core.view.DeadlineState;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.coordinator.core.event.Caller;
@@ -15,6 +14,7 @@ import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.coordinator.core.view.ClusterMetrics;
+import dev.millrace.coordinator.core.view.DeadlineState;
 import dev.millrace.coordinator.core.view.JobState;
 import dev.millrace.coordinator.core.view.JobSummary;
 import dev.millrace.coordinator.core.view.WorkerView;
@@ -199,7 +199,10 @@ public final class RequestHandler {
         cluster.busySlots(),
         queuedCount,
         jobs.size() - queuedCount,
-        atRiskCount, (int) jobs.stream().filter(job -> job.deadlineState() == DeadlineState.ON_TRACK).count(), (int) jobs.stream().filter(job -> job.deadlineState() == DeadlineState.MISSED).count(), cluster.pendingTasks(),
+        atRiskCount,
+        (int) jobs.stream().filter(job -> job.deadlineState() == DeadlineState.ON_TRACK).count(),
+        (int) jobs.stream().filter(job -> job.deadlineState() == DeadlineState.MISSED).count(),
+        cluster.pendingTasks(),
         outbox.getLogStallMillis(),
         registry.getSubmittedCount(),
         registry.getCommittedCount(),

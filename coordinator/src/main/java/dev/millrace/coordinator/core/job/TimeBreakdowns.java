@@ -1,18 +1,18 @@
 package dev.millrace.coordinator.core.job;
 
+import dev.millrace.coordinator.core.scheduling.TimeRecorder;
+import dev.millrace.coordinator.core.view.TimeBreakdown;
+import dev.millrace.coordinator.core.view.TimeBreakdown.WorkerCostView;
 import dev.millrace.protocol.log.JobTimes;
 import dev.millrace.protocol.log.JobTotals;
+import dev.millrace.protocol.log.StepTimes;
+import dev.millrace.protocol.log.WorkerCost;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.millrace.protocol.log.StepTimes;
-import java.util.stream.Stream;
-import dev.millrace.coordinator.core.view.TimeBreakdown;
 import java.util.TreeMap;
-import dev.millrace.protocol.log.WorkerCost;
-import dev.millrace.coordinator.core.scheduling.TimeRecorder;
-import dev.millrace.coordinator.core.view.TimeBreakdown.WorkerCostView;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Divides a job's elapsed time according to its recorded times. */
 final class TimeBreakdowns {
@@ -26,11 +26,13 @@ final class TimeBreakdowns {
     List<JobTimes> times = ledgers.stream().map(JobTotals::getTimes).toList();
     long readingMillis = sumWallMillis(times, StepTimes::getReadingMillis);
     long computingMillis =
-        sumWallMillis(times, step -> TimeRecorder.sumTaskMillis(step) == 0 ? 1 : step.getComputingMillis());
+        sumWallMillis(
+            times, step -> TimeRecorder.sumTaskMillis(step) == 0 ? 1 : step.getComputingMillis());
     long shufflingMillis = sumWallMillis(times, StepTimes::getShufflingMillis);
     long writingMillis = sumWallMillis(times, StepTimes::getWritingMillis);
     long committingMillis = times.stream().mapToLong(JobTimes::getCommittingMillis).sum();
-    long activeMillis = readingMillis + computingMillis + shufflingMillis + writingMillis + committingMillis;
+    long activeMillis =
+        readingMillis + computingMillis + shufflingMillis + writingMillis + committingMillis;
     return new TimeBreakdown(
         Math.max(0, elapsedMillis - activeMillis),
         readingMillis,
@@ -57,10 +59,18 @@ final class TimeBreakdowns {
   private static List<WorkerCostView> listWorkerCosts(List<JobTimes> times) {
     Map<String, WorkerCost> costsById = new TreeMap<>();
     for (JobTimes ledger : times) {
-      ledger.getWorkersList().forEach(cost -> costsById.merge(cost.getWorkerId(), cost, TimeRecorder::addCosts));
+      ledger
+          .getWorkersList()
+          .forEach(cost -> costsById.merge(cost.getWorkerId(), cost, TimeRecorder::addCosts));
     }
     return TimeRecorder.listHighestCosts(costsById.values()).stream()
-        .map(cost -> new WorkerCostView(cost.getWorkerId(), cost.getIsLost(), cost.getAttemptCount(), cost.getTaskMillis()))
+        .map(
+            cost ->
+                new WorkerCostView(
+                    cost.getWorkerId(),
+                    cost.getIsLost(),
+                    cost.getAttemptCount(),
+                    cost.getTaskMillis()))
         .toList();
   }
 }

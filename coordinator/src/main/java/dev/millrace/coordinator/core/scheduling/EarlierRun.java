@@ -1,17 +1,18 @@
 package dev.millrace.coordinator.core.scheduling;
 
-import java.util.Comparator;
+import dev.millrace.coordinator.core.state.JobHistory;
+import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.protocol.log.FinishedStage;
 import dev.millrace.protocol.log.InputFileSummary;
 import dev.millrace.protocol.log.JobEnded;
-import dev.millrace.coordinator.core.state.JobHistory;
-import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.protocol.log.JobPlan;
-import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.protocol.log.JobTotals;
+import dev.millrace.protocol.message.JobRequest;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+
 /**
  * A committed job with the same user, name and stage names as an active one.
  *
@@ -25,7 +26,9 @@ record EarlierRun(List<JobTotals> ledgers, double scale) {
   static Optional<EarlierRun> findTypicalRun(JobLedger job, JobHistory history) {
     double inputBytes = countInputBytes(job.getPlan(), job.getPlannedInputBytes());
     List<EarlierRun> runs =
-        Stream.concat(history.getJobsById().values().stream(), Stream.ofNullable(history.findEarlierCommit(job.getId())))
+        Stream.concat(
+                history.getJobsById().values().stream(),
+                Stream.ofNullable(history.findEarlierCommit(job.getId())))
             .filter(ended -> isRunOf(ended, job))
             .sorted(Comparator.comparingLong(JobEnded::getEndEpochMillis).reversed())
             .limit(COMPARED_RUN_COUNT)
@@ -41,15 +44,25 @@ record EarlierRun(List<JobTotals> ledgers, double scale) {
         && request.getName().equals(job.getRequest().getName())
         && request.getUser().equals(job.getRequest().getUser())
         && ended.getCommitted()
-        && ended.getTotals().hasTimes() && ended.getSubmission().getPlan().getPipeline().getFinishedStagesCount() == job.getPlan().getPipeline().getStageNamesCount()
+        && ended.getTotals().hasTimes()
+        && ended.getSubmission().getPlan().getPipeline().getFinishedStagesCount()
+            == job.getPlan().getPipeline().getStageNamesCount()
         && ended.getTotals().getPlannedInputBytes() > 0
-        && ended.getSubmission().getPlan().getPipeline().getStageNamesList().equals(job.getPlan().getPipeline().getStageNamesList());
+        && ended
+            .getSubmission()
+            .getPlan()
+            .getPipeline()
+            .getStageNamesList()
+            .equals(job.getPlan().getPipeline().getStageNamesList());
   }
 
   private static EarlierRun scaleRun(JobEnded ended, double inputBytes) {
     JobPlan plan = ended.getSubmission().getPlan();
     return new EarlierRun(
-        Stream.concat(plan.getPipeline().getFinishedStagesList().stream().map(FinishedStage::getTotals), Stream.of(ended.getTotals())).toList(),
+        Stream.concat(
+                plan.getPipeline().getFinishedStagesList().stream().map(FinishedStage::getTotals),
+                Stream.of(ended.getTotals()))
+            .toList(),
         inputBytes / countInputBytes(plan, ended.getTotals().getPlannedInputBytes()));
   }
 
@@ -57,7 +70,9 @@ record EarlierRun(List<JobTotals> ledgers, double scale) {
   private static double countInputBytes(JobPlan plan, long plannedBytes) {
     long byteCount =
         plan.hasPipeline()
-            ? plan.getPipeline().getInputFilesList().stream().mapToLong(InputFileSummary::getLength).sum()
+            ? plan.getPipeline().getInputFilesList().stream()
+                .mapToLong(InputFileSummary::getLength)
+                .sum()
             : plannedBytes;
     return (double) Math.max(1, byteCount);
   }

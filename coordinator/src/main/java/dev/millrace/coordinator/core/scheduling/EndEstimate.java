@@ -5,4 +5,8 @@ package dev.millrace.coordinator.core.scheduling;
  *
  * @param isBounded false while one of its last attempts hangs, so that it may end arbitrarily later
  */
-public record EndEstimate(long earliestEpochMillis, long expectedEpochMillis, long latestEpochMillis, boolean isBounded) {}
+public record EndEstimate(
+    long earliestEpochMillis,
+    long expectedEpochMillis,
+    long latestEpochMillis,
+    boolean isBounded) {}

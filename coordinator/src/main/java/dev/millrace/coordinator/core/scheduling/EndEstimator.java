@@ -1,18 +1,18 @@
 package dev.millrace.coordinator.core.scheduling;
 
-import java.util.stream.Collectors;
-import dev.millrace.protocol.log.JobTimes;
 import dev.millrace.coordinator.core.cluster.Cluster;
-import java.util.HashMap;
 import dev.millrace.coordinator.core.graph.Job;
-import dev.millrace.coordinator.core.state.JobHistory;
-import java.util.List;
-import dev.millrace.coordinator.core.state.LogicalClock;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.scheduling.ShareSimulation.Demand;
+import dev.millrace.coordinator.core.state.JobHistory;
+import dev.millrace.coordinator.core.state.LogicalClock;
+import dev.millrace.protocol.log.JobTimes;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Estimates the ends of all active jobs together. See {@code journal/end-estimates.md}. */
 final class EndEstimator {
@@ -27,7 +27,7 @@ final class EndEstimator {
 
   private static final long SAMPLE_INTERVAL_MILLIS = 1_000;
 
-private record Forecast(Job job, RemainingWork work, Demand demand) {}
+  private record Forecast(Job job, RemainingWork work, Demand demand) {}
 
   private final JobHistory history;
   private final LogicalClock clock;
@@ -38,20 +38,28 @@ private record Forecast(Job job, RemainingWork work, Demand demand) {}
   private final Map<Job, Optional<EarlierRun>> earlierRuns = new HashMap<>();
   private final Map<Job, EndEstimate> estimates = new HashMap<>();
   private final ShareWeights weights;
-private long expiryEpochMillis;
-private long lastSampleMillis;
+  private long expiryEpochMillis;
+  private long lastSampleMillis;
 
-  EndEstimator(JobHistory history, LogicalClock clock, Cluster cluster, TaskGraph graph, JobQueue queue, TimeRecorder times) {
+  EndEstimator(
+      JobHistory history,
+      LogicalClock clock,
+      Cluster cluster,
+      TaskGraph graph,
+      JobQueue queue,
+      TimeRecorder times) {
     this.history = history;
     this.clock = clock;
     this.cluster = cluster;
     this.graph = graph;
     this.queue = queue;
     this.times = times;
-weights = new ShareWeights(times);
+    weights = new ShareWeights(times);
   }
 
-  /** Returns null while nothing is known of the job's tasks, or of those that it has to wait for. */
+  /**
+   * Returns null while nothing is known of the job's tasks, or of those that it has to wait for.
+   */
   @Nullable EndEstimate estimateEnd(Job job) {
     if (!job.isRemoved() && clock.getEpochMillis() > expiryEpochMillis) {
       updateEstimates();
@@ -60,55 +68,72 @@ weights = new ShareWeights(times);
   }
 
   void sampleSharesIfDue() {
-if (clock.getActiveMillis() - lastSampleMillis >= SAMPLE_INTERVAL_MILLIS) {
-lastSampleMillis = clock.getActiveMillis();
-graph.listJobs().stream().collect(Collectors.groupingBy(job -> Map.entry(getRank(job), getUser(job)))).values().forEach(weights::samplePeers);
-}
-}
+    if (clock.getActiveMillis() - lastSampleMillis >= SAMPLE_INTERVAL_MILLIS) {
+      lastSampleMillis = clock.getActiveMillis();
+      graph.listJobs().stream()
+          .collect(Collectors.groupingBy(job -> Map.entry(getRank(job), getUser(job))))
+          .values()
+          .forEach(weights::samplePeers);
+    }
+  }
 
-void removeJob(Job job) {
-weights.removeJob(job);
+  void removeJob(Job job) {
+    weights.removeJob(job);
     earlierRuns.remove(job);
     estimates.remove(job);
   }
 
   private void updateEstimates() {
     List<Forecast> forecasts = graph.listJobs().stream().map(this::createForecast).toList();
-    ShareSimulation.simulateJobs(forecasts.stream().map(Forecast::demand).toList(), cluster.getSlotCount());
+    ShareSimulation.simulateJobs(
+        forecasts.stream().map(Forecast::demand).toList(), cluster.getSlotCount());
     long nowMillis = clock.getEpochMillis();
-    expiryEpochMillis = nowMillis + Math.min(MAX_REUSE_MILLIS, (long) forecasts.size() * forecasts.size() / REUSE_DIVISOR);
+    expiryEpochMillis =
+        nowMillis
+            + Math.min(
+                MAX_REUSE_MILLIS, (long) forecasts.size() * forecasts.size() / REUSE_DIVISOR);
     estimates.clear();
     for (Forecast forecast : forecasts) {
       double totalMillis = forecast.demand().getEndMillis();
-if (Double.isFinite(totalMillis)) {
-        double assumedMillis = totalMillis * forecast.work().computeAssumedFraction(cluster.getSlotCount());
+      if (Double.isFinite(totalMillis)) {
+        double assumedMillis =
+            totalMillis * forecast.work().computeAssumedFraction(cluster.getSlotCount());
         double measuredMillis = totalMillis - assumedMillis;
         estimates.put(
             forecast.job(),
             new EndEstimate(
                 nowMillis + Math.round(measuredMillis / MEASURED_ERROR_FACTOR),
                 nowMillis + Math.round(totalMillis),
-                nowMillis + Math.round(measuredMillis * MEASURED_ERROR_FACTOR + assumedMillis * ASSUMED_ERROR_FACTOR),
+                nowMillis
+                    + Math.round(
+                        measuredMillis * MEASURED_ERROR_FACTOR
+                            + assumedMillis * ASSUMED_ERROR_FACTOR),
                 !forecast.work().hasHungAttempt()));
       }
     }
   }
 
   private Forecast createForecast(Job job) {
-    EarlierRun earlierRun = earlierRuns.computeIfAbsent(job, _ -> EarlierRun.findTypicalRun(job.getLedger(), history)).orElse(null);
-JobTimes jobTimes = times.getTimes(job);
-var work = new RemainingWork(job, jobTimes, earlierRun, clock.getActiveMillis());
-double weight = weights.computeWeight(job, jobTimes.getMaps());
-return new Forecast(job, work, new Demand(getRank(job), getUser(job), weight, work.getSteps()));
-}
+    EarlierRun earlierRun =
+        earlierRuns
+            .computeIfAbsent(job, _ -> EarlierRun.findTypicalRun(job.getLedger(), history))
+            .orElse(null);
+    JobTimes jobTimes = times.getTimes(job);
+    var work = new RemainingWork(job, jobTimes, earlierRun, clock.getActiveMillis());
+    double weight = weights.computeWeight(job, jobTimes.getMaps());
+    return new Forecast(job, work, new Demand(getRank(job), getUser(job), weight, work.getSteps()));
+  }
 
-private int getRank(Job job) {
+  private int getRank(Job job) {
     JobQueue.Entry entry = queue.findEntry(job);
-    boolean runsInQuota = entry != null && entry.usesQuota() && job.getMaps().getPending().isEmpty();
-    return runsInQuota ? Integer.MAX_VALUE : 2 * job.getLedger().getPriority() + (queue.isUrgent(job) ? 1 : 0);
-    }
+    boolean runsInQuota =
+        entry != null && entry.usesQuota() && job.getMaps().getPending().isEmpty();
+    return runsInQuota
+        ? Integer.MAX_VALUE
+        : 2 * job.getLedger().getPriority() + (queue.isUrgent(job) ? 1 : 0);
+  }
 
-private static String getUser(Job job) {
-return job.getLedger().getRequest().getUser();
+  private static String getUser(Job job) {
+    return job.getLedger().getRequest().getUser();
   }
 }

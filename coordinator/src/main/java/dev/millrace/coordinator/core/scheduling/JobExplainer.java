@@ -14,7 +14,6 @@ import dev.millrace.coordinator.core.view.UnfinishedPartition;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Locale;
-import org.jspecify.annotations.Nullable;
 
 /** Estimates a job's progress and says what it is waiting for. */
 final class JobExplainer {
@@ -25,15 +24,19 @@ final class JobExplainer {
   private final Cluster cluster;
   private final TaskGraph graph;
   private final FetchFailurePolicy fetchFailures;
-private final EndEstimator ends;
+  private final EndEstimator ends;
 
   JobExplainer(
-      LogicalClock clock, Cluster cluster, TaskGraph graph, FetchFailurePolicy fetchFailures, EndEstimator ends) {
+      LogicalClock clock,
+      Cluster cluster,
+      TaskGraph graph,
+      FetchFailurePolicy fetchFailures,
+      EndEstimator ends) {
     this.clock = clock;
     this.cluster = cluster;
     this.graph = graph;
     this.fetchFailures = fetchFailures;
-this.ends = ends;
+    this.ends = ends;
   }
 
   JobActivity describeJob(Job job) {
@@ -53,18 +56,19 @@ this.ends = ends;
         job.getTimeline().listRecentFailures());
   }
 
-/** Returns whether free slots would not let the job run. */
-private boolean isBlocked(Job job) {
-return job.isStorageUnavailable() || (lacksAttempts(job) && cluster.findMemoryRefusal(job.getLedger().getRequest()) != null);
-}
+  /** Returns whether free slots would not let the job run. */
+  private boolean isBlocked(Job job) {
+    return job.isStorageUnavailable()
+        || (lacksAttempts(job) && cluster.findMemoryRefusal(job.getLedger().getRequest()) != null);
+  }
 
-private boolean isStalled(Job job) {
-return isBlocked(job) || (lacksAttempts(job) && cluster.getIdleWorkers().isEmpty());
-}
+  private boolean isStalled(Job job) {
+    return isBlocked(job) || (lacksAttempts(job) && cluster.getIdleWorkers().isEmpty());
+  }
 
-private static boolean lacksAttempts(Job job) {
-return job.findRunnableStage() != null && job.countRunningAttempts() == 0;
-}
+  private static boolean lacksAttempts(Job job) {
+    return job.findRunnableStage() != null && job.countRunningAttempts() == 0;
+  }
 
   private static TaskCounts countTasks(Stage stage) {
     // An output task that counts as finished never runs again (P4). A map promises nothing.

@@ -1,23 +1,23 @@
 package dev.millrace.coordinator.core.scheduling;
 
-import java.util.ArrayList;
-import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.cluster.BoundedScan;
-import dev.millrace.protocol.log.FinishedStage;
+import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.graph.Job;
-import dev.millrace.coordinator.core.state.JobLedger;
-import dev.millrace.protocol.log.JobTimes;
-import dev.millrace.protocol.log.JobTotals;
 import dev.millrace.coordinator.core.graph.JobWorker;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.millrace.protocol.log.PipelinePlan;
 import dev.millrace.coordinator.core.graph.ProgressMeter;
 import dev.millrace.coordinator.core.graph.Stage;
+import dev.millrace.coordinator.core.scheduling.ShareSimulation.Step;
+import dev.millrace.coordinator.core.state.JobLedger;
+import dev.millrace.protocol.log.FinishedStage;
+import dev.millrace.protocol.log.JobTimes;
+import dev.millrace.protocol.log.JobTotals;
+import dev.millrace.protocol.log.PipelinePlan;
 import dev.millrace.protocol.log.StepTimes;
 import dev.millrace.protocol.message.VerifyMode;
-import dev.millrace.coordinator.core.scheduling.ShareSimulation.Step;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The steps that a job has yet to run, from its finished tasks and from an earlier run. */
 final class RemainingWork {
@@ -28,16 +28,18 @@ final class RemainingWork {
   private static final long WARM_UP_MILLIS = 10_000;
 
   /** The same in a step's last wave, where no further task multiplies the error. */
-private static final long LAST_WAVE_WARM_UP_MILLIS = 2_000;
+  private static final long LAST_WAVE_WARM_UP_MILLIS = 2_000;
 
-private static final long MIN_STALL_MILLIS = 2_000;
+  private static final long MIN_STALL_MILLIS = 2_000;
 
   private final Job job;
   private final @Nullable EarlierRun earlierRun;
   private final long nowMillis;
   private final List<Step> steps = new ArrayList<>();
 
-  /** The part of {@link #steps} of which no task has been measured, in this run or an earlier one. */
+  /**
+   * The part of {@link #steps} of which no task has been measured, in this run or an earlier one.
+   */
   private final List<Step> assumedSteps = new ArrayList<>();
 
   private final int slotsPerTask;
@@ -47,8 +49,9 @@ private static final long MIN_STALL_MILLIS = 2_000;
     this.job = job;
     this.earlierRun = earlierRun;
     this.nowMillis = nowMillis;
-    slotsPerTask = job.getJobWorkers().stream().findFirst().map(JobWorker::getSlotsPerAttempt).orElse(1)
-        * (job.getVerifyMode() == VerifyMode.VERIFY_ALL ? 2 : 1);
+    slotsPerTask =
+        job.getJobWorkers().stream().findFirst().map(JobWorker::getSlotsPerAttempt).orElse(1)
+            * (job.getVerifyMode() == VerifyMode.VERIFY_ALL ? 2 : 1);
     addSteps(times);
   }
 
@@ -66,17 +69,30 @@ private static final long MIN_STALL_MILLIS = 2_000;
   }
 
   private static double sumMillis(List<Step> steps, int slotCount) {
-    return steps.stream().mapToDouble(step -> Math.max(step.minMillis(), step.slotMillis() / Math.max(1, slotCount))).sum();
+    return steps.stream()
+        .mapToDouble(step -> Math.max(step.minMillis(), step.slotMillis() / Math.max(1, slotCount)))
+        .sum();
   }
 
   private void addSteps(JobTimes times) {
     PipelinePlan pipeline = job.getLedger().getPlan().getPipeline();
     int stageIndex = pipeline.getFinishedStagesCount();
-    JobTimes earlier = earlierRun == null ? JobTimes.getDefaultInstance() : earlierRun.ledgers().get(stageIndex).getTimes();
+    JobTimes earlier =
+        earlierRun == null
+            ? JobTimes.getDefaultInstance()
+            : earlierRun.ledgers().get(stageIndex).getTimes();
     double mapMillis = estimateTaskMillis(job.getMaps(), times.getMaps(), earlier.getMaps());
-    double reduceMillis = estimateTaskMillis(job.getReduces(), times.getReduces(), earlier.getReduces());
-if (mapMillis == 0 && !job.getLedger().isComplete() && (reduceMillis == 0 || !job.getMaps().getWinners().isComplete())) {
-      double slotCount = Math.max(1, job.getHeldSlotCount() + job.getMaps().getPending().size() + job.getReduces().getPending().size());
+    double reduceMillis =
+        estimateTaskMillis(job.getReduces(), times.getReduces(), earlier.getReduces());
+    if (mapMillis == 0
+        && !job.getLedger().isComplete()
+        && (reduceMillis == 0 || !job.getMaps().getWinners().isComplete())) {
+      double slotCount =
+          Math.max(
+              1,
+              job.getHeldSlotCount()
+                  + job.getMaps().getPending().size()
+                  + job.getReduces().getPending().size());
       steps.add(new Step(slotCount * Step.UNKNOWN_MILLIS, Step.UNKNOWN_MILLIS));
       return;
     }
@@ -87,7 +103,9 @@ if (mapMillis == 0 && !job.getLedger().isComplete() && (reduceMillis == 0 || !jo
     }
     steps.add(
         buildCurrentStep(
-            job.getReduces(), reduceMillis, scaleLongestMillis(earlier.getReduces()) - times.getReduces().getRunningMillis()));
+            job.getReduces(),
+            reduceMillis,
+            scaleLongestMillis(earlier.getReduces()) - times.getReduces().getRunningMillis()));
     if (isAssumed) {
       assumedSteps.add(steps.getLast());
     }
@@ -105,17 +123,22 @@ if (mapMillis == 0 && !job.getLedger().isComplete() && (reduceMillis == 0 || !jo
     // More input makes more maps, and not longer ones.
     double meanMapMillis = mapMillis / Math.max(1, getScale()) / Math.max(1, stage.getMapCount());
     steps.add(new Step(slotsPerTask * mapMillis, meanMapMillis));
-    steps.add(new Step(slotsPerTask * scaleTaskMillis(times.getReduces()), scaleLongestMillis(times.getReduces())));
+    steps.add(
+        new Step(
+            slotsPerTask * scaleTaskMillis(times.getReduces()),
+            scaleLongestMillis(times.getReduces())));
     steps.add(new Step(0, (double) times.getCommittingMillis()));
   }
 
   /** Each later stage is assumed to cost the mean of the current stage and the finished ones. */
   private void addAssumedStages(PipelinePlan pipeline, JobTimes current, double currentTaskMillis) {
     double taskMillis = currentTaskMillis;
-    double minMillis = Math.max(sumMinMillis(current), steps.stream().mapToDouble(Step::minMillis).sum());
+    double minMillis =
+        Math.max(sumMinMillis(current), steps.stream().mapToDouble(Step::minMillis).sum());
     for (FinishedStage stage : pipeline.getFinishedStagesList()) {
       JobTimes times = stage.getTotals().getTimes();
-      taskMillis += extrapolateTaskMillis(times.getMaps()) + extrapolateTaskMillis(times.getReduces());
+      taskMillis +=
+          extrapolateTaskMillis(times.getMaps()) + extrapolateTaskMillis(times.getReduces());
       minMillis += sumMinMillis(times);
     }
     double startedCount = pipeline.getFinishedStagesCount() + 1;
@@ -125,27 +148,32 @@ if (mapMillis == 0 && !job.getLedger().isComplete() && (reduceMillis == 0 || !jo
   }
 
   private static double sumMinMillis(JobTimes times) {
-    return (double) (times.getMaps().getLongestTaskMillis() + times.getReduces().getLongestTaskMillis() + times.getCommittingMillis());
+    return (double)
+        (times.getMaps().getLongestTaskMillis()
+            + times.getReduces().getLongestTaskMillis()
+            + times.getCommittingMillis());
   }
 
   /** Returns the duration of all of a step's tasks together, or 0 if nothing is known of it. */
   private double estimateTaskMillis(Stage stage, StepTimes own, StepTimes earlier) {
     double earlierMillis = scaleTaskMillis(earlier);
     double ownMillis = extrapolateTaskMillis(own);
-double ownWeight = own.getMeasuredFraction();
-if (own.getWarmFraction() > 0) {
-ownWeight = own.getWarmFraction();
-ownMillis = (double) own.getWarmMillis() / ownWeight;
-} else if (ownWeight == 0 || (!stage.getDurations().hasWarmSample() && own.getLongestTaskMillis() < getWarmUpMillis(stage))) {
-return earlierMillis > 0 ? earlierMillis : projectTaskMillis(stage);
-}
-double earlierWeight = earlierMillis > 0 ? EARLIER_RUN_WEIGHT : 0;
-return (ownWeight * ownMillis + earlierWeight * earlierMillis) / (ownWeight + earlierWeight);
-}
+    double ownWeight = own.getMeasuredFraction();
+    if (own.getWarmFraction() > 0) {
+      ownWeight = own.getWarmFraction();
+      ownMillis = (double) own.getWarmMillis() / ownWeight;
+    } else if (ownWeight == 0
+        || (!stage.getDurations().hasWarmSample()
+            && own.getLongestTaskMillis() < getWarmUpMillis(stage))) {
+      return earlierMillis > 0 ? earlierMillis : projectTaskMillis(stage);
+    }
+    double earlierWeight = earlierMillis > 0 ? EARLIER_RUN_WEIGHT : 0;
+    return (ownWeight * ownMillis + earlierWeight * earlierMillis) / (ownWeight + earlierWeight);
+  }
 
-private static long getWarmUpMillis(Stage stage) {
-return stage.getPending().isEmpty() ? LAST_WAVE_WARM_UP_MILLIS : WARM_UP_MILLIS;
-}
+  private static long getWarmUpMillis(Stage stage) {
+    return stage.getPending().isEmpty() ? LAST_WAVE_WARM_UP_MILLIS : WARM_UP_MILLIS;
+  }
 
   /** Extrapolates from the progress of the attempts that have run beyond their warm-up. */
   private double projectTaskMillis(Stage stage) {
@@ -153,7 +181,9 @@ return stage.getPending().isEmpty() ? LAST_WAVE_WARM_UP_MILLIS : WARM_UP_MILLIS;
     double weight = 0;
     for (Attempt attempt : sampleAttempts(stage)) {
       ProgressMeter meter = attempt.getProgress();
-      if (!attempt.isFetching() && meter.getPhaseMillis() > 0 && meter.getStepMillis(nowMillis) >= getWarmUpMillis(stage)) {
+      if (!attempt.isFetching()
+          && meter.getPhaseMillis() > 0
+          && meter.getStepMillis(nowMillis) >= getWarmUpMillis(stage)) {
         millis += meter.projectStepMillis(nowMillis);
         weight += TimeRecorder.computeWeight(attempt.getTask());
       }
@@ -164,26 +194,51 @@ return stage.getPending().isEmpty() ? LAST_WAVE_WARM_UP_MILLIS : WARM_UP_MILLIS;
   /** Returns what is left of a step whose tasks take {@code totalMillis} together. */
   private Step buildCurrentStep(Stage stage, double totalMillis, double minMillis) {
     int unfinishedCount = stage.getTaskCount() - stage.getWinners().getWinnerCount();
-    int lostCount = stage.isMap() && stage.feedsReducers() && job.needsMapOutput() ? Math.max(0, job.countAwaitedMaps() - unfinishedCount) : 0;
+    int lostCount =
+        stage.isMap() && stage.feedsReducers() && job.needsMapOutput()
+            ? Math.max(0, job.countAwaitedMaps() - unfinishedCount)
+            : 0;
     if (unfinishedCount + lostCount == 0) {
       return new Step(0, 0);
     }
     JobLedger ledger = job.getLedger();
     double unfinishedFraction =
         stage.isMap() && ledger.getPlannedInputBytes() > 0
-            ? Math.max(0, 1 - (double) ledger.getFinishedInputBytes() / (double) ledger.getPlannedInputBytes())
+            ? Math.max(
+                0,
+                1
+                    - (double) ledger.getFinishedInputBytes()
+                        / (double) ledger.getPlannedInputBytes())
             : (double) unfinishedCount / stage.getTaskCount();
-    double meanMillis = totalMillis * (unfinishedFraction + (double) lostCount / stage.getTaskCount()) / (unfinishedCount + lostCount);
+    double meanMillis =
+        totalMillis
+            * (unfinishedFraction + (double) lostCount / stage.getTaskCount())
+            / (unfinishedCount + lostCount);
     double[] runningMillis =
         sampleAttempts(stage).stream()
-            .mapToDouble(attempt -> estimateRemainingMillis(attempt, totalMillis * TimeRecorder.computeWeight(attempt.getTask())))
-            .sorted().toArray();
-    int startedCount = runningMillis.length == 0 ? 0 : Math.min(stage.getRunningCount(), unfinishedCount + lostCount);
+            .mapToDouble(
+                attempt ->
+                    estimateRemainingMillis(
+                        attempt, totalMillis * TimeRecorder.computeWeight(attempt.getTask())))
+            .sorted()
+            .toArray();
+    int startedCount =
+        runningMillis.length == 0
+            ? 0
+            : Math.min(stage.getRunningCount(), unfinishedCount + lostCount);
     int unstartedCount = unfinishedCount + lostCount - startedCount;
-double startDelayMillis = Arrays.stream(runningMillis).limit(unstartedCount).average().orElse(0);
-double longestMillis = Math.max(Arrays.stream(runningMillis).max().orElse(0), unstartedCount == 0 ? 0 : startDelayMillis + meanMillis);
-return new Step(slotsPerTask * (unstartedCount * meanMillis + startedCount * Arrays.stream(runningMillis).average().orElse(0)), Math.max(minMillis, longestMillis));
-}
+    double startDelayMillis =
+        Arrays.stream(runningMillis).limit(unstartedCount).average().orElse(0);
+    double longestMillis =
+        Math.max(
+            Arrays.stream(runningMillis).max().orElse(0),
+            unstartedCount == 0 ? 0 : startDelayMillis + meanMillis);
+    return new Step(
+        slotsPerTask
+            * (unstartedCount * meanMillis
+                + startedCount * Arrays.stream(runningMillis).average().orElse(0)),
+        Math.max(minMillis, longestMillis));
+  }
 
   private double estimateRemainingMillis(Attempt attempt, double expectedMillis) {
     ProgressMeter meter = attempt.getProgress();
@@ -195,21 +250,32 @@ return new Step(slotsPerTask * (unstartedCount * meanMillis + startedCount * Arr
       hasHungAttempt |= attempt.getStage().getPending().isEmpty();
       return stalledMillis;
     }
-long fetchMillis = attempt.getStage().isMap() || attempt.isFetching() ? 0 : job.getFetchDurations().getTypicalMillis();
-double dueMillis = Math.max(0, expectedMillis - (double) (fetchMillis + meter.getStepMillis(nowMillis)));
-if (meter.isWaitingForInput() && !attempt.getStage().getPending().isEmpty()) {
-return dueMillis; // The latest speed of storage is too uneven.
-}
-double measuredMillis = (1 - meter.getFraction()) * meter.getPhaseMillis();
-    return measuredMillis > 0 && !attempt.isFetching() && !attempt.isCold() ? measuredMillis : Math.max(dueMillis, measuredMillis);
+    long fetchMillis =
+        attempt.getStage().isMap() || attempt.isFetching()
+            ? 0
+            : job.getFetchDurations().getTypicalMillis();
+    double dueMillis =
+        Math.max(0, expectedMillis - (double) (fetchMillis + meter.getStepMillis(nowMillis)));
+    if (meter.isWaitingForInput() && !attempt.getStage().getPending().isEmpty()) {
+      return dueMillis; // The latest speed of storage is too uneven.
+    }
+    double measuredMillis = (1 - meter.getFraction()) * meter.getPhaseMillis();
+    return measuredMillis > 0 && !attempt.isFetching() && !attempt.isCold()
+        ? measuredMillis
+        : Math.max(dueMillis, measuredMillis);
   }
 
-  /** Lists the oldest running attempts, without those that another attempt of the task overtakes. */
+  /**
+   * Lists the oldest running attempts, without those that another attempt of the task overtakes.
+   */
   private static List<Attempt> sampleAttempts(Stage stage) {
     return stage.getRunning().stream()
         .limit(BoundedScan.LIMIT)
         .filter(attempt -> attempt.getTask().needsResult())
-        .filter(attempt -> !attempt.isStraggling() || attempt.getTask().getRunning().stream().allMatch(Attempt::isStraggling))
+        .filter(
+            attempt ->
+                !attempt.isStraggling()
+                    || attempt.getTask().getRunning().stream().allMatch(Attempt::isStraggling))
         .toList();
   }
 
@@ -226,6 +292,8 @@ double measuredMillis = (1 - meter.getFraction()) * meter.getPhaseMillis();
   }
 
   private static double extrapolateTaskMillis(StepTimes step) {
-    return step.getMeasuredFraction() == 0 ? 0 : (double) Math.max(1, TimeRecorder.sumTaskMillis(step)) / step.getMeasuredFraction();
+    return step.getMeasuredFraction() == 0
+        ? 0
+        : (double) Math.max(1, TimeRecorder.sumTaskMillis(step)) / step.getMeasuredFraction();
   }
 }

@@ -1,6 +1,5 @@
 package dev.millrace.coordinator.core.scheduling;
 
-import dev.millrace.protocol.log.JobTimes;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.coordinator.core.cluster.Cluster;
@@ -32,6 +31,7 @@ import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.coordinator.core.view.WorkerView;
+import dev.millrace.protocol.log.JobTimes;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptPhase;
 import dev.millrace.protocol.message.AttemptProgress;
@@ -78,8 +78,8 @@ public final class Scheduler {
   private final TaskAssigner assigner;
   private final WorkerMembership membership;
   private final TimeRecorder times;
-private final EndEstimator ends;
-private final JobExplainer explainer;
+  private final EndEstimator ends;
+  private final JobExplainer explainer;
   private long lastSweepMillis;
   private boolean hasNewWorkers;
   private boolean passDue;
@@ -109,11 +109,11 @@ private final JobExplainer explainer;
     membership =
         new WorkerMembership(state, outbox, cluster, liveness, graph, catalog, fetchFailures);
     times = new TimeRecorder(outbox, clock, cluster);
-ends = new EndEstimator(state.getHistory(), clock, cluster, graph, queue, times);
-explainer = new JobExplainer(clock, cluster, graph, fetchFailures, ends);
+    ends = new EndEstimator(state.getHistory(), clock, cluster, graph, queue, times);
+    explainer = new JobExplainer(clock, cluster, graph, fetchFailures, ends);
     graph.addListener(catalog);
     graph.addListener(queue);
-graph.addListener(times);
+    graph.addListener(times);
   }
 
   /** Adds a job that is new, or {@code recovered} from the log of a previous leader. */
@@ -144,8 +144,8 @@ graph.addListener(times);
     grace.removeJob(job);
     queue.removeJob(job);
     scans.removeJob(job);
-times.removeJob(job);
-ends.removeJob(job);
+    times.removeJob(job);
+    ends.removeJob(job);
     passDue = true;
     return new RemovedJob(explainer.describeJob(job), job.getTimeline().toFinalTimeline(clock));
   }
@@ -234,7 +234,7 @@ ends.removeJob(job);
       passDue = false;
       exhaustivePassDue = false;
     }
-times.updateChangedJobs();
+    times.updateChangedJobs();
   }
 
   public JobActivity describeJob(JobKey key) {
@@ -242,10 +242,10 @@ times.updateChangedJobs();
   }
 
   public JobTimes getTimes(JobLedger ledger) {
-return findJob(ledger.getKey()).map(times::getTimes).orElse(ledger.getTimes());
-}
+    return findJob(ledger.getKey()).map(times::getTimes).orElse(ledger.getTimes());
+  }
 
-public List<AttemptView> buildTimeline(JobKey key) {
+  public List<AttemptView> buildTimeline(JobKey key) {
     return findJob(key).map(job -> job.getTimeline().listAttempts()).orElse(List.of());
   }
 
@@ -303,13 +303,13 @@ public List<AttemptView> buildTimeline(JobKey key) {
     slowSources.checkSources();
     cluster.takeNewlyUnhealthyHosts().forEach(graph::onHostUnhealthy);
     queue.refreshTimedRanks();
-ends.sampleSharesIfDue();
+    ends.sampleSharesIfDue();
     for (Job job : graph.listJobs()) {
       job.runIsolated(() -> retries.checkPathsShared(job));
       job.runIsolated(() -> retries.checkTaskMemory(job));
 
       job.runIsolated(() -> checkDeadline(job));
-job.runIsolated(() -> times.logTimesIfDue(job));
+      job.runIsolated(() -> times.logTimesIfDue(job));
       if (hasNewWorkers) {
         job.runIsolated(() -> PartitionGrouper.shrinkOversizedGroups(job, cluster, graph));
       }
@@ -324,8 +324,9 @@ job.runIsolated(() -> times.logTimesIfDue(job));
     if (!request.hasDeadlineEpochMillis() || availableMillis <= 0) {
       queue.setUrgent(job, false);
     } else if (!queue.isUrgent(job)) {
-EndEstimate end = ends.estimateEnd(job);
-queue.setUrgent(job, end != null && end.expectedEpochMillis() > request.getDeadlineEpochMillis());
+      EndEstimate end = ends.estimateEnd(job);
+      queue.setUrgent(
+          job, end != null && end.expectedEpochMillis() > request.getDeadlineEpochMillis());
     }
   }
 
@@ -384,7 +385,7 @@ queue.setUrgent(job, end != null && end.expectedEpochMillis() > request.getDeadl
       cluster.clearFault(attempt.getWorker(), Worker.Fault.LOCAL_FAILURE);
       assigner.onSuccess(attempt);
       progress.onSuccess(attempt, ended);
-times.onSuccess(attempt, ended);
+      times.onSuccess(attempt, ended);
       winners.onSuccess(attempt, ended.getResult());
     } else {
       retries.onFailure(attempt, ended.getFailure());

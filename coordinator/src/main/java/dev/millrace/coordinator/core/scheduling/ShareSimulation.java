@@ -28,16 +28,16 @@ final class ShareSimulation {
     private final int rank;
     private final String user;
     private final Queue<Step> steps;
-    
-/** Its share in the current step, relative to that of its user's other jobs. */
-private double weight;
 
-private double remainingFraction = 1;
+    /** Its share in the current step, relative to that of its user's other jobs. */
+    private double weight;
+
+    private double remainingFraction = 1;
     private double slotCount;
     private double endMillis = Double.POSITIVE_INFINITY;
 
     Demand(int rank, String user, double firstStepWeight, List<Step> steps) {
-weight = firstStepWeight;
+      weight = firstStepWeight;
       this.rank = rank;
       this.user = user;
       this.steps = new ArrayDeque<>(steps);
@@ -66,7 +66,10 @@ weight = firstStepWeight;
   static void simulateJobs(Collection<Demand> jobs, int slotCount) {
     Map<Integer, Map<String, List<Demand>>> ranks = new TreeMap<>(Comparator.reverseOrder());
     for (Demand job : jobs) {
-      ranks.computeIfAbsent(job.rank, _ -> new TreeMap<>()).computeIfAbsent(job.user, _ -> new ArrayList<>()).add(job);
+      ranks
+          .computeIfAbsent(job.rank, _ -> new TreeMap<>())
+          .computeIfAbsent(job.user, _ -> new ArrayList<>())
+          .add(job);
     }
     List<Demand> active = new ArrayList<>(jobs);
     double nowMillis = 0;
@@ -78,13 +81,23 @@ weight = firstStepWeight;
             divideSlots(
                 freeSlotCount,
                 new ArrayList<>(users.values()),
-                userJobs -> userJobs.stream().mapToDouble(Demand::getMaxSlotCount).sum(), _ -> 1, (userJobs, share) ->
-                    divideSlots(share, userJobs, Demand::getMaxSlotCount, job -> job.weight, (job, count) -> job.slotCount = count));
+                userJobs -> userJobs.stream().mapToDouble(Demand::getMaxSlotCount).sum(),
+                _ -> 1,
+                (userJobs, share) ->
+                    divideSlots(
+                        share,
+                        userJobs,
+                        Demand::getMaxSlotCount,
+                        job -> job.weight,
+                        (job, count) -> job.slotCount = count));
       }
       double roundMillis =
           Math.max(
               MIN_ROUND_FRACTION * nowMillis,
-              active.stream().mapToDouble(job -> job.remainingFraction * job.getStepMillis()).min().orElseThrow());
+              active.stream()
+                  .mapToDouble(job -> job.remainingFraction * job.getStepMillis())
+                  .min()
+                  .orElseThrow());
       if (roundMillis > Step.UNKNOWN_MILLIS / 2) {
         return;
       }
@@ -104,7 +117,7 @@ weight = firstStepWeight;
     }
     job.steps.remove();
     job.remainingFraction = 1;
-job.weight = 1;
+    job.weight = 1;
     if (job.steps.isEmpty()) {
       job.endMillis = nowMillis + neededMillis;
     }
@@ -112,14 +125,23 @@ job.weight = 1;
 
   /** Assigns max-min fair shares of {@code slotCount}, and returns the slots that are left. */
   private static <T> double divideSlots(
-      double slotCount, List<T> consumers, ToDoubleFunction<T> getMaxCount, ToDoubleFunction<T> getWeight, ObjDoubleConsumer<T> assignShare) {
-consumers.sort(Comparator.comparingDouble(consumer -> getMaxCount.applyAsDouble(consumer) / getWeight.applyAsDouble(consumer)));
-double freeCount = slotCount;
-double remainingWeight = consumers.stream().mapToDouble(getWeight).sum();
-for (T consumer : consumers) {
-double weight = getWeight.applyAsDouble(consumer);
-double share = Math.min(getMaxCount.applyAsDouble(consumer), freeCount * Math.min(1, weight / remainingWeight));
-remainingWeight -= weight;
+      double slotCount,
+      List<T> consumers,
+      ToDoubleFunction<T> getMaxCount,
+      ToDoubleFunction<T> getWeight,
+      ObjDoubleConsumer<T> assignShare) {
+    consumers.sort(
+        Comparator.comparingDouble(
+            consumer -> getMaxCount.applyAsDouble(consumer) / getWeight.applyAsDouble(consumer)));
+    double freeCount = slotCount;
+    double remainingWeight = consumers.stream().mapToDouble(getWeight).sum();
+    for (T consumer : consumers) {
+      double weight = getWeight.applyAsDouble(consumer);
+      double share =
+          Math.min(
+              getMaxCount.applyAsDouble(consumer),
+              freeCount * Math.min(1, weight / remainingWeight));
+      remainingWeight -= weight;
       assignShare.accept(consumer, share);
       freeCount -= share;
     }

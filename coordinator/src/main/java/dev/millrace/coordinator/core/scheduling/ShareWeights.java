@@ -1,11 +1,12 @@
 package dev.millrace.coordinator.core.scheduling;
 
+import dev.millrace.coordinator.core.graph.Job;
+import dev.millrace.protocol.log.StepTimes;
 import java.util.ArrayList;
 import java.util.HashMap;
-import dev.millrace.coordinator.core.graph.Job;
 import java.util.List;
 import java.util.Map;
-import dev.millrace.protocol.log.StepTimes;
+
 /** Measures how far shared scans and locality move each job's maps from an equal share. */
 final class ShareWeights {
   /** A task counts only at its end, so the first waves of a job are assumed to be fair. */
@@ -14,7 +15,7 @@ final class ShareWeights {
   private static final class Usage {
     private long sampledTaskMillis = -1;
     private int sampleCount;
-private double ownMillis;
+    private double ownMillis;
     private double peerMillis;
   }
 
@@ -41,18 +42,23 @@ private double ownMillis;
     }
     for (Usage usage : contenders) {
       // Older samples fade in proportion to the job's age.
-usage.sampleCount++;
-double decay = Math.pow(usage.sampleCount / (usage.sampleCount + 1.0), 2);
-usage.ownMillis *= decay;
-usage.peerMillis = decay * (usage.peerMillis + totalMillis / contenders.size());
+      usage.sampleCount++;
+      double decay = Math.pow(usage.sampleCount / (usage.sampleCount + 1.0), 2);
+      usage.ownMillis *= decay;
+      usage.peerMillis = decay * (usage.peerMillis + totalMillis / contenders.size());
     }
   }
 
   /** Returns the job's share so far, relative to an equal one. */
   double computeWeight(Job job, StepTimes maps) {
     Usage usage = usages.get(job);
-    double assumedMillis = (double) maps.getLongestTaskMillis() * ASSUMED_WAVE_COUNT * Math.max(1, job.getHeldSlotCount());
-    return usage == null || assumedMillis == 0 ? 1 : (usage.ownMillis + assumedMillis) / (usage.peerMillis + assumedMillis);
+    double assumedMillis =
+        (double) maps.getLongestTaskMillis()
+            * ASSUMED_WAVE_COUNT
+            * Math.max(1, job.getHeldSlotCount());
+    return usage == null || assumedMillis == 0
+        ? 1
+        : (usage.ownMillis + assumedMillis) / (usage.peerMillis + assumedMillis);
   }
 
   void removeJob(Job job) {

@@ -1,30 +1,29 @@
 package dev.millrace.coordinator.core.scheduling;
 
-import dev.millrace.coordinator.core.graph.Attempt;
-import dev.millrace.protocol.message.AttemptEnded;
-import dev.millrace.coordinator.core.view.AttemptState;
 import dev.millrace.coordinator.core.cluster.Cluster;
+import dev.millrace.coordinator.core.graph.Attempt;
+import dev.millrace.coordinator.core.graph.GraphListener;
+import dev.millrace.coordinator.core.graph.Job;
+import dev.millrace.coordinator.core.graph.Stage;
+import dev.millrace.coordinator.core.graph.Task;
+import dev.millrace.coordinator.core.state.LogicalClock;
+import dev.millrace.coordinator.core.state.Outbox;
+import dev.millrace.coordinator.core.view.AttemptState;
+import dev.millrace.protocol.log.JobTimes;
+import dev.millrace.protocol.log.LogRecord;
+import dev.millrace.protocol.log.StepTimes;
+import dev.millrace.protocol.log.TimesRecorded;
+import dev.millrace.protocol.log.WorkerCost;
+import dev.millrace.protocol.message.AttemptEnded;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
-import java.time.Duration;
-import dev.millrace.coordinator.core.graph.GraphListener;
 import java.util.HashMap;
-import dev.millrace.coordinator.core.graph.Job;
-import dev.millrace.protocol.log.JobTimes;
 import java.util.LinkedHashSet;
 import java.util.List;
-import dev.millrace.protocol.log.LogRecord;
-import dev.millrace.coordinator.core.state.LogicalClock;
 import java.util.Map;
-import dev.millrace.coordinator.core.state.Outbox;
 import java.util.SequencedSet;
-import dev.millrace.coordinator.core.graph.Stage;
-import dev.millrace.protocol.log.StepTimes;
-import dev.millrace.coordinator.core.graph.Task;
-import dev.millrace.protocol.log.TimesRecorded;
 import java.util.TreeMap;
-import dev.millrace.protocol.log.WorkerCost;
-import static java.util.Objects.requireNonNull;
 
 /** Measures each active job's {@link JobTimes}, and logs them for a successor. */
 public final class TimeRecorder implements GraphListener {
@@ -58,7 +57,8 @@ public final class TimeRecorder implements GraphListener {
     }
 
     private double getRunningMillis() {
-      return times.getMapsBuilder().getRunningMillis() + times.getReducesBuilder().getRunningMillis();
+      return times.getMapsBuilder().getRunningMillis()
+          + times.getReducesBuilder().getRunningMillis();
     }
   }
 
@@ -76,7 +76,10 @@ public final class TimeRecorder implements GraphListener {
 
   /** Returns the duration of a step's successful attempts. */
   public static long sumTaskMillis(StepTimes step) {
-    return step.getReadingMillis() + step.getComputingMillis() + step.getShufflingMillis() + step.getWritingMillis();
+    return step.getReadingMillis()
+        + step.getComputingMillis()
+        + step.getShufflingMillis()
+        + step.getWritingMillis();
   }
 
   /** Adds two costs of one worker. */
@@ -128,10 +131,19 @@ public final class TimeRecorder implements GraphListener {
           durationMillis);
     } else if (attempt.getWorker().isSuspect() || (attempt.isStraggling() && task.hasWinner())) {
       double usefulMillis =
-          hasSucceeded ? attempt.getStage().getDurations().estimateMillis(task.getInputBytes(), attempt.isCold()) : 0;
+          hasSucceeded
+              ? attempt
+                  .getStage()
+                  .getDurations()
+                  .estimateMillis(task.getInputBytes(), attempt.isCold())
+              : 0;
       // A reducer's duration depends on its keys, and includes its wait for maps.
       if (!hasSucceeded || (attempt.getStage().isMap() && usefulMillis > 0)) {
-        addCost(attempt, workerId, attempt.getState() == AttemptState.FAILED, durationMillis - (long) usefulMillis);
+        addCost(
+            attempt,
+            workerId,
+            attempt.getState() == AttemptState.FAILED,
+            durationMillis - (long) usefulMillis);
       }
     }
   }
@@ -141,35 +153,45 @@ public final class TimeRecorder implements GraphListener {
     Account account = getAccount(attempt.getJob());
     boolean isMap = attempt.getStage().isMap();
     long nowMillis = clock.getEpochMillis();
-    long durationMillis = attempt.isAdopted() ? ended.getElapsedMillis() : nowMillis - attempt.getStartEpochMillis();
+    long durationMillis =
+        attempt.isAdopted() ? ended.getElapsedMillis() : nowMillis - attempt.getStartEpochMillis();
     long blockedMillis = Duration.ofNanos(ended.getBlockedNanos()).toMillis();
     long syncMillis = sumPhaseMillis(ended, "sync");
     long readingMillis = isMap ? Math.max(0, blockedMillis - syncMillis) : 0;
     long writingMillis = isMap ? syncMillis : Math.max(blockedMillis, syncMillis);
-    long shufflingMillis = sumPhaseMillis(ended, "spill", "sort", "combine", "write", "fetch", "merge");
+    long shufflingMillis =
+        sumPhaseMillis(ended, "spill", "sort", "combine", "write", "fetch", "merge");
     if (isMap && !attempt.getTask().hasWinner()) {
       account.lastMapEndEpochMillis = nowMillis;
     } else if (!isMap) {
-      long overlapMillis = Math.max(0, account.lastMapEndEpochMillis - (nowMillis - durationMillis));
+      long overlapMillis =
+          Math.max(0, account.lastMapEndEpochMillis - (nowMillis - durationMillis));
       durationMillis -= overlapMillis;
       shufflingMillis = Math.max(0, shufflingMillis - overlapMillis);
     }
-    long computingMillis = Math.max(0, durationMillis - readingMillis - shufflingMillis - writingMillis);
-    StepTimes.Builder step = isMap ? account.times.getMapsBuilder() : account.times.getReducesBuilder();
+    long computingMillis =
+        Math.max(0, durationMillis - readingMillis - shufflingMillis - writingMillis);
+    StepTimes.Builder step =
+        isMap ? account.times.getMapsBuilder() : account.times.getReducesBuilder();
     step.setReadingMillis(step.getReadingMillis() + readingMillis)
         .setComputingMillis(step.getComputingMillis() + computingMillis)
         .setShufflingMillis(step.getShufflingMillis() + shufflingMillis)
         .setWritingMillis(step.getWritingMillis() + writingMillis)
         .setMeasuredFraction(step.getMeasuredFraction() + computeWeight(attempt.getTask()))
         .setLongestTaskMillis(Math.max(step.getLongestTaskMillis(), durationMillis));
-if (isMap && !attempt.isCold()) {
-step.setWarmMillis(step.getWarmMillis() + durationMillis).setWarmFraction(step.getWarmFraction() + computeWeight(attempt.getTask()));
-}
-}
+    if (isMap && !attempt.isCold()) {
+      step.setWarmMillis(step.getWarmMillis() + durationMillis)
+          .setWarmFraction(step.getWarmFraction() + computeWeight(attempt.getTask()));
+    }
+  }
 
-JobTimes getTimes(Job job) {
+  JobTimes getTimes(Job job) {
     Account account = updateAccount(job);
-    return account.times.clone().addAllWorkers(listHighestCosts(account.costsByWorkerId.values())).build();
+    return account
+        .times
+        .clone()
+        .addAllWorkers(listHighestCosts(account.costsByWorkerId.values()))
+        .build();
   }
 
   /** Must follow each scheduling pass. */
@@ -186,7 +208,10 @@ JobTimes getTimes(Job job) {
       account.loggedRunningMillis = account.getRunningMillis();
       outbox.appendRecord(
           LogRecord.newBuilder()
-              .setTimesRecorded(TimesRecorded.newBuilder().setJob(job.getLedger().getKey()).setTimes(getTimes(job))));
+              .setTimesRecorded(
+                  TimesRecorded.newBuilder()
+                      .setJob(job.getLedger().getKey())
+                      .setTimes(getTimes(job))));
     }
   }
 
@@ -205,7 +230,8 @@ JobTimes getTimes(Job job) {
     StepTimes.Builder maps = account.times.getMapsBuilder();
     StepTimes.Builder reduces = account.times.getReducesBuilder();
     maps.setRunningMillis(maps.getRunningMillis() + account.mapFraction * (double) elapsedMillis);
-    reduces.setRunningMillis(reduces.getRunningMillis() + account.reduceFraction * (double) elapsedMillis);
+    reduces.setRunningMillis(
+        reduces.getRunningMillis() + account.reduceFraction * (double) elapsedMillis);
     if (account.isCommitting) {
       account.times.setCommittingMillis(account.times.getCommittingMillis() + elapsedMillis);
     }
@@ -217,7 +243,9 @@ JobTimes getTimes(Job job) {
     return account;
   }
 
-  /** Returns the slots that a step holds, relative to those that it would hold on an idle cluster. */
+  /**
+   * Returns the slots that a step holds, relative to those that it would hold on an idle cluster.
+   */
   private double computeServedFraction(Stage stage) {
     if (stage.getRunning().isEmpty() || stage.getWinners().isComplete()) {
       return 0;
@@ -225,14 +253,22 @@ JobTimes getTimes(Job job) {
     if (stage.getPending().isEmpty()) {
       return 1;
     }
-    double demandedSlotCount = (double) stage.getTaskCount() * stage.getRunning().getFirst().getAssignment().getSlotCount();
-    return Math.min(1, stage.getJob().getHeldSlotCount() / Math.min(demandedSlotCount, cluster.getSlotCount()));
+    double demandedSlotCount =
+        (double) stage.getTaskCount()
+            * stage.getRunning().getFirst().getAssignment().getSlotCount();
+    return Math.min(
+        1, stage.getJob().getHeldSlotCount() / Math.min(demandedSlotCount, cluster.getSlotCount()));
   }
 
   private void addCost(Attempt attempt, String workerId, boolean isLost, long taskMillis) {
     if (taskMillis > 0) {
       WorkerCost cost =
-          WorkerCost.newBuilder().setWorkerId(workerId).setIsLost(isLost).setAttemptCount(1).setTaskMillis(taskMillis).build();
+          WorkerCost.newBuilder()
+              .setWorkerId(workerId)
+              .setIsLost(isLost)
+              .setAttemptCount(1)
+              .setTaskMillis(taskMillis)
+              .build();
       getAccount(attempt.getJob()).costsByWorkerId.merge(workerId, cost, TimeRecorder::addCosts);
     }
   }

@@ -48,8 +48,9 @@ public final class DurableState {
       case ATTEMPT_SPENT ->
           getJob(record.getAttemptSpent().getAttempt().getJob())
               .putSpentAttempts(record.getAttemptSpent());
-      case TIMES_RECORDED -> getJob(record.getTimesRecorded().getJob()).setTimes(record.getTimesRecorded().getTimes());
-case COMMIT_DECIDED ->
+      case TIMES_RECORDED ->
+          getJob(record.getTimesRecorded().getJob()).setTimes(record.getTimesRecorded().getTimes());
+      case COMMIT_DECIDED ->
           getJob(record.getCommitDecided().getJob()).decideCommit(record.getCommitDecided());
       case JOB_ENDED -> endJob(record.getJobEnded());
       case STAGING_DELETED -> history.markStagingDeleted(record.getStagingDeleted().getJobId());

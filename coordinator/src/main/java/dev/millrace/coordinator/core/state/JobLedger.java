@@ -1,18 +1,18 @@
 package dev.millrace.coordinator.core.state;
 
-import dev.millrace.protocol.log.JobTimes;
-import dev.millrace.protocol.log.TimesRecorded;
 import dev.millrace.protocol.LogRecords;
 import dev.millrace.protocol.log.AttemptSpent;
 import dev.millrace.protocol.log.CommitDecided;
 import dev.millrace.protocol.log.InputFileSummary;
 import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.protocol.log.JobSubmitted;
+import dev.millrace.protocol.log.JobTimes;
 import dev.millrace.protocol.log.JobTotals;
 import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.log.PartitionSummary;
 import dev.millrace.protocol.log.PlannedSplit;
 import dev.millrace.protocol.log.PriorityChanged;
+import dev.millrace.protocol.log.TimesRecorded;
 import dev.millrace.protocol.log.WinnerChosen;
 import dev.millrace.protocol.log.WinnersRevoked;
 import dev.millrace.protocol.message.InputRange;
@@ -56,7 +56,7 @@ public final class JobLedger {
   private int priority;
   private int commitRound;
   private @Nullable CommitDecided decision;
-private JobTimes times = JobTimes.getDefaultInstance();
+  private JobTimes times = JobTimes.getDefaultInstance();
 
   JobLedger(JobSubmitted submission) {
     this.submission = submission;
@@ -100,12 +100,16 @@ private JobTimes times = JobTimes.getDefaultInstance();
     return plannedInputBytes;
   }
 
-  public long getFinishedInputBytes() { return totals.getInputBytes(); }
+  public long getFinishedInputBytes() {
+    return totals.getInputBytes();
+  }
 
-/** Returns the times as they were last logged. */
-public JobTimes getTimes() { return times; }
+  /** Returns the times as they were last logged. */
+  public JobTimes getTimes() {
+    return times;
+  }
 
-public List<InputFileSummary> getInputFiles() {
+  public List<InputFileSummary> getInputFiles() {
     return inputFiles;
   }
 
@@ -278,9 +282,11 @@ public List<InputFileSummary> getInputFiles() {
     return builder;
   }
 
-  void setTimes(JobTimes times) { this.times = times; }
+  void setTimes(JobTimes times) {
+    this.times = times;
+  }
 
-void setPriority(int priority) {
+  void setPriority(int priority) {
     this.priority = priority;
   }
 
@@ -330,7 +336,11 @@ void setPriority(int priority) {
                 PriorityChanged.newBuilder().setJob(getKey()).setPriority(priority)));
     maps.writeSnapshot(snapshot);
     reduces.writeSnapshot(snapshot);
-if (times.hasMaps()) { snapshot.addRecord(LogRecord.newBuilder().setTimesRecorded(TimesRecorded.newBuilder().setJob(getKey()).setTimes(times))); }
+    if (times.hasMaps()) {
+      snapshot.addRecord(
+          LogRecord.newBuilder()
+              .setTimesRecorded(TimesRecorded.newBuilder().setJob(getKey()).setTimes(times)));
+    }
     if (decision != null) {
       snapshot.addRecord(LogRecord.newBuilder().setCommitDecided(decision));
     }

@@ -28,7 +28,10 @@ public record JobSummary(
     long elapsedMillis,
     @Nullable Long deadlineEpochMillis,
     @Nullable Long estimatedEndEpochMillis,
-    @Nullable Long earliestEndEpochMillis, @Nullable Long latestEndEpochMillis, @Nullable DeadlineState deadlineState, boolean atRisk,
+    @Nullable Long earliestEndEpochMillis,
+    @Nullable Long latestEndEpochMillis,
+    @Nullable DeadlineState deadlineState,
+    boolean atRisk,
     @Nullable String waitingFor,
     @Nullable String failure,
     boolean cancelled) {

@@ -1,6 +1,7 @@
 package dev.millrace.coordinator.core.view;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * One output task's rows and the shuffled records behind them.
  *
@@ -17,4 +18,5 @@ public record PartitionView(
     long shuffleRecords,
     long keyCount,
     String heaviestKey,
-    long heaviestKeyRecords, @Nullable String stage) {}
+    long heaviestKeyRecords,
+    @Nullable String stage) {}

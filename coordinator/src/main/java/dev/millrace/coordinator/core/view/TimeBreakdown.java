@@ -1,6 +1,7 @@
 package dev.millrace.coordinator.core.view;
 
 import java.util.List;
+
 /**
  * A job's elapsed time in six parts. See {@code docs/scheduling.md}.
  *
