@@ -39,7 +39,7 @@ attempts' reports: held slots, and the part of their time in which they neither 
 | Maps with tiny output on a slow sender | 22.8, 24.5 | the same | the same | the same | the same |
 | Sampling reducers for a slow source's unfetched bytes | the same | the same | the same | 28.6, 30.9 | 67.3, 71.1 |
 
-The last three were deleted, and the price became half of the peers' waits. The gate itself costs up to 3% under real faults, and saves a quarter to a third of
+The last three were deleted, and a backup is priced at its peers' computing time and half of their fetch. The gate itself costs up to 3% under real faults, and saves a quarter to a third of
 the shuffles' extra work. The model's disks lose no throughput under load, so it does not show the collapse that the gate prevents.
 
 ## On 20 machines
@@ -52,3 +52,14 @@ reducers count as waiting for that source, the gate took them for idle, reruns d
 was to guard against. It now also uses [the kernels' counters](host-estimator.md#rewritten-for-saturation), and no reducer gives way while most disks are saturated.
 
 Forbidding all displacement was run in the model. With one slow sender every slot holds a reducer that waits for it, so no rerun starts: the median full shuffle took 26.8 s instead of 11.6.
+
+Single runs at 7bf7734, in seconds:
+
+| Job | Healthy | Fault |
+|---|---|---|
+| Rollup on text | 19.0 | A slow CPU: 18.5. A bad link and two cuts at 18.5 s: 22.4. A slow disk and two power losses at 17.5 s: **24.8** |
+| Rollup on Parquet | 3.1 | A bad link: 4.6. Two cuts at 2.7 s: 4.8 |
+| Full shuffle with output | 20.5 | A slow disk: 20.6. A bad link: **30.4** |
+
+In the run of 30.4 s, backups were priced with half of their peers' waits for saturated disks. They started 2 to 5 s after the cluster had become idle, and took under 3 s.
+Today's price followed. In the run of 24.8 s one rerun took 4.4 s, where most took 0.7 s. Its last live replica was probably on the slow disk, where no backup can help.

@@ -11,6 +11,7 @@ import dev.millrace.coordinator.core.model.ModelWorker;
 import dev.millrace.coordinator.core.view.AttemptCounts;
 import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.coordinator.core.view.AttemptState;
+import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.coordinator.core.view.WorkerView;
 import dev.millrace.protocol.message.TaskKind;
@@ -196,6 +197,33 @@ class DiskBoundTest {
     cluster.awaitCommit(job);
 
     assertThat(cluster.writeTimeoutCount).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10_000, 15_000, 18_000})
+  void reducersBehindASlowLinkAreBackedUpOnceTheDisksAreIdle(int delayMillis) {
+    ModelJob job = model.createFullShuffle("job", 80);
+    job.outputBytes = 160 << 20;
+    ModelWorker victim = cluster.workers.getFirst();
+    cluster.scheduleAction(delayMillis, () -> victim.linkSlowdown = 10);
+
+    cluster.runJob(job);
+
+    long healthyEndMillis =
+        cluster.getTimeline(job).stream()
+            .filter(
+                attempt ->
+                    attempt.reason() == AttemptReason.FIRST
+                        && !attempt.workerId().equals(victim.id))
+            .mapToLong(AttemptView::endEpochMillis)
+            .max()
+            .orElseThrow();
+    assertThat(cluster.getTimeline(job))
+        .filteredOn(
+            attempt ->
+                attempt.kind() == TaskKind.REDUCE && attempt.reason() == AttemptReason.BACKUP)
+        .hasSize(4)
+        .allMatch(attempt -> attempt.startEpochMillis() < healthyEndMillis);
   }
 
   @Test

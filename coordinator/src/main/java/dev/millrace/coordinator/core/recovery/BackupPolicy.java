@@ -128,13 +128,13 @@ public final class BackupPolicy {
     } else if (meter.getPhaseMillis() == 0) {
       remainingMillis += (1 - meter.getFraction()) * stepMillis / speed;
     }
-    // A backup starts only at half of the load, and so waits half as long as its peers did.
+    // A backup starts only once disks and links are idle, so it hardly waits as its peers did.
     double computeMillis =
         attempt.getStage().getComputeDurations().estimateMedianMillis(attempt.getSizeBytes());
     return ExtraWorkGate.isFaster(
-        attempt.isFetching()
+        attempt.isFetching() || computeMillis == 0
             ? stepMillis
-            : (estimateFetchMillis(attempt) + stepMillis + computeMillis) / 2,
+            : estimateFetchMillis(attempt) / 2 + computeMillis,
         remainingMillis);
   }
 
@@ -173,14 +173,15 @@ public final class BackupPolicy {
     }
     Task task = attempt.getTask();
     InputLayout input = attempt.getJob().getInput();
-    boolean readsSlowly =
-        worker.isSlow(Resource.INBOUND_LINK)
-            && !input.getBlocks(task).isEmpty()
-            && input.computeStoredFraction(task, worker.getHost()::equals) < 1;
+    boolean receivesInput =
+        !attempt.getStage().isMap()
+            || (!input.getBlocks(task).isEmpty()
+                && worker.isSlow(Resource.INBOUND_LINK)
+                && input.computeStoredFraction(task, worker.getHost()::equals) < 1);
     return Math.min(
         worker.getTaskSpeed(attempt.getStage().isMap()),
         Math.min(
-            readsSlowly ? worker.getSpeed(Resource.INBOUND_LINK) : 1,
+            receivesInput ? worker.getSpeed(Resource.INBOUND_LINK) : 1,
             attempt.getOutputHosts().isEmpty() ? 1 : worker.getSpeed(Resource.OUTBOUND_LINK)));
   }
 }

@@ -4,7 +4,7 @@ package dev.millrace.coordinator.core.view;
 public enum RefusalReason {
   /** Work of the same or a higher priority needed every slot. */
   SLOTS_BUSY,
-  /** Most slots were waiting for disks or links. */
+  /** Such work saturated the disks or links. */
   IO_SATURATED,
   /** A large copy would have competed with reducers' fetches. */
   LINKS_BUSY,
