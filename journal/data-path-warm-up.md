@@ -42,3 +42,53 @@ share in parentheses. Each row is one cluster on a loaded machine, so difference
 - Higher tier 3 thresholds moved time from C1 to the interpreter, and gained nothing.
 - With a back-edge threshold of 400,000, the reduce loop of the 8 GB rollup appeared to be compiled only in the third job.
   It is now 150,000, and those outer loops stay in C1.
+
+## Warming up while idle
+
+On four cores and 29 million events, the typed Parquet rollup took 6.0 to 7.2 s on new executors, 3.8 s after two text jobs and 2.3 to 2.8 s warm (loaded machine). The compilers used 6 to 8 CPU s
+of the first job, nearly all for code that every job shares. The start-up cache of JDK 25 holds profiles but no compiled code, so each executor has to run that code itself.
+
+`engine.warmup` runs three built-in jobs on generated data, as real map and reduce tasks, so that call sites see the real receiver classes. Side by side on the loaded machine, the first job took
+4.2 s with the prototype and 7.2 s without. Later variants, one run each, at a load that fell between the first and the last two rows:
+
+| Warm-up | Its CPU s for each executor | First job, s | Repeated, s |
+|---|---|---|---|
+| One round of 6 maps of 80,000 rows | 6.8 | 3.5 | 2.0 |
+| Two rounds of 6 x 50,000 | 7.1 | 3.1 | 2.1 |
+| Three rounds of 6 x 80,000 | 10.1 | 2.9 | 2.1 |
+| Two rounds of 24 x 40,000 | 10.0 | 2.8 | 1.8 |
+
+The differences are near the noise. Two rounds of 8 x 80,000 were chosen: the second recompiles what the first round's later jobs deoptimized.
+
+- It runs on the task thread. On a thread of its own it could reset the default time zone under a user's task, and would count in that task's heap.
+- It starts after a second without a job, because its files are synced, and a task would wait for that on a saturated disk. A task cancels it, and it resumes later.
+- It is off on loopback, where most clusters are stopped before they repay it. An executor that is started for a waiting task, as with `--task-memory`, gains nothing for that job.
+
+## What each new class compiles again
+
+A recording of compilations showed C2 compiling a job's `reduce` twice (0.4 s alone, then 1.0 s inside `reduceGroup`), with the fold and the formatter inlined both times. Variants ran at the same time on one core,
+with a new class in each round. Figures are the median ratio of the executor's CPU time to the unchanged one's. The noise is about 4%: `reduceGroup` does not run in the typed rollup.
+
+| Change | Decimals with `reduce` | Strings | Plain | Typed | Cost when warm | Decision |
+|---|---|---|---|---|---|---|
+| `reduceGroup` stays in C1 | 0.92 | 0.98 | 0.97 | 0.96 | -2 to 1% | Kept |
+| `dontinline` for the shared fold, formatter and string code | 0.95 | 0.94 | 0.94 | 1.00 | -1 to 3% | Kept, without three small map-side methods |
+| `emit` stays in C1 | 0.97 | 0.99 | 0.99 | 0.99 | | Dropped |
+| One C2 thread, so that stale compilations leave the queue | 1.06 | 1.02 | 1.04 | 1.03 | | Dropped |
+
+The first row was measured with all of `ReduceLoop` and `GroupValues` in C1. `map` is still compiled twice; leaving it in C1 would slow a `map` that loops for long.
+
+Everything together, on four cores of a quiet machine after ten idle seconds; three alternating clusters, in seconds:
+
+| Job | b3e8830 | ce17bc6a |
+|---|---|---|
+| Typed Parquet rollup, 29 million events, the cluster's first job | 6.49 4.79 4.77 | 2.88 2.57 2.33 |
+| Its third run | 2.46 1.82 2.04 | 1.90 1.86 1.70 |
+| Then as a new class | 2.77 2.24 2.24 | 2.25 2.28 2.02 |
+| `BillingRollupStrings` on 2.5 GB, the first text job | 4.51 4.26 4.60 | 3.20 2.91 2.76 |
+| Then as a new class | 3.38 3.36 3.38 | 3.00 3.36 2.68 |
+| Repeated | 2.53 2.42 2.67 | 2.84 2.54 2.21 |
+| `BillingRollupPlain` as its second new class | 2.67 2.29 2.71 | 2.14 1.98 1.95 |
+
+Polluted profiles were expected to slow shared code. After five other job classes the typed rollup used 7.5 CPU s, against 8.5 and 9.5 before them (loaded), so no cost was found.
+A job that changes static state is still loaded and compiled again for each split.

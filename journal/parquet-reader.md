@@ -92,3 +92,37 @@ at about twenty requests a chunk, and was not tried. The writer's row groups gre
 - Two concatenated files of equal layout gave one file's rows: the last footer's offsets were valid in the first file. The bytes that a footer does not account for now
   say where its own file would start, and `PAR1PAR1` there fails the job. Refusing every gap would refuse older writers' files.
 - A Delta Lake directory was read with its removed files, because its log is a hidden name. It is now refused.
+
+## One value is one key, and unknown types
+
+- pandas stores an integer column with a null as `DOUBLE`, and `Double.toString` made its IDs a second key. Refusing floating-point columns as text would refuse ordinary files, so numbers now have
+  one plain spelling. That costs the trailing zero of a `DECIMAL` 12.30, which has to equal 12.3000 from another file. From 2^53 on the ID may be rounded already, so it is a bad record. Accepting
+  those whose shortest decimal is exact was rejected: some rounded IDs pass that test. A date and a timestamp at midnight remain two texts.
+- Thrift reads an unknown enum value as null and an unknown union member as an empty union. The first made any new encoding "a corrupt footer"; the second made a new logical type its physical one.
+  A `VARIANT` group was a record whose optional components were all null.
+
+## The warm rollup again
+
+The profile is flat: reading 13%, `map` 15%, the hash table 16%, sorting 5%, writing 14%, reducing 27%, and no method of ours above 4%. The limit is a hand-written loop without checksums, at about 0.35x our time.
+Two clusters ran at the same time on one core; figures are the change in the executor's CPU time without the compilers, and rounds agreed within about 2%.
+
+| Change | Gain | Decision |
+|---|---|---|
+| Varints without a loop (`Long.expand`, `Long.compress`), as the suspected cause of the text rollup's slower write phase | None on either rollup | Dropped |
+| Integer totals are formatted without being encoded first | 2.2% on text, 1.4% on Parquet | Kept |
+| Instants are formatted a word at a time, with the last date cached | 2.2% | Kept |
+| Masks instead of a loop over columns when an entry starts | None | Dropped |
+| `Utf8.encode` looks for surrogates only from the first `?` of the JDK's result | 3.6% on text with strings, 1 to 4% on Parquet | Kept |
+| Short ASCII strings are copied without an array | 5% with few keys, but 2% slower on text | Dropped |
+| A cache of 1,024 strings for each dictionary | 15% with few keys, 3% with many | Kept |
+
+On 16 quiet cores, medians of four jobs in three alternating series, `bench/run compare rollup parquet --peers duckdb`:
+
+| | b3e8830 | ce17bc6a | DuckDB with `PARTITION_BY` | DuckDB with one sorted file |
+|---|---|---|---|---|
+| Parquet | 0.98 1.07 1.00 | 1.01 0.92 0.95 | 0.82 0.90 0.83 | 0.86 0.76 0.78 |
+| Text | 1.36 1.34 1.31 | 1.25 1.26 1.14 | 2.62 2.44 2.48 | 2.48 2.58 2.04 |
+
+**DuckDB is still 1.2x faster on Parquet.** Nearly half of our time goes to 8 million partial totals that are sorted, checksummed, written and merged. Shuffling them unsorted and folding them in a table was not built.
+
+With few keys, on four loaded cores and before the string changes: `Text` columns took 0.83 s and `String` columns 1.41 s against DuckDB's 0.28 s, and an average of doubles in `reduce`, which shuffles every value, 2.3 s against 0.17 s.
