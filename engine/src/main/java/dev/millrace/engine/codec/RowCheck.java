@@ -2,7 +2,7 @@ package dev.millrace.engine.codec;
 
 import dev.millrace.api.internal.Utf8;
 import dev.millrace.engine.format.text.RecordFilter;
-import dev.millrace.engine.program.KeyShape;
+import dev.millrace.engine.program.RowShape;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +50,7 @@ public final class RowCheck {
     if (tabCount != keyTabCount && context != null && failure == null) {
       keyTabCount = tabCount;
       try {
-        context.addKeyShape(new KeyShape(tabCount, Utf8.quoteExcerpt(bytes, start, end), ""));
+        context.addRowShape(new RowShape(tabCount, Utf8.quoteExcerpt(bytes, start, end), ""));
       } catch (TaskFailure mismatch) {
         failure = mismatch;
       }

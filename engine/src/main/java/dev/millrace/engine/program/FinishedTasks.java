@@ -8,21 +8,21 @@ import org.jspecify.annotations.Nullable;
 /** Combines the tasks of a job that runs in one process, as the coordinator does on a cluster. */
 public final class FinishedTasks {
   private final Map<String, BigInteger> counters = new TreeMap<>();
-  private @Nullable KeyShape keyShape;
+  private @Nullable RowShape rowShape;
 
   /**
    * Adds a successful task.
    *
-   * @throws TaskFailure if its keys have another shape than those of earlier tasks
+   * @throws TaskFailure if its rows have another shape than those of earlier tasks
    */
   public void addTask(TaskContext context) {
     context
         .getCounters()
         .getTotals()
         .forEach((name, value) -> counters.merge(name, BigInteger.valueOf(value), BigInteger::add));
-    KeyShape shape = context.getKeyShape();
+    RowShape shape = context.getRowShape();
     if (shape != null) {
-      keyShape = KeyShape.merge(keyShape, shape);
+      rowShape = RowShape.merge(rowShape, shape);
     }
   }
 

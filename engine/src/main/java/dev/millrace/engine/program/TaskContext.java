@@ -22,7 +22,7 @@ public final class TaskContext {
   private final AtomicLong progressCount = new AtomicLong();
   private volatile StageSettings stage = new StageSettings(new JobSettings(Map.of()));
   private volatile @Nullable Storage storage;
-  private @Nullable KeyShape keyShape;
+  private @Nullable RowShape rowShape;
   private volatile boolean cancelled;
   private volatile Supplier<Optional<String>> keyDescriber = Optional::empty;
 
@@ -87,13 +87,13 @@ public final class TaskContext {
   }
 
   /** Fails the task if it has written a key of another shape. */
-  public synchronized void addKeyShape(KeyShape shape) {
-    keyShape = KeyShape.merge(keyShape, shape);
+  public synchronized void addRowShape(RowShape shape) {
+    rowShape = RowShape.merge(rowShape, shape);
   }
 
   /** Returns null unless the task has written a scalar text key before a value. */
-  public synchronized @Nullable KeyShape getKeyShape() {
-    return keyShape;
+  public synchronized @Nullable RowShape getRowShape() {
+    return rowShape;
   }
 
   /**

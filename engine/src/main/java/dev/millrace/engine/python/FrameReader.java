@@ -6,7 +6,7 @@ import dev.millrace.engine.codec.TableSink;
 import dev.millrace.engine.pipe.ByteBlock;
 import dev.millrace.engine.pipe.PipeProtocol;
 import dev.millrace.engine.program.JobParameters;
-import dev.millrace.engine.program.KeyShape;
+import dev.millrace.engine.program.RowShape;
 import dev.millrace.engine.program.RecordBatch;
 import dev.millrace.engine.program.RecordSink;
 import dev.millrace.engine.program.RowSink;
@@ -133,10 +133,10 @@ final class FrameReader implements PipeProtocol.Consumer {
       }
       case FrameType.READ_PARAMETERS ->
           IntStream.range(0, partCount).forEach(index -> parameters.readValue(getText(index)));
-      case FrameType.KEY_SHAPE -> {
+      case FrameType.ROW_SHAPE -> {
         checkFrame(partCount == 3);
         if (!(rows instanceof TableSink)) { // It compares the columns itself.
-          context.addKeyShape(new KeyShape(Math.toIntExact(getLong(0)), getText(1), getText(2)));
+          context.addRowShape(new RowShape(Math.toIntExact(getLong(0)), getText(1), getText(2)));
         }
       }
       case FrameType.ERROR -> {

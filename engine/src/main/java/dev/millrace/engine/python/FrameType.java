@@ -39,7 +39,7 @@ final class FrameType {
    * From Python: the 64-bit number of tabs in a scalar key, that key in quotes, and the row's
    * columns.
    */
-  static final byte KEY_SHAPE = 'K';
+  static final byte ROW_SHAPE = 'K';
 
   /** From Python, last: the task's failure message. */
   static final byte ERROR = 'E';

@@ -8,7 +8,7 @@ import dev.millrace.engine.output.OutputCompression;
 import dev.millrace.engine.output.OutputWriter;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.engine.program.JobSettings;
-import dev.millrace.engine.program.KeyShape;
+import dev.millrace.engine.program.RowShape;
 import dev.millrace.engine.program.StageSettings;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.storage.InputSplit;
@@ -52,7 +52,7 @@ public final class SequentialWriter {
   private final Path scratchDirectory;
   private final Set<StoragePath> subdirectories = new HashSet<>();
   private final List<TaskOutput.PartFile> partFiles = new ArrayList<>();
-  private @Nullable KeyShape keyShape;
+  private @Nullable RowShape rowShape;
 
   public SequentialWriter(
       Storage storage,
@@ -130,18 +130,18 @@ public final class SequentialWriter {
 
   private void finishPart(TaskOutput part, TaskContext context) {
     partFiles.addAll(part.finish());
-    KeyShape shape = context.getKeyShape();
+    RowShape shape = context.getRowShape();
     if (shape != null) {
-      keyShape = KeyShape.merge(keyShape, shape);
+      rowShape = RowShape.merge(rowShape, shape);
     }
   }
 
   /** Gives the files without rows the columns of the others. */
   private void replaceEmptyFiles() throws StorageException {
-    if (keyShape == null || keyShape.emptyFile().length == 0) {
+    if (rowShape == null || rowShape.emptyFile().length == 0) {
       return;
     }
-    byte[] content = keyShape.emptyFile();
+    byte[] content = rowShape.emptyFile();
     for (int index = 0; index < partFiles.size(); index++) {
       TaskOutput.PartFile file = partFiles.get(index);
       if (file.summary().recordCount() == 0

@@ -1,7 +1,7 @@
 package dev.millrace.engine.task;
 
 import dev.millrace.engine.format.output.TaskOutput;
-import dev.millrace.engine.program.KeyShape;
+import dev.millrace.engine.program.RowShape;
 import dev.millrace.engine.program.TaskContext;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class PendingResult {
   private final TaskResult.Summary summary;
   private final @Nullable TaskOutput output;
-  private final @Nullable KeyShape keyShape;
+  private final @Nullable RowShape rowShape;
   private final Map<String, Long> counters;
   private final PhaseTimer timer;
   private final boolean isPrefixVerified;
@@ -32,7 +32,7 @@ public final class PendingResult {
     this.summary = summary;
     this.output = output;
     this.timer = timer;
-    keyShape = context.getKeyShape();
+    rowShape = context.getRowShape();
     counters = context.getCounters().getTotals();
     context.setKeyDescriber(Optional::empty); // It refers to the reducer's input.
   }
@@ -56,6 +56,6 @@ public final class PendingResult {
       timer.endPhase("sync");
     }
     return new TaskResult(
-        summary, files, keyShape, counters, timer.getPhaseNanos(), isPrefixVerified);
+        summary, files, rowShape, counters, timer.getPhaseNanos(), isPrefixVerified);
   }
 }

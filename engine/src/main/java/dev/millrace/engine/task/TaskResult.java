@@ -1,7 +1,7 @@
 package dev.millrace.engine.task;
 
 import dev.millrace.engine.program.InputTally;
-import dev.millrace.engine.program.KeyShape;
+import dev.millrace.engine.program.RowShape;
 import dev.millrace.engine.segment.ShuffleTotals;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public record TaskResult(
     Summary summary,
     List<StagedFile> outputs,
-    @Nullable KeyShape keyShape,
+    @Nullable RowShape rowShape,
     Map<String, Long> counters,
     Map<String, Long> phaseNanos,
     boolean isPrefixVerified) {

@@ -1,7 +1,7 @@
 package dev.millrace.worker.executor;
 
 import com.google.protobuf.ByteString;
-import dev.millrace.engine.program.KeyShape;
+import dev.millrace.engine.program.RowShape;
 import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.task.TaskResult;
 import dev.millrace.protocol.message.AttemptFailure;
@@ -107,12 +107,12 @@ final class TaskMessages {
             .putAllCounters(result.counters())
             .putAllPhaseNanos(result.phaseNanos());
     result.outputs().forEach(file -> message.addOutputs(toStagedFile(file)));
-    KeyShape shape = result.keyShape();
+    RowShape shape = result.rowShape();
     if (shape != null) {
       var checksum = new CRC32C();
       checksum.update(shape.emptyFile());
       message
-          .getKeyShapeBuilder()
+          .getRowShapeBuilder()
           .setTabCount(shape.tabCount())
           .setQuotedKey(shape.quotedKey())
           .setColumns(shape.columns())

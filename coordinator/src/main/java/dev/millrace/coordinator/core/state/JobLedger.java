@@ -47,7 +47,7 @@ public final class JobLedger {
   private final WinnerTable reduces;
   private final @Nullable Part[] parts;
   private final WinnerTotals totals = new WinnerTotals();
-  private final KeyShapeCheck keyShapeCheck = new KeyShapeCheck();
+  private final RowShapeCheck rowShapeCheck = new RowShapeCheck();
   private final NavigableSet<Integer> nondeterministicMaps = new TreeSet<>();
   private final long plannedInputBytes;
   private final List<InputFileSummary> inputFiles;
@@ -156,8 +156,8 @@ public final class JobLedger {
           + MAX_OUTPUT_FILES
           + " files; use fewer reducers, or partition by columns with fewer values";
     }
-    if (keyShapeCheck.getFailure() != null) {
-      return keyShapeCheck.getFailure();
+    if (rowShapeCheck.getFailure() != null) {
+      return rowShapeCheck.getFailure();
     }
     // An earlier release's winners do not say which columns they found.
     if (maps.getWinnerCount() == maps.getTaskCount()
@@ -188,7 +188,7 @@ public final class JobLedger {
   public Stream<Part> streamParts() {
     return Arrays.stream(parts)
         .filter(Objects::nonNull)
-        .map(part -> new Part(keyShapeCheck.replaceEmptyFile(part.summary()), part.commitRound()));
+        .map(part -> new Part(rowShapeCheck.replaceEmptyFile(part.summary()), part.commitRound()));
   }
 
   /** Returns the total length of the finished maps' output files. */
@@ -261,7 +261,7 @@ public final class JobLedger {
             .setFinishedMapCount(maps.getWinnerCount())
             .setFinishedReducerCount(reduces.getWinnerCount())
             .setPlannedInputBytes(plannedInputBytes);
-    if (isComplete() && keyShapeCheck.hasEmptyFile()) {
+    if (isComplete() && rowShapeCheck.hasEmptyFile()) {
       builder.setOutputBytes(
           streamParts()
               .flatMap(part -> part.summary().getOutputsList().stream())
@@ -300,7 +300,7 @@ public final class JobLedger {
     }
     table.addWinner(winner);
     totals.addWinner(winner);
-    keyShapeCheck.addResult(winner.getResult());
+    rowShapeCheck.addResult(winner.getResult());
     long consumedBytes = winner.getResult().getReduce().getConsumed().getByteCount();
     if (consumedBytes > largestReduceBytes) {
       largestReduceBytes = consumedBytes;

@@ -6,7 +6,7 @@ import dev.millrace.engine.codec.TableSink;
 import dev.millrace.engine.format.parquet.writer.ParquetWriter;
 import dev.millrace.engine.output.OutputCompression;
 import dev.millrace.engine.program.JobSettings;
-import dev.millrace.engine.program.KeyShape;
+import dev.millrace.engine.program.RowShape;
 import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.table.ColumnNames;
 import dev.millrace.storage.Backfill;
@@ -109,7 +109,7 @@ public record OutputOptions(
     return format.fileSuffix + getFileCompression().getFileSuffix();
   }
 
-  /** Returns the value of {@link KeyShape#emptyFile}. */
+  /** Returns the value of {@link RowShape#emptyFile}. */
   byte[] createEmptyFile(TableSchema schema) {
     var content = new ByteArrayOutputStream();
     if (partitionColumns.isEmpty() && (hasHeader || format == OutputFormat.PARQUET)) {

@@ -8,7 +8,7 @@ import dev.millrace.engine.output.OutputCompression;
 import dev.millrace.engine.output.OutputSummary;
 import dev.millrace.engine.output.OutputWriter;
 import dev.millrace.engine.pipeline.ResultWriter;
-import dev.millrace.engine.program.KeyShape;
+import dev.millrace.engine.program.RowShape;
 import dev.millrace.engine.program.ResultSink;
 import dev.millrace.engine.program.RowSink;
 import dev.millrace.engine.program.StageSettings;
@@ -131,7 +131,7 @@ public final class TaskOutput implements AutoCloseable {
 
   /**
    * Syncs, closes and returns the files. A task without rows has no partition. If its columns are
-   * unknown, the commit replaces its file by another task's {@link KeyShape#emptyFile}.
+   * unknown, the commit replaces its file by another task's {@link RowShape#emptyFile}.
    */
   public List<PartFile> finish() {
     writeRemainingRows();
@@ -154,8 +154,8 @@ public final class TaskOutput implements AutoCloseable {
   }
 
   private void reportSchema(TableSchema schema) {
-    context.addKeyShape(
-        new KeyShape(
+    context.addRowShape(
+        new RowShape(
             0, "", TableSink.describeColumns(schema.columns()), options.createEmptyFile(schema)));
   }
 

@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  *     no row and so could not know them; no bytes if such a file does not depend on the columns
  */
 @SuppressWarnings("ArrayRecordComponent") // Shapes are compared only by merge.
-public record KeyShape(int tabCount, String quotedKey, String columns, byte[] emptyFile) {
-  public KeyShape(int tabCount, String quotedKey, String columns) {
+public record RowShape(int tabCount, String quotedKey, String columns, byte[] emptyFile) {
+  public RowShape(int tabCount, String quotedKey, String columns) {
     this(tabCount, quotedKey, columns, new byte[0]);
   }
 
@@ -22,7 +22,7 @@ public record KeyShape(int tabCount, String quotedKey, String columns, byte[] em
    *
    * @throws TaskFailure if they differ
    */
-  public static KeyShape merge(@Nullable KeyShape first, KeyShape second) {
+  public static RowShape merge(@Nullable RowShape first, RowShape second) {
     if (first != null && !first.columns.equals(second.columns)) {
       throw new TaskFailure(
           TaskFailure.Kind.USER_CODE,

@@ -5,25 +5,25 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import dev.millrace.protocol.log.PartitionSummary;
 import dev.millrace.protocol.message.AttemptResult;
-import dev.millrace.protocol.message.KeyShape;
+import dev.millrace.protocol.message.RowShape;
 import dev.millrace.protocol.message.StagedFile;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds two tasks whose rows differ in their columns, and gives files without rows those columns.
  */
-final class KeyShapeCheck {
-  private @Nullable KeyShape first;
+final class RowShapeCheck {
+  private @Nullable RowShape first;
   private @Nullable String failure;
 
   /** Of the files of rows. A pipeline's stage has other files too. */
   private String rowDirectory = "";
 
   void addResult(AttemptResult result) {
-    if (!result.hasKeyShape() || failure != null) {
+    if (!result.hasRowShape() || failure != null) {
       return;
     }
-    KeyShape shape = result.getKeyShape();
+    RowShape shape = result.getRowShape();
     if (first == null) {
       first = shape;
       rowDirectory = result.getOutputsCount() == 0 ? "" : getDirectory(result.getOutputs(0));
