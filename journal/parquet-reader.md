@@ -126,3 +126,6 @@ On 16 quiet cores, medians of four jobs in three alternating series, `bench/run 
 **DuckDB is still 1.2x faster on Parquet.** Nearly half of our time goes to 8 million partial totals that are sorted, checksummed, written and merged. Shuffling them unsorted and folding them in a table was not built.
 
 With few keys, on four loaded cores and before the string changes: `Text` columns took 0.83 s and `String` columns 1.41 s against DuckDB's 0.28 s, and an average of doubles in `reduce`, which shuffles every value, 2.3 s against 0.17 s.
+
+On 20 machines with cold disks at 7bf7734 (600 million events, 240 maps, 80 slots), the first job took 4.15 s and a warm one 3.1 s. In a warm job, the median map of the third wave ended at 1.81 s and the last
+at 2.29 s; the reducers ended at 2.96 s. The first job's first wave had a median of 1.14 s against 0.68 s, and its later waves equalled the warm job's. Smaller splits might shorten that tail, and were not tried.
