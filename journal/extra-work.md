@@ -63,3 +63,8 @@ Single runs at 7bf7734, in seconds:
 
 In the run of 30.4 s, backups were priced with half of their peers' waits for saturated disks. They started 2 to 5 s after the cluster had become idle, and took under 3 s.
 Today's price followed. In the run of 24.8 s one rerun took 4.4 s, where most took 0.7 s. Its last live replica was probably on the slow disk, where no backup can help.
+
+At 39a55b6, still without the kernels' counters, the shuffle at 200 IOPS took 124 s with no failed attempt, but 233 extra attempts took 3.4% of its slot time. All started in its last 28 s:
+once half of the slots were free, reducers got backups, whose fetches from busy disks got two sources replaced. Backups no longer justify such reruns, and on saturated
+disks a healthy worker is raced only when few attempts still wait. That costs the model's rollup up to 1.3 s when a link slows in its last seconds. The generator of the input got 40 backups, probably because a map with
+one long record counted as stalled; an attempt that computes no longer does.

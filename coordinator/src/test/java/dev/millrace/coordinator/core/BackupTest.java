@@ -189,6 +189,16 @@ class BackupTest {
   }
 
   @Test
+  void longRecordsOnUnequalProcessorsGetNoBackups() {
+    ModelJob generator = new ModelJob("generator", 10, 0);
+    generator.mapCpuMillis = 20_000;
+    generator.reportsProgress = false;
+    cluster.workers.subList(0, 4).forEach(worker -> worker.cpuSlowdown = 1.8);
+
+    assertThat(cluster.runJob(generator).attempts().backups()).isZero();
+  }
+
+  @Test
   void aClusterWideSlowdownSetsOffNoStorm() {
     cluster.scheduleAction(2_300, () -> cluster.workers.forEach(worker -> worker.cpuSlowdown = 10));
 

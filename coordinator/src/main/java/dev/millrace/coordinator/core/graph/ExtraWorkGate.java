@@ -34,6 +34,11 @@ public final class ExtraWorkGate {
   /** Disks and links are saturated while more than this part of the slots wait for them. */
   private static final double MAX_WAITING_SLOT_FRACTION = 0.5;
 
+  /**
+   * On saturated disks, a healthy worker is raced only once this few attempts for each host wait.
+   */
+  private static final double MAX_WAITING_HOST_FRACTION = 0.15;
+
   /** Exceeds the pauses of a healthy machine. */
   private static final long MAX_PAUSE_MILLIS = 3_000;
 
@@ -190,7 +195,7 @@ public final class ExtraWorkGate {
             && replaced.isSuspect()
             && (!replaced.isSilent()
                 || clock.getActiveMillis() - replaced.getLastHeardMillis() >= MAX_PAUSE_MILLIS);
-    if (isSaturated(load, isCertain)) {
+    if (isSaturated(load, replaced, isCertain)) {
       return refuseWork(task, RefusalReason.IO_SATURATED);
     }
     int neededSlotCount = load.heldSlotCount + (stage.isMap() ? stage.getPending().size() : 0);
@@ -219,12 +224,15 @@ public final class ExtraWorkGate {
   }
 
   /** The kernels show that disks are saturated, and the attempts by whom. */
-  private boolean isSaturated(Load load, boolean precedesReducers) {
+  private boolean isSaturated(Load load, Worker replaced, boolean precedesReducers) {
     double waitingCount = load.waitingCount - (precedesReducers ? load.prefetchingCount : 0);
 
     return waitingCount > MAX_WAITING_SLOT_FRACTION * cluster.getSlotCount()
         || (cluster.areDisksSaturated()
-            && (waitingCount > cluster.getHostCount() || load.isFetchingFromDisks));
+            && (waitingCount
+                    > cluster.getHostCount()
+                        * (replaced.isSuspect() ? 1 : MAX_WAITING_HOST_FRACTION)
+                || load.isFetchingFromDisks));
   }
 
   private Load getLoad(Job job) {

@@ -167,6 +167,10 @@ public final class ProgressMeter {
    * all of it.
    */
   public double projectStepMillis(long nowMillis) {
+    if (phaseMillis == 0
+        && 2 * (computeMillis - stepStartComputeMillis) > getStepMillis(nowMillis)) {
+      return (double) getStepMillis(nowMillis); // A few long records are no stall.
+    }
     return Math.max(
         isWaitingForInput() ? 0 : phaseMillis,
         (double) getStepMillis(nowMillis) + estimateRemainingMillis(nowMillis));

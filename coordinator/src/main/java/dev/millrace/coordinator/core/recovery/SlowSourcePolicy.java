@@ -4,6 +4,7 @@ import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.LivenessMonitor;
 import dev.millrace.coordinator.core.cluster.Resource;
 import dev.millrace.coordinator.core.cluster.Worker;
+import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.graph.ExtraWorkGate;
 import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.Stage;
@@ -96,10 +97,14 @@ public final class SlowSourcePolicy {
         worker.isSlow(Resource.DISK) && worker.isServingFromDisk()
             ? Resource.DISK
             : Resource.OUTBOUND_LINK;
-    if (!worker.isSlow(bottleneck)) {
+    Stage reduces = holder.getJob().getReduces();
+    // Extra work must not cause more of it.
+    boolean servesOnlyBackups =
+        reduces.getWinners().getWinnerCount() > 0
+            && holder.getJob().getFetchingReducers().stream().allMatch(Attempt::isSpeculative);
+    if (!worker.isSlow(bottleneck) || servesOnlyBackups) {
       return false;
     }
-    Stage reduces = holder.getJob().getReduces();
     double finishedFraction =
         (double) reduces.getWinners().getWinnerCount() / reduces.getTaskCount();
     double waitMillis =

@@ -197,7 +197,7 @@ final class ModelAttempt {
             .setFetchedMapCount(fetchedMaps.cardinality());
     if (phase == AttemptPhase.FETCHING) {
       progress.setProcessedBytes(fetchedMaps.cardinality() * rangeSegmentBytes);
-    } else {
+    } else if (job.reportsProgress) {
       progress
           .setTotalBytes(totalBytes)
           .setProcessedBytes(

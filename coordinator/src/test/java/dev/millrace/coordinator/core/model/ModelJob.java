@@ -42,6 +42,10 @@ public final class ModelJob {
   public boolean copiesSucceed;
 
   public boolean readerLeavesSlowReplicas = true;
+
+  /** Unless this is set, a task shows no progress until it ends, as with one long record. */
+  public boolean reportsProgress = true;
+
   public boolean deterministic = true;
   public boolean deterministicOutput = true;
 
