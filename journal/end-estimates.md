@@ -29,6 +29,9 @@ within 30 s, and two top-priority rollups of 20 s. Negative means that the job e
 
 On four local slots of a machine with a load average above 100, with jobs of about a second, only 2 of 11 sampled repeated jobs were within 20%, and the others up to 84% too long.
 
+The first real pipeline that was repeated got an estimate of 49 hours for 48 s: its scale came from the list of input files, which an ended job's plan
+no longer has. The model runs no pipelines, so `PipelineEstimateIT` covers that.
+
 ## Limits
 
 Nothing bounds a first run's reducers: a modelled job with 2 s of maps and a skewed reducer of 100 s is outside its range until a reducer has been measured.

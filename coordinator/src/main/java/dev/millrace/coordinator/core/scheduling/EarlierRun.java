@@ -68,14 +68,8 @@ record EarlierRun(List<JobTotals> ledgers, double scale) {
 
   /** A pipeline's {@code plannedBytes} include intermediate results, so its files count instead. */
   private static double countInputBytes(JobPlan plan, long plannedBytes) {
-    long byteCount =
-        plan.hasPipeline()
-            ? plan.getPipeline().getInputFilesList().stream()
-                .mapToLong(InputFileSummary::getLength)
-                .sum()
-            : plannedBytes;
-    return (double) Math.max(1, byteCount);
-  }
+return (double) Math.max(1, plan.hasPipeline() ? plan.getPipeline().getInputBytes() : plannedBytes);
+}
 
   private double sumTaskMillis() {
     return scale

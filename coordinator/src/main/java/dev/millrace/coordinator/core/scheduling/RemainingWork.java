@@ -87,7 +87,8 @@ final class RemainingWork {
     if (mapMillis == 0
         && !job.getLedger().isComplete()
         && (reduceMillis == 0 || !job.getMaps().getWinners().isComplete())) {
-      double slotCount =
+      if (stageIndex > 0) { addAssumedStages(pipeline, stageIndex, 0, 0); return; }
+double slotCount =
           Math.max(
               1,
               job.getHeldSlotCount()
@@ -113,7 +114,8 @@ final class RemainingWork {
     if (earlierRun != null) {
       earlierRun.ledgers().stream().skip(stageIndex + 1L).forEach(this::addRepeatedStage);
     } else if (stageIndex + 1 < pipeline.getStageNamesCount()) {
-      addAssumedStages(pipeline, times, mapMillis + reduceMillis);
+      double minMillis = Math.max(sumMinMillis(times), steps.stream().mapToDouble(Step::minMillis).sum());
+addAssumedStages(pipeline, stageIndex + 1, mapMillis + reduceMillis, minMillis);
     }
   }
 
@@ -130,19 +132,17 @@ final class RemainingWork {
     steps.add(new Step(0, (double) times.getCommittingMillis()));
   }
 
-  /** Each later stage is assumed to cost the mean of the current stage and the finished ones. */
-  private void addAssumedStages(PipelinePlan pipeline, JobTimes current, double currentTaskMillis) {
-    double taskMillis = currentTaskMillis;
-    double minMillis =
-        Math.max(sumMinMillis(current), steps.stream().mapToDouble(Step::minMillis).sum());
+/** Assumes that each stage after the first {@code measuredCount} costs the mean of those. */
+private void addAssumedStages(PipelinePlan pipeline, int measuredCount, double currentTaskMillis, double currentMinMillis) {
+double taskMillis = currentTaskMillis;
+double minMillis = currentMinMillis;
     for (FinishedStage stage : pipeline.getFinishedStagesList()) {
       JobTimes times = stage.getTotals().getTimes();
       taskMillis +=
           extrapolateTaskMillis(times.getMaps()) + extrapolateTaskMillis(times.getReduces());
       minMillis += sumMinMillis(times);
     }
-    double startedCount = pipeline.getFinishedStagesCount() + 1;
-    double factor = (pipeline.getStageNamesCount() - startedCount) / startedCount;
+double factor = (double) (pipeline.getStageNamesCount() - measuredCount) / measuredCount;
     steps.add(new Step(factor * slotsPerTask * taskMillis, factor * minMillis));
     assumedSteps.add(steps.getLast());
   }

@@ -129,7 +129,7 @@ public final class TimeRecorder implements GraphListener {
           producerId == null ? task.getWinner().getWorkerId() : producerId,
           task.getOutputState() == Task.OutputState.MISSING,
           durationMillis);
-    } else if (attempt.getWorker().isSuspect() || (attempt.isStraggling() && task.hasWinner())) {
+    } else if (isDelayedByWorker(attempt)) {
       double usefulMillis =
           hasSucceeded
               ? attempt
@@ -148,7 +148,16 @@ public final class TimeRecorder implements GraphListener {
     }
   }
 
-  /** Divides the duration of a running attempt that has just reported success. */
+  private boolean isDelayedByWorker(Attempt attempt) {
+Task task = attempt.getTask();
+if (attempt.getState() == AttemptState.CANCELLED) {
+return task.hasWinner() && !attempt.isSpeculative() && (attempt.isStraggling() || attempt.getWorker().isSuspect());
+}
+// A task that is also slow elsewhere is a costly task.
+return attempt.getWorker().isSuspect() && task.getRunning().stream().noneMatch(other -> other.isBehindPeers(clock.getActiveMillis()));
+}
+
+/** Divides the duration of a running attempt that has just reported success. */
   void onSuccess(Attempt attempt, AttemptEnded ended) {
     Account account = getAccount(attempt.getJob());
     boolean isMap = attempt.getStage().isMap();
