@@ -23,9 +23,10 @@ within 30 s, and two top-priority rollups of 20 s. Negative means that the job e
 | Equal shares; rollups arrive at 40 s and 80 s | Text jobs within 11%. Parquet jobs of 100 s had -10% to -23%, and 4 of 32 jobs missed 20% on one of three seeds |
 | The same, with the rollups at 30 s and 200 s | At most 2 of 32 missed. A rollup that arrives after a job's midpoint adds its whole 20 s, which no estimate foresees. The test uses these times |
 | The mean of all finished maps | 135 s estimated with 41 s left after a slow warm-up. Only maps after a worker's first ones count now. A median would ignore that cached and uncached maps mix |
-| A running map's own latest speed, while it waits for storage | Top-priority jobs had -8% to +20%, and +44% in a first run. With the mean of finished maps, -9% to -13%; the last wave's idle slots are not modelled |
+| A running map's own latest speed, while it waits for storage | Top-priority jobs had -8% to +20%, and +44% in a first run. With the mean of finished maps, -9% to -13% |
 | Equal shares, after shared scans began to hold jobs together | 3, 3, 4 and 5 of 32 missed on four seeds |
 | Weighting a job by its recent map time relative to its equals' | 2, 2, 1 and 2 missed; other scheduler changes landed between the two runs. The full shuffle, which follows the scan, still has -22% to -34% |
+| A step's minimum duration from the earlier run's running time, in place of its mean or longest task | Top-priority jobs went from about -10% to between -4% and +4%, with the same misses. A real two-stage pipeline of 48 s went from about -18% to +5% (one run each) |
 
 On four local slots of a machine with a load average above 100, with jobs of about a second, only 2 of 11 sampled repeated jobs were within 20%, and the others up to 84% too long.
 

@@ -56,7 +56,7 @@ final class PipelinePlanner {
             .setIsBackfill(request.getProgram().containsSettings(Backfill.SETTING));
     graph.stages().forEach(stage -> pipeline.addStageNames(stage.name()));
     for (InputFile file : manifest.files()) {
-pipeline.setInputBytes(pipeline.getInputBytes() + file.length());
+      pipeline.setInputBytes(pipeline.getInputBytes() + file.length());
       pipeline.addInputFiles(
           InputFileSummary.newBuilder().setUri(file.path().toString()).setLength(file.length()));
     }

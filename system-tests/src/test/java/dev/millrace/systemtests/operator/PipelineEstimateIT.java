@@ -54,7 +54,10 @@ class PipelineEstimateIT {
 
       JsonNode status = cluster.queryJson("status", "later");
       assertThat(status.get("deadlineState").asText()).isEqualTo("AT_RISK");
-      assertThat(status.get("estimatedEndEpochMillis").asLong() - status.get("submitEpochMillis").asLong()).isBetween(1_000_000L, 1_100 * earlierMillis);
+      assertThat(
+              status.get("estimatedEndEpochMillis").asLong()
+                  - status.get("submitEpochMillis").asLong())
+          .isBetween(1_000_000L, 1_100 * earlierMillis);
     }
   }
 

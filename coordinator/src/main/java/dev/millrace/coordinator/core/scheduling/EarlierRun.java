@@ -3,7 +3,6 @@ package dev.millrace.coordinator.core.scheduling;
 import dev.millrace.coordinator.core.state.JobHistory;
 import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.protocol.log.FinishedStage;
-import dev.millrace.protocol.log.InputFileSummary;
 import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.protocol.log.JobTotals;
@@ -68,8 +67,9 @@ record EarlierRun(List<JobTotals> ledgers, double scale) {
 
   /** A pipeline's {@code plannedBytes} include intermediate results, so its files count instead. */
   private static double countInputBytes(JobPlan plan, long plannedBytes) {
-return (double) Math.max(1, plan.hasPipeline() ? plan.getPipeline().getInputBytes() : plannedBytes);
-}
+    return (double)
+        Math.max(1, plan.hasPipeline() ? plan.getPipeline().getInputBytes() : plannedBytes);
+  }
 
   private double sumTaskMillis() {
     return scale

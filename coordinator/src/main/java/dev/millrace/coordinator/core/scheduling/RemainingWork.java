@@ -87,8 +87,11 @@ final class RemainingWork {
     if (mapMillis == 0
         && !job.getLedger().isComplete()
         && (reduceMillis == 0 || !job.getMaps().getWinners().isComplete())) {
-      if (stageIndex > 0) { addAssumedStages(pipeline, stageIndex, 0, 0); return; }
-double slotCount =
+      if (stageIndex > 0) {
+        addAssumedStages(pipeline, stageIndex, 0, 0);
+        return;
+      }
+      double slotCount =
           Math.max(
               1,
               job.getHeldSlotCount()
@@ -97,7 +100,11 @@ double slotCount =
       steps.add(new Step(slotCount * Step.UNKNOWN_MILLIS, Step.UNKNOWN_MILLIS));
       return;
     }
-    steps.add(buildCurrentStep(job.getMaps(), mapMillis, 0));
+    steps.add(
+        buildCurrentStep(
+            job.getMaps(),
+            mapMillis,
+            scaleRunningMillis(earlier.getMaps(), mapMillis) - times.getMaps().getRunningMillis()));
     boolean isAssumed = reduceMillis == 0;
     if (isAssumed) { // A shuffled byte is assumed to cost as much as an input byte.
       reduceMillis = mapMillis * Math.min(1, job.getLedger().getShuffleRatio());
@@ -106,7 +113,8 @@ double slotCount =
         buildCurrentStep(
             job.getReduces(),
             reduceMillis,
-            scaleLongestMillis(earlier.getReduces()) - times.getReduces().getRunningMillis()));
+            getScale() * earlier.getReduces().getRunningMillis()
+                - times.getReduces().getRunningMillis()));
     if (isAssumed) {
       assumedSteps.add(steps.getLast());
     }
@@ -114,35 +122,33 @@ double slotCount =
     if (earlierRun != null) {
       earlierRun.ledgers().stream().skip(stageIndex + 1L).forEach(this::addRepeatedStage);
     } else if (stageIndex + 1 < pipeline.getStageNamesCount()) {
-      double minMillis = Math.max(sumMinMillis(times), steps.stream().mapToDouble(Step::minMillis).sum());
-addAssumedStages(pipeline, stageIndex + 1, mapMillis + reduceMillis, minMillis);
+      double minMillis =
+          Math.max(sumMinMillis(times), steps.stream().mapToDouble(Step::minMillis).sum());
+      addAssumedStages(pipeline, stageIndex + 1, mapMillis + reduceMillis, minMillis);
     }
   }
 
   private void addRepeatedStage(JobTotals stage) {
     JobTimes times = stage.getTimes();
-    double mapMillis = scaleTaskMillis(times.getMaps());
-    // More input makes more maps, and not longer ones.
-    double meanMapMillis = mapMillis / Math.max(1, getScale()) / Math.max(1, stage.getMapCount());
-    steps.add(new Step(slotsPerTask * mapMillis, meanMapMillis));
-    steps.add(
-        new Step(
-            slotsPerTask * scaleTaskMillis(times.getReduces()),
-            scaleLongestMillis(times.getReduces())));
+    for (StepTimes step : List.of(times.getMaps(), times.getReduces())) {
+      double taskMillis = scaleTaskMillis(step);
+      steps.add(new Step(slotsPerTask * taskMillis, scaleRunningMillis(step, taskMillis)));
+    }
     steps.add(new Step(0, (double) times.getCommittingMillis()));
   }
 
-/** Assumes that each stage after the first {@code measuredCount} costs the mean of those. */
-private void addAssumedStages(PipelinePlan pipeline, int measuredCount, double currentTaskMillis, double currentMinMillis) {
-double taskMillis = currentTaskMillis;
-double minMillis = currentMinMillis;
+  /** Assumes that each stage after the first {@code measuredCount} costs the mean of those. */
+  private void addAssumedStages(
+      PipelinePlan pipeline, int measuredCount, double currentTaskMillis, double currentMinMillis) {
+    double taskMillis = currentTaskMillis;
+    double minMillis = currentMinMillis;
     for (FinishedStage stage : pipeline.getFinishedStagesList()) {
       JobTimes times = stage.getTotals().getTimes();
       taskMillis +=
           extrapolateTaskMillis(times.getMaps()) + extrapolateTaskMillis(times.getReduces());
       minMillis += sumMinMillis(times);
     }
-double factor = (double) (pipeline.getStageNamesCount() - measuredCount) / measuredCount;
+    double factor = (double) (pipeline.getStageNamesCount() - measuredCount) / measuredCount;
     steps.add(new Step(factor * slotsPerTask * taskMillis, factor * minMillis));
     assumedSteps.add(steps.getLast());
   }
@@ -287,8 +293,11 @@ double factor = (double) (pipeline.getStageNamesCount() - measuredCount) / measu
     return getScale() * extrapolateTaskMillis(earlier);
   }
 
-  private double scaleLongestMillis(StepTimes earlier) {
-    return getScale() * (double) earlier.getLongestTaskMillis();
+  /** Returns how long a step of {@code taskMillis} takes with the parallelism of an earlier one. */
+  private static double scaleRunningMillis(StepTimes earlier, double taskMillis) {
+    return earlier.getMeasuredFraction() == 0
+        ? 0
+        : earlier.getRunningMillis() * taskMillis / extrapolateTaskMillis(earlier);
   }
 
   private static double extrapolateTaskMillis(StepTimes step) {

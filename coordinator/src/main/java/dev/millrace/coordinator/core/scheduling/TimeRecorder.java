@@ -149,15 +149,19 @@ public final class TimeRecorder implements GraphListener {
   }
 
   private boolean isDelayedByWorker(Attempt attempt) {
-Task task = attempt.getTask();
-if (attempt.getState() == AttemptState.CANCELLED) {
-return task.hasWinner() && !attempt.isSpeculative() && (attempt.isStraggling() || attempt.getWorker().isSuspect());
-}
-// A task that is also slow elsewhere is a costly task.
-return attempt.getWorker().isSuspect() && task.getRunning().stream().noneMatch(other -> other.isBehindPeers(clock.getActiveMillis()));
-}
+    Task task = attempt.getTask();
+    if (attempt.getState() == AttemptState.CANCELLED) {
+      return task.hasWinner()
+          && !attempt.isSpeculative()
+          && (attempt.isStraggling() || attempt.getWorker().isSuspect());
+    }
+    // A task that is also slow elsewhere is a costly task.
+    return attempt.getWorker().isSuspect()
+        && task.getRunning().stream()
+            .noneMatch(other -> other.isBehindPeers(clock.getActiveMillis()));
+  }
 
-/** Divides the duration of a running attempt that has just reported success. */
+  /** Divides the duration of a running attempt that has just reported success. */
   void onSuccess(Attempt attempt, AttemptEnded ended) {
     Account account = getAccount(attempt.getJob());
     boolean isMap = attempt.getStage().isMap();
