@@ -93,19 +93,19 @@ final class TextComparisonCheck extends TreePathScanner<@Nullable Void, @Nullabl
     if (trees.getElement(getCurrentPath()) instanceof ExecutableElement method
         && getType(reference) instanceof DeclaredType function) {
       List<@Nullable TypeMirror> operands = new ArrayList<>();
-      Tree qualifier = reference.getQualifierExpression();
-      if (!(trees.getElement(new TreePath(getCurrentPath(), qualifier)) instanceof TypeElement)) {
-        operands.add(getType(qualifier));
-      }
       ElementFilter.methodsIn(task.getElements().getAllMembers((TypeElement) function.asElement()))
           .stream()
           .filter(member -> member.getModifiers().contains(Modifier.ABSTRACT))
+          .filter(member -> !overridesObjectMethod(member))
           .findFirst()
           .ifPresent(
               member ->
                   operands.addAll(
                       ((ExecutableType) task.getTypes().asMemberOf(function, member))
                           .getParameterTypes()));
+      if (!isStatic(method) && operands.size() == method.getParameters().size()) {
+        operands.addFirst(getType(reference.getQualifierExpression()));
+      }
       checkCall(reference, method, operands);
     }
     return super.visitMemberReference(reference, null);
@@ -121,11 +121,16 @@ final class TextComparisonCheck extends TreePathScanner<@Nullable Void, @Nullabl
     }
   }
 
-  /** Excludes a job's own overloads, such as {@code contains(Text)}, which may convert. */
+  private static boolean overridesObjectMethod(ExecutableElement method) {
+    return Set.of("equals(java.lang.Object)", "hashCode()", "toString()").contains(method.toString());
+  }
+
+  /** Excludes a job's own overloads and overrides, which may convert. */
   private static boolean isStandard(ExecutableElement method) {
+    String owner = Objects.requireNonNull(method.getEnclosingElement()).toString();
     return isStatic(method)
-        ? UTILITY_CLASSES.contains(Objects.requireNonNull(method.getEnclosingElement()).toString())
-        : method
+        ? UTILITY_CLASSES.contains(owner)
+        : owner.matches("(java|dev\\.millrace\\.api|com\\.google\\.common)\\..*") && !method.getParameters().isEmpty() && method
             .getParameters()
             .getFirst()
             .asType()
