@@ -87,6 +87,7 @@ public final class JobRegistry implements JobDriver.EndListener {
   }
 
   private void recoverJob(JobLedger ledger, List<JobKey> blamedJobs) {
+    marker.endStep();
     JobDriver driver = createDriver(ledger);
     if (Collections.frequency(blamedJobs, ledger.getKey()) < MAX_HANGS_PER_JOB) {
       driver.startJob(true);

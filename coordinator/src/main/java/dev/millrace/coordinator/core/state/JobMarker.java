@@ -16,6 +16,16 @@ public final class JobMarker {
 
   private volatile @Nullable JobKey currentJob;
   private volatile boolean isAborted;
+  private volatile Runnable stepListener = () -> {};
+
+  public void setStepListener(Runnable stepListener) {
+    this.stepListener = stepListener;
+  }
+
+  /** Ends one step of work that is long but finite, so that the next has its own hang timeout. */
+  public void endStep() {
+    stepListener.run();
+  }
 
   /** Returns the result of {@code action}, which runs with {@code job} as the current job. */
   public boolean runMarked(JobKey job, BooleanSupplier action) {
