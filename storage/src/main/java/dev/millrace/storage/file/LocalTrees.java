@@ -40,6 +40,11 @@ public final class LocalTrees {
    * directory and follows no link, so a privileged caller deletes nothing outside the tree.
    */
   public static void deleteTree(Path path) throws IOException {
+    deleteTree(path, () -> {});
+  }
+
+  /** Also calls {@code progressListener} for each entry of a directory. */
+  public static void deleteTree(Path path, Runnable progressListener) throws IOException {
     try {
       if (!Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
         Files.deleteIfExists(path);
@@ -49,10 +54,10 @@ public final class LocalTrees {
       try (DirectoryStream<Path> parent =
           Files.newDirectoryStream(requireNonNull(absolutePath.getParent()))) {
         if (parent instanceof SecureDirectoryStream<Path> secureParent) {
-          deleteEntry(secureParent, absolutePath, 0);
+          deleteEntry(secureParent, absolutePath, 0, progressListener);
         } else { // Not Linux, where no process is privileged.
           for (Path entry : listEntries(path)) {
-            deleteTree(entry);
+            deleteTree(entry, progressListener); progressListener.run();
           }
           Files.deleteIfExists(path);
         }
@@ -62,7 +67,7 @@ public final class LocalTrees {
     }
   }
 
-  private static void deleteEntry(SecureDirectoryStream<Path> parent, Path path, int depth)
+  private static void deleteEntry(SecureDirectoryStream<Path> parent, Path path, int depth, Runnable progressListener)
       throws IOException {
     Path name = path.getFileName();
     try {
@@ -74,14 +79,14 @@ public final class LocalTrees {
         return;
       }
       try {
-        deleteEntries(parent, path, depth);
+        deleteEntries(parent, path, depth, progressListener);
       } catch (AccessDeniedException e) {
         // Root never gets here, so it never changes a mode through a link.
         if (!Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS) || isAccessible(path)) {
           throw e;
         }
         Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
-        deleteEntries(parent, path, depth);
+        deleteEntries(parent, path, depth, progressListener);
       }
       parent.deleteDirectory(name);
     } catch (NoSuchFileException _) {
@@ -89,7 +94,7 @@ public final class LocalTrees {
     }
   }
 
-  private static void deleteEntries(SecureDirectoryStream<Path> parent, Path directory, int depth)
+  private static void deleteEntries(SecureDirectoryStream<Path> parent, Path directory, int depth, Runnable progressListener)
       throws IOException {
     if (depth > MAX_DEPTH) {
       throw new IOException(directory + " is more than " + MAX_DEPTH + " directories deep");
@@ -101,7 +106,7 @@ public final class LocalTrees {
       entries.forEach(paths::add);
       for (Path entry : paths) {
         try {
-          deleteEntry(entries, entry, depth + 1);
+          deleteEntry(entries, entry, depth + 1, progressListener); progressListener.run();
         } catch (IOException e) {
           firstFailure = requireNonNullElse(firstFailure, e);
         }

@@ -76,7 +76,7 @@ final class DiskDriver implements Disks {
         case DiskAction.AppendToInventory(JobPaths paths, ByteString entry) ->
             runOnDisk(paths.directory(), () -> appendToInventory(paths, entry));
         case DiskAction.Delete(Path path) ->
-            runOnDisk(path, () -> LocalFiles.deleteRecursively(path));
+            runOnDisk(path, () -> disks.deleteRecursively(path));
         case DiskAction.DeleteScratch(Path directory) ->
             runOnDisk(directory, () -> deleteScratch(directory));
         case DiskAction.Rename(Path source, Path target) ->
@@ -110,9 +110,9 @@ final class DiskDriver implements Disks {
     }
   }
 
-  private static void deleteScratch(Path directory) {
+  private void deleteScratch(Path directory) {
     if (Files.exists(directory)) {
-      LocalFiles.deleteRecursively(directory);
+      disks.deleteRecursively(directory);
     }
   }
 

@@ -84,6 +84,11 @@ public final class DataDirectories implements AutoCloseable {
     return findQueue(file).runUnlessHung(operation);
   }
 
+  /** For an operation of {@link #runUnlessHung}. The timeouts apply to each file separately. */
+  public void deleteRecursively(Path path) {
+    LocalFiles.deleteRecursively(path, findQueue(path)::recordProgress);
+  }
+
   public boolean hasHungDisk() {
     return directories.stream().anyMatch(directory -> directory.getQueue().getHealth().isHung());
   }

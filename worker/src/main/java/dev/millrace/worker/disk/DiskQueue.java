@@ -62,6 +62,12 @@ final class DiskQueue {
     }
   }
 
+  /** Restarts the timeouts of the running operation, which has completed one of its steps. */
+  synchronized void recordProgress() {
+    blockedMillis = 0;
+    deviceIdleMillis = 0;
+  }
+
   synchronized void advanceTime(long elapsedMillis) {
     if (pendingCount == 0) {
       return;
@@ -86,8 +92,7 @@ final class DiskQueue {
   private synchronized void recordCompletion() {
     pendingCount--;
     isHung &= pendingCount > 0; // Queued deletions must not meet new files.
-    blockedMillis = 0;
-    deviceIdleMillis = 0;
+    recordProgress();
     notifyAll();
   }
 

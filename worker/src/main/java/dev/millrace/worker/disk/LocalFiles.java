@@ -14,8 +14,13 @@ public final class LocalFiles {
 
   /** Deletes as much of {@code path} as it can, and logs a failure. */
   public static void deleteRecursively(Path path) {
+    deleteRecursively(path, () -> {});
+  }
+
+  /** Also calls {@code progressListener} for each entry of a directory. */
+  public static void deleteRecursively(Path path, Runnable progressListener) {
     try {
-      LocalTrees.deleteTree(path);
+      LocalTrees.deleteTree(path, progressListener);
     } catch (IOException e) {
       LOG.warn("Cannot delete {}: {}", path, e.toString());
     }

@@ -2,12 +2,16 @@ package dev.millrace.worker.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class DiskQueueTest {
@@ -50,6 +54,28 @@ class DiskQueueTest {
     assertThat(queue.getHealth().isFailed()).isFalse();
     advanceSeconds(1, 1);
     assertThat(queue.getHealth().isHung()).isTrue();
+  }
+
+  @Test
+  void slowDeletionOfManyFilesIsNoHang(@TempDir Path directory) throws Exception {
+    Path tree = Files.createDirectory(directory.resolve("job"));
+    for (int index = 0; index < 50; index++) {
+      Files.createFile(tree.resolve("map-" + index));
+    }
+    List<DiskHealth> states = new ArrayList<>();
+    Runnable progressListener = () -> {
+      advanceSeconds(4, 1);
+      states.add(queue.getHealth());
+      queue.recordProgress();
+    };
+
+    queue.runUnlessHung(() -> {
+      LocalFiles.deleteRecursively(tree, progressListener);
+      return true;
+    });
+
+    assertThat(tree).doesNotExist();
+    assertThat(states).hasSize(50).noneMatch(DiskHealth::isSuspect);
   }
 
   @Test
