@@ -122,7 +122,8 @@ final class TextComparisonCheck extends TreePathScanner<@Nullable Void, @Nullabl
   }
 
   private static boolean overridesObjectMethod(ExecutableElement method) {
-    return Set.of("equals(java.lang.Object)", "hashCode()", "toString()").contains(method.toString());
+    return Set.of("equals(java.lang.Object)", "hashCode()", "toString()")
+        .contains(method.toString());
   }
 
   /** Excludes a job's own overloads and overrides, which may convert. */
@@ -130,12 +131,14 @@ final class TextComparisonCheck extends TreePathScanner<@Nullable Void, @Nullabl
     String owner = Objects.requireNonNull(method.getEnclosingElement()).toString();
     return isStatic(method)
         ? UTILITY_CLASSES.contains(owner)
-        : owner.matches("(java|dev\\.millrace\\.api|com\\.google\\.common)\\..*") && !method.getParameters().isEmpty() && method
-            .getParameters()
-            .getFirst()
-            .asType()
-            .toString()
-            .matches("java\\.lang\\..*Object|java\\.util\\.Collection<\\?>");
+        : owner.matches("(java|dev\\.millrace\\.api|com\\.google\\.common)\\..*")
+            && !method.getParameters().isEmpty()
+            && method
+                .getParameters()
+                .getFirst()
+                .asType()
+                .toString()
+                .matches("java\\.lang\\..*Object|java\\.util\\.Collection<\\?>");
   }
 
   private boolean comparesTextWithString(String methodName, List<@Nullable TypeMirror> operands) {

@@ -60,7 +60,9 @@ class TextComparisonCheckTest {
 
   private CompiledJob compileJob(String members) throws Exception {
     String source =
-        "import java.util.*; import java.util.function.*; " + JobCompilerTest.createSource(members, "");
-    return JobCompiler.compileJob(Files.writeString(directory.resolve("WordCount.java"), source), null);
+        "import java.util.*; import java.util.function.*; "
+            + JobCompilerTest.createSource(members, "");
+    return JobCompiler.compileJob(
+        Files.writeString(directory.resolve("WordCount.java"), source), null);
   }
 }

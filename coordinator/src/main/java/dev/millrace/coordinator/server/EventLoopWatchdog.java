@@ -12,7 +12,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Finds out whether the event loop hangs, and for which job. Time is counted in the watchdog's own
- * ticks, so a pause of the whole process does not count. A tick in which the thread ran counts as the CPU time that it got, so a busy machine or collector does not turn a long step into a hang.
+ * ticks, so a pause of the whole process does not count. A tick in which the thread ran counts as
+ * the CPU time that it got, so a busy machine or collector does not turn a long step into a hang.
  */
 final class EventLoopWatchdog {
   private static final Duration TICK = Duration.ofMillis(100);
@@ -48,7 +49,8 @@ final class EventLoopWatchdog {
   /** Returns true when a step of {@code eventLoop} exceeds the timeout, or false when it ends. */
   boolean awaitHang(Thread eventLoop) throws InterruptedException {
     while (!eventLoop.join(TICK)) {
-      if (recordTick(() -> ManagementFactory.getThreadMXBean().getThreadCpuTime(eventLoop.threadId()))) {
+      if (recordTick(
+          () -> ManagementFactory.getThreadMXBean().getThreadCpuTime(eventLoop.threadId()))) {
         return true;
       }
     }
@@ -70,9 +72,12 @@ final class EventLoopWatchdog {
       cpuNanosByJob.merge(job, usedNanos, Long::sum);
     }
     long countedMillis =
-        usedNanos == 0 ? TICK.toMillis() : Math.clamp(usedNanos / 1_000_000, MIN_MILLIS_PER_TICK, TICK.toMillis());
+        usedNanos == 0
+            ? TICK.toMillis()
+            : Math.clamp(usedNanos / 1_000_000, MIN_MILLIS_PER_TICK, TICK.toMillis());
     // The step may have ended meanwhile.
-    return stallMillis.updateAndGet(millis -> millis == 0 ? 0 : millis + countedMillis) >= timeoutMillis;
+    return stallMillis.updateAndGet(millis -> millis == 0 ? 0 : millis + countedMillis)
+        >= timeoutMillis;
   }
 
   /** Returns the job that took the most CPU time of the hung step. A blocked thread takes none. */

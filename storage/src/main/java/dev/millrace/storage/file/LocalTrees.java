@@ -57,7 +57,8 @@ public final class LocalTrees {
           deleteEntry(secureParent, absolutePath, 0, progressListener);
         } else { // Not Linux, where no process is privileged.
           for (Path entry : listEntries(path)) {
-            deleteTree(entry, progressListener); progressListener.run();
+            deleteTree(entry, progressListener);
+            progressListener.run();
           }
           Files.deleteIfExists(path);
         }
@@ -67,7 +68,8 @@ public final class LocalTrees {
     }
   }
 
-  private static void deleteEntry(SecureDirectoryStream<Path> parent, Path path, int depth, Runnable progressListener)
+  private static void deleteEntry(
+      SecureDirectoryStream<Path> parent, Path path, int depth, Runnable progressListener)
       throws IOException {
     Path name = path.getFileName();
     try {
@@ -94,7 +96,8 @@ public final class LocalTrees {
     }
   }
 
-  private static void deleteEntries(SecureDirectoryStream<Path> parent, Path directory, int depth, Runnable progressListener)
+  private static void deleteEntries(
+      SecureDirectoryStream<Path> parent, Path directory, int depth, Runnable progressListener)
       throws IOException {
     if (depth > MAX_DEPTH) {
       throw new IOException(directory + " is more than " + MAX_DEPTH + " directories deep");
@@ -106,7 +109,8 @@ public final class LocalTrees {
       entries.forEach(paths::add);
       for (Path entry : paths) {
         try {
-          deleteEntry(entries, entry, depth + 1, progressListener); progressListener.run();
+          deleteEntry(entries, entry, depth + 1, progressListener);
+          progressListener.run();
         } catch (IOException e) {
           firstFailure = requireNonNullElse(firstFailure, e);
         }

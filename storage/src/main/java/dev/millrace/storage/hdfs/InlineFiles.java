@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterInputStream;
 import java.util.zip.InflaterInputStream;
@@ -35,6 +36,11 @@ final class InlineFiles {
   // Within the defaults of dfs.namenode.fs-limits.max-xattr-size and max-xattrs-per-inode.
   private static final int ATTRIBUTE_BYTES = 16_000;
   private static final int ATTRIBUTES_PER_INODE = 32;
+
+  /** These have no exception class of their own, and the one of safe mode also names XAttrs. */
+  private static final Pattern REFUSAL =
+      Pattern.compile(
+          "Cannot add additional XAttr|The XAttr (is too big|operation has been rejected)");
 
   private final Storage storage;
   private final HdfsClient client;
@@ -124,9 +130,8 @@ final class InlineFiles {
           Arrays.copyOfRange(
               compressed, start, Math.min(compressed.length, start + ATTRIBUTE_BYTES)));
     } catch (RemoteException e) {
-      // These refusals have no exception class of their own.
       String reason = String.valueOf(e.getMessage()).lines().findFirst().orElse("");
-      if (!reason.contains("XAttr")) {
+      if (!REFUSAL.matcher(reason).lookingAt()) {
         throw e;
       }
       if (minRefusedBytes.getAndAccumulate(compressed.length, Math::min) == Integer.MAX_VALUE) {

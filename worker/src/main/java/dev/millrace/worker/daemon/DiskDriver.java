@@ -9,7 +9,6 @@ import dev.millrace.worker.disk.DataDirectories;
 import dev.millrace.worker.disk.DiskHealth;
 import dev.millrace.worker.disk.InventoryFile;
 import dev.millrace.worker.disk.JobPaths;
-import dev.millrace.worker.disk.LocalFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -75,8 +74,7 @@ final class DiskDriver implements Disks {
       switch (action) {
         case DiskAction.AppendToInventory(JobPaths paths, ByteString entry) ->
             runOnDisk(paths.directory(), () -> appendToInventory(paths, entry));
-        case DiskAction.Delete(Path path) ->
-            runOnDisk(path, () -> disks.deleteRecursively(path));
+        case DiskAction.Delete(Path path) -> runOnDisk(path, () -> disks.deleteRecursively(path));
         case DiskAction.DeleteScratch(Path directory) ->
             runOnDisk(directory, () -> deleteScratch(directory));
         case DiskAction.Rename(Path source, Path target) ->

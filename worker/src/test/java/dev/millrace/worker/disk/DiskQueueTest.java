@@ -63,16 +63,18 @@ class DiskQueueTest {
       Files.createFile(tree.resolve("map-" + index));
     }
     List<DiskHealth> states = new ArrayList<>();
-    Runnable progressListener = () -> {
-      advanceSeconds(4, 1);
-      states.add(queue.getHealth());
-      queue.recordProgress();
-    };
+    Runnable progressListener =
+        () -> {
+          advanceSeconds(4, 1);
+          states.add(queue.getHealth());
+          queue.recordProgress();
+        };
 
-    queue.runUnlessHung(() -> {
-      LocalFiles.deleteRecursively(tree, progressListener);
-      return true;
-    });
+    queue.runUnlessHung(
+        () -> {
+          LocalFiles.deleteRecursively(tree, progressListener);
+          return true;
+        });
 
     assertThat(tree).doesNotExist();
     assertThat(states).hasSize(50).noneMatch(DiskHealth::isSuspect);
