@@ -13,3 +13,22 @@ large partition among fewer than 100: its copy would halve one host's link. Samp
 
 **Wrong guesses.** A late sample of a reducer chose a straggler, which is what still runs then, and stood in for its backup; reducers are now sampled only before the first
 has finished. Replacing an executor that had run the first attempt under `all` seemed rare, but took 40 JVM starts for 284 maps; the worker now adds one executor instead. The slower attempt of a pair was shown as "Another attempt finished first", which looked as if nothing had been compared.
+
+## Always verifying a stage
+
+A full cluster never had the idle slot, and a sampled partition was often empty, so a random job failed only on some nights. `sample` now works like `all` for one task: the first result
+with records is kept back until a second agrees. That removed the wait at a job's end, and a failover cannot skip it. A stage of less than a wave of small tasks starts a pair at once.
+
+One more attempt doubles a stage of exactly one wave, and 16 reducers on 16 slots are common.
+
+| Cheaper check of a large task | Verdict |
+|---|---|
+| Repeat a reducer after it has won | P4 forbids that, as seen from outside |
+| An executor beyond the worker's slots | It exceeds the configured memory |
+| Stop the second attempt after its first rows | It still fetches the whole partition |
+| Reduce the output of a few maps, early | `reduce` would see a key without all of its values |
+| **Run the code twice on the first whole keys, or the first chunk, inside the attempt** | Chosen. It needs no slot and no fetch |
+
+Only the last was built. It misses what differs between JVMs but not within one, and randomness that only later records cause. It cannot fail a job wrongly, because a difference only leads to a whole second attempt.
+Without the spare attempts for a sample, the model's rollup with 16 blocks went from 24.9 to 24.5 s. The simulation checks that each stage of a published job had a task that finished twice; a
+planted bug, in which any winner verified its stage, failed 85 of 300 seeds.

@@ -1,5 +1,8 @@
 package dev.millrace.coordinator.core;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.coordinator.core.model.ModelCluster;
@@ -129,6 +132,37 @@ class GroupAssignmentTest {
 
     // One map and two partitions take 1 s each.
     assertThat(cluster.awaitCommit(waiting).summary().elapsedMillis()).isLessThan(3_300);
+  }
+
+  @Test
+  void aNewMapVersionInvalidatesFinishedAndWaitingMembers() {
+    job.deterministic = false;
+    Map<Integer, Long> latestFingerprints = new HashMap<>();
+    job.outcomeEditor =
+        (_, ended) -> {
+          if (ended.getAttempt().getKind() == TaskKind.REDUCE) {
+            latestFingerprints.put(ended.getAttempt().getTaskIndex(), ended.getResult().getReduce().getMapFingerprint());
+          }
+        };
+    runUntilHalfFinished();
+    cluster.workers.getFirst().killProcess();
+
+    assertThat(cluster.awaitCommit(job).attempts().failed()).isZero();
+    assertThat(Set.copyOf(latestFingerprints.values())).hasSize(1);
+  }
+
+  @Test
+  void eachMemberMustHaveConsumedTheWinningMapVersions() {
+    job.outcomeEditor =
+        (_, ended) -> {
+          AttemptId id = ended.getAttempt();
+          if (id.getKind() == TaskKind.REDUCE && id.getTaskIndex() == 5 && id.getNumber() == 0) {
+            ended.getResultBuilder().getReduceBuilder().setMapFingerprint(1);
+          }
+        };
+    cluster.runJob(job);
+
+    assertThat(listRepeatedGroups()).extracting(group -> group.getFirst().getTaskIndex()).containsExactly(5);
   }
 
   private void runUntilHalfFinished() {
