@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core;
 
+import dev.millrace.coordinator.core.model.DiskBoundCluster;
 import java.util.Map;
 import java.util.HashMap;
 import java.util.Set;
@@ -163,6 +164,20 @@ class GroupAssignmentTest {
     cluster.runJob(job);
 
     assertThat(listRepeatedGroups()).extracting(group -> group.getFirst().getTaskIndex()).containsExactly(5);
+  }
+
+  @Test
+  void aLostGroupStaysWholeWhileDisksAreSaturated() {
+    DiskBoundCluster model = new DiskBoundCluster(1);
+    ModelJob shuffle = model.createSaturatingShuffle("shuffle", 400, 320);
+    model.cluster.submitJob(shuffle);
+    model.cluster.runUntil(() -> model.cluster.getStatus(shuffle).summary().reduces().running() == 80);
+    model.cluster.workers.getFirst().killProcess();
+    model.cluster.awaitCommit(shuffle);
+
+    assertThat(model.cluster.workers.stream().flatMap(worker -> listGroups(worker).stream()))
+        .filteredOn(group -> group.getFirst().getNumber() > 0 && group.size() < 4)
+        .hasSizeLessThanOrEqualTo(2);
   }
 
   private void runUntilHalfFinished() {

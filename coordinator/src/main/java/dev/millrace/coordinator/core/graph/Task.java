@@ -194,7 +194,7 @@ public final class Task {
             : running.stream().filter(other -> !other.equals(attempt)).toList();
     if (running.isEmpty()) {
       isBackupRequested = false;
-      nextReason = AttemptReason.RETRY;
+      nextReason = nextReason == AttemptReason.SLOW_SOURCE ? nextReason : AttemptReason.RETRY;
     }
   }
 

@@ -24,7 +24,10 @@ final class PartitionGrouper {
   /** Reading less than this of each map's output costs more disk time than spilling the group. */
   private static final long MIN_READ_BYTES = 512 << 10;
 
-  private PartitionGrouper() {}
+  /** The segments of a smaller partition are merged at their sources, and take few reads. */
+private static final long SMALL_PARTITION_BYTES = 1 << 20;
+
+private PartitionGrouper() {}
 
   /** Extends {@code task} to a range of up to {@code size} pending tasks that pass the filter. */
   static List<Task> formGroup(Task task, int size, Predicate<Task> filter) {
@@ -50,28 +53,37 @@ final class PartitionGrouper {
   }
 
   /**
-   * Divides the unfinished partitions over all healthy slots, in the fewest equal waves. Groups
-   * therefore shrink as a stage ends, which divides retries and backups among the idle slots.
+   * Groups shrink as a stage ends, which divides retries and backups among the idle slots. While
+   * disks are saturated, they shrink only as far as their reads stay large.
    */
   static int computeGroupSize(Stage stage, Worker worker, Cluster cluster) {
     if (stage.isMap()) {
       return 1;
     }
-    JobRequest request = stage.getJob().getLedger().getRequest();
+    Job job = stage.getJob();
+    int unfinishedCount = stage.getTaskCount() - stage.getWinners().getWinnerCount();
+    int size = dividePartitions(unfinishedCount, job, worker, cluster);
+    if (!cluster.areDisksSaturated() || job.estimatePartitionBytes() < SMALL_PARTITION_BYTES) {
+      return size;
+    }
+    long largeReadSize = MIN_READ_BYTES * job.getMaps().getTaskCount() / job.estimatePartitionBytes();
+    int initialSize = dividePartitions(stage.getTaskCount(), job, worker, cluster);
+    return Math.max(size, (int) Math.min(initialSize, largeReadSize));
+  }
+
+  /** Returns the size that spreads partitions over all healthy slots, in the fewest equal waves. */
+  private static int dividePartitions(int partitionCount, Job job, Worker worker, Cluster cluster) {
+    JobRequest request = job.getLedger().getRequest();
     long groupsPerWorker = worker.getSlotCount() / worker.countSlots(request);
     long groupsPerWave =
         Math.max(1, cluster.getHealthySlotCount() * groupsPerWorker / worker.getSlotCount());
-    int unfinishedCount = stage.getTaskCount() - stage.getWinners().getWinnerCount();
-    if (unfinishedCount < 2 * groupsPerWave) {
+    if (partitionCount < 2 * groupsPerWave) {
       return 1; // Groups of two would leave up to half of the slots idle.
     }
     long heapBytes =
-        request.getTaskMemoryBytes() > 0
-            ? request.getTaskMemoryBytes()
-            : worker.getTaskMemoryBytes();
-    long waveCount =
-        Math.ceilDiv(unfinishedCount, groupsPerWave * computeMaxSize(stage.getJob(), heapBytes));
-    return (int) Math.ceilDiv(unfinishedCount, groupsPerWave * waveCount);
+        request.getTaskMemoryBytes() > 0 ? request.getTaskMemoryBytes() : worker.getTaskMemoryBytes();
+    long waveCount = Math.ceilDiv(partitionCount, groupsPerWave * computeMaxSize(job, heapBytes));
+    return (int) Math.ceilDiv(partitionCount, groupsPerWave * waveCount);
   }
 
   /**

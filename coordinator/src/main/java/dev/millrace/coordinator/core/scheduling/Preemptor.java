@@ -69,7 +69,7 @@ final class Preemptor {
   }
 
   /**
-   * Unblocks the queue of {@code worker}. A head that has waited for long moves to another worker.
+   * Unblocks the queue of {@code worker}. A head that has waited long for several slots moves to another worker.
    * If a map is queued and the head needs the slots of reducers that wait for maps, the lowest in
    * rank of the head and those reducers is cancelled.
    */
@@ -83,7 +83,7 @@ final class Preemptor {
         running.stream()
             .filter(other -> other.equals(head) || (!other.isQueued() && isWaitingForMaps(other)))
             .toList();
-    if (clock.getActiveMillis() - head.getStartMillis() > QUEUE_TIMEOUT_MILLIS
+    if (head.getSlotCount() > 1 && clock.getActiveMillis() - head.getStartMillis() > QUEUE_TIMEOUT_MILLIS
         && canStartElsewhere(head)) {
       graph.cancelAssignment(head, AttemptState.CANCELLED, "Another worker has slots for it");
     } else if (countSlots(blocked) > worker.getSlotCount()
@@ -189,7 +189,7 @@ final class Preemptor {
     if (!victim.getJob().equals(entry.job())) {
       return victim.getJob().getLedger().getPriority() < entry.job().getLedger().getPriority();
     }
-    return entry.state().getDisplacedReducerCount()
+    return !cluster.areDisksSaturated() && entry.state().getDisplacedReducerCount()
         < Math.max(MIN_DISPLACEMENT_LIMIT, MAX_DISPLACED_SLOT_FRACTION * cluster.getSlotCount());
   }
 
