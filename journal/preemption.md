@@ -19,7 +19,8 @@ One predicate now says whether a job may preempt an assignment, and victims are 
 | A lower priority's queued map preempted a reducer that was merely fetching, which took the slot back, five times a second | Only reducers that wait for maps count, and the lowest rank goes |
 | Another job's queued task kept a lost map from the slots of its own reducer | The map displaces the reducer and queues. A task that has queued for 5 s moves |
 
-12,000 seeds passed after these fixes.
+12,000 seeds passed after these fixes. A check with real processes then found a job of three slots that kept reserving workers beyond its share, and lost each
+reservation at once: 3,306 preempted attempts for 148 tasks. Only the job that is first in line now reserves.
 
 ## Speculative work
 

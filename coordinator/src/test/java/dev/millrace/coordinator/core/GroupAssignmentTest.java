@@ -1,11 +1,8 @@
 package dev.millrace.coordinator.core;
 
-import dev.millrace.coordinator.core.model.DiskBoundCluster;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.coordinator.core.model.DiskBoundCluster;
 import dev.millrace.coordinator.core.model.ModelCluster;
 import dev.millrace.coordinator.core.model.ModelJob;
 import dev.millrace.coordinator.core.model.ModelWorker;
@@ -16,7 +13,10 @@ import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.GroupMember;
 import dev.millrace.protocol.message.TaskKind;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -142,7 +142,9 @@ class GroupAssignmentTest {
     job.outcomeEditor =
         (_, ended) -> {
           if (ended.getAttempt().getKind() == TaskKind.REDUCE) {
-            latestFingerprints.put(ended.getAttempt().getTaskIndex(), ended.getResult().getReduce().getMapFingerprint());
+            latestFingerprints.put(
+                ended.getAttempt().getTaskIndex(),
+                ended.getResult().getReduce().getMapFingerprint());
           }
         };
     runUntilHalfFinished();
@@ -163,21 +165,33 @@ class GroupAssignmentTest {
         };
     cluster.runJob(job);
 
-    assertThat(listRepeatedGroups()).extracting(group -> group.getFirst().getTaskIndex()).containsExactly(5);
+    assertThat(listRepeatedGroups())
+        .extracting(group -> group.getFirst().getTaskIndex())
+        .containsExactly(5);
   }
 
-  @Test
-  void aLostGroupStaysWholeWhileDisksAreSaturated() {
+  @ParameterizedTest
+  @CsvSource({"false, 1", "true, 4"})
+  void theLastGroupsAreDividedOnlyWhileDisksAreIdle(boolean isSaturated, int expectedSize) {
     DiskBoundCluster model = new DiskBoundCluster(1);
-    ModelJob shuffle = model.createSaturatingShuffle("shuffle", 400, 320);
+    ModelJob shuffle = model.createFullShuffle("shuffle", 320);
+    shuffle.request.setBackupsEnabled(false).setPriority(8);
+    ModelWorker victim = model.cluster.workers.getFirst();
     model.cluster.submitJob(shuffle);
-    model.cluster.runUntil(() -> model.cluster.getStatus(shuffle).summary().reduces().running() == 80);
-    model.cluster.workers.getFirst().killProcess();
+    model.cluster.runUntil(
+        () -> model.cluster.getStatus(shuffle).summary().maps().finished() == shuffle.mapCount);
+    victim.cpuSlowdown = 1_000;
+    if (isSaturated) {
+      model.cluster.submitJob(model.createRollup("scan", 1));
+    }
+    model.cluster.runFor(12_000);
+    victim.killProcess();
     model.cluster.awaitCommit(shuffle);
 
     assertThat(model.cluster.workers.stream().flatMap(worker -> listGroups(worker).stream()))
-        .filteredOn(group -> group.getFirst().getNumber() > 0 && group.size() < 4)
-        .hasSizeLessThanOrEqualTo(2);
+        .filteredOn(group -> group.getFirst().getNumber() > 0)
+        .extracting(List::size)
+        .containsOnly(expectedSize);
   }
 
   private void runUntilHalfFinished() {

@@ -161,4 +161,18 @@ class TaskMemoryTest {
 
     assertThat(cluster.awaitCommit(job).summary().elapsedMillis()).isLessThan(30_000);
   }
+
+  @Test
+  void aJobDoesNotReserveSlotsThatAreDueToAnother() {
+    cluster.addWorkers(3, 3);
+    ModelJob other = new ModelJob("other", 200, 0);
+    other.request.setTaskMemoryBytes(2 * ModelWorker.SLOT_MEMORY_BYTES);
+    other.mapCpuMillis = 200;
+    other.splitBytes = 1;
+    job.mapCpuMillis = 10_000;
+    job.splitBytes = 1;
+    cluster.submitJob(other);
+
+    assertThat(cluster.runJob(job).attempts().preempted()).isLessThanOrEqualTo(3);
+  }
 }

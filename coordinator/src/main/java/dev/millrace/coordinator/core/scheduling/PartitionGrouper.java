@@ -25,9 +25,9 @@ final class PartitionGrouper {
   private static final long MIN_READ_BYTES = 512 << 10;
 
   /** The segments of a smaller partition are merged at their sources, and take few reads. */
-private static final long SMALL_PARTITION_BYTES = 1 << 20;
+  private static final long SMALL_PARTITION_BYTES = 1 << 20;
 
-private PartitionGrouper() {}
+  private PartitionGrouper() {}
 
   /** Extends {@code task} to a range of up to {@code size} pending tasks that pass the filter. */
   static List<Task> formGroup(Task task, int size, Predicate<Task> filter) {
@@ -66,7 +66,8 @@ private PartitionGrouper() {}
     if (!cluster.areDisksSaturated() || job.estimatePartitionBytes() < SMALL_PARTITION_BYTES) {
       return size;
     }
-    long largeReadSize = MIN_READ_BYTES * job.getMaps().getTaskCount() / job.estimatePartitionBytes();
+    long largeReadSize =
+        MIN_READ_BYTES * job.getMaps().getTaskCount() / job.estimatePartitionBytes();
     int initialSize = dividePartitions(stage.getTaskCount(), job, worker, cluster);
     return Math.max(size, (int) Math.min(initialSize, largeReadSize));
   }
@@ -81,7 +82,9 @@ private PartitionGrouper() {}
       return 1; // Groups of two would leave up to half of the slots idle.
     }
     long heapBytes =
-        request.getTaskMemoryBytes() > 0 ? request.getTaskMemoryBytes() : worker.getTaskMemoryBytes();
+        request.getTaskMemoryBytes() > 0
+            ? request.getTaskMemoryBytes()
+            : worker.getTaskMemoryBytes();
     long waveCount = Math.ceilDiv(partitionCount, groupsPerWave * computeMaxSize(job, heapBytes));
     return (int) Math.ceilDiv(partitionCount, groupsPerWave * waveCount);
   }

@@ -69,9 +69,9 @@ final class Preemptor {
   }
 
   /**
-   * Unblocks the queue of {@code worker}. A head that has waited long for several slots moves to another worker.
-   * If a map is queued and the head needs the slots of reducers that wait for maps, the lowest in
-   * rank of the head and those reducers is cancelled.
+   * Unblocks the queue of {@code worker}. A head that has waited long for several slots moves to
+   * another worker. If a map is queued and the head needs the slots of reducers that wait for maps,
+   * the lowest in rank of the head and those reducers is cancelled.
    */
   void checkWorkerQueue(Worker worker) {
     List<Assignment> running = listRunning(worker);
@@ -83,7 +83,8 @@ final class Preemptor {
         running.stream()
             .filter(other -> other.equals(head) || (!other.isQueued() && isWaitingForMaps(other)))
             .toList();
-    if (head.getSlotCount() > 1 && clock.getActiveMillis() - head.getStartMillis() > QUEUE_TIMEOUT_MILLIS
+    if (head.getSlotCount() > 1
+        && clock.getActiveMillis() - head.getStartMillis() > QUEUE_TIMEOUT_MILLIS
         && canStartElsewhere(head)) {
       graph.cancelAssignment(head, AttemptState.CANCELLED, "Another worker has slots for it");
     } else if (countSlots(blocked) > worker.getSlotCount()
@@ -189,8 +190,10 @@ final class Preemptor {
     if (!victim.getJob().equals(entry.job())) {
       return victim.getJob().getLedger().getPriority() < entry.job().getLedger().getPriority();
     }
-    return !cluster.areDisksSaturated() && entry.state().getDisplacedReducerCount()
-        < Math.max(MIN_DISPLACEMENT_LIMIT, MAX_DISPLACED_SLOT_FRACTION * cluster.getSlotCount());
+    return !cluster.areDisksSaturated()
+        && entry.state().getDisplacedReducerCount()
+            < Math.max(
+                MIN_DISPLACEMENT_LIMIT, MAX_DISPLACED_SLOT_FRACTION * cluster.getSlotCount());
   }
 
   /** Returns whether the next attempt of {@code task} only races a process that still responds. */

@@ -126,7 +126,7 @@ final class TaskAssigner {
       return true;
     }
     Placement placement = createPlacement(entry, false);
-    if (tryTakeSlot(entry, placement, placement.findIdleMatch())) {
+    if (tryTakeSlot(entry, isFirstInLine, placement, placement.findIdleMatch())) {
       return true;
     }
     if (!placement.getStage().isMap() || !cluster.getSuspectWorkers().isEmpty()) {
@@ -134,6 +134,7 @@ final class TaskAssigner {
       Placement.Match match = relaxed.findIdleMatch();
       if (tryTakeSlot(
           entry,
+          isFirstInLine,
           relaxed,
           match != null
               ? match
@@ -205,16 +206,20 @@ final class TaskAssigner {
 
   /**
    * Starts {@code idleMatch} if its worker has all the slots that it needs, and otherwise preempts.
-   * Failing that, a task of several slots waits at the idle worker, which reserves them.
+   * Failing that, the job that is first in line reserves them by queuing its task at the idle
+   * worker.
    */
   private boolean tryTakeSlot(
-      JobQueue.Entry entry, Placement placement, Placement.@Nullable Match idleMatch) {
+      JobQueue.Entry entry,
+      boolean isFirstInLine,
+      Placement placement,
+      Placement.@Nullable Match idleMatch) {
     boolean hasLowerRank = queue.hasAttemptsBelow(entry.demandRank());
-    Placement.Match preempted =
-        idleMatch != null && Placement.hasEnoughFreeSlots(entry.job(), idleMatch.worker())
-            ? null
-            : preemptor.tryPreempt(entry, placement);
-    Placement.Match match = preempted != null ? preempted : idleMatch;
+    boolean canStart =
+        idleMatch != null && Placement.hasEnoughFreeSlots(entry.job(), idleMatch.worker());
+    Placement.Match preempted = canStart ? null : preemptor.tryPreempt(entry, placement);
+    Placement.Match match =
+        preempted == null && (canStart || isFirstInLine) ? idleMatch : preempted;
     if (match == null) {
       return false;
     }
