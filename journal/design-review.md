@@ -145,3 +145,42 @@ the experiments. None failed. Not run: the installation steps, Gradle, `conda pa
 
 Three caveats in the manual admitted a wrong result under defaults: a pattern over a table format's data files counted replaced rows, dates in the Julian
 calendar were not rebased, and CSV records of several lines in a `.log` were split if a library parsed them. Each is now refused.
+
+## The review of the block writer, the log and the hang detectors
+
+A model that wrote none of this code read it, and compared the writer with the source of Hadoop 3.5.0. It found no loss of committed data.
+
+| Defect | Outcome |
+|---|---|
+| An unchecked exception in a write, as when no thread can start, left the stream usable although it had dropped bytes | Every later call fails |
+| With `dfs.bytes-per-checksum=640`, DataNodes refused the writer's packets | A size that does not divide a chunk is replaced with 512 |
+| Safe mode's "Cannot set XAttr" was taken for a limit, so the log returned to DataNodes for the life of the process | Only the three messages of limits count |
+| A step of the event loop with a tenth of a processor was blamed after 0.9 s of CPU time | A tick in which the thread ran counts as its CPU time, and at least as a fifth |
+| All jobs were recovered within one hang timeout, so enough large jobs would make every successor resign | Each job is a step |
+| Deleting a job's directory was one disk operation: a saturated disk was suspect after 5 s of it, and hung after 2 minutes | The timeouts restart with each file |
+| `int[]::clone` and `T::toString` crashed the check of `Text` comparisons, and it refused a job's own converting `contains(Object)` | They compile |
+
+| Assumption about HDFS | What its source says |
+|---|---|
+| The last acknowledgement proves durability | `BlockReceiver` syncs the data and the checksums, and finalizes with a sync of the directory |
+| A partial replica has the winners' generation stamp, but is harmless | `BlockManager` adds only finalized replicas of the right length to a complete block. It ignores a partial one, and marks it corrupt once its DataNode has restarted |
+| `addBlock` can be repeated after a failover | `analyzeFileState` returns the block that it had allocated |
+| A replacement respects racks and the storage policy | `getAdditionalDatanode` passes the kept replicas and the file's policy to the placement policy |
+
+No test here ran a NameNode failover, several racks or a storage policy. Limits that remain, all found by reading:
+
+- Acknowledgements are read only at a sync. Those of heartbeats could fill the socket if a task writes less than 16 MiB in several hours.
+- A replacement reads through `/.reserved/.inodes`, which was not tried behind an HDFS router.
+- Replay of a plain copy resumes at any fence that is stored in blocks. If attributes are disabled between two leaders of one generation, a copy taken before the next compaction has a gap.
+- A single probe that waits 5 s on a saturated disk still makes it suspect, so a failure of user code at that time spends no retry.
+
+| Changed test | Verdict |
+|---|---|
+| `DataNodeFaultTest` replaces `PipelineRecoveryTest` | Stricter about bytes, since it compares each block file. It lacked the write that continues on two real DataNodes, which is restored |
+| `HdfsStorageTest`: the write meter | Stricter: an exact count for a range |
+| `publishesThroughAFileThatWasOpenedAhead`, `SEGMENT_MERGED_TWICE`, and prefetching in `ShuffleModelTest` and `SegmentIntegrityTest` | Deleted with their mechanisms |
+| `NO_IDLE_SLOT` | Looser. It is suspended at the limit of executors, for two heartbeats after a cancellation, and for 10 s for the cancelled job itself, because a slot now waits for its executor |
+| `SimulatedLeader` and `SimulatedMachine` | A hung disk counts as a cancellation. The simulated failed disk is now always hung, so the simulation no longer has one that merely fails its probes |
+| `TextComparisonTest` | Every earlier miss still fails a jar. `Objects.equals(text, "c3")` needs a cast, because it no longer compiles |
+| `RoundTripTest`, `TextContractTest` | Stricter: TSV has tabs and line feeds, and two ambiguous inputs are refused. The JSON number `1.50` is now the text `1.5` |
+| `ModuleBoundaryTest` | Admits one more function, which is pure |

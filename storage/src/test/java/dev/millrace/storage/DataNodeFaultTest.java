@@ -30,6 +30,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Runs every private call of Hadoop against four DataNodes that demand block tokens and encrypted
@@ -101,7 +103,7 @@ class DataNodeFaultTest {
         hdfs.signalDaemon(dataNode, "CONT");
       }
     }
-    assertStoresThreeReplicas();
+    assertStoresReplicas(3);
   }
 
   @Test
@@ -113,16 +115,43 @@ class DataNodeFaultTest {
       hdfs.killDaemon(waitForWritingDataNode());
       output.finish();
     }
-    assertStoresThreeReplicas();
+    assertStoresReplicas(3);
   }
 
   @Test
   @Order(Order.DEFAULT + 2)
+  void finishesOnTwoDataNodesIfNoneCanReplaceAKilledOne() throws Exception {
+    int faultOffset = BLOCK_BYTES / 2;
+    try (StorageOutput output = storage.createFile(file)) {
+      output.write(CONTENT, 0, faultOffset);
+      DATANODES.stream().filter(hdfs::isRunning).skip(2).forEach(hdfs::killDaemon);
+      output.write(CONTENT, faultOffset, CONTENT.length - faultOffset);
+      output.finish();
+    }
+    assertStoresReplicas(2);
+  }
+
+  @Test
+  @Order(Order.DEFAULT + 3)
   void namesEachFailureIfNoDataNodeRemains() {
     DATANODES.stream().filter(hdfs::isRunning).forEach(hdfs::killDaemon);
     assertThatThrownBy(() -> storage.publishFile(file, new byte[1]))
         .isInstanceOf(StorageUnavailableException.class)
         .hasMessageContainingAll("fewer than 2 DataNodes", "Connection refused");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CRC32, 640", "CRC32C, 1048576", "NULL, 512"})
+  void writesUnderAnyChecksumSetting(String type, String bytesPerChecksum, @TempDir Path site)
+      throws Exception {
+    HdfsProcesses.writeSiteFile(
+        site, Map.of("dfs.checksum.type", type, "dfs.bytes-per-checksum", bytesPerChecksum));
+    try (var client = new RoutingStorage(Map.of("HADOOP_CONF_DIR", site.toString()))) {
+      client.publishFile(file, CONTENT);
+    }
+    assertStoresReplicas(3);
+    InputFile input = InputManifest.pinInputs(storage, List.of(file)).files().getFirst();
+    assertThat(Arrays.mismatch(readInput(input), CONTENT)).isNegative();
   }
 
   @Test
@@ -189,16 +218,17 @@ class DataNodeFaultTest {
     }
   }
 
-  private void assertStoresThreeReplicas() throws Exception {
+  private void assertStoresReplicas(int minCount) throws Exception {
     assertThat(listBlocks()).hasSize(2);
     for (int index = 0; index < 2; index++) {
-      waitForReplicaCount(index, 3); // The NameNode itself would wait five minutes to copy one.
+      waitForReplicaCount(
+          index, minCount); // The NameNode itself would wait five minutes to copy one.
       LocatedBlock block = listBlocks().get(index);
       byte[] expected =
           Arrays.copyOfRange(
               CONTENT, index * BLOCK_BYTES, Math.min(CONTENT.length, (index + 1) * BLOCK_BYTES));
       assertThat(findBlockFiles(block, FINALIZED))
-          .hasSizeGreaterThanOrEqualTo(3)
+          .hasSizeGreaterThanOrEqualTo(minCount)
           .allSatisfy(
               path -> assertThat(Arrays.mismatch(Files.readAllBytes(path), expected)).isNegative());
     }

@@ -48,6 +48,7 @@ import org.apache.hadoop.ipc.RpcNoSuchMethodException;
 import org.apache.hadoop.net.NetUtils;
 import org.apache.hadoop.security.UserGroupInformation;
 import org.apache.hadoop.security.token.Token;
+import org.apache.hadoop.util.DataChecksum;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +61,8 @@ final class HdfsClient implements AutoCloseable {
    * any wait for a busy disk.
    */
   private static final int MIN_TRANSFER_TIMEOUT_MILLIS = 60_000;
+
+  private static final int DEFAULT_BYTES_PER_CHECKSUM = 512;
 
   private final DFSClient client;
   private final Configuration configuration;
@@ -274,7 +277,7 @@ final class HdfsClient implements AutoCloseable {
       throws IOException {
     Peer peer = connectToDataNode(getAddress(node), block.getBlockToken(), node);
     try {
-      var channel = new DataNodeChannel(peer, client.getConf().createChecksum(null));
+      var channel = new DataNodeChannel(peer, createChecksum());
       channel.createReplica(
           block, storageType, client.getClientName(), client.getDefaultWriteCachingStrategy());
       return channel;
@@ -290,6 +293,14 @@ final class HdfsClient implements AutoCloseable {
       localDataNodesByAddress.values().forEach(RPC::stopProxy);
       localDataNodesByAddress.clear();
     }
+  }
+
+  /** DataNodes refuse a packet that starts within the range of one checksum and exceeds it. */
+  private DataChecksum createChecksum() {
+    DataChecksum configured = client.getConf().createChecksum(null);
+    return ReplicaChannel.CHUNK_BYTES % configured.getBytesPerChecksum() == 0
+        ? configured
+        : DataChecksum.newDataChecksum(configured.getChecksumType(), DEFAULT_BYTES_PER_CHECKSUM);
   }
 
   private InetSocketAddress getAddress(DatanodeID node) {

@@ -5,6 +5,9 @@ import java.io.IOException;
 
 /** A connection that writes one replica of a block, for one thread. An interrupt ends any call. */
 public interface ReplicaChannel extends Closeable {
+  /** The length of all chunks of a block but its last. */
+  int CHUNK_BYTES = ChunkPool.CHUNK_BYTES;
+
   /** Appends {@code chunk}. With {@code sync}, the server syncs before it reads the next one. */
   void sendChunk(byte[] chunk, boolean sync) throws IOException;
 

@@ -4,6 +4,7 @@ import static dev.millrace.storage.replica.ChunkPool.CHUNK_BYTES;
 
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StorageOutput;
+import dev.millrace.storage.StorageUnavailableException;
 import dev.millrace.storage.TransferMeter;
 import java.io.InterruptedIOException;
 import java.util.ArrayDeque;
@@ -112,6 +113,9 @@ final class ReplicatedOutput extends StorageOutput {
       waitUntil(this::tryMakeRoom);
     } catch (StorageException e) {
       failure = e; // A later call must not store a file that lacks some of the caller's bytes.
+      throw e;
+    } catch (RuntimeException | Error e) {
+      failure = new StorageUnavailableException("Cannot write " + file.getPath() + ": " + e, e);
       throw e;
     }
     synchronized (window) {

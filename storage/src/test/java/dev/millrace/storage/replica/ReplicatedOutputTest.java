@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -148,6 +149,18 @@ class ReplicatedOutputTest {
       assertThatThrownBy(output::finish).isInstanceOf(StorageUnavailableException.class);
     }
     assertThat(file.completedLength).isNegative();
+  }
+
+  @Test
+  void failsEveryLaterCallIfAReplicasThreadCannotStart() {
+    var file = new FakeNewFile(SERVERS, (_, _) -> {});
+    try (StorageOutput output = writer.openOutput(file, new TransferMeter())) {
+      writer.close();
+      assertThatThrownBy(() -> output.write(CONTENT))
+          .isInstanceOf(RejectedExecutionException.class);
+      assertThatThrownBy(output::finish).isInstanceOf(StorageException.class);
+    }
+    assertThat(file.blockCount).isOne();
   }
 
   @Test
