@@ -28,6 +28,9 @@ within 30 s, and two top-priority rollups of 20 s. Negative means that the job e
 | Weighting a job by its recent map time relative to its equals' | 2, 2, 1 and 2 missed; other scheduler changes landed between the two runs. The full shuffle, which follows the scan, still has -22% to -34% |
 | A step's minimum duration from the earlier run's running time, in place of its mean or longest task | Top-priority jobs went from about -10% to between -4% and +4%, with the same misses. A real two-stage pipeline of 48 s went from about -18% to +5% (one run each) |
 
+In a first night on 20 machines, without earlier runs, 25 of 32 large jobs were within 20%. The six Parquet jobs, which ran while others still arrived, had -29% to -46%,
+and the first full shuffle -45%. No small job had an estimate.
+
 On four local slots of a machine with a load average above 100, with jobs of about a second, only 2 of 11 sampled repeated jobs were within 20%, and the others up to 84% too long.
 
 The first real pipeline that was repeated got an estimate of 49 hours for 48 s: its scale came from the list of input files, which an ended job's plan
