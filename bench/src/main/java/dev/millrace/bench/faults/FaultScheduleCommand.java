@@ -10,8 +10,10 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "fault-schedule",
     description =
-        "Prints the seeded faults of 'faults' for separate machines: seconds after the submission, action, host.")
+        "Prints seeded faults for separate machines: seconds after the submission, action, host. An even seed puts them in the last 3 s.")
 public final class FaultScheduleCommand implements Runnable {
+  private static final double LAST_SECONDS = 3;
+
   @Parameters(paramLabel = "HOST", arity = "1..*")
   private List<String> hosts = List.of();
 
@@ -29,11 +31,17 @@ public final class FaultScheduleCommand implements Runnable {
     FaultSchedule schedule =
         FaultSchedule.draw(scenario, hosts.size(), (long) (windowSeconds * 1e3), seed);
     for (FaultSchedule.Step step : schedule.steps()) {
+      if (step.action() == FaultSchedule.Action.RESTART) {
+        continue;
+      }
+      double seconds = (double) step.offsetMillis() / 1e3;
       System.out.printf(
           Locale.ROOT,
           "%.1f %s %s%n",
-          (double) step.offsetMillis() / 1e3,
-          step.action(),
+          seed % 2 == 0 ? windowSeconds - LAST_SECONDS * (1 - seconds / windowSeconds) : seconds,
+          step.action() != FaultSchedule.Action.KILL
+              ? step.action()
+              : seed % 4 < 2 ? "POWER_OFF_10_S" : "DISCONNECT_10_S",
           hosts.get(step.workerIndex()));
     }
   }
