@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
@@ -270,6 +271,21 @@ final class ExecutorIsolationTest {
     assertFailure(worker.runMap(reader, 2, input), FailureCause.WORKER_FAULT, name);
     assertThat(getExecutorPid(worker.runMap(reader, 3, "load side file\nload class")))
         .isNotEqualTo(pid);
+  }
+
+  @Test
+  void idleExecutorDoesNotReadADamagedJarThatWasReplaced() throws Exception {
+    Path jar = worker.getPaths(job).getArtifactDirectory().resolve(JobSettings.JAR_ARTIFACT_NAME);
+    long pid = getExecutorPid(worker.runMap(job, 0, "a"));
+    // The worker replaces the file like this when another executor has found the damage.
+    Path copy = Files.copy(jar, jar.resolveSibling("copy"), StandardCopyOption.COPY_ATTRIBUTES);
+    Files.setPosixFilePermissions(jar, PosixFilePermissions.fromString("rw-------"));
+    Files.write(jar, new byte[0]);
+    Files.move(copy, jar, StandardCopyOption.ATOMIC_MOVE);
+
+    AttemptEnded ended = worker.runMap(job, 1, "load class");
+    assertThat(ended.getFailure().getMessage()).isEmpty();
+    assertThat(getExecutorPid(ended)).isEqualTo(pid);
   }
 
   @Test

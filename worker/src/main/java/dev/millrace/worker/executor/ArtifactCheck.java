@@ -46,6 +46,11 @@ final class ArtifactCheck implements AutoCloseable {
     }
   }
 
+  /** Identifies the files that {@link #openArtifacts} opened. */
+  Map<Artifact, Optional<Object>> getFileKeys() {
+    return fileKeys;
+  }
+
   /**
    * Returns the failure that replaces the attempt's outcome, if any.
    *

@@ -3,7 +3,10 @@ package dev.millrace.worker.executor;
 import dev.millrace.engine.loader.ProgramLoader;
 import dev.millrace.engine.program.JobProgram;
 import dev.millrace.protocol.message.Artifact;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
 
 /** The loaded programs of the jobs that ran most recently. Used by the task thread only. */
 final class ProgramCache {
@@ -17,6 +20,15 @@ final class ProgramCache {
 
   private final ProgramLoader loader = new ProgramLoader();
   private final LinkedHashMap<ExecutorJob, JobProgram> programs = new LinkedHashMap<>();
+  private final Map<ExecutorJob, Map<Artifact, Optional<Object>>> fileKeysByJob = new HashMap<>();
+
+  /** A program must not outlive its files: no check would see damage in one that it holds open. */
+  void closeIfFilesWereReplaced(ExecutorJob job, Map<Artifact, Optional<Object>> fileKeys) {
+    if (!fileKeys.equals(fileKeysByJob.get(job))) {
+      closeProgram(job);
+      fileKeysByJob.put(job, fileKeys);
+    }
+  }
 
   JobProgram getProgram(ExecutorJob job) {
     JobProgram program = programs.get(job);
@@ -49,6 +61,7 @@ final class ProgramCache {
   }
 
   void closeProgram(ExecutorJob job) {
+    fileKeysByJob.remove(job);
     JobProgram program = programs.remove(job);
     if (program != null) {
       program.close();

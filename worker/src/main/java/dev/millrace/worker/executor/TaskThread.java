@@ -244,6 +244,7 @@ final class TaskThread {
     PendingResult pending = null;
     try {
       artifacts.openArtifacts();
+      programs.closeIfFilesWereReplaced(group.job, artifacts.getFileKeys());
       pending = computeResult(group, outcome);
     } catch (RuntimeException | Error e) {
       setFailure(outcome, e);
