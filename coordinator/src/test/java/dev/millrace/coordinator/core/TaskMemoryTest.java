@@ -175,4 +175,25 @@ class TaskMemoryTest {
 
     assertThat(cluster.runJob(job).attempts().preempted()).isLessThanOrEqualTo(3);
   }
+
+  @Test
+  void aLostMapDisplacesItsReducerDespiteTheReservationOfAnotherJob() {
+    cluster.addWorkers(1, 3);
+    ModelJob first = new ModelJob("first", 3, 1);
+    ModelJob second = new ModelJob("second", 3, 0);
+    cluster.isFetchBlocked = (_, _) -> true;
+    first.request.setTaskMemoryBytes(2 * ModelWorker.SLOT_MEMORY_BYTES);
+    second.request.setTaskMemoryBytes(2 * ModelWorker.SLOT_MEMORY_BYTES);
+    cluster.submitJob(first);
+    cluster.runUntil(() -> cluster.getStatus(first).summary().maps().finished() == 3);
+    cluster.submitJob(second);
+    cluster.runFor(100);
+    cluster.workers.getFirst().corruptOutput();
+    cluster.runFor(100);
+
+    assertThat(cluster.getStatus(first).attempts().reruns()).isOne();
+    cluster.isFetchBlocked = (_, _) -> false;
+    cluster.awaitCommit(first);
+    cluster.awaitCommit(second);
+  }
 }
