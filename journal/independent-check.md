@@ -5,7 +5,7 @@
 The project's own tests share their authors' assumptions. This check was written by a model that wrote none of the
 engine and did not read its source. It used the manual, `bin/millrace` and the HTTP API, with new jobs and new fault
 schedules. The first two passes ran on one machine. The third was written anew, after the map-side table, the sort and the
-segment code had been rewritten, and also ran on six separate machines. The fifth, sixth and seventh were each written anew again.
+segment code had been rewritten, and also ran on six separate machines. The fifth to the eighth were each written anew again.
 
 ## Method of the first two passes
 
@@ -325,6 +325,61 @@ The check's own errors and limits:
 - The first damage to a stage result hit a verification attempt's file, and tested nothing.
 - In the final run the release's two jobs ended before its cluster was stopped. That part was repeated with slower tasks, and both resumed with correct output.
 
+## Eighth pass: options in pairs, commits 5098c60 to 7b9b4f3
+
+A new driver, written from the manual and the design's promises. The worker's source was read only to locate finding 23. Plain Python computes
+each output file. The input is 60,000 rows with uneven keys as quoted TSV, CSV, JSON lines and Parquet, with titles, repeated headers and blank rows,
+and also padded to 150 MB. Five clients choose, for each case, the most uncovered of the 339 pairs of values of these options:
+
+| Option | Values |
+|---|---|
+| Job | Order-sensitive reducer, aggregates, a 180 MB shuffle, a pipeline, Python with `OUTPUT_COLUMNS` |
+| `--task-memory`; priority | Default, under one slot, two slots, three slots; 1, 4, 9 |
+| Output | New or `--overwrite`, each with and without `--partition-by`; a backfill |
+| `--job-id`; `--verify` | Generated, given, repeated; `sample`, `all`, `off` |
+| User; client | Two isolated OS accounts; it waits, its job is cancelled, or it is killed and reattaches |
+
+| Promise | Check |
+|---|---|
+| P1, S3 | Each file and the counters against the oracle: TSV and CSV as text, JSON and Parquet as typed rows; for Python, each directory's rows and each file's order |
+| P2; success means present; a replacement is safe | Each listing, every 100 ms, is the old tree, nothing or the new tree. Failed and cancelled jobs change nothing. A concurrent reader job commits one version or fails |
+| P3 | Two equal finalized replicas of each block after the commit; Hadoop's `verifyMeta` and `fsck`; outputs read again after all workers' disks were erased |
+| P4 | No reduce that was seen to succeed starts again under a later leader |
+| P5 | Each command ends within 200 s, or 120 s after the load. Half of the Java jobs have `--max-attempts 1` |
+| S1, `--verify` | Random stamps agree across keys under `off`, and fail the job otherwise |
+| Isolation, permissions, job IDs | Owner, umask and kept modes; the other user is refused; a repeated ID changes no file |
+| No leak | Staging, workers' job directories, open HDFS files, processes after `cluster stop` |
+| The upgrade | Seven unfinished jobs of 0.2.0, held in a map, a reduce or a second stage, resume after a stop or a kill. Tokens and `verify` still work |
+
+Workers, executors, coordinators, DataNodes and the NameNode were killed and paused, and workers' files were flipped, truncated and deleted. After
+the upgrade, four clients replace outputs in a loop while each fault waits for a commit or for a block that is being written.
+
+| Commit | Run | Commands | Faults | Correct outputs | Violations |
+|---|---|---|---|---|---|
+| 7b9b4f3 | `file:`, 339 pairs | 143 | 50 | 65 | 0 |
+| 7b9b4f3 | HDFS, 320 pairs | 98 | 40 | 44 | 0 |
+| 7b9b4f3 | `file:`, upgrade and replacements | 303 | 19 | 137 | 0 |
+| 7b9b4f3 | HDFS, upgrade and replacements | 114 | 31 | 59 | 0 |
+| 7b9b4f3 | The reproduction of finding 23 | 1 | 1 | 0 | 1 |
+| 5098c60, b917d12 | Six earlier runs | 292 | 146 | 140 | 1 (finding 23) |
+
+| Path | Evidence at 7b9b4f3 |
+|---|---|
+| Partition groups | In 67 jobs, a worker started a partition in the millisecond in which its predecessor ended |
+| The HDFS writer | 23 faults hit a DataNode with a growing replica. After the commit, 384 of 4,076 blocks had two replicas, and none had fewer |
+| The inline log | 76 and 154 batches were directories |
+| Replacements | 103 overwrites and 100 backfills; 39 faults just after a job was seen committing; 183 concurrent readers committed one version, and 11 failed |
+| Shared scans | On both kinds of storage a late job began in the middle of the input. With 5 MB of input it did not |
+| Text and Python | 365 skipped lines; 14 outputs of the job with `OUTPUT_COLUMNS` |
+
+The check's own errors and limits:
+
+- It ran on one loaded machine, without network or disk faults, power loss, Kerberos or encryption zones. It has no streaming job, ACL or scenario for S2.
+- A pair counts when a case has it; a fault need not have hit that case. It did not wait for HDFS to add third replicas, and 149 blocks still had two at the end.
+- The comparison rejected each of seven altered outputs. The other checks were not tested that way.
+- Its first HDFS runs looked for block files in a wrong directory, so they checked no replica. The first replacement loop reused a reader's output path and
+  expected a wrong version of a pipeline's first stage, and is not counted. Nor is a first upgrade whose held jobs took all slots.
+
 ## Findings
 
 Of 1 to 7, all but 5 and 6 came from the scenarios, and each fix was checked again at c8b926b. 8 and 9 needed a real power loss.
@@ -353,5 +408,7 @@ Of 1 to 7, all but 5 and 6 came from the scenarios, and each fix was checked aga
 | 19 | `--verify all` replaced executors continually. Three concurrent jobs had mapped about a tenth of their splits after three minutes | Fixed in 2b9a93f |
 | 20 | A delayed task that one job left in the common pool stalled a later job until its task timeout | Fixed in bbbbd1d |
 | 21 | A repeated job ID exits with 0 after an edit of the output that keeps its length | Narrowed in 82ab006 to edits within 5 s of the commit. That remains, and is documented; `millrace verify` finds it |
+| 22 | Beside a job of two slots with `--verify all`, a job of three slots had its groups assigned and preempted at once: 3,306 preemptions for 148 tasks. Its output was not affected | Fixed in 1ffef28: 29 preemptions |
+| 23 | After a worker had replaced a damaged jar, executors that had been idle still loaded classes from the old file. Truncation spent an attempt, and one changed byte in an uncompressed jar committed 9111 for 1111, also in 0.2.0 | Open at 7b9b4f3 |
 
 The fixes of 1 and 7 covered only some types. [Fresh static state for each task](state-between-tasks.md) later replaced both.
