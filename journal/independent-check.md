@@ -409,6 +409,6 @@ Of 1 to 7, all but 5 and 6 came from the scenarios, and each fix was checked aga
 | 20 | A delayed task that one job left in the common pool stalled a later job until its task timeout | Fixed in bbbbd1d |
 | 21 | A repeated job ID exits with 0 after an edit of the output that keeps its length | Narrowed in 82ab006 to edits within 5 s of the commit. That remains, and is documented; `millrace verify` finds it |
 | 22 | Beside a job of two slots with `--verify all`, a job of three slots had its groups assigned and preempted at once: 3,306 preemptions for 148 tasks. Its output was not affected | Fixed in 1ffef28: 29 preemptions |
-| 23 | After a worker had replaced a damaged jar, executors that had been idle still loaded classes from the old file. Truncation spent an attempt, and one changed byte in an uncompressed jar committed 9111 for 1111, also in 0.2.0 | Open at 7b9b4f3 |
+| 23 | After a worker had replaced a damaged jar, executors that had been idle still loaded classes from the old file. Truncation spent an attempt, and one changed byte in an uncompressed jar committed 9111 for 1111, also in 0.2.0 | Fixed in 5dcb881; both reproductions pass at 16e7f31 |
 
 The fixes of 1 and 7 covered only some types. [Fresh static state for each task](state-between-tasks.md) later replaced both.
