@@ -170,6 +170,8 @@ class DiskBoundTest {
             .filter(worker -> worker.diskSlowdown > 1)
             .findAny()
             .orElseThrow();
+    // The writers replace the DataNode, so the leader may avoid no worker at all.
+    assertThat(seeded.cluster.writeTimeoutCount).isPositive();
     assertThat(seeded.cluster.listAvoidances())
         .allMatch(message -> message.contains(victim.id + ":"));
   }

@@ -15,8 +15,9 @@ enum Invariant {
   DEFINED_JOB_IS_SERVED,
 
   /**
-   * A queued group does not fit into the idle slots, at the latest two heartbeats after another
-   * job's cancellation and 10 s after one of its own job.
+   * The first queued group does not fit into the idle slots, unless the executors are at their
+   * limit. A cancelled group that its executor still runs occupies its slots for 300 ms, or for 10
+   * s if the queued group is of the same job.
    */
   NO_IDLE_SLOT,
 

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 final class RetainedResultsTest {
   @Test
   void keepsNoMoreResultsOfTheJobThatFillsTheMemory() {
-    var machine = new SimulatedMachine(new EventSchedule(0), false);
+    var machine = new SimulatedMachine(new EventSchedule(0), false, false);
     var time = new EventTime();
     ExecutorStarter starter =
         (_, _) -> {

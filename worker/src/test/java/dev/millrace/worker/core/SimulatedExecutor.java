@@ -44,7 +44,8 @@ final class SimulatedExecutor implements ExecutorStarter.Handle {
   private String user = "";
   private boolean isReady;
   private boolean hasStartedAttempt;
-
+  private long cancelledMillis;
+  private long slotCount;
   private boolean isHung;
   private boolean isKilled;
 
@@ -104,6 +105,16 @@ final class SimulatedExecutor implements ExecutorStarter.Handle {
     return !members.isEmpty() && cancelledMembers.containsAll(members);
   }
 
+  void advanceTime(long elapsedMillis) {
+    cancelledMillis += hasOnlyCancelledMembers() ? elapsedMillis : 0;
+  }
+
+  /** Returns how many slots its cancelled group may still withhold from {@code queuedJob}. */
+  long countWithheldSlots(JobKey queuedJob) {
+    long timeoutMillis = current.getJob().equals(queuedJob) ? 10_000 : 300;
+    return hasOnlyCancelledMembers() && cancelledMillis < timeoutMillis ? slotCount : 0;
+  }
+
   /** Delivers at most one event, and returns whether that was its exit. */
   boolean advanceExecutor() {
     RunAttempt attempt = running;
@@ -152,6 +163,8 @@ final class SimulatedExecutor implements ExecutorStarter.Handle {
     EXECUTOR_IS_PREPARED.checkEqual(attempt.getStorageTokens().toStringUtf8(), user);
     running = attempt;
     current = members.getFirst();
+    cancelledMillis = 0;
+    slotCount = leader.countSlots(id);
   }
 
   private void recordExitCause(AttemptId member) {

@@ -28,7 +28,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
@@ -41,9 +40,6 @@ final class SimulatedLeader {
 
   final Register identity;
 
-  /** The sum of the intervals of all heartbeats. */
-  long heartbeatMillis;
-
   /** In the order in which they were started. */
   final Set<AttemptId> runningAttempts = new LinkedHashSet<>();
 
@@ -54,9 +50,6 @@ final class SimulatedLeader {
 
   final Set<AttemptId> soleExitCauses = new HashSet<>();
 
-  /** Whether more executors have cancelled groups than the worker has temporary ones for. */
-  BooleanSupplier hasMaxExecutors = () -> false;
-
   final Set<AttemptId> requestedCopies = new HashSet<>();
   final Set<JobKey> activeJobs = new LinkedHashSet<>();
 
@@ -64,15 +57,11 @@ final class SimulatedLeader {
   private final Map<JobKey, DefineJob> definitions = new LinkedHashMap<>();
   private final Map<JobKey, Integer> entryCounts = new HashMap<>();
   private final Set<AttemptId> cancelledAttempts = new HashSet<>();
-  private final Set<AttemptId> groupsWithCancellation = new HashSet<>();
   private final WorkerCore core;
+  private final List<SimulatedExecutor> executors;
   private FakeConnection connection = new FakeConnection(_ -> {});
   private int epoch = 1;
   private int attemptCount;
-  private int heartbeatsSinceCancellation;
-
-  /** When each job must no longer wait for its own cancelled groups. */
-  private final Map<JobKey, Long> ownDetachMillis = new HashMap<>();
 
   private final Map<AttemptId, AttemptId> firstMembers = new HashMap<>();
 
@@ -100,7 +89,12 @@ final class SimulatedLeader {
     }
   }
 
-  SimulatedLeader(EventSchedule schedule, Register identity, WorkerCore core) {
+  SimulatedLeader(
+      EventSchedule schedule,
+      Register identity,
+      WorkerCore core,
+      List<SimulatedExecutor> executors) {
+    this.executors = executors;
     this.schedule = schedule;
     this.identity = identity;
     this.core = core;
@@ -302,15 +296,6 @@ final class SimulatedLeader {
       case ATTEMPT_ENDED -> {
         AttemptId attempt = message.getAttemptEnded().getAttempt();
         ENDED_EXACTLY_ONCE.check(runningAttempts.remove(attempt), message);
-        // The worker itself cancels the attempts on a hung disk.
-        if (cancelledAttempts.contains(attempt)
-            || message.getAttemptEnded().getFailure().equals(Failures.DISK_HUNG)) {
-          groupsWithCancellation.add(requireNonNull(firstMembers.get(attempt)));
-        }
-        if (groupsWithCancellation.contains(firstMembers.get(attempt))) {
-          heartbeatsSinceCancellation = 0;
-          ownDetachMillis.put(attempt.getJob(), heartbeatMillis + 10_000);
-        }
         switch (message.getAttemptEnded().getFailure().getCause()) {
           case EXECUTOR_EXIT, EXECUTOR_KILLED, NO_PROGRESS ->
               Invariant.ONLY_THE_CAUSE_IS_CHARGED.check(exitCauses.contains(attempt), message);
@@ -366,13 +351,18 @@ final class SimulatedLeader {
     Invariant.MEMORY_IS_BOUNDED.check(idleCount >= 0 || assigned.size() == 1, heartbeat);
     List<List<AttemptId>> queued = new ArrayList<>(listGroups(runningAttempts));
     queued.removeAll(assigned);
-    if (++heartbeatsSinceCancellation >= 2
-        && !hasMaxExecutors.getAsBoolean()
-        && !queued.isEmpty()
-        && heartbeatMillis
-            >= ownDetachMillis.getOrDefault(queued.getFirst().getFirst().getJob(), 0L)) {
+    // The worker starts at most one temporary executor for each slot.
+    boolean hasMaxExecutors =
+        executors.stream().filter(SimulatedExecutor::hasOnlyCancelledMembers).count()
+            > identity.getSlotCount();
+    if (!queued.isEmpty() && !hasMaxExecutors) {
+      AttemptId first = queued.getFirst().getFirst();
+      idleCount -=
+          executors.stream()
+              .mapToLong(executor -> executor.countWithheldSlots(first.getJob()))
+              .sum();
       Invariant.NO_IDLE_SLOT.check(
-          !assigned.isEmpty() && countSlots(queued.getFirst().getFirst()) > idleCount, queued);
+          idleCount < identity.getSlotCount() && countSlots(first) > idleCount, queued);
     }
   }
 }

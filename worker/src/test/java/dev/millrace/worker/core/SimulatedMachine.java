@@ -46,12 +46,14 @@ final class SimulatedMachine implements Disks, Installer, Shuffle {
 
   private final EventSchedule schedule;
   private final boolean isolatesUsers;
+  private final boolean failedDiskHangs;
   private final Deque<Runnable> diskQueue = new ArrayDeque<>();
   private int homeIndex;
 
-  SimulatedMachine(EventSchedule schedule, boolean isolatesUsers) {
+  SimulatedMachine(EventSchedule schedule, boolean isolatesUsers, boolean failedDiskHangs) {
     this.schedule = schedule;
     this.isolatesUsers = isolatesUsers;
+    this.failedDiskHangs = failedDiskHangs;
   }
 
   /** Returns false if the disk queue is empty. */
@@ -99,7 +101,10 @@ final class SimulatedMachine implements Disks, Installer, Shuffle {
 
   @Override
   public DiskHealth getHealth(JobPaths paths) {
-    return new DiskHealth(0, 0, isOnFailedDisk(paths.directory()));
+    if (!isOnFailedDisk(paths.directory())) {
+      return DiskHealth.HEALTHY;
+    }
+    return new DiskHealth(/* failedProbeCount= */ failedDiskHangs ? 0 : 2, 0, failedDiskHangs);
   }
 
   @Override

@@ -14,7 +14,8 @@ import dev.millrace.protocol.message.Register;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs a {@link WorkerCore} in seeded interleavings of commands, reconnections, executor faults and
@@ -22,13 +23,14 @@ import org.junit.jupiter.api.Test;
  * and {@code worker.seedCount} select the seeds.
  */
 final class WorkerSimulationTest {
-  @Test
-  void invariantsHoldUnderRandomFaults() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void invariantsHoldUnderRandomFaults(boolean failedDiskHangs) {
     int firstSeed = Integer.getInteger("worker.firstSeed", 0);
     int endSeed = firstSeed + Integer.getInteger("worker.seedCount", 5000);
     for (int seed = firstSeed; seed < endSeed; seed++) {
       try {
-        new Simulation(seed).runWorker();
+        new Simulation(seed, failedDiskHangs).runWorker();
       } catch (AssertionError | RuntimeException e) {
         throw new AssertionError("seed " + seed + ": " + e.getMessage(), e);
       }
@@ -45,7 +47,7 @@ final class WorkerSimulationTest {
     private final WorkerCore core;
     private final SimulatedLeader leader;
 
-    Simulation(int seed) {
+    Simulation(int seed, boolean failedDiskHangs) {
       schedule = new EventSchedule(seed);
       Register identity =
           Register.newBuilder()
@@ -53,13 +55,9 @@ final class WorkerSimulationTest {
               .setTaskMemoryBytes(SimulatedLeader.SLOT_BYTES)
               .setIsolatesUsers(schedule.random.nextBoolean())
               .build();
-      machine = new SimulatedMachine(schedule, identity.getIsolatesUsers());
+      machine = new SimulatedMachine(schedule, identity.getIsolatesUsers(), failedDiskHangs);
       core = new WorkerCore(identity, new Environment(time, machine, this, machine, machine));
-      leader = new SimulatedLeader(schedule, identity, core);
-      leader.hasMaxExecutors =
-          () ->
-              executors.stream().filter(SimulatedExecutor::hasOnlyCancelledMembers).count()
-                  > identity.getSlotCount();
+      leader = new SimulatedLeader(schedule, identity, core, executors);
     }
 
     @Override
@@ -120,7 +118,7 @@ final class WorkerSimulationTest {
     }
 
     private void sendHeartbeat(int elapsedMillis) {
-      leader.heartbeatMillis += elapsedMillis;
+      executors.forEach(executor -> executor.advanceTime(elapsedMillis));
       time.setNanos(time.getNanos() + elapsedMillis * 1_000_000L);
 
       core.sendHeartbeat(elapsedMillis, 0, DiskActivity.getDefaultInstance());

@@ -56,11 +56,6 @@ public final class DurationModel {
     return (long) (warm.millis.isEmpty() ? recent : warm).millis.getMedian();
   }
 
-  /** Returns the duration of finished steps, without extrapolations, or 0 if there are none. */
-  public double getFinishedMillis() {
-    return Math.max(warm.estimateMillis(0), cold.estimateMillis(0));
-  }
-
   /**
    * Returns the median for a task of {@code sizeBytes}, which a minority of stragglers cannot
    * raise.
