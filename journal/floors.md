@@ -73,3 +73,52 @@ With the commit's own examples:
 In `many_tasks` the maps end at 3.05 s of 4.36 s, although their phases add up to only 1.1 s for each slot. The untested guesses are that background
 merges of 256 outputs compete with the maps, and that the worker daemon, which now uses C2, is still compiling in the third to fifth job.
 The rollup did not get slower by parsing timestamps: it takes as long with the release's source.
+
+## For release 0.3.0: 9984aacd
+
+### Against 0.1.0
+
+Three alternating passes of `bench/run compare rollup many_tasks ... --peers none`, with 0.1.0's examples on both sides and under 8 s of steal in each.
+Each group is one cluster: two warm-ups in brackets, three timed jobs, and the median job's CPU seconds in parentheses.
+
+| Workload | 0.1.0 | 9984aacd |
+|---|---|---|
+| `rollup` | [4.41 1.34] 1.15 1.21 1.08 (16.1); [3.67 1.32] 1.13 1.08 1.10 (15.2); [3.64 1.25] 1.07 1.04 1.18 (14.5) | [5.30 1.53] 1.41 1.37 1.27 (17.8); [4.58 1.33] 1.20 1.19 1.20 (16.6); [4.28 1.31] 1.22 1.23 1.13 (16.8) |
+| `many_tasks` | [12.9 5.46] 4.84 4.67 4.66 (63.1); [9.07 4.42] 3.98 3.98 3.99 (53.4); [9.44 4.21] 4.01 3.99 3.93 (53.9) | [13.0 6.06] 5.28 5.17 4.73 (71.4); [10.7 5.52] 4.84 4.64 4.68 (63.2); [10.9 4.89] 4.69 4.09 4.44 (60.4) |
+| `plain` | [4.39 1.60] 1.37 1.38 1.44 (18.6) | [5.02 1.71] 1.43 1.40 1.36 (19.1) |
+| `strings` | [6.16 2.85] 2.66 2.66 2.58 (37.8) | [7.45 2.80] 2.73 2.95 2.92 (41.0) |
+| `regroup` | [10.3 5.40] 3.88 3.76 4.23 (56.1) | [12.3 5.13] 4.51 4.74 4.48 (65.1) |
+| `tiny` | [1.03 0.139] 0.135 0.224 0.105 (0.7) | [1.07 0.219] 0.167 0.181 0.152 (1.2) |
+
+**Three floors are missed:** `rollup` by 11% (21% at 69e7117), `many_tasks` by 18% (38%), and `regroup` by 16% (5%), the last on one cluster only.
+In the last `many_tasks` job of each cluster, the maps end at 3.6 to 3.9 s against 2.3 to 2.7 s, and the reducers then take 0.7 to 0.8 s against 1.5 to 1.8 s.
+Summed over tasks, `map.map` is 14.2 to 15.3 s against 12.0 to 14.4 s, `reduce.fetch` 4.2 to 4.9 s against 15.8 to 19.3 s, and `reduce.sync` 2.3 to 2.7 s against 0.13 to 0.16 s.
+
+### Against 0.2.0 (b3e8830)
+
+Another VM, one pass of each. The examples are identical. The coordinator's passes had 11 and 4 s of steal. The `compare` passes had 0.4 s for 0.2.0 and
+**59 s** for 9984aacd, so they cannot tell a regression from the host's load.
+
+| | 0.2.0 | 9984aacd |
+|---|---|---|
+| `scheduler`, offered 10,000 a second: assigned, p50, p99, CPU, peak RSS | 9,573, 0.8 ms, 48.7 ms, 144 s, 2,272 MB | 9,525, 0.7 ms, 27.9 ms, 142 s, 2,440 MB |
+| Offered 40,000 | 21,845, 47.3 ms, 875 ms, 100 s, 1,886 MB | 22,506, 11.8 ms, 876 ms, 93 s, 1,322 MB |
+| Attempts for 297,690 tasks, at the two rates | 298,296 and 298,296 | 298,465 and 298,351 |
+| 300,000 x 2,000 on 2,000 workers, offered 20,000 | 19,613, 0.0 ms, 52.7 ms, 77 s, 1,811 MB | 19,494, 0.0 ms, 139 ms, 73 s, 1,213 MB |
+| `failover` | 2.66 and 3.07 s; committed after 17.8 s; 22,017 attempts, no reruns | 2.58 s, then **no more output until the timeout of 120 s** |
+| `dominant_key`, 2 GB | [4.66 2.54] 3.06 2.78 2.42 (17.7) | [4.96 2.84] 2.60 2.53 3.23 (17.7) |
+| `csv`, 2 GB | [3.91 0.780] 0.653 0.665 0.650 (8.5) | [4.52 0.921] 0.749 0.770 0.659 (10.0) |
+| `json`, 2 GB | [3.67 1.02] 0.830 0.750 0.781 (10.7) | [5.19 1.07] 1.05 0.898 0.952 (12.4) |
+| `tiny_cli` | [1.65 1.13] 0.947 0.907 0.886 (1.8) | [1.87 1.04] 1.11 1.05 1.19 (2.2) |
+
+In `failover`, either 20,100 tasks never finished, or no standby scheduled after the second kill. The logs were not kept, so that run does not show whether the
+coordinator or the simulated workers are at fault.
+
+### Beside the peers
+
+The same VM, with 2 s of steal and the commit's own examples. DuckDB now writes one sorted file. `pipeline`, `hot_key`, `one_key`, `libraries` and `night` were not repeated.
+
+| Workload | Millrace | Spark | DuckDB |
+|---|---|---|---|
+| `rollup` | [4.67 1.37] 1.17 1.11 1.12 (15.3) | [9.33 5.27] 4.56 4.57 4.75 (60.1) | [3.81 2.53] 2.10 2.10 2.11 (29.0) |
+| `parquet --files 32` | [4.00 0.995] 0.867 0.862 0.826 (11.5) | [9.97 2.71] 2.48 2.54 2.31 (31.5) | [0.811 0.643] 0.645 0.678 0.664 (8.9) |
