@@ -184,3 +184,23 @@ No test here ran a NameNode failover, several racks or a storage policy. Limits 
 | `TextComparisonTest` | Every earlier miss still fails a jar. `Objects.equals(text, "c3")` needs a cast, because it no longer compiles |
 | `RoundTripTest`, `TextContractTest` | Stricter: TSV has tabs and line feeds, and two ambiguous inputs are refused. The JSON number `1.50` is now the text `1.5` |
 | `ModuleBoundaryTest` | Admits one more function, which is pure |
+
+## The review of the tests that changed in 0.3.0
+
+A model that wrote none of these changes compared the coordinator's and the system tests with those of 0.2.0, and ran four of the old tests on the new code and model.
+All four fail. The figures are in virtual time.
+
+| Changed test | Verdict |
+|---|---|
+| `NO_IDLE_SLOT` | Two of its three suspensions are removed. A cancelled group that its executor still runs excuses only its own slots, for 300 ms, or 10 s for its own job. The check is still skipped at the limit of executors. That is as strict as 0.2.0, where a cancelled attempt kept its slot until it stopped |
+| `SimulatedMachine` | Restored. All 5,000 seeds pass with a hung disk, and with one that fails its probes |
+| `aDiskThatTurnsSlowWhileReducersWriteIsLeft` | Looser, and not restorable. With all three seeds the leader no longer marks the worker as suspect, so the new assertion about avoided workers held for an empty list. The job meets the unchanged time limit while the model's writers replace the DataNode, which the test now asserts |
+| `everyShownEstimateIsCloseToTheRemainingTime` | The same tolerance for repeated jobs, but looser for a first run, and not restorable. The old test fails for cheap reducers (8.6 s off, where 7.2 s are allowed) and for a skewed partition (99.6 s off, where 27.4 s are). The old estimator showed fewer estimates. `EndEstimateTest` requires the range to hold the end, except for the skewed job before a reducer has finished |
+| `theSampleIsSmallAndDelaysNothing` | Its workloads changed, and the old ones fail. Three fail on the count or the message of second attempts, which verification by prefix has outdated. With 61 maps and 8 small reducers on 8 slots, the job takes 10.3 s where 9.4 s were allowed, because a full stage is no longer left unverified. The tests of detection are stricter |
+| `mapsThatHaveLostAReplicaRunFirst` | Deleted with its mechanism, and fails without it. It checked an order, and no result or time |
+| `ExpressQuotaTest` | Renamed to `SmallJobQuotaTest`, with the same assertions |
+| `SimulationTest` | Stricter: the same seeds, further invariants and 900 contended runs. It admits two more failures: of a pipeline whose stage the simulation damaged, and of an unstarted job that no worker can hold. The sole survivor still has one slot in the old scenarios |
+| The performance model | Harsher in page caches, seeks and frozen executors. Kinder in that writers replace a faulty DataNode, which the model knows without measuring |
+| `ScenarioIT`, the worker with 40 maps | The workload changed to `--verify off`, so that exactly 40 maps run. Its assertions are the same, but it no longer covers the default |
+| `JobCommandsIT` | Equal: a passed deadline is now `MISSED` |
+| `UpgradeIT`, `WebUiFailoverIT`, `RepeatedJobIdIT`, `TaskOptionsIT`, `ParquetIT`, `IsolationIT`, `CoordinatorServerTest`, `ArtifactStoreTest`, `OpenApiTest`, `RequestFuzzTest` | Every earlier assertion remains |
