@@ -1,0 +1,42 @@
+# The saturated cluster: runs, bottlenecks and mistakes
+
+The method is in [docs/performance.md](../docs/performance.md). Every output was verified. Times are in seconds. Each commit holds several changes, so no step below is one change's own gain.
+
+## The benchmark
+
+- A fixed file in tmpfs leaves each engine a different page cache, because their heaps differ. `PageCacheLimiter` follows the other processes' use instead. It held the cache near 0.7 GB, with peaks of 1.1 GB.
+- One client's link would need minutes for a shuffle's output, so a job summarizes it. The expected summary still comes from the generator alone.
+
+## Commit by commit
+
+| Commit | Night | Full shuffle, 3,000 IOPS | 200 IOPS |
+|---|---|---|---|
+| Spark | 638.7 | 124.9 | 202.7 |
+| deee380: groups, the replica writer, the gate for extra work | 261.7, with up to 507 false backups in a job | 90.1 | 355.9: 1,777 backups, 5,739 preemptions, 4 failures |
+| 39a55b69: new shared scans, early write-back, no preemption by speculative work | 259.7, with four top-priority rollups of 18.7 to 21.7 added | | 124.0, with 3.4% of extra work |
+| c02b6b8c: the kernel's disk counters | 170.5 | 85.6 | |
+| 9984aacd, on new machines | 177.6, 168.6 | 82.3, 82.0, 83.4 | 121.1 with 1.4% of extra work; 244.8 |
+
+The first stable design passed in the model and collapsed on machines, as its predecessor had. Busy disks were taken for slow links, reruns preempted fetching groups, and the groups
+came back smaller, so the disks served reads of 15 to 100 KB.
+
+**One path of that loop remains.** In the run of 244.8 s, `FetchFailurePolicy` declared sources unreachable 22 times. Its 318 reruns count as required work, so they may preempt:
+2,929 reduce attempts were. 232 reruns were withdrawn because the source had recovered. Partitions of unrelated machines reconfigured the shared network during both runs, which may have started it; that was not checked.
+
+## Faults
+
+| Work | Commit | Runs |
+|---|---|---|
+| Shuffle of 12.6 GB | 7bf77346 | Healthy 20.5; bad link 30.4; slow disk 20.6 |
+| | 9984aacd | Healthy 21.3 (first), 19.0, 18.9. Bad link from the start 28.4, 23.1, 26.2; from mid-job 35.6, 31.7. Slow disk from the start 20.0, 20.2, 25.1; from mid-job 21.2, 23.4. Faults ended after 34 s |
+| `String` rollup | 7bf77346 | Slow disk and two late power losses 24.8; bad link and two late cuts 22.4; slow CPU 18.5 |
+| Beside two lower-priority jobs | 9984aacd | Healthy 21.5. Seeds 101 to 110: 27.9, 22.7, 21.5, 20.9, 22.5, 20.6, 23.3, 25.2, 21.5, 22.9. Then 25.3, during the last seed's late faults, and 21.0 |
+| In the night | 9984aacd | Seeds 111 to 120: 21.0, 20.7, 22.4, 19.7, 20.1, 22.0, 26.0, 22.2, 22.1, 26.7. No failover; the slowest job list took 0.14 s |
+
+**The last two series again missed their schedule**, by 4 s after three seeds and by 35 s in the end. One schedule served two clusters to save time, and a partition took up to 12 s to reach
+66 loaded machines, which delayed every later step. The runs show right totals under faults, but not the worst case in a job's last 3 s. Give each cluster its own schedule.
+The power losses killed the processes, but did not drop unsynced writes.
+
+## 250 machines
+
+Groups took the time after the maps from 9 s to between 1.5 and 3.3 s, although the machines also had twice the cores. A third run with 996 workers, of 17.5 s, missed its cache eviction and does not count.
