@@ -111,7 +111,7 @@ public final class LineScanner {
     } else {
       index.build(start, lineFeeds, delimiters, Math.ceilDiv(length, Long.SIZE));
     }
-    if (!index.hasOnlyRecords(bytes, file.filter, dialect == Dialect.ofLayout(file.layout))) {
+    if (!index.hasOnlyRecords(chunk, file.filter, dialect == Dialect.ofLayout(file.layout))) {
       return scanRecords(chunk, file, end);
     }
     position = end;

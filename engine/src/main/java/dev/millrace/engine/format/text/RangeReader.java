@@ -137,7 +137,7 @@ public final class RangeReader implements RangeSource<InputChunk> {
   private void countTitleLines() {
     TextLayout.Header header = layout.header();
     if (header != null) {
-      SkipReason reason = header.rules().hasDirectives() ? SkipReason.DIRECTIVE : SkipReason.TITLE;
+      SkipReason reason = header.isDirective() ? SkipReason.DIRECTIVE : SkipReason.TITLE;
       header
           .titleLines()
           .forEach(line -> tally.addSkippedLine(line.length == 0 ? SkipReason.EMPTY_LINE : reason));

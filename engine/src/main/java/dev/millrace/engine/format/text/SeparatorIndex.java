@@ -1,5 +1,6 @@
 package dev.millrace.engine.format.text;
 
+import dev.millrace.engine.program.InputChunk;
 import java.util.Arrays;
 
 /** The positions of a block's delimiters and line feeds. */
@@ -47,7 +48,7 @@ final class SeparatorIndex {
   }
 
   /** Returns whether each line of a block that {@link #build} indexed is one whole record. */
-  boolean hasOnlyRecords(byte[] bytes, RecordFilter filter, boolean hasFileDelimiters) {
+  boolean hasOnlyRecords(InputChunk chunk, RecordFilter filter, boolean hasFileDelimiters) {
     int columnIndex = hasFileDelimiters ? Math.max(0, filter.numericColumnIndex) : 0;
     int start = positions[0] + 1;
     for (int lineIndex = 1; lineIndex <= lineCount; lineIndex++) {
@@ -57,7 +58,7 @@ final class SeparatorIndex {
           columnIndex == 0
               ? start
               : positions[Math.min(lineBoundaries[lineIndex - 1] + columnIndex, boundary - 1)] + 1;
-      if (!filter.isWholeRecord(bytes, start, lineFeed, fieldStart)) {
+      if (!filter.isWholeRecord(chunk, start, lineFeed, fieldStart)) {
         return false;
       }
       start = lineFeed + 1;
