@@ -70,9 +70,19 @@ public record TextLayout(
    */
   @SuppressWarnings("ArrayRecordComponent") // Never modified or compared.
   public record Header(
-      byte[] line, List<String> names, long endOffset, List<byte[]> titleLines, List<byte[]> repeatedTitles,
-      boolean isPadded, DecimalSeparator decimalSeparator, @Nullable RepeatedHeader repetition, boolean isValidRecord,
-      boolean keepsBlankRows, boolean keepsEmptyLines, boolean isDirective, int numericColumnIndex) {}
+      byte[] line,
+      List<String> names,
+      long endOffset,
+      List<byte[]> titleLines,
+      List<byte[]> repeatedTitles,
+      boolean isPadded,
+      DecimalSeparator decimalSeparator,
+      @Nullable RepeatedHeader repetition,
+      boolean isValidRecord,
+      boolean keepsBlankRows,
+      boolean keepsEmptyLines,
+      boolean isDirective,
+      int numericColumnIndex) {}
 
   /** Returns the layout of lines that only the job interprets. */
   public static TextLayout forLines(Quoting quoting) {

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A reader takes a file's dialect from its first rows, which a later row may need to be
  * explicit: a quoted field in TSV, backslashes that Spark would read as escapes, or a row that is
- * blank or has the header's names. Rows are therefore held until the file ends, and such a row gives
- * the header the mark of {@link HeaderPattern#isMarked}.
+ * blank or has the header's names. Rows are therefore held until the file ends, and such a row
+ * gives the header the mark of {@link HeaderPattern#isMarked}.
  */
 final class QuotingWriter implements RowWriter {
   private static final byte[] NO_BYTES = {};
@@ -95,7 +95,8 @@ final class QuotingWriter implements RowWriter {
     boolean needsByteOrderMark =
         hasAmbiguousEscapes && (names.size() == 1 || !HeaderPattern.isMarked(headerLine));
     byte[] firstLine =
-        ((needsByteOrderMark ? "\uFEFF" : "") + new String(headerLine, UTF_8) + "\n").getBytes(UTF_8);
+        ((needsByteOrderMark ? "\uFEFF" : "") + new String(headerLine, UTF_8) + "\n")
+            .getBytes(UTF_8);
     file.writeRows(firstLine, 0, firstLine.length, 0);
     store.drainBlocks(heldLines, block -> file.writeRows(block, 0, block.length, countRows(block)));
     heldLines = null;
@@ -114,7 +115,8 @@ final class QuotingWriter implements RowWriter {
   private byte[] formatHeader(boolean quotesFirstName) {
     length = 0;
     for (String name : names) {
-      appendField(name.getBytes(UTF_8), (quotesFirstName && length == 0) || needsQuotesInHeader(name));
+      appendField(
+          name.getBytes(UTF_8), (quotesFirstName && length == 0) || needsQuotesInHeader(name));
     }
     return Arrays.copyOf(line, length - 1);
   }

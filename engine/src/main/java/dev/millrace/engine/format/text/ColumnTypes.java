@@ -45,8 +45,7 @@ final class ColumnTypes {
         firstRows.stream()
             .filter(row -> row.getWidth() == width && row.countValues() > 0)
             .filter(row -> !row.listNames().equals(names))
-            .takeWhile(
-                row -> !row.isOtherHeader(names))
+            .takeWhile(row -> !row.isOtherHeader(names))
             .toList();
     for (Field field : fields) {
       ColumnNames.listMatches(field, fields, header.values)

@@ -104,8 +104,8 @@ record FirstRows(byte[] bytes, int limit, boolean isComplete) {
   boolean provesDoubleQuoting(int start, char delimiter, int width) {
     return (Bytes.readPaddedWord(bytes, 0) & 0xffffff) == BYTE_ORDER_MARK
         || (Bytes.containsByte(bytes, start, limit, (byte) '"')
-        && parseRows(start, delimiter, Quoting.DOUBLE, width, Integer.MAX_VALUE).stream()
-            .anyMatch(row -> row.provesDoubleQuoting));
+            && parseRows(start, delimiter, Quoting.DOUBLE, width, Integer.MAX_VALUE).stream()
+                .anyMatch(row -> row.provesDoubleQuoting));
   }
 
   private long countMalformedRows(int start, char delimiter, Quoting quoting, int width) {

@@ -254,8 +254,7 @@ final class LineChunker {
       if (nextOffset > nextLineOffset) {
         int start = RecordFilter.skipNonText(buffer, getIndex(offset));
         int end = RecordFilter.removeCarriageReturn(buffer, start, getIndex(nextOffset) - 1);
-        var row =
-            SampleRow.parseRow(buffer, start, end, parser);
+        var row = SampleRow.parseRow(buffer, start, end, parser);
         if (row.countValues() > 1 && row.paddedFieldCount == 0) {
           throw new InvalidInputException(
               path,

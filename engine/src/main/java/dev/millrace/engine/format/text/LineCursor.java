@@ -59,7 +59,8 @@ public final class LineCursor {
       nextStart = lineFeed + 1;
       end = RecordFilter.removeCarriageReturn(bytes, start, lineFeed);
       boolean hasText = start == lineStart || start < end;
-      SkipReason reason = hasText ? filter.findSkipReason(chunk, start, end) : SkipReason.EMPTY_LINE;
+      SkipReason reason =
+          hasText ? filter.findSkipReason(chunk, start, end) : SkipReason.EMPTY_LINE;
       boolean isBlank = reason == SkipReason.EMPTY_LINE || reason == SkipReason.BLANK_ROW;
       if (reason == null || (isVerbatim && hasText && isBlank)) {
         return true;

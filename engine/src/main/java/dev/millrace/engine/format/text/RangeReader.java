@@ -72,7 +72,7 @@ public final class RangeReader implements RangeSource<InputChunk> {
     return reader;
   }
 
-  public TextLayout getLayout() {
+  TextLayout getLayout() {
     return layout;
   }
 
@@ -85,8 +85,8 @@ public final class RangeReader implements RangeSource<InputChunk> {
     return chunk;
   }
 
-  /** Allows the latest chunk's array to be overwritten. */
-  public void recycleChunk(InputChunk chunk) {
+  @Override
+  public void recycle(InputChunk chunk) {
     if (chunker != null) {
       chunker.recycleChunk(chunk);
     }

@@ -102,27 +102,6 @@ final class SeparatorIndex {
     boundaryShift = 0;
   }
 
-  /** Like {@link #build}, without delimiters. */
-  void buildLines(int start, long[] lineFeeds, int groupCount) {
-    reserveGroups(groupCount);
-    positions[0] = start - 1;
-    int positionCount = 1;
-    for (int group = 0; group < groupCount; group++) {
-      long mask = lineFeeds[group];
-      int positionIndex = positionCount;
-      positionCount += Long.bitCount(mask);
-      do {
-        positions[positionIndex++] = start + group * Long.SIZE + Long.numberOfTrailingZeros(mask);
-        mask &= mask - 1;
-      } while (mask != 0);
-    }
-    for (int index = 0; index < positionCount; index++) {
-      lineBoundaries[index] = index;
-    }
-    lineCount = positionCount - 1;
-    boundaryShift = 0;
-  }
-
   private void reserveGroups(int groupCount) {
     int capacity = groupCount * Long.SIZE + 2 * UNROLLED_COUNT;
     if (positions.length < capacity) {

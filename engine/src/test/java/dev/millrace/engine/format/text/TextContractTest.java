@@ -135,7 +135,8 @@ class TextContractTest {
     assertThat(readRows(PrintSearches.class, "a.csv", header + "a,US,x\nquery,country,host"))
         .containsExactly("[a, [US]]", "[query, [country]]");
     for (String line : List.of("query,country,host", "\"query\",\"country\",\"site\"")) {
-      assertThatThrownBy(createTester(PrintSearches.class, "a.csv", header + "a,US,1\n" + line)::runJob)
+      assertThatThrownBy(
+              createTester(PrintSearches.class, "a.csv", header + "a,US,1\n" + line)::runJob)
           .hasMessageContainingAll("offset 26", "--repeated-header");
     }
   }
@@ -149,7 +150,8 @@ class TextContractTest {
           .hasMessageContainingAll("Bad record", "--quoting backslash");
     }
     for (String header : List.of("\"query\",country", "\uFEFFquery,country")) {
-      assertThat(readRows(PrintSearches.class, fileName, header + row)).containsExactly("[a\\\\b,, [US]]");
+      assertThat(readRows(PrintSearches.class, fileName, header + row))
+          .containsExactly("[a\\\\b,, [US]]");
     }
   }
 
