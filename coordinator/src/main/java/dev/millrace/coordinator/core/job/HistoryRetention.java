@@ -4,11 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.millrace.coordinator.core.event.Command;
 import dev.millrace.coordinator.core.graph.FinalTimeline;
-import dev.millrace.coordinator.core.scheduling.JobActivity;
 import dev.millrace.coordinator.core.scheduling.Scheduler;
 import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.core.state.JobHistory;
 import dev.millrace.coordinator.core.state.Outbox;
+import dev.millrace.coordinator.core.status.JobActivity;
 import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.log.JobEvicted;

@@ -1,6 +1,6 @@
 package dev.millrace.coordinator.core.job;
 
-import dev.millrace.coordinator.core.scheduling.TimeRecorder;
+import dev.millrace.coordinator.core.status.TimeRecorder;
 import dev.millrace.coordinator.core.view.TimeBreakdown;
 import dev.millrace.coordinator.core.view.TimeBreakdown.WorkerCostView;
 import dev.millrace.protocol.log.JobTimes;

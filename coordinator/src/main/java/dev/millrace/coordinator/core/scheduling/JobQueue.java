@@ -175,6 +175,18 @@ final class JobQueue implements GraphListener {
     }
   }
 
+  /** Returns the job's rank, or the highest one if all of its maps have started in the quota. */
+  int getEffectiveRank(Job job) {
+    Entry entry = entries.get(job);
+    return entry != null && entry.usesQuota() && job.getMaps().getPending().isEmpty()
+        ? Integer.MAX_VALUE
+        : computeRank(job);
+  }
+
+  private int computeRank(Job job) {
+    return 4 * (job.getLedger().getPriority() + 1) + (isUrgent(job) ? 2 : 0);
+  }
+
   @Nullable Entry findEntry(Job job) {
     return entries.get(job);
   }
@@ -248,7 +260,7 @@ final class JobQueue implements GraphListener {
     }
     JobLedger ledger = job.getLedger();
     Stage stage = job.findRunnableStage();
-    int rank = 4 * (ledger.getPriority() + 1) + (state.isUrgent() ? 2 : 0);
+    int rank = computeRank(job);
     boolean wouldWait = job.getReduces().equals(stage) && job.isOutputMissing();
     int waitingCount = job.isOutputMissing() ? job.getFetchingReducers().size() : 0;
     long waitedMillis = state.updateReducerWait(wouldWait || waitingCount > 0, nowMillis);

@@ -29,6 +29,12 @@ import dev.millrace.coordinator.core.state.DurableState;
 import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
+import dev.millrace.coordinator.core.status.ClusterActivity;
+import dev.millrace.coordinator.core.status.EndEstimate;
+import dev.millrace.coordinator.core.status.EndEstimator;
+import dev.millrace.coordinator.core.status.JobActivity;
+import dev.millrace.coordinator.core.status.JobExplainer;
+import dev.millrace.coordinator.core.status.TimeRecorder;
 import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.coordinator.core.view.WorkerView;
 import dev.millrace.protocol.log.JobTimes;
@@ -109,7 +115,8 @@ public final class Scheduler {
     membership =
         new WorkerMembership(state, outbox, cluster, liveness, graph, catalog, fetchFailures);
     times = new TimeRecorder(outbox, clock, cluster);
-    ends = new EndEstimator(state.getHistory(), clock, cluster, graph, queue, times);
+    ends =
+        new EndEstimator(state.getHistory(), clock, cluster, graph, queue::getEffectiveRank, times);
     explainer = new JobExplainer(clock, cluster, graph, fetchFailures, ends);
     graph.addListener(catalog);
     graph.addListener(queue);

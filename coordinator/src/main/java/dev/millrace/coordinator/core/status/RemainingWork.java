@@ -1,4 +1,4 @@
-package dev.millrace.coordinator.core.scheduling;
+package dev.millrace.coordinator.core.status;
 
 import dev.millrace.coordinator.core.cluster.BoundedScan;
 import dev.millrace.coordinator.core.graph.Attempt;
@@ -6,8 +6,8 @@ import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.JobWorker;
 import dev.millrace.coordinator.core.graph.ProgressMeter;
 import dev.millrace.coordinator.core.graph.Stage;
-import dev.millrace.coordinator.core.scheduling.ShareSimulation.Step;
 import dev.millrace.coordinator.core.state.JobLedger;
+import dev.millrace.coordinator.core.status.ShareSimulation.Step;
 import dev.millrace.protocol.log.FinishedStage;
 import dev.millrace.protocol.log.JobTimes;
 import dev.millrace.protocol.log.JobTotals;

@@ -1,4 +1,4 @@
-package dev.millrace.coordinator.core.scheduling;
+package dev.millrace.coordinator.core.status;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -1,4 +1,4 @@
-package dev.millrace.coordinator.core.scheduling;
+package dev.millrace.coordinator.core.status;
 
 /**
  * When a job is expected to end, and the range in which it may.

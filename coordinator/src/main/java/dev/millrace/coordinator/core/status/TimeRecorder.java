@@ -1,4 +1,4 @@
-package dev.millrace.coordinator.core.scheduling;
+package dev.millrace.coordinator.core.status;
 
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.graph.Attempt;
@@ -68,7 +68,7 @@ public final class TimeRecorder implements GraphListener {
   private final Map<Job, Account> accounts = new HashMap<>();
   private final SequencedSet<Job> changedJobs = new LinkedHashSet<>();
 
-  TimeRecorder(Outbox outbox, LogicalClock clock, Cluster cluster) {
+  public TimeRecorder(Outbox outbox, LogicalClock clock, Cluster cluster) {
     this.outbox = outbox;
     this.clock = clock;
     this.cluster = cluster;
@@ -162,7 +162,7 @@ public final class TimeRecorder implements GraphListener {
   }
 
   /** Divides the duration of a running attempt that has just reported success. */
-  void onSuccess(Attempt attempt, AttemptEnded ended) {
+  public void onSuccess(Attempt attempt, AttemptEnded ended) {
     Account account = getAccount(attempt.getJob());
     boolean isMap = attempt.getStage().isMap();
     long nowMillis = clock.getEpochMillis();
@@ -198,7 +198,7 @@ public final class TimeRecorder implements GraphListener {
     }
   }
 
-  JobTimes getTimes(Job job) {
+  public JobTimes getTimes(Job job) {
     Account account = updateAccount(job);
     return account
         .times
@@ -208,13 +208,13 @@ public final class TimeRecorder implements GraphListener {
   }
 
   /** Must follow each scheduling pass. */
-  void updateChangedJobs() {
+  public void updateChangedJobs() {
     while (!changedJobs.isEmpty()) {
       updateAccount(changedJobs.removeFirst());
     }
   }
 
-  void logTimesIfDue(Job job) {
+  public void logTimesIfDue(Job job) {
     Account account = updateAccount(job);
     if (account.getRunningMillis() - account.loggedRunningMillis
         >= Math.max(MIN_LOG_INTERVAL_MILLIS, MAX_UNLOGGED_FRACTION * account.loggedRunningMillis)) {
@@ -228,7 +228,7 @@ public final class TimeRecorder implements GraphListener {
     }
   }
 
-  void removeJob(Job job) {
+  public void removeJob(Job job) {
     accounts.remove(job);
     changedJobs.remove(job);
   }

@@ -1,4 +1,4 @@
-package dev.millrace.coordinator.core.scheduling;
+package dev.millrace.coordinator.core.status;
 
 import dev.millrace.coordinator.core.cluster.BoundedScan;
 import dev.millrace.coordinator.core.cluster.Cluster;
@@ -16,7 +16,7 @@ import java.util.Comparator;
 import java.util.Locale;
 
 /** Estimates a job's progress and says what it is waiting for. */
-final class JobExplainer {
+public final class JobExplainer {
   /** The maps' part of the progress figure of a job that has reducers. */
   private static final double MAP_PROGRESS_WEIGHT = 0.7;
 
@@ -26,7 +26,7 @@ final class JobExplainer {
   private final FetchFailurePolicy fetchFailures;
   private final EndEstimator ends;
 
-  JobExplainer(
+  public JobExplainer(
       LogicalClock clock,
       Cluster cluster,
       TaskGraph graph,
@@ -39,7 +39,7 @@ final class JobExplainer {
     this.ends = ends;
   }
 
-  JobActivity describeJob(Job job) {
+  public JobActivity describeJob(Job job) {
     long nowMillis = clock.getActiveMillis();
     double mapWeight = job.getMaps().feedsReducers() ? MAP_PROGRESS_WEIGHT : 1;
     double progress =

@@ -1,21 +1,22 @@
-package dev.millrace.coordinator.core.scheduling;
+package dev.millrace.coordinator.core.status;
 
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.TaskGraph;
-import dev.millrace.coordinator.core.scheduling.ShareSimulation.Demand;
 import dev.millrace.coordinator.core.state.JobHistory;
 import dev.millrace.coordinator.core.state.LogicalClock;
+import dev.millrace.coordinator.core.status.ShareSimulation.Demand;
 import dev.millrace.protocol.log.JobTimes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Estimates the ends of all active jobs together. See {@code journal/end-estimates.md}. */
-final class EndEstimator {
+public final class EndEstimator {
   // The factors by which the remaining time may be shorter or longer than expected.
   private static final double MEASURED_ERROR_FACTOR = 1.4;
   private static final double ASSUMED_ERROR_FACTOR = 4;
@@ -33,7 +34,7 @@ final class EndEstimator {
   private final LogicalClock clock;
   private final Cluster cluster;
   private final TaskGraph graph;
-  private final JobQueue queue;
+  private final ToIntFunction<Job> ranks;
   private final TimeRecorder times;
   private final Map<Job, Optional<EarlierRun>> earlierRuns = new HashMap<>();
   private final Map<Job, EndEstimate> estimates = new HashMap<>();
@@ -41,18 +42,18 @@ final class EndEstimator {
   private long expiryEpochMillis;
   private long lastSampleMillis;
 
-  EndEstimator(
+  public EndEstimator(
       JobHistory history,
       LogicalClock clock,
       Cluster cluster,
       TaskGraph graph,
-      JobQueue queue,
+      ToIntFunction<Job> ranks,
       TimeRecorder times) {
     this.history = history;
     this.clock = clock;
     this.cluster = cluster;
     this.graph = graph;
-    this.queue = queue;
+    this.ranks = ranks;
     this.times = times;
     weights = new ShareWeights(times);
   }
@@ -60,24 +61,24 @@ final class EndEstimator {
   /**
    * Returns null while nothing is known of the job's tasks, or of those that it has to wait for.
    */
-  @Nullable EndEstimate estimateEnd(Job job) {
+  public @Nullable EndEstimate estimateEnd(Job job) {
     if (!job.isRemoved() && clock.getEpochMillis() > expiryEpochMillis) {
       updateEstimates();
     }
     return estimates.get(job);
   }
 
-  void sampleSharesIfDue() {
+  public void sampleSharesIfDue() {
     if (clock.getActiveMillis() - lastSampleMillis >= SAMPLE_INTERVAL_MILLIS) {
       lastSampleMillis = clock.getActiveMillis();
       graph.listJobs().stream()
-          .collect(Collectors.groupingBy(job -> Map.entry(getRank(job), getUser(job))))
+          .collect(Collectors.groupingBy(job -> Map.entry(ranks.applyAsInt(job), getUser(job))))
           .values()
           .forEach(weights::samplePeers);
     }
   }
 
-  void removeJob(Job job) {
+  public void removeJob(Job job) {
     weights.removeJob(job);
     earlierRuns.remove(job);
     estimates.remove(job);
@@ -121,16 +122,8 @@ final class EndEstimator {
     JobTimes jobTimes = times.getTimes(job);
     var work = new RemainingWork(job, jobTimes, earlierRun, clock.getActiveMillis());
     double weight = weights.computeWeight(job, jobTimes.getMaps());
-    return new Forecast(job, work, new Demand(getRank(job), getUser(job), weight, work.getSteps()));
-  }
-
-  private int getRank(Job job) {
-    JobQueue.Entry entry = queue.findEntry(job);
-    boolean runsInQuota =
-        entry != null && entry.usesQuota() && job.getMaps().getPending().isEmpty();
-    return runsInQuota
-        ? Integer.MAX_VALUE
-        : 2 * job.getLedger().getPriority() + (queue.isUrgent(job) ? 1 : 0);
+    return new Forecast(
+        job, work, new Demand(ranks.applyAsInt(job), getUser(job), weight, work.getSteps()));
   }
 
   private static String getUser(Job job) {

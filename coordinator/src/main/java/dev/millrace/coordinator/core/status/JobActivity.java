@@ -1,4 +1,4 @@
-package dev.millrace.coordinator.core.scheduling;
+package dev.millrace.coordinator.core.status;
 
 import dev.millrace.coordinator.core.graph.AttemptTally;
 import dev.millrace.coordinator.core.view.AttemptCounts;
