@@ -49,3 +49,45 @@ Model seconds of the rollup: the healthy mean of 12 seeds, and the mean and wors
 | Avoiding new workers (the model has no JIT) | 19.7, 21.3, 22.6 | 21.3, 23.4, 28.9 | 24.7, 29.1, 32.6 |
 
 The last three have not been disabled on machines. Equal waves gain 1.4 s at 16 blocks (24.5 against 25.9, 16 seeds).
+
+## One limit for all reruns
+
+The limit on speculative maps did not cover reruns of lost or unreachable outputs. At 200 IOPS, 318 of those preempted 2,929 members of fetching groups.
+In the model, three workers lost 3 s apart preempted 1,283 members of a job with 640 partitions. Each rerun took only one slot, but nothing limited
+how many did so at once. The code also let the wait for a local slot, and a search that rotated the set of reducers, choose older groups.
+
+| A job's repeated maps preempt its youngest group | Result in the model |
+|---|---|
+| Until they hold a quarter of its slots, or four | Passes `PreemptionTest` (at most 224 members). Five lost maps no longer rerun at once, although their reducers have fetched almost nothing |
+| **That, or while the group has fetched for less time than a map takes** | Both pass. The Parquet and shuffle columns below stay within 0.2 s |
+
+This replaces the separate limit on speculative maps, and the second test of disk saturation that `Preemptor` had beside `ExtraWorkGate`'s. It has not run on machines.
+
+The same review found that the search for victims stopped after 32 jobs even if the quota protected all of them. With 40 small jobs of a low priority,
+a top-priority job got 0 of the 360 slots that it could preempt.
+
+## A second screening
+
+`DiskBoundExperiment`'s workloads at a377bf8d, six seeds, one rule disabled. Each cell is the healthy mean, and the mean and worst over six kinds of fault, in model seconds.
+An empty cell equals the first row.
+
+| Disabled | 1 block | 4 blocks | 16 blocks | Parquet | Shuffle, 20 reducers | 80 reducers | With output |
+|---|---|---|---|---|---|---|---|
+| Nothing | 19.9, 20.8, 22.1 | 21.6, 22.7, 24.6 | 25.2, 28.2, 35.3 | 4.8, 5.3, 7.8 | 13.9, 15.4, 25.8 | 10.0, 11.4, 18.2 | 24.9, 28.6, 38.9 |
+| Equal waves |  |  | 26.5, 28.8, 33.8 |  |  |  |  |
+| Spreading reducers evenly | 20.1, 20.8, 21.9 | 21.7, 22.7, 24.4 | 25.2, 27.9, 34.3 | 4.8, 5.3, 7.5 | 18.8, 19.2, 25.5 |  | 24.9, 28.8, 40.4 |
+| Speculative maps displace reducers |  |  |  | 4.8, 5.3, 7.3 |  | 10.0, 12.5, 26.9 | 24.9, 29.5, 46.1 |
+| Using slow workers at all | 19.9, 20.7, 22.1 | 21.6, 22.8, 25.1 |  |  |  | 10.0, 11.5, 18.1 | 24.9, 29.1, 38.9 |
+| Preferring hosts with long queues | 20.1, 20.8, 21.9 | 21.8, 22.9, 26.2 | 24.7, 28.2, 33.9 | 4.8, 5.3, 7.5 | 13.8, 15.5, 28.4 | 10.1, 11.4, 17.8 | 25.0, 29.0, 41.4 |
+| Sending maps ahead | 20.2, 20.8, 22.0 | 21.8, 22.7, 24.4 |  | 4.9, 5.3, 7.2 | 13.3, 15.0, 23.7 | 9.8, 11.5, 17.1 | 24.8, 28.5, 38.6 |
+| Preferring warm workers | 20.0, 20.8, 22.0 |  | 25.2, 28.2, 35.6 | 4.7, 5.3, 7.5 | 13.8, 15.3, 26.2 | 10.0, 11.4, 17.8 | 25.2, 28.7, 38.0 |
+| Avoiding new workers | 19.9, 20.8, 22.0 |  | 25.2, 28.0, 35.3 |  |  |  |  |
+| Early maps on a slow sender |  | 21.6, 22.7, 25.1 |  |  |  |  |  |
+| Slow workers in a first wave |  |  |  |  |  | 10.0, 11.5, 18.1 | 24.9, 28.5, 38.9 |
+| Reading a slow local disk to detect its recovery | 19.9, 20.7, 22.1 |  |  |  |  |  |  |
+| A backup avoids the disk of the attempt that it races |  |  | 25.2, 28.2, 35.4 |  |  |  |  |
+| Mapping a last replica behind its slow link |  |  |  |  |  |  |  |
+| Waiting for a local slot |  |  |  |  |  |  |  |
+
+The first four rules gain time. The last eight show little or no gain, and are candidates for deletion. None has been deleted or timed on machines:
+these workloads have no JIT compilation, no small job and no slow resource that recovers, which is what several of them are for.

@@ -1,6 +1,5 @@
 package dev.millrace.coordinator.core.graph;
 
-import dev.millrace.coordinator.core.cluster.BoundedScan;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.state.JobLedger;
@@ -16,7 +15,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** An active job. */
@@ -166,11 +164,6 @@ public final class Job {
   /** Returns the running reduce attempts that are not known to have fetched all of their input. */
   public SequencedSet<Attempt> getFetchingReducers() {
     return Collections.unmodifiableSequencedSet(fetchingReducers);
-  }
-
-  /** Probes some fetching reducers, and all of them over repeated calls. */
-  public <R> @Nullable R scanFetchingReducers(Function<Attempt, @Nullable R> probe) {
-    return BoundedScan.findRotating(fetchingReducers, probe);
   }
 
   /** Returns the task that a worker's message names, or null if the job has no such task. */

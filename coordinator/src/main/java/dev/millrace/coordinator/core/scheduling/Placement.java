@@ -132,7 +132,8 @@ final class Placement {
 
   /** Compares what a remote read adds to a map with the past and expected wait for a local slot. */
   private boolean isRemoteReadFaster(double linkRate) {
-    if (pending.getHostCount() == 0) {
+    // A local slot is not worth the preemption of an older reducer.
+    if (pending.getHostCount() == 0 || !job.getFetchingReducers().isEmpty()) {
       return true;
     }
     double typicalMillis = (double) stage.getDurations().getTypicalMillis();

@@ -8,19 +8,19 @@ import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.Assignment;
 import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.graph.Job;
+import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
-import dev.millrace.coordinator.core.recovery.BackupPolicy;
-import dev.millrace.coordinator.core.shuffle.MapOutputReplica;
-import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.coordinator.core.view.AttemptState;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,13 +36,14 @@ final class Preemptor {
   private static final long SMALL_JOB_TIMEOUT_MILLIS = 30;
   private static final long FAIR_SHARE_TIMEOUT_MILLIS = 5_000;
   private static final long QUEUE_TIMEOUT_MILLIS = 5_000;
+
+  // The limit on the running repeated maps that displace their job's reducers at any cost.
   private static final double MAX_DISPLACED_SLOT_FRACTION = 0.25;
   private static final int MIN_DISPLACEMENT_LIMIT = 4;
 
   private final JobQueue queue;
   private final Cluster cluster;
   private final TaskGraph graph;
-  private final MapOutputTracker outputs;
   private final LogicalClock clock;
 
   /** The lowest rank first, and then the youngest, which loses the least work. */
@@ -51,13 +52,8 @@ final class Preemptor {
 
   private long passStartSequence;
 
-  Preemptor(
-      JobQueue queue,
-      Cluster cluster,
-      TaskGraph graph,
-      MapOutputTracker outputs,
-      LogicalClock clock) {
-    this.outputs = outputs;
+  Preemptor(JobQueue queue, Cluster cluster, TaskGraph graph, LogicalClock clock) {
+
     this.cluster = cluster;
     this.graph = graph;
     this.queue = queue;
@@ -101,39 +97,50 @@ final class Preemptor {
    * Frees all slots that one task of {@code entry} needs and returns that match, or returns null.
    */
   Placement.@Nullable Match tryPreempt(JobQueue.Entry entry, Placement placement) {
-    if (!queue.hasAttemptsBelow(entry.demandRank())
-        && !isStarved(entry)
-        && !mayDisplaceReducers(entry.job())) {
+    Job job = entry.job();
+    boolean displacesReducers = mayDisplaceReducers(placement.getStage());
+    if (!displacesReducers && !queue.hasAttemptsBelow(entry.demandRank()) && !isStarved(entry)) {
       return null;
     }
-    Function<Worker, Placement.@Nullable Match> workerProbe =
-        worker -> tryPreemptOn(worker, entry, placement);
-    Function<Attempt, Placement.@Nullable Match> probe =
-        attempt -> workerProbe.apply(attempt.getWorker());
+    Predicate<Assignment> isVictim =
+        other ->
+            other.getSequence() < passStartSequence
+                && (other.getJob().equals(job)
+                    ? displacesReducers && other.isFetching()
+                    : mayPreempt(entry, other));
+    Function<Worker, Placement.@Nullable Match> probe =
+        worker -> tryPreemptOn(worker, placement, isVictim);
+    List<SequencedSet<Attempt>> candidates = listCandidates(entry, isVictim);
+    if (candidates.isEmpty() && !displacesReducers) {
+      return null;
+    }
     Placement.Match match =
         BoundedScan.findFirst(
-            listCandidates(entry), attempts -> BoundedScan.findFirst(attempts.reversed(), probe));
-    if (match == null) {
-      // The search by age can miss the hosts that store the next map's input.
-      Task next = requireNonNull(placement.getStage().getPending().getAll().findFirst());
-      match =
-          BoundedScan.findFirst(
-              next.getLocalHosts(), host -> BoundedScan.findFirst(host.getWorkers(), workerProbe));
-    }
-    if (match != null || !mayDisplaceReducers(entry.job())) {
+            candidates,
+            set ->
+                BoundedScan.findFirst(set.reversed(), attempt -> probe.apply(attempt.getWorker())));
+    if (match != null) {
       return match;
     }
-    match = BoundedScan.findFirst(entry.job().getFetchingReducers().reversed(), probe);
-    // This search reaches each of the job's reducers in time, so a lost map always runs.
-    return match != null ? match : entry.job().scanFetchingReducers(probe);
+    // That search is bounded, so it can miss the only workers on which the next task may start.
+    Task next = requireNonNull(placement.getStage().getPending().getAll().findFirst());
+    Stream<Worker> workers =
+        displacesReducers
+            ? job.getFetchingReducers().reversed().stream().map(Attempt::getWorker)
+            : next.getLocalHosts().stream().flatMap(host -> host.getWorkers().stream());
+    return workers.toList().stream().map(probe).filter(Objects::nonNull).findFirst().orElse(null);
   }
 
-  /** Lists sets of attempts, each in start order, whose youngest {@code entry} may preempt. */
-  private List<SequencedSet<Attempt>> listCandidates(JobQueue.Entry entry) {
+  /** Lists sets of attempts, each in start order, whose youngest passes {@code isVictim}. */
+  private List<SequencedSet<Attempt>> listCandidates(
+      JobQueue.Entry entry, Predicate<Assignment> isVictim) {
+    int starvedRank = entry.usesQuota() ? Integer.MAX_VALUE : entry.demandRank();
+    int maxRank = isStarved(entry) ? starvedRank : entry.demandRank() - 1;
     return queue
         .streamHolders()
+        .takeWhile(holder -> holder.getLowestHeldRank() <= maxRank)
+        .filter(holder -> holder.waitingCount() > 0 || !isProtectedByQuota(holder, entry))
         .limit(MAX_SCANNED_JOBS)
-        .takeWhile(holder -> holder.getLowestHeldRank() < entry.demandRank() || isStarved(entry))
         .map(JobQueue.Entry::job)
         .flatMap(
             job ->
@@ -141,93 +148,51 @@ final class Preemptor {
                     job.getFetchingReducers(),
                     job.getMaps().getRunning(),
                     job.getReduces().getRunning()))
-        .filter(set -> !set.isEmpty() && mayPreempt(entry, set.getLast().getAssignment()))
+        .filter(set -> !set.isEmpty() && isVictim.test(set.getLast().getAssignment()))
         .sorted(Comparator.comparing(set -> set.getLast().getAssignment(), victimOrder))
         .limit(MAX_SCANNED_LISTS)
         .toList();
   }
 
   private Placement.@Nullable Match tryPreemptOn(
-      Worker worker, JobQueue.Entry entry, Placement placement) {
+      Worker worker, Placement placement, Predicate<Assignment> isVictim) {
+    Job job = placement.getStage().getJob();
     // Queued assignments count too, because the worker would give the freed slots to them.
     List<Assignment> running = listRunning(worker);
     int missingCount =
         countSlots(running)
-            + worker.countSlots(entry.job().getLedger().getRequest())
+            + worker.countSlots(job.getLedger().getRequest())
             - worker.getSlotCount();
-    List<Assignment> candidates =
-        running.stream().filter(other -> mayPreempt(entry, other)).sorted(victimOrder).toList();
-    Placement.Match match = candidates.isEmpty() ? null : placement.matchWorker(worker);
-    if (match == null) {
-      return null;
-    }
-    boolean isSpeculative = isSpeculative(match.task());
-    if (isSpeculative) {
-      candidates = candidates.stream().filter(other -> yieldsToSpeculation(other, entry)).toList();
-    }
+    List<Assignment> victims = running.stream().filter(isVictim).sorted(victimOrder).toList();
     // A map displaces its own reducer even if it then has to queue, or both could wait for ever.
-    if (countSlots(candidates) < missingCount
-        && candidates.stream().noneMatch(other -> other.getJob().equals(entry.job()))) {
-      return null;
-    }
-    String message = "The slot went to job " + entry.job().getLedger().getId();
-    for (int index = 0; missingCount > 0 && index < candidates.size(); index++) {
-      Assignment victim = candidates.get(index);
-      missingCount -= victim.getSlotCount();
-      graph.cancelAssignment(victim, AttemptState.PREEMPTED, message);
-      if (isSpeculative && victim.getJob().equals(entry.job())) {
-        entry.state().countDisplacedReducer();
-      }
+    boolean isUseful =
+        countSlots(victims) >= Math.max(1, missingCount)
+            || victims.stream().anyMatch(victim -> victim.getJob().equals(job));
+    Placement.Match match = isUseful ? placement.matchWorker(worker) : null;
+    for (int index = 0; match != null && missingCount > 0 && index < victims.size(); index++) {
+      missingCount -= victims.get(index).getSlotCount();
+      graph.cancelAssignment(
+          victims.get(index),
+          AttemptState.PREEMPTED,
+          "The slot went to job " + job.getLedger().getId());
     }
     return match;
   }
 
-  /**
-   * Speculative work preempts only lower priorities, and a fixed number of its job's reducers,
-   * which could otherwise hold all slots while they wait for one slow worker.
-   */
-  private boolean yieldsToSpeculation(Assignment victim, JobQueue.Entry entry) {
-    if (!victim.getJob().equals(entry.job())) {
-      return victim.getJob().getLedger().getPriority() < entry.job().getLedger().getPriority();
-    }
-    return !cluster.areDisksSaturated()
-        && entry.state().getDisplacedReducerCount()
-            < Math.max(
-                MIN_DISPLACEMENT_LIMIT, MAX_DISPLACED_SLOT_FRACTION * cluster.getSlotCount());
-  }
-
-  /** Returns whether the next attempt of {@code task} only races a process that still responds. */
-  private boolean isSpeculative(Task task) {
-    if (task.getNextReason() == AttemptReason.BACKUP) {
-      return task.getRunning().stream()
-          .anyMatch(
-              attempt ->
-                  !attempt.getWorker().isSilent()
-                      && attempt.getProgress().getSilentMillis()
-                          < BackupPolicy.FROZEN_EXECUTOR_MILLIS);
-    }
-    MapOutputReplica output = task.getStage().feedsReducers() ? outputs.findOutput(task) : null;
-    return output != null
-        && task.getNextReason() == AttemptReason.SLOW_SOURCE
-        && !output.getWorker().isSilent();
-  }
-
+  /** Requires a {@code victim} of another job. */
   private boolean mayPreempt(JobQueue.Entry entry, Assignment victim) {
     JobQueue.Entry holder = requireNonNull(queue.findEntry(victim.getJob()));
-    if (victim.getSequence() >= passStartSequence) {
-      return false;
-    }
-    if (holder.job().equals(entry.job())) {
-      return victim.isFetching() && mayDisplaceReducers(entry.job());
-    }
-    boolean isInQuota = holder.usesQuota() && queue.countFreeQuotaSlots() >= 0;
     // A job whose attempts fail on storage would only waste the slots that it takes.
     if (entry.job().isStorageUnavailable()
-        || (isInQuota && !entry.usesQuota() && !isWaitingForMaps(victim))) {
+        || (isProtectedByQuota(holder, entry) && !isWaitingForMaps(victim))) {
       return false;
     }
     return getRank(victim) < entry.demandRank()
         || (isStarved(entry) && exceedsShare(holder, victim, entry));
+  }
+
+  private boolean isProtectedByQuota(JobQueue.Entry holder, JobQueue.Entry entry) {
+    return holder.usesQuota() && !entry.usesQuota() && queue.countFreeQuotaSlots() >= 0;
   }
 
   /** Returns whether {@code holder} has slots in {@code victim} that are due to {@code entry}. */
@@ -277,8 +242,24 @@ final class Preemptor {
         : holder.getRank();
   }
 
-  private static boolean mayDisplaceReducers(Job job) {
-    return job.getMaps().equals(job.findRunnableStage()) && !job.getFetchingReducers().isEmpty();
+  /**
+   * Returns whether a map may take the slot of its job's youngest reducer: if that has fetched for
+   * less time than a map takes, or if few repeated maps run. A displaced group restarts as the
+   * youngest, so the older groups keep what they have fetched.
+   */
+  private boolean mayDisplaceReducers(Stage stage) {
+    Job job = stage.getJob();
+    if (!stage.isMap() || job.getFetchingReducers().isEmpty()) {
+      return false;
+    }
+    long fetchMillis =
+        job.getFetchingReducers().getLast().getProgress().getStepMillis(clock.getActiveMillis());
+    int assignmentCount = stage.getAssignmentCount() + job.getReduces().getAssignmentCount();
+    return fetchMillis < stage.getDurations().getTypicalMillis()
+        || stage.getRunning().stream()
+                .filter(map -> map.getReason() != AttemptReason.FIRST && !map.isStraggling())
+                .count()
+            < Math.max(MIN_DISPLACEMENT_LIMIT, MAX_DISPLACED_SLOT_FRACTION * assignmentCount);
   }
 
   private static boolean isWaitingForMaps(Assignment assignment) {

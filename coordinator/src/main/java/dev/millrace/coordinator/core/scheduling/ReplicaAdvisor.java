@@ -71,7 +71,7 @@ public final class ReplicaAdvisor {
   }
 
   /** Spares a running attempt the timeout on a host that has failed since it started. */
-  void replaceUnfitHosts(Attempt attempt, TaskGraph graph, Cluster cluster, long nowMillis) {
+  void replaceUnhealthyHosts(Attempt attempt, TaskGraph graph, Cluster cluster, long nowMillis) {
     Host writer = attempt.getWorker().getHost();
     if (attempt.getOutputHosts().stream()
         .anyMatch(

@@ -6,7 +6,6 @@ import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.HostEstimator;
 import dev.millrace.coordinator.core.cluster.LivenessMonitor;
 import dev.millrace.coordinator.core.cluster.Worker;
-import dev.millrace.coordinator.core.graph.Assignment;
 import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.graph.ExtraWorkGate;
 import dev.millrace.coordinator.core.graph.FinalTimeline;
@@ -111,7 +110,7 @@ public final class Scheduler {
     slowSources = new SlowSourcePolicy(cluster, liveness, fetchFailures, catalog, gate);
     grace = new FailoverGrace(config, clock, graph);
     queue = new JobQueue(clock, cluster);
-    assigner = new TaskAssigner(clock, cluster, estimator, graph, catalog, queue, scans, sampler);
+    assigner = new TaskAssigner(clock, cluster, estimator, graph, queue, scans, sampler);
     membership =
         new WorkerMembership(state, outbox, cluster, liveness, graph, catalog, fetchFailures);
     times = new TimeRecorder(outbox, clock, cluster);
@@ -363,14 +362,6 @@ public final class Scheduler {
     assigner.onHeartbeat(worker);
     fetchFailures.onHeartbeat(worker);
     backups.onHeartbeat(worker, heartbeat);
-    for (Assignment assignment : graph.listAssignments(worker)) {
-      for (Attempt member : assignment.listRunningMembers()) {
-        queue
-            .getState(member.getJob())
-            .getReplicas()
-            .replaceUnfitHosts(member, graph, cluster, clock.getActiveMillis());
-      }
-    }
   }
 
   private void onAttemptEnded(Worker worker, AttemptEnded ended) {

@@ -5,13 +5,13 @@ import static java.util.Objects.requireNonNull;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.HostEstimator;
 import dev.millrace.coordinator.core.cluster.Worker;
+import dev.millrace.coordinator.core.graph.Assignment;
 import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.recovery.VerificationSampler;
-import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.view.AttemptReason;
 import java.util.ArrayList;
@@ -50,7 +50,6 @@ final class TaskAssigner {
       Cluster cluster,
       HostEstimator estimator,
       TaskGraph graph,
-      MapOutputTracker catalog,
       JobQueue queue,
       SharedScans scans,
       VerificationSampler sampler) {
@@ -61,7 +60,7 @@ final class TaskAssigner {
     this.estimator = estimator;
     this.graph = graph;
     this.queue = queue;
-    preemptor = new Preemptor(queue, cluster, graph, catalog, clock);
+    preemptor = new Preemptor(queue, cluster, graph, clock);
   }
 
   /** Notes that an attempt's executor is now warm for its job. */
@@ -76,7 +75,17 @@ final class TaskAssigner {
   void onHeartbeat(Worker worker) {
     if (!worker.hasFreeSlot()) {
       sendAheadCandidates.add(worker);
+    }
+    if (worker.getAssignedSlotCount() > worker.getSlotCount()) {
       preemptor.checkWorkerQueue(worker);
+    }
+    for (Assignment assignment : graph.listAssignments(worker)) {
+      if (assignment.isRunning() && !assignment.getStage().feedsReducers()) {
+        ReplicaAdvisor replicas = queue.getState(assignment.getJob()).getReplicas();
+        for (Attempt member : assignment.listRunningMembers()) {
+          replicas.replaceUnhealthyHosts(member, graph, cluster, clock.getActiveMillis());
+        }
+      }
     }
   }
 
@@ -197,7 +206,7 @@ final class TaskAssigner {
                 && scans.arePeers(due.job(), map.getJob())
                 && entry.countSurplusSlots(due)
                     <= MAX_SURPLUS_SLOT_FRACTION * cluster.getSlotCount());
-    if (!isDue) {
+    if (!isDue || !Placement.hasEnoughFreeSlots(map.getJob(), worker)) {
       return false;
     }
     WorkerFilter filter = createFilter(map.getStage(), false);

@@ -1,0 +1,65 @@
+package dev.millrace.coordinator.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.coordinator.core.model.DiskBoundCluster;
+import dev.millrace.coordinator.core.model.ModelCluster;
+import dev.millrace.coordinator.core.model.ModelJob;
+import dev.millrace.coordinator.core.view.AttemptState;
+import dev.millrace.coordinator.core.view.JobStatus;
+import org.junit.jupiter.api.Test;
+
+/** Preemption reaches its victims, and discards a bounded amount of work. */
+class PreemptionTest {
+
+  @Test
+  void manySmallJobsInTheQuotaDoNotProtectALargeJobFromAHigherPriority() {
+    ModelCluster cluster = ModelCluster.withWorkers(400);
+    for (int index = 0; index < 40; index++) {
+      ModelJob small = new ModelJob("small-" + index, 1, 0);
+      small.mapCpuMillis = 9_000;
+      small.request.setPriority(1);
+      cluster.submitJob(small);
+    }
+    cluster.submitJob(createLongJob("low", "bob", 2));
+    ModelJob high = createLongJob("high", "carol", 8);
+
+    cluster.submitJob(high);
+    cluster.runFor(500);
+
+    assertThat(cluster.getStatus(high).summary().maps().running()).isEqualTo(360);
+  }
+
+  @Test
+  void rerunsAfterSuccessiveWorkerLossesDiscardOnlyTheYoungestQuarterOfTheGroups() {
+    DiskBoundCluster model = new DiskBoundCluster(1);
+    ModelCluster cluster = model.cluster;
+    ModelJob job = model.createSaturatingShuffle("job", 1_600, 640);
+    job.copiesSucceed = false;
+    cluster.submitJob(job);
+    while (cluster.getStatus(job).summary().maps().finished() < job.mapCount) {
+      cluster.runFor(500);
+    }
+
+    for (int index = 0; index < 3; index++) {
+      cluster.runFor(3_000);
+      cluster.workers.get(index).killProcess();
+    }
+    JobStatus status = cluster.awaitCommit(job);
+
+    assertThat(status.attempts().reruns()).isGreaterThan(160);
+    assertThat(
+            cluster.getTimeline(job).stream()
+                .filter(attempt -> attempt.state() == AttemptState.PREEMPTED)
+                .count())
+        // Each later loss can also take the slots of four running reruns.
+        .isBetween(1L, (20L + 2 * 4) * 8);
+  }
+
+  private static ModelJob createLongJob(String id, String user, int priority) {
+    ModelJob job = new ModelJob(id, 800, 1);
+    job.mapCpuMillis = 60_000;
+    job.request.setUser(user).setPriority(priority);
+    return job;
+  }
+}
