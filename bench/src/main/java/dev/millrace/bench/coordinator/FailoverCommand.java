@@ -39,8 +39,8 @@ public final class FailoverCommand implements Callable<Integer> {
         SimulatedFleet fleet = new SimulatedFleet(taskMillis)) {
       fleet.startWorkers(nodes, workerCount);
       nodes.submitJob("job", mapCount, reducerCount, 4);
-      killLeader(nodes, fleet.recorder, mapCount / 2);
-      killLeader(nodes, fleet.recorder, mapCount + reducerCount / 20);
+      killLeader(nodes, fleet, mapCount / 2);
+ killLeader(nodes, fleet, mapCount + reducerCount / 20);
       JobStatus status = nodes.awaitCommit("job");
       System.out.printf(
           Locale.ROOT,
@@ -54,7 +54,8 @@ public final class FailoverCommand implements Callable<Integer> {
   }
 
   private static void killLeader(
-      CoordinatorNodes nodes, FleetRecorder recorder, int finishedCount) {
+      CoordinatorNodes nodes, SimulatedFleet fleet, int finishedCount) {
+ FleetRecorder recorder = fleet.recorder;
     NodeProcess leader = nodes.findLeader();
     Polling.waitUntil(
         finishedCount + " tasks have finished", () -> recorder.getFinishedCount() >= finishedCount);
@@ -62,11 +63,13 @@ public final class FailoverCommand implements Callable<Integer> {
     int epochCount = epochStarts.size();
     long killNanos = System.nanoTime();
     leader.kill();
+int assignedCount = recorder.startedCount.get();
+// Groups can assign all reducers in one wave, which would leave the standby nothing to assign.
+fleet.discardAttemptsOfOneWorker();
     Polling.waitUntil("a standby schedules", () -> epochStarts.size() > epochCount);
     System.out.printf(
         Locale.ROOT,
-        "leader killed after %d tasks: a standby scheduled %.2f s later%n",
-        finishedCount,
+        "leader killed after %d tasks, with %d assigned: a standby scheduled %.2f s later%n", finishedCount, assignedCount,
         (Collections.max(epochStarts.values()) - killNanos) / 1e9);
   }
 }

@@ -1,4 +1,6 @@
 package dev.millrace.bench.coordinator;
+import java.util.List;
+import java.util.ArrayList;
 
 import dev.millrace.systemtests.support.Polling;
 import java.util.concurrent.ExecutorService;
@@ -13,6 +15,7 @@ final class SimulatedFleet implements AutoCloseable {
 
   final FleetRecorder recorder = new FleetRecorder();
   private final long meanTaskMillis;
+ private final List<SimulatedWorker> workers = new ArrayList<>();
   private final ExecutorService receivers = Executors.newVirtualThreadPerTaskExecutor();
   private final ScheduledExecutorService fileTimers =
       Executors.newScheduledThreadPool(TIMER_THREAD_COUNT);
@@ -28,10 +31,18 @@ final class SimulatedFleet implements AutoCloseable {
     nodes.client.listJobs(); // Returns once a coordinator leads.
     for (int index = 0; index < workerCount; index++) {
       SimulatedWorker worker = new SimulatedWorker("worker-" + index, this);
-      receivers.execute(() -> worker.runConnections(nodes));
+      workers.add(worker);
+receivers.execute(() -> worker.runConnections(nodes));
     }
     Polling.waitUntil(
         "all workers have registered", () -> nodes.client.listWorkers().size() == workerCount);
+  }
+
+  /** Makes one busy worker lose its unfinished attempts, as a crash of its executor would. */
+  void discardAttemptsOfOneWorker() {
+    if (workers.stream().noneMatch(SimulatedWorker::discardAttempts)) {
+      throw new IllegalStateException("No worker has an unfinished attempt");
+    }
   }
 
   /** Returns a duration from a half to one and a half times the mean. */

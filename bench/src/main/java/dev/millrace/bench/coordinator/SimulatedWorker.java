@@ -81,6 +81,11 @@ final class SimulatedWorker {
     }
   }
 
+  /** Discards the unfinished attempts, and returns whether there were any. */
+  synchronized boolean discardAttempts() {
+    return attempts.removeIf(_ -> true);
+  }
+
   private synchronized void sendRegistration(
       MessageConnection<CoordinatorMessage, WorkerMessage> opened) {
     connection = opened;
