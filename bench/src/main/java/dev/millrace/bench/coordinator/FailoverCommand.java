@@ -1,4 +1,5 @@
 package dev.millrace.bench.coordinator;
+import dev.millrace.coordinator.http.api.JobSubmission;
 
 import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.systemtests.cluster.NodeProcess;
@@ -38,7 +39,8 @@ public final class FailoverCommand implements Callable<Integer> {
     try (CoordinatorNodes nodes = new CoordinatorNodes(directory, 3);
         SimulatedFleet fleet = new SimulatedFleet(taskMillis)) {
       fleet.startWorkers(nodes, workerCount);
-      nodes.submitJob("job", mapCount, reducerCount, 4);
+      // Verification repeats one finished task of each stage, which would count as a rerun.
+nodes.submitJob("job", mapCount, reducerCount, 4, JobSubmission.Verify.OFF);
       killLeader(nodes, fleet, mapCount / 2);
  killLeader(nodes, fleet, mapCount + reducerCount / 20);
       JobStatus status = nodes.awaitCommit("job");

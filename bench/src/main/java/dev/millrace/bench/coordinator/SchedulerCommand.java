@@ -1,4 +1,5 @@
 package dev.millrace.bench.coordinator;
+import dev.millrace.coordinator.http.api.JobSubmission;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -48,9 +49,9 @@ public final class SchedulerCommand implements Callable<Integer> {
       try (CoordinatorNodes nodes = new CoordinatorNodes(directory, 1);
           SimulatedFleet fleet = new SimulatedFleet(1000L * workerCount / offeredRate)) {
         fleet.startWorkers(nodes, workerCount);
-        nodes.submitJob("job-0", mapCount, reducerCount, 5);
+        nodes.submitJob("job-0", mapCount, reducerCount, 5, JobSubmission.Verify.SAMPLE);
         for (int index = 1; index < jobCount; index++) {
-          nodes.submitJob("job-" + index, SMALL_JOB_MAP_COUNT, SMALL_JOB_REDUCER_COUNT, 4);
+          nodes.submitJob("job-" + index, SMALL_JOB_MAP_COUNT, SMALL_JOB_REDUCER_COUNT, 4, JobSubmission.Verify.SAMPLE);
         }
         for (int index = 0; index < jobCount; index++) {
           nodes.awaitCommit("job-" + index);
