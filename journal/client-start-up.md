@@ -57,3 +57,9 @@ The cold target is missed at 8515226: 3.6 s is the job on cold executors, and 1.
 174 classes are not in the cache, probably because of their old class file version. In one trace of `cluster start` on a
 loaded machine, argument parsing took 0.5 s in the client and then 0.5 s in the coordinator, of 3.2 s in all, and the
 worker's reconnect delay 0.2 s. The next step is to start the coordinator without picocli, as the worker does.
+
+## A failed `prepare`
+
+It failed once on 210 machines, and its log was lost. Reading the code gave two candidates; neither was reproduced. The temporary cluster's supervisor
+could restart the nodes between their orderly stop and the cluster's deletion. They then recorded into the same files and were killed while writing them.
+It now ends at the stop. And a node that needs over 15 s to write its recording is killed, so `prepare` now repeats a failed training once.

@@ -29,6 +29,7 @@ public final class TemporaryCluster implements AutoCloseable {
   private final Watchdog watchdog;
   private final CompletableFuture<Optional<Exception>> startFailure = new CompletableFuture<>();
   private boolean closed;
+ private boolean stopped;
 
   private TemporaryCluster(int workerCount, Map<String, String> settings) throws IOException {
     directory = new ClusterDirectory(Files.createTempDirectory("millrace-cluster-"));
@@ -91,7 +92,8 @@ public final class TemporaryCluster implements AutoCloseable {
 
   /** Stops the nodes with an orderly JVM exit, which {@link #close} does not wait for. */
   public synchronized void stopNodes() throws IOException {
-    cluster.stopAllNodes();
+    stopped = true;
+cluster.stopAllNodes();
   }
 
   private synchronized void startNodes() {
@@ -108,7 +110,7 @@ public final class TemporaryCluster implements AutoCloseable {
   /** Acts as the service manager, without which a job would wait forever for its only worker. */
   private synchronized void restartDeadNodes() {
     try {
-      while (!closed && directory.isStarted()) {
+      while (!closed && !stopped && directory.isStarted()) {
         if (cluster.hasDeadNode()) {
           System.err.println("A node of the temporary cluster has exited; restarting it.");
           cluster.startDeadNodes();

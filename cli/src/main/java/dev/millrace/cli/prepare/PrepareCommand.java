@@ -65,8 +65,13 @@ public final class PrepareCommand implements Callable<Integer> {
       lock.lock();
       boolean launcherFoundCaches = System.getProperty("millrace.aot-directory") != null;
       if (!launcherFoundCaches && lastCache.lastModified() == modifiedBeforeLockMillis) {
-        deleteCaches();
-        createCaches(Files.createDirectories(cacheDirectory));
+        try {
+createCaches(cacheDirectory);
+} catch (CommandException e) {
+// On an overloaded machine, a node can be killed while it writes its recording.
+System.err.println("Retrying once: " + e.getMessage());
+createCaches(cacheDirectory);
+}
       }
     }
     json.printResult(
@@ -85,13 +90,16 @@ public final class PrepareCommand implements Callable<Integer> {
   }
 
   private void createCaches(Path cacheDirectory) throws IOException {
-    FileTime startTime = FileTime.from(Instant.now());
+    deleteCaches();
+Files.createDirectories(cacheDirectory);
+FileTime startTime = FileTime.from(Instant.now());
     requireSuccess(startLauncher("record", "prepare", "--train"));
     List<CompletableFuture<Process>> creators = new ArrayList<>();
     for (String role : LAUNCHER_ROLES) {
       creators.add(startLauncher("create", role));
     }
-    creators.forEach(this::requireSuccess);
+    creators.forEach(CompletableFuture::join); // None may outlive a failure and disturb the retry.
+creators.forEach(this::requireSuccess);
     publishCache(cacheDirectory, "executor", startTime);
     for (String role : LAUNCHER_ROLES) {
       Files.delete(cacheDirectory.resolve(role + ".record"));
