@@ -25,6 +25,19 @@ before that decision still reports it as failed. A job that is found committed h
 One inference from absence remains: a round with neither `output/` nor `tombstone/`, whose own directory exists. A consumer
 may move the output away before the successor looks, and the simulation does so. Reporting a failure there would break P2.
 
+## A restored log without evidence
+
+"Failed" was still a guess wherever a recovered job had no staging directory and the output path did not hold its identity: after a later
+round, a move of the output, or a later overwrite. A permanent receipt would decide those, but nothing could delete it, and an identity that
+is stable across rounds would give a deposed leader a directory to write into. Running the job again could deliver a consumed output twice.
+Such a job now ends as `UNKNOWN`. The price is that a staging directory which a user deletes between two leaders looks the same.
+
+Reading the code showed a worse case. If the copy predates the decision and the cluster stopped inside the swap, the old output is in the
+staging directory, and any failure of the resumed job deleted it. Recovery now looks for a started commit, logs the decision, and takes the
+ordinary path of publishing or restoring. It logs first because a deposed leader sees the same thing during its successor's commit.
+
+A recovered job can still be cancelled while its storage is unreachable, and then counts as cancelled without that check.
+
 ## Repeated IDs
 
 The client sends a random request ID. The same one only reattaches; a new one lists the input again and compares a digest of

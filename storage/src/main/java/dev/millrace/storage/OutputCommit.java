@@ -74,6 +74,13 @@ public record OutputCommit(
     storage.syncDirectory(workDirectory);
   }
 
+  /** Returns whether the new output has left {@code workDirectory}, or the old one is in it. */
+  public static boolean hasStarted(Storage storage, StoragePath workDirectory)
+      throws StorageException {
+    return findMovedOutput(storage, workDirectory).isPresent()
+        || !storage.exists(workDirectory.resolve(OUTPUT_NAME));
+  }
+
   /** Returns the old output if it is in {@code workDirectory}. */
   static Optional<StoragePath> findMovedOutput(Storage storage, StoragePath workDirectory)
       throws StorageException {

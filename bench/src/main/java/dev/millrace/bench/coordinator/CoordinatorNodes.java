@@ -72,7 +72,9 @@ final class CoordinatorNodes implements AutoCloseable {
   }
 
   /** Submits a job over a sparse file, which no simulated worker reads. */
-  void submitJob(String id, int mapCount, int reducerCount, int priority, JobSubmission.Verify verify) throws IOException {
+  void submitJob(
+      String id, int mapCount, int reducerCount, int priority, JobSubmission.Verify verify)
+      throws IOException {
     Path input = directory.resolve(id + ".input");
     try (RandomAccessFile file = new RandomAccessFile(input.toFile(), "rw")) {
       file.setLength(mapCount * SPLIT_BYTES);
@@ -95,7 +97,9 @@ final class CoordinatorNodes implements AutoCloseable {
             null,
             null,
             null,
-            verify, null, null));
+            verify,
+            null,
+            null));
   }
 
   /** Waits for the commit, and verifies that it counts each task exactly once. */

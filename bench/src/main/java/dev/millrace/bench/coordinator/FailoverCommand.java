@@ -1,7 +1,7 @@
 package dev.millrace.bench.coordinator;
-import dev.millrace.coordinator.http.api.JobSubmission;
 
 import dev.millrace.coordinator.core.view.JobStatus;
+import dev.millrace.coordinator.http.api.JobSubmission;
 import dev.millrace.systemtests.cluster.NodeProcess;
 import dev.millrace.systemtests.support.Polling;
 import java.io.IOException;
@@ -40,9 +40,9 @@ public final class FailoverCommand implements Callable<Integer> {
         SimulatedFleet fleet = new SimulatedFleet(taskMillis)) {
       fleet.startWorkers(nodes, workerCount);
       // Verification repeats one finished task of each stage, which would count as a rerun.
-nodes.submitJob("job", mapCount, reducerCount, 4, JobSubmission.Verify.OFF);
+      nodes.submitJob("job", mapCount, reducerCount, 4, JobSubmission.Verify.OFF);
       killLeader(nodes, fleet, mapCount / 2);
- killLeader(nodes, fleet, mapCount + reducerCount / 20);
+      killLeader(nodes, fleet, mapCount + reducerCount / 20);
       JobStatus status = nodes.awaitCommit("job");
       System.out.printf(
           Locale.ROOT,
@@ -55,9 +55,8 @@ nodes.submitJob("job", mapCount, reducerCount, 4, JobSubmission.Verify.OFF);
     return 0;
   }
 
-  private static void killLeader(
-      CoordinatorNodes nodes, SimulatedFleet fleet, int finishedCount) {
- FleetRecorder recorder = fleet.recorder;
+  private static void killLeader(CoordinatorNodes nodes, SimulatedFleet fleet, int finishedCount) {
+    FleetRecorder recorder = fleet.recorder;
     NodeProcess leader = nodes.findLeader();
     Polling.waitUntil(
         finishedCount + " tasks have finished", () -> recorder.getFinishedCount() >= finishedCount);
@@ -65,13 +64,15 @@ nodes.submitJob("job", mapCount, reducerCount, 4, JobSubmission.Verify.OFF);
     int epochCount = epochStarts.size();
     long killNanos = System.nanoTime();
     leader.kill();
-int assignedCount = recorder.startedCount.get();
-// Groups can assign all reducers in one wave, which would leave the standby nothing to assign.
-fleet.discardAttemptsOfOneWorker();
+    int assignedCount = recorder.startedCount.get();
+    // Groups can assign all reducers in one wave, which would leave the standby nothing to assign.
+    fleet.discardAttemptsOfOneWorker();
     Polling.waitUntil("a standby schedules", () -> epochStarts.size() > epochCount);
     System.out.printf(
         Locale.ROOT,
-        "leader killed after %d tasks, with %d assigned: a standby scheduled %.2f s later%n", finishedCount, assignedCount,
+        "leader killed after %d tasks, with %d assigned: a standby scheduled %.2f s later%n",
+        finishedCount,
+        assignedCount,
         (Collections.max(epochStarts.values()) - killNanos) / 1e9);
   }
 }

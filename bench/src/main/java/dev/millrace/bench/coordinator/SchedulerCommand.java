@@ -1,6 +1,6 @@
 package dev.millrace.bench.coordinator;
-import dev.millrace.coordinator.http.api.JobSubmission;
 
+import dev.millrace.coordinator.http.api.JobSubmission;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,7 +51,12 @@ public final class SchedulerCommand implements Callable<Integer> {
         fleet.startWorkers(nodes, workerCount);
         nodes.submitJob("job-0", mapCount, reducerCount, 5, JobSubmission.Verify.SAMPLE);
         for (int index = 1; index < jobCount; index++) {
-          nodes.submitJob("job-" + index, SMALL_JOB_MAP_COUNT, SMALL_JOB_REDUCER_COUNT, 4, JobSubmission.Verify.SAMPLE);
+          nodes.submitJob(
+              "job-" + index,
+              SMALL_JOB_MAP_COUNT,
+              SMALL_JOB_REDUCER_COUNT,
+              4,
+              JobSubmission.Verify.SAMPLE);
         }
         for (int index = 0; index < jobCount; index++) {
           nodes.awaitCommit("job-" + index);

@@ -1,8 +1,8 @@
 package dev.millrace.bench.coordinator;
-import java.util.List;
-import java.util.ArrayList;
 
 import dev.millrace.systemtests.support.Polling;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -15,7 +15,7 @@ final class SimulatedFleet implements AutoCloseable {
 
   final FleetRecorder recorder = new FleetRecorder();
   private final long meanTaskMillis;
- private final List<SimulatedWorker> workers = new ArrayList<>();
+  private final List<SimulatedWorker> workers = new ArrayList<>();
   private final ExecutorService receivers = Executors.newVirtualThreadPerTaskExecutor();
   private final ScheduledExecutorService fileTimers =
       Executors.newScheduledThreadPool(TIMER_THREAD_COUNT);
@@ -32,7 +32,7 @@ final class SimulatedFleet implements AutoCloseable {
     for (int index = 0; index < workerCount; index++) {
       SimulatedWorker worker = new SimulatedWorker("worker-" + index, this);
       workers.add(worker);
-receivers.execute(() -> worker.runConnections(nodes));
+      receivers.execute(() -> worker.runConnections(nodes));
     }
     Polling.waitUntil(
         "all workers have registered", () -> nodes.client.listWorkers().size() == workerCount);

@@ -29,7 +29,7 @@ public final class TemporaryCluster implements AutoCloseable {
   private final Watchdog watchdog;
   private final CompletableFuture<Optional<Exception>> startFailure = new CompletableFuture<>();
   private boolean closed;
- private boolean stopped;
+  private boolean stopped;
 
   private TemporaryCluster(int workerCount, Map<String, String> settings) throws IOException {
     directory = new ClusterDirectory(Files.createTempDirectory("millrace-cluster-"));
@@ -93,7 +93,7 @@ public final class TemporaryCluster implements AutoCloseable {
   /** Stops the nodes with an orderly JVM exit, which {@link #close} does not wait for. */
   public synchronized void stopNodes() throws IOException {
     stopped = true;
-cluster.stopAllNodes();
+    cluster.stopAllNodes();
   }
 
   private synchronized void startNodes() {

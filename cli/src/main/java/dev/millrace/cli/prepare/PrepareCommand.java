@@ -66,12 +66,12 @@ public final class PrepareCommand implements Callable<Integer> {
       boolean launcherFoundCaches = System.getProperty("millrace.aot-directory") != null;
       if (!launcherFoundCaches && lastCache.lastModified() == modifiedBeforeLockMillis) {
         try {
-createCaches(cacheDirectory);
-} catch (CommandException e) {
-// On an overloaded machine, a node can be killed while it writes its recording.
-System.err.println("Retrying once: " + e.getMessage());
-createCaches(cacheDirectory);
-}
+          createCaches(cacheDirectory);
+        } catch (CommandException e) {
+          // On an overloaded machine, a node can be killed while it writes its recording.
+          System.err.println("Retrying once: " + e.getMessage());
+          createCaches(cacheDirectory);
+        }
       }
     }
     json.printResult(
@@ -91,15 +91,15 @@ createCaches(cacheDirectory);
 
   private void createCaches(Path cacheDirectory) throws IOException {
     deleteCaches();
-Files.createDirectories(cacheDirectory);
-FileTime startTime = FileTime.from(Instant.now());
+    Files.createDirectories(cacheDirectory);
+    FileTime startTime = FileTime.from(Instant.now());
     requireSuccess(startLauncher("record", "prepare", "--train"));
     List<CompletableFuture<Process>> creators = new ArrayList<>();
     for (String role : LAUNCHER_ROLES) {
       creators.add(startLauncher("create", role));
     }
     creators.forEach(CompletableFuture::join); // None may outlive a failure and disturb the retry.
-creators.forEach(this::requireSuccess);
+    creators.forEach(this::requireSuccess);
     publishCache(cacheDirectory, "executor", startTime);
     for (String role : LAUNCHER_ROLES) {
       Files.delete(cacheDirectory.resolve(role + ".record"));

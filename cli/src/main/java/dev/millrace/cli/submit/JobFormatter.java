@@ -44,10 +44,12 @@ public final class JobFormatter {
   }
 
   static String formatFailure(JobStatus status) {
+    String outcome =
+        status.summary().state() == JobState.UNKNOWN ? " has an unknown outcome: " : " failed: ";
     return formatWarnings(status)
         + "Job "
         + status.summary().id()
-        + (status.summary().cancelled() ? " left no output: " : " failed: ")
+        + (status.summary().cancelled() ? " left no output: " : outcome)
         + status.summary().failure();
   }
 
@@ -147,7 +149,7 @@ public final class JobFormatter {
     }
     table.addRow(
         "Output",
-        status.summary().state() == JobState.FAILED
+        status.summary().failure() != null
             ? "nothing was published"
             : formatVolume(totals.outputRecords(), totals.outputBytes()));
     if (totals.badRecords() > 0) {

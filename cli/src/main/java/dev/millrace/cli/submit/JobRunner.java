@@ -62,7 +62,8 @@ public final class JobRunner {
 
   int detachJob(JobDefinition job, SchedulingOptions scheduling) throws IOException {
     JobStatus status = submitJob(job, scheduling);
-    if (status.summary().state() == JobState.FAILED) {
+    JobState state = status.summary().state();
+    if (state.isTerminal() && state != JobState.COMMITTED) {
       return printOutcome(status);
     }
     if (json) {
@@ -152,6 +153,9 @@ public final class JobRunner {
     if (!committed) {
       String failure = ReplayHint.appendHint(JobFormatter.formatFailure(status), commandArguments);
       System.err.println(Formats.escapeControlCharacters(failure));
+    }
+    if (status.summary().state() == JobState.UNKNOWN) {
+      return ExitCode.UNKNOWN_OUTCOME.getValue();
     }
     boolean isRemoved =
         status.warnings().stream()

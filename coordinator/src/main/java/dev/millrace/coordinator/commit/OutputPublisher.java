@@ -35,7 +35,7 @@ record OutputPublisher(Storage storage, JobPlan plan, int roundNumber, String id
     // The staging directory is gone, so no leader can publish it any more.
     return staging.isPublished(identity)
         ? new StorageResult.Published()
-        : new StorageResult.Tombstoned();
+        : new StorageResult.StagingMissing();
   }
 
   private OutputCommit createCommit(Round round) {

@@ -15,6 +15,7 @@ import dev.millrace.storage.StoragePath;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -85,11 +86,13 @@ final class StagingDirectory {
       return new StorageResult.Published();
     }
     if (!exists) {
-      throw new StorageException(
-          createDeletedError().getMessage()
-              + ". If the state directory was restored from a copy, the job may have committed after that copy was made; check "
-              + output
-              + " before a rerun");
+      return new StorageResult.StagingMissing();
+    }
+    for (int number : listRoundNumbers()) {
+      Optional<Round> round = findRound(number);
+      if (round.isPresent() && OutputCommit.hasStarted(storage, round.get().directory())) {
+        return new StorageResult.CommitStarted(number);
+      }
     }
     return new StorageResult.Done();
   }
@@ -127,9 +130,15 @@ final class StagingDirectory {
   }
 
   boolean hasRoundAfter(int number) throws StorageException {
+    return listRoundNumbers().stream().anyMatch(other -> other > number);
+  }
+
+  private List<Integer> listRoundNumbers() throws StorageException {
     return storage.listDirectory(root).stream()
         .map(entry -> ROUND_NAME.matcher(entry.path().getName()))
-        .anyMatch(name -> name.matches() && Integer.parseInt(name.group(1)) > number);
+        .filter(Matcher::matches)
+        .map(name -> Integer.valueOf(name.group(1)))
+        .toList();
   }
 
   Round getRound(int number) throws StorageException {

@@ -399,7 +399,7 @@ components:
         committedRun: {$ref: "#/components/schemas/JobReport"}
     JobState:
       type: string
-      enum: [QUEUED, RUNNING, COMMITTING, COMMITTED, FAILED]
+      enum: [QUEUED, RUNNING, COMMITTING, COMMITTED, FAILED, UNKNOWN]
     JobStatus:
       type: object
       allOf: [{$ref: "#/components/schemas/JobSummary"}]

@@ -247,6 +247,51 @@ class CommitTest {
     assertThat(cluster.runJob(job).summary().failure()).isNull();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRecoveredJobWithoutEvidenceIsNotReportedFailed(boolean isDecided) {
+    cluster.submitJob(job);
+    if (isDecided) {
+      resumeLogUntil(PublishOutput.class);
+    }
+    stallLogFor(100);
+    cluster.storageOverride =
+        operation ->
+            switch (operation) {
+              case PublishOutput _ -> new StorageResult.Failed("deleted");
+              case TombstoneOutput _, StorageOperation.VerifyStaging _ ->
+                  new StorageResult.StagingMissing();
+              default -> null;
+            };
+    cluster.restartCoordinator();
+    cluster.logStalled = false;
+
+    assertThat(cluster.awaitEnd(job).summary().state()).isEqualTo(JobState.UNKNOWN);
+  }
+
+  @Test
+  void resumesACommitThatARestoredLogLacks() {
+    cluster.submitJob(job);
+    cluster.storageOverride =
+        operation ->
+            switch (operation) {
+              case StorageOperation.VerifyStaging _ -> new StorageResult.CommitStarted(2);
+              case PublishOutput _ -> new StorageResult.Unavailable("safe mode");
+              default -> null;
+            };
+    cluster.restartCoordinator();
+    cluster.runFor(60_000); // The remaining tasks finish meanwhile.
+    cluster.compactLog();
+    cluster.storageOverride = _ -> null;
+    cluster.restartCoordinator();
+
+    assertThat(cluster.awaitEnd(job).summary().state()).isEqualTo(JobState.COMMITTED);
+    assertThat(listOperations(PublishOutput.class))
+        .extracting(PublishOutput::round)
+        .containsOnly(2);
+    assertThat(listOperations(AssembleOutput.class)).isEmpty();
+  }
+
   @Test
   void theBadRecordLimitAppliesToTheWholeJob() {
     ModelJob within = new ModelJob("within", 6, 1);

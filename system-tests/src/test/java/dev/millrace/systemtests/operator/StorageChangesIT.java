@@ -38,6 +38,15 @@ class StorageChangesIT {
           .contains("found committed");
       assertThat(SharedCluster.readRows(job.getOutputDirectory()))
           .containsExactlyInAnyOrder("a\t1", "b\t2");
+
+      cluster.runClusterCommand("stop");
+      FileTrees.deleteContents(state);
+      FileTrees.copyFiles(directory.resolve("backup"), state);
+      Files.move(job.getOutputDirectory(), directory.resolve("consumed"));
+      cluster.startNodes();
+      var result = cluster.runCommand("wait", "job");
+      assertThat(result.exitCode()).isEqualTo(3);
+      assertThat(result.stderr()).contains("unknown outcome");
     }
   }
 

@@ -36,9 +36,8 @@ public sealed interface StorageOperation {
   record VerifyInput(JobKey job, List<InputRange> ranges) implements StorageOperation {}
 
   /**
-   * Ends as Published if the output is the directory with {@code outputIdentity}, as Failed if the
-   * attempt directory has been deleted, and else as Done. It may run beside the job's other
-   * operations.
+   * Ends as Published if the output is the directory with {@code outputIdentity}, and else as
+   * StagingMissing, CommitStarted or Done. It may run beside the job's other operations.
    */
   record VerifyStaging(JobKey job, JobPlan plan, String outputIdentity)
       implements StorageOperation {}
@@ -88,7 +87,7 @@ public sealed interface StorageOperation {
 
   /**
    * Renames the round's directory to the tombstone. Ends as Tombstoned, OldOutputDisplaced,
-   * Published or PublishedAndRemoved.
+   * Published, PublishedAndRemoved or StagingMissing.
    */
   record TombstoneOutput(JobKey job, JobPlan plan, int round, String outputIdentity)
       implements StorageOperation {}

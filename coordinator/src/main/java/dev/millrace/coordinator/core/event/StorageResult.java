@@ -54,6 +54,12 @@ public sealed interface StorageResult {
   /** Like {@link Tombstoned}, but the output that the job replaced could not return to its path. */
   record OldOutputDisplaced() implements StorageResult {}
 
+  /** The staging directory is gone, and the job's output is not at the output path. */
+  record StagingMissing() implements StorageResult {}
+
+  /** Some leader has moved the output of {@code round}, or the output that it replaces. */
+  record CommitStarted(int round) implements StorageResult {}
+
   /** A transient failure. The operation may or may not have taken effect. */
   record Unavailable(String message) implements StorageResult {}
 

@@ -11,11 +11,13 @@ import dev.millrace.coordinator.core.state.JobMarker;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.coordinator.core.view.JobStatus;
+import dev.millrace.coordinator.core.view.JobSummary;
 import dev.millrace.protocol.log.CommitDecided;
 import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.protocol.log.JobTotals;
 import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.log.WinnerChosen;
+import dev.millrace.protocol.log.WinnersRevoked;
 import dev.millrace.protocol.message.OverwriteMode;
 import dev.millrace.protocol.message.StagedFile;
 import dev.millrace.protocol.message.TaskKind;
@@ -53,6 +55,8 @@ final class JobDriver implements JobListener {
 
   private static final long TOMBSTONE_RETRY_DELAY_MILLIS = 5_000;
   private static final long VERIFY_RETRY_DELAY_MILLIS = 1_000;
+  private static final String STALE_LOG_WARNING =
+      "The job's output was found committed or committing, but the log is older than that commit, so its totals, counters and report may lack tasks.";
 
   final JobLedger ledger;
   final StorageSequence storage;
@@ -63,6 +67,7 @@ final class JobDriver implements JobListener {
   private final JobMarker marker;
   private final EndListener endListener;
   private final Map<String, Long> milestoneMillis = new LinkedHashMap<>();
+  private final boolean wasDecidedByPredecessor;
   private boolean ended;
   private boolean verifyingStaging;
   private @Nullable String tombstoneFailure;
@@ -98,6 +103,7 @@ final class JobDriver implements JobListener {
     this.clock = clock;
     this.marker = marker;
     this.endListener = endListener;
+    wasDecidedByPredecessor = ledger.isCommitDecided();
   }
 
   void startJob(boolean recovered) {
@@ -235,17 +241,54 @@ final class JobDriver implements JobListener {
       }
       return;
     }
+    boolean isRecovering = mayHaveCommitted;
     mayHaveCommitted = false;
-    if (result instanceof StorageResult.Published && !ledger.isCommitDecided()) {
-      commitWarning =
-          "The job's output was found committed, but the log is older than that commit, so its totals, counters and report may lack tasks.";
+    if (ended || ledger.isCommitDecided()) {
+      return;
+    }
+    if (result instanceof StorageResult.Published) {
+      commitWarning = STALE_LOG_WARNING;
       endJob(null);
+    } else if (isRecovering && result instanceof StorageResult.CommitStarted(int round)) {
+      resumeUnloggedCommit(round);
+    } else if (result instanceof StorageResult.StagingMissing) {
+      endJob(isRecovering ? describeUnknownOutcome() : describeFailure(result));
     } else if (deferredFailure != null) {
       failJob(deferredFailure);
     } else {
       onVerified(result);
       finishStage();
     }
+  }
+
+  /**
+   * Logs a decision that a restored log lacks. Failing the job instead would delete the replaced
+   * output with the staging directory. The record also stops a deposed leader that has merely seen
+   * its successor's commit.
+   */
+  private void resumeUnloggedCommit(int round) {
+    commitWarning = STALE_LOG_WARNING;
+    outbox.appendRecord(
+        LogRecord.newBuilder()
+            .setWinnersRevoked(
+                WinnersRevoked.newBuilder().setJob(ledger.getKey()).setCommitRound(round)));
+    decideCommit(ledger.getOutputIdentity(), "");
+  }
+
+  private void decideCommit(String outputIdentity, String outputDigest) {
+    outbox.appendRecord(
+        LogRecord.newBuilder()
+            .setCommitDecided(
+                CommitDecided.newBuilder()
+                    .setJob(ledger.getKey())
+                    .setOutputIdentity(outputIdentity)
+                    .setOutputDigest(outputDigest)));
+    publishOutput();
+  }
+
+  private String describeUnknownOutcome() {
+    return "%s after the copy of the state directory was made, if that was restored. Its staging directory was deleted, and %s is not the directory that the log identifies"
+        .formatted(JobSummary.UNKNOWN_OUTCOME_PREFIX, ledger.getPlan().getOutputUri());
   }
 
   private void onVerified(StorageResult result) {
@@ -256,7 +299,7 @@ final class JobDriver implements JobListener {
 
   @Override
   public void onTasksComplete() {
-    if (deferredFailure != null) {
+    if (deferredFailure != null || ledger.isCommitDecided()) {
       return;
     }
     onMilestone("tasksFinished");
@@ -335,14 +378,7 @@ final class JobDriver implements JobListener {
     } else if (result
         instanceof StorageResult.Assembled(String outputIdentity, String outputDigest)) {
       onMilestone("assembled");
-      outbox.appendRecord(
-          LogRecord.newBuilder()
-              .setCommitDecided(
-                  CommitDecided.newBuilder()
-                      .setJob(ledger.getKey())
-                      .setOutputIdentity(outputIdentity)
-                      .setOutputDigest(outputDigest)));
-      publishOutput();
+      decideCommit(outputIdentity, outputDigest);
     } else if (result instanceof StorageResult.FilesLost(List<Integer> taskIndexes)) {
       outbox.logWarning(
           "Job "
@@ -413,6 +449,8 @@ final class JobDriver implements JobListener {
           }
           if (result instanceof StorageResult.Tombstoned) {
             endJob(failure);
+          } else if (result instanceof StorageResult.StagingMissing) {
+            endJob(wasDecidedByPredecessor ? describeUnknownOutcome() : failure);
           } else if (result instanceof StorageResult.OldOutputDisplaced) {
             endJob(
                 failure
@@ -454,6 +492,8 @@ final class JobDriver implements JobListener {
   private String describeFailure(StorageResult result) {
     return switch (result) {
       case StorageResult.Failed(String message) -> message;
+      case StorageResult.StagingMissing() ->
+          "The job's staging directory was deleted: " + ledger.getPlan().getStagingUri();
       case StorageResult.OutputExists() ->
           ledger.getPlan().getOutputUri() + " already exists; it was created while the job ran";
       case StorageResult.Tombstoned(), StorageResult.OldOutputDisplaced() ->

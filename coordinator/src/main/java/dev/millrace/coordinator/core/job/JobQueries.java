@@ -244,6 +244,15 @@ public final class JobQueries {
     return job.getCommitted() ? DeadlineState.MET : null;
   }
 
+  private static JobState getFinalState(JobEnded job) {
+    if (job.getCommitted()) {
+      return JobState.COMMITTED;
+    }
+    return job.getFailure().startsWith(JobSummary.UNKNOWN_OUTCOME_PREFIX)
+        ? JobState.UNKNOWN
+        : JobState.FAILED;
+  }
+
   private static boolean isCancelled(JobEnded job) {
     return !job.getCommitted() && job.getFailure().startsWith(JobSummary.CANCELLATION_PREFIX);
   }
@@ -276,7 +285,7 @@ public final class JobQueries {
         request.getName(),
         request.getUser(),
         job.getPriority(),
-        job.getCommitted() ? JobState.COMMITTED : JobState.FAILED,
+        getFinalState(job),
         job.getCommitted() ? 1 : finishedFraction,
         new TaskCounts(totals.getMapCount(), 0, totals.getFinishedMapCount()),
         new TaskCounts(totals.getReducerCount(), 0, totals.getFinishedReducerCount()),
@@ -303,7 +312,7 @@ public final class JobQueries {
       @Nullable String badRecordsUri,
       JobSubmitted submission) {
     JobRequest request = submission.getRequest();
-    boolean hasFailed = summary.state() == JobState.FAILED; // Its output was never published.
+    boolean hasFailed = summary.failure() != null; // Its output is not known to be published.
     DataTotals data =
         new DataTotals(
             totals.getPlannedInputBytes(),

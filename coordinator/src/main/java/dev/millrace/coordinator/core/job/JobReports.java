@@ -4,7 +4,6 @@ import dev.millrace.coordinator.core.event.StorageOperation.WinnerFile;
 import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.view.JobReport;
 import dev.millrace.coordinator.core.view.JobReport.OutputFileView;
-import dev.millrace.coordinator.core.view.JobState;
 import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.coordinator.core.view.PartitionView;
 import dev.millrace.protocol.log.JobEnded;
@@ -34,7 +33,7 @@ final class JobReports {
         List.copyOf(job.getSubmission().getPlan().getSkippedInputUrisList()),
         job.getPartitionsList().stream().map(JobReports::toView).toList(),
         job.getPartitionsList().stream()
-            .filter(_ -> status.summary().state() != JobState.FAILED)
+            .filter(_ -> status.summary().failure() == null)
             .flatMap(
                 partition ->
                     partition.getOutputsList().stream()

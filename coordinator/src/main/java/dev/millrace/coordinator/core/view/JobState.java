@@ -8,9 +8,11 @@ public enum JobState {
   /** All tasks have finished, and the output is being published. */
   COMMITTING,
   COMMITTED,
-  FAILED;
+  FAILED,
+  /** The job has ended, but neither a restored log nor storage shows whether it committed. */
+  UNKNOWN;
 
   public boolean isTerminal() {
-    return this == COMMITTED || this == FAILED;
+    return this == COMMITTED || this == FAILED || this == UNKNOWN;
   }
 }

@@ -37,4 +37,9 @@ public record JobSummary(
     boolean cancelled) {
   /** Starts the logged failure of a cancelled job, in every version of the log. */
   public static final String CANCELLATION_PREFIX = "The job was cancelled by ";
+
+  /**
+   * Starts the logged failure of a job whose state is UNKNOWN. It is stored, so it must not change.
+   */
+  public static final String UNKNOWN_OUTCOME_PREFIX = "The job may have committed";
 }

@@ -19,7 +19,7 @@ const TONES = {
 
 export const getTone = (state) => TONES[state] ?? "neutral";
 export const getJobState = (job) => (job.cancelled ? "CANCELLED" : job.state);
-export const isActive = (job) => job.state !== "COMMITTED" && job.state !== "FAILED";
+export const isActive = (job) => !["COMMITTED", "FAILED", "UNKNOWN"].includes(job.state);
 export const findUnfinishedStage = (job) => job.stages.find(({ state }) => state !== "FINISHED");
 
 /** Creates an element from a selector such as "div.card". Null and false children are skipped. */

@@ -121,7 +121,11 @@ export function createNotices(job, attempts) {
     job.failure &&
       (job.cancelled
         ? createNotice("neutral", "Cancelled", job.failure)
-        : createNotice("danger", "Failed", createElement("pre", job.failure))),
+        : createNotice(
+            "danger",
+            job.state === "UNKNOWN" ? "Unknown outcome" : "Failed",
+            createElement("pre", job.failure),
+          )),
     createDeadlineNotice(job),
     job.waitingFor && createNotice("accent", "Waiting for", job.waitingFor),
     createSkewNotice(job, attempts),
