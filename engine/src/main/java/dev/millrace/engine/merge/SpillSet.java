@@ -124,12 +124,7 @@ public final class SpillSet implements AutoCloseable {
   }
 
   private void writeSpill(Consumer<RecordWriter> producer) {
-    Path path = scratch.allocateSpillPath();
-    try (var output = ScratchOutput.createFile(scratch, path, memory)) {
-      var writer = new RecordWriter(codec, output::write, SegmentIdentity.SPILL);
-      producer.accept(writer);
-      runs.add(new FileRun(path, SegmentIdentity.SPILL, writer.finishSpill(output::finish)));
-    }
+    runs.add(FileRun.writeSpill(memory, scratch, codec, producer));
   }
 
   private void deleteRuns(List<FileRun> obsoleteRuns) {
