@@ -1,5 +1,4 @@
 package dev.millrace.engine.aggregate;
-import dev.millrace.engine.codec.Decoder;
 
 import static dev.millrace.engine.memory.ByteArrays.getLong;
 import static dev.millrace.engine.memory.ByteArrays.setLong;
@@ -32,8 +31,6 @@ public final class LaneAggregator {
   private final Column[] columns;
   private final int laneCount;
   private final boolean hasOnlyIntegerSums;
-  private final Decoder decoder = new Decoder();
-  private final long[] halves = new long[2];
 
   public LaneAggregator(Aggregates aggregates) {
     columns = aggregates.columns().toArray(Column[]::new);
@@ -95,32 +92,6 @@ public final class LaneAggregator {
       start += column.type().getLaneCount();
     }
     return position;
-  }
-
-  /** Reverses {@link #encodeValue}; returns false if the value has no fixed-width form. */
-  public boolean tryDecodeValue(byte[] bytes, int offset, int length, long[] lanes, int start) {
-    decoder.reset(bytes, offset, length);
-    for (Column column : columns) {
-      ColumnType type = column.type();
-      if (type == ColumnType.LONG || type == ColumnType.INT) {
-        decoder.readWideVarint(halves);
-        if (halves[0] != halves[1] >> 63) {
-          return false;
-        }
-        lanes[start++] = halves[1];
-      } else if (type == ColumnType.INSTANT) {
-        lanes[start++] = decoder.readLong();
-        lanes[start++] = decoder.readLong();
-      } else if (type == ColumnType.DOUBLE) {
-        start = Lanes.storeDouble(decoder.readDouble(), lanes, start);
-      } else {
-        start = Lanes.storeDecimal(decoder.readDecimal(), lanes, start);
-        if (start == Lanes.DOES_NOT_FIT) {
-          return false;
-        }
-      }
-    }
-    return true;
   }
 
   static BigInteger toBigInteger(long high, long low) {

@@ -11,7 +11,7 @@ import java.time.Instant;
  */
 public final class Lanes {
   /** Returned for a column that has no fixed-width form. */
-  public static final int DOES_NOT_FIT = -1;
+  static final int DOES_NOT_FIT = -1;
 
   private static final int MAX_SCALE = 64;
 
@@ -26,7 +26,7 @@ public final class Lanes {
     return index + 1;
   }
 
-  public static int storeDouble(double value, long[] lanes, int index) {
+  static int storeDouble(double value, long[] lanes, int index) {
     long bits = Double.doubleToLongBits(value);
     return storeLong(bits ^ ((bits >> 63) >>> 1), lanes, index);
   }
@@ -35,7 +35,7 @@ public final class Lanes {
     return storeLong(value.getNano(), lanes, storeLong(value.getEpochSecond(), lanes, index));
   }
 
-  public static int storeDecimal(BigDecimal value, long[] lanes, int index) {
+  static int storeDecimal(BigDecimal value, long[] lanes, int index) {
     int scale = value.scale();
     if (scale > MAX_SCALE || scale < -MAX_SCALE) {
       return DOES_NOT_FIT;

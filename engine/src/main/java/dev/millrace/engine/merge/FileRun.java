@@ -1,8 +1,4 @@
 package dev.millrace.engine.merge;
-import dev.millrace.engine.scratch.ScratchOutput;
-import dev.millrace.engine.segment.RecordWriter;
-import java.util.function.Consumer;
-import dev.millrace.engine.memory.TaskMemory;
 
 import dev.millrace.engine.scratch.ScratchSpace;
 import dev.millrace.engine.segment.BlockReader;
@@ -26,15 +22,6 @@ final class FileRun implements SortedRun {
     this.path = path;
     this.identity = identity;
     this.summary = summary;
-  }
-
-  static FileRun writeSpill(TaskMemory memory, ScratchSpace scratch, SegmentCodec codec, Consumer<RecordWriter> producer) {
-    Path path = scratch.allocateSpillPath();
-    try (var output = ScratchOutput.createFile(scratch, path, memory)) {
-      var writer = new RecordWriter(codec, output::write, SegmentIdentity.SPILL);
-      producer.accept(writer);
-      return new FileRun(path, SegmentIdentity.SPILL, writer.finishSpill(output::finish));
-    }
   }
 
   @Override

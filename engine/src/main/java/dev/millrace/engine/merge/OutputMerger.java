@@ -1,5 +1,4 @@
 package dev.millrace.engine.merge;
-import dev.millrace.engine.segment.HashedRecords;
 
 import dev.millrace.engine.aggregate.FoldedRecords;
 import dev.millrace.engine.program.Aggregates;
@@ -98,11 +97,10 @@ public record OutputMerger(
     if (aggregates.isEmpty()) {
       merged.copyRecords(output.getRecords());
     } else {
-var consumed = new RecordHasher();
-var produced = new RecordHasher();
-SortedRecords folded = FoldedRecords.wrap(new HashedRecords(merged, partition, consumed), aggregates);
-output.getRecords().writeRecords(new HashedRecords(folded, partition, produced), foldedSourceIndex);
-correction = consumed.getTotals().subtract(produced.getTotals());
+      var consumed = new HashedRecords(merged, partition);
+      var produced = new HashedRecords(FoldedRecords.wrap(consumed, aggregates), partition);
+      output.getRecords().writeRecords(produced, foldedSourceIndex);
+      correction = consumed.hasher.getTotals().subtract(produced.hasher.getTotals());
     }
     long fingerprintSum = 0;
     for (int index = 0; index < cursors.size(); index++) {
@@ -113,4 +111,38 @@ correction = consumed.getTotals().subtract(produced.getTotals());
     output.endSegment(fingerprintSum, correction);
   }
 
+  /** Computes the totals of the records that are read through it. */
+  private static final class HashedRecords extends SortedRecords {
+    private final SortedRecords source;
+    private final RecordHasher hasher = new RecordHasher();
+
+    HashedRecords(SortedRecords source, int partition) {
+      this.source = source;
+      this.partition = partition;
+    }
+
+    @Override
+    public boolean nextKey() {
+      if (!source.nextKey()) {
+        return false;
+      }
+      keyBytes = source.getKeyBytes();
+      keyOffset = source.getKeyOffset();
+      keyLength = source.getKeyLength();
+      hasher.setKey(partition, keyBytes, keyOffset, keyLength);
+      return true;
+    }
+
+    @Override
+    public boolean nextValue() {
+      if (!source.nextValue()) {
+        return false;
+      }
+      valueBytes = source.getValueBytes();
+      valueOffset = source.getValueOffset();
+      valueLength = source.getValueLength();
+      hasher.addValue(valueBytes, valueOffset, valueLength);
+      return true;
+    }
+  }
 }

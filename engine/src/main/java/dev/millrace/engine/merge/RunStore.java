@@ -1,5 +1,4 @@
 package dev.millrace.engine.merge;
-import java.util.Optional;
 
 import dev.millrace.engine.memory.TaskMemory;
 import dev.millrace.engine.scratch.ScratchSpace;
@@ -25,7 +24,6 @@ public final class RunStore implements AutoCloseable {
   private static final int MAX_TINY_RUN_BYTES = 4 << 10;
   private static final int TINY_GROUP_RUN_COUNT = 128;
   private static final int MAX_MEMORY_RUN_COUNT = 8192;
-  private static final int MAX_POLLED_RECORD_COUNT = 64 << 10;
 
   private final TaskMemory memory;
   private final SpillSet spills;
@@ -75,22 +73,6 @@ public final class RunStore implements AutoCloseable {
           addTinyRun(tinyRun);
       case MemoryRun memoryRun -> addMemoryRun(memoryRun);
     }
-  }
-
-  /** Removes a short segment that is in memory as it was received. The caller then owns it. */
-  Optional<MemoryRun> pollSegment() {
-    for (int index = memoryRuns.size() - 1; index >= decodedRunCount; index--) {
-      MemoryRun run = memoryRuns.get(index);
-      if (!run.identity().isSpill() && run.summary().recordCount() <= MAX_POLLED_RECORD_COUNT) {
-        memoryRuns.remove(index);
-        heapBytes -= run.getHeapBytes();
-        storedBytes -= run.summary().length();
-        cursorBytes -= run.getCursorBytes();
-        memory.releaseBytes(run.getHeapBytes());
-        return Optional.of(run);
-      }
-    }
-    return Optional.empty();
   }
 
   /** Decompresses one more run before the merge, and returns false if none is left or fits. */

@@ -1,8 +1,4 @@
 package dev.millrace.engine.merge;
-import dev.millrace.engine.program.SortedRecords;
-import dev.millrace.engine.segment.RecordCursor;
-import java.util.function.Consumer;
-import java.util.concurrent.Semaphore;
 
 import dev.millrace.engine.memory.TaskMemory;
 import dev.millrace.engine.program.TaskContext;
@@ -58,9 +54,6 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
 
   private static final int POLL_MILLIS = 20;
 
-  /** Waking the reducer for a shorter segment costs more than processing it early saves. */
-  private static final int MIN_SIGNALLED_BYTES = 4 << 10;
-
   private final TaskMemory memory;
   private final ScratchSpace scratch;
   private final SegmentEncoding encoding;
@@ -77,8 +70,6 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
   private final Queue<SegmentCodec> idleCodecs = new ConcurrentLinkedQueue<>();
 
   private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
-
-  private final Semaphore arrivals = new Semaphore(0);
 
   // Guarded by this.
   private final BitSet acceptedMaps;
@@ -108,7 +99,6 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
     acceptedMaps = new BitSet(mapCount);
     totals = new Totals[range.count()];
     Arrays.fill(totals, new Totals(0, 0, 0, ShuffleTotals.ZERO));
-    var _ = completion.whenComplete((_, _) -> arrivals.release());
     if (mapCount == 0) {
       completion.complete(true);
     }
@@ -160,7 +150,7 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
       if (encoding.compression() == SegmentCompression.NONE
           || getAcceptedFraction() < 0.5
           || !runs.tryDecodeRun()) {
-        waitForArrival();
+        waitForCompletion();
       }
     }
     try {
@@ -172,43 +162,6 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
         case null, default -> throw e;
       }
     }
-  }
-
-  /**
-   * Waits for a short segment of the partition of {@code waiter} that is in memory, removes it and
-   * passes it to {@code consumer}. Returns false if there will be none. The totals still include it.
-   */
-  public boolean tryConsumeSegment(TaskContext waiter, SegmentCodec codec, Consumer<RecordCursor> consumer) {
-    while (true) {
-      waiter.checkCancelled();
-      arrivals.drainPermits();
-      boolean wasDone = completion.isDone();
-      MemoryRun run = runs.pollSegment(waiter.getTaskIndex()).orElse(null);
-      if (run != null) {
-        consumeRun(run, codec, consumer);
-        return true;
-      }
-      if (wasDone) {
-        return false;
-      }
-      waitForArrival();
-    }
-  }
-
-  /** Adds a run to {@code partition}, whose values must not depend on their order. */
-  public void addRecords(int partition, SortedRecords records) {
-    try (var codec = new SegmentCodec(SegmentEncoding.LOOPBACK)) {
-      runs.addRun(partition, FileRun.writeSpill(memory, scratch, codec, writer -> writer.writeRecords(records, 0)));
-    }
-  }
-
-  /** Returns a set of spills that count toward the store's scratch limit. */
-  public SpillSet createSpillSet() {
-    return new SpillSet(memory, scratch, encoding);
-  }
-
-  public int getMapCount() {
-    return mapCount;
   }
 
   public synchronized boolean isComplete() {
@@ -250,19 +203,11 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
     runs.close();
   }
 
-  private void consumeRun(MemoryRun run, SegmentCodec codec, Consumer<RecordCursor> consumer) {
+  private void waitForCompletion() {
     try {
-      consumer.accept(new RecordCursor(run.openReader(codec)));
-    } catch (IOException e) {
-      throw TaskFailure.forDiskError(e);
-    } finally {
-      run.releasePages(memory);
-    }
-  }
-
-  private void waitForArrival() {
-    try {
-      arrivals.tryAcquire(POLL_MILLIS, TimeUnit.MILLISECONDS);
+      completion.get(POLL_MILLIS, TimeUnit.MILLISECONDS);
+    } catch (TimeoutException | ExecutionException _) {
+      // The caller checks the outcome.
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
       throw new TaskFailure(TaskFailure.Kind.CANCELLED, "The attempt was interrupted");
@@ -408,9 +353,6 @@ public final class SegmentStore implements SegmentSink, AutoCloseable {
     acceptedMapCount += mapIndexes.length;
     if (isComplete()) {
       completion.complete(true);
-    }
-    if (lengths[0] >= MIN_SIGNALLED_BYTES) {
-      arrivals.release();
     }
     return true;
   }

@@ -117,26 +117,6 @@ final class SharedRunStore implements AutoCloseable {
                     && storesByPartition.firstEntry().getValue().tryDecodeRun());
   }
 
-  /** Takes ownership of a spill of {@code partition}, even if this fails. */
-  void addRun(int partition, FileRun run) {
-    lock.lock();
-    try {
-      RunStore store = storesByPartition.get(partition);
-      if (store == null) {
-        discardRun(run);
-        throw createEndedFailure();
-      }
-      store.addRun(run);
-    } finally {
-      lock.unlock();
-    }
-  }
-
-  /** See {@link RunStore#pollSegment}. */
-  Optional<MemoryRun> pollSegment(int partition) {
-    return updateRuns(() -> Optional.ofNullable(storesByPartition.get(partition)).flatMap(RunStore::pollSegment));
-  }
-
   /** Passes the runs of {@code partition} to the caller. All runs must have been enqueued. */
   RunStore takePartition(int partition) {
     lock.lock();

@@ -124,7 +124,12 @@ public final class SpillSet implements AutoCloseable {
   }
 
   private void writeSpill(Consumer<RecordWriter> producer) {
-    runs.add(FileRun.writeSpill(memory, scratch, codec, producer));
+    Path path = scratch.allocateSpillPath();
+    try (var output = ScratchOutput.createFile(scratch, path, memory)) {
+      var writer = new RecordWriter(codec, output::write, SegmentIdentity.SPILL);
+      producer.accept(writer);
+      runs.add(new FileRun(path, SegmentIdentity.SPILL, writer.finishSpill(output::finish)));
+    }
   }
 
   private void deleteRuns(List<FileRun> obsoleteRuns) {

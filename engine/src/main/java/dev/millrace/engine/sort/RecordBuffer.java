@@ -58,10 +58,6 @@ final class RecordBuffer implements SortBuffer {
     accumulator = aggregates.isEmpty() ? lists : new LaneAccumulator(aggregates);
   }
 
-  int getEntryCount() {
- return entries.getCount();
-}
-
   @Override
   public int addRecords(RecordBatch batch, int startIndex) {
     int index = startIndex;

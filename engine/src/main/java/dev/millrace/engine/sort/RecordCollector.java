@@ -60,16 +60,6 @@ public final class RecordCollector implements RecordSink, AutoCloseable {
     addBatch(isFoldingLanes || getLaneCount() == 0 ? batch : encodeLanes(batch));
   }
 
-  /** Returns whether all values so far were folded on arrival, and none was spilled. */
-  public boolean isFoldingInMemory() {
-    return isFoldingLanes && spills.isEmpty();
-  }
-
-  /** Returns the number of entries in the hash table, where a key may have several. */
-  public int getEntryCount() {
-    return groups.getEntryCount();
-  }
-
   /** Returns the time spent so far on sorting and writing spills. */
   public long getSpillNanos() {
     return spillNanos;

@@ -86,7 +86,6 @@ public final class DataPathJitOptions {
           "dev.millrace.engine.segment.ContentHash::hashStripes",
           "dev.millrace.engine.segment.RecordCursor::nextKey",
           "dev.millrace.engine.task.ReduceInput::next*",
-          "dev.millrace.engine.task.SegmentAggregator::f*",
           "dev.millrace.engine.codec.ColumnFormatter::appendColumn",
           "dev.millrace.engine.codec.RowBuffer::appendLong",
           "dev.millrace.engine.codec.RowBuffer::appendText",

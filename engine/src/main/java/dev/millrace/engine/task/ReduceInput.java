@@ -1,5 +1,4 @@
 package dev.millrace.engine.task;
-import dev.millrace.engine.segment.ShuffleTotals;
 
 import dev.millrace.engine.merge.MergedRecords;
 import dev.millrace.engine.merge.SegmentStore;
@@ -93,10 +92,10 @@ final class ReduceInput extends SortedRecords {
     return true;
   }
 
-  ReduceSummary createSummary(SegmentStore.Totals fetched, ShuffleTotals correction, JobProgram program) {
+  ReduceSummary createSummary(SegmentStore.Totals fetched, JobProgram program) {
     return new ReduceSummary(
         fetched.fingerprint(),
-        hasher.getTotals().add(fetched.correction()).add(correction),
+        hasher.getTotals().add(fetched.correction()),
         keyCount,
         keyCount == 0 ? "" : describeHeaviestKey(program),
         heaviestKeyRecordCount);

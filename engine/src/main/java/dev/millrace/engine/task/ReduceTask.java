@@ -1,5 +1,4 @@
 package dev.millrace.engine.task;
-import dev.millrace.engine.segment.ShuffleTotals;
 
 import dev.millrace.engine.format.output.TaskOutput;
 import dev.millrace.engine.merge.RunStore;
@@ -20,7 +19,6 @@ public final class ReduceTask implements Task {
   private final TaskContext context;
   private final PrefixVerifier verifier;
   private final SegmentStore segments;
-  private final SegmentAggregator aggregator;
   private final AtomicLong consumedRecordCount = new AtomicLong();
 
   /** Creates an attempt. The caller fills and closes {@code segments}, which others may share. */
@@ -31,7 +29,6 @@ public final class ReduceTask implements Task {
 
     int partition = definition.taskIndex();
     context = new TaskContext(partition, definition.partitionCount(), resources.scratchDirectory());
-    aggregator = new SegmentAggregator(definition, resources, context);
     verifier = new PrefixVerifier(definition, context);
   }
 
@@ -75,7 +72,7 @@ public final class ReduceTask implements Task {
 
   @Override
   public TaskProgress getProgress() {
-    long consumedCount = countConsumedRecords();
+    long consumedCount = consumedRecordCount.get();
     long activityCount =
         segments.getActivityCount()
             + consumedCount
@@ -90,30 +87,24 @@ public final class ReduceTask implements Task {
     return new TaskProgress(false, fraction, fetched.storedBytes(), activityCount);
   }
 
-  private long countConsumedRecords() {
-    return consumedRecordCount.get() + aggregator.getEliminatedRecordCount();
-  }
-
   private SegmentStore.Totals getTotals() {
     return segments.getTotals(definition.taskIndex());
   }
 
   private PendingResult reducePartition(TaskOutput output, PhaseTimer timer) {
-    ShuffleTotals correction = aggregator.foldSegments(segments);
     segments.awaitSegments(context);
-    long recordCount = getTotals().recordCount() - correction.recordCount();
     timer.endPhase("fetch");
     ReduceSummary summary;
     try (RunStore runs = segments.takePartition(definition.taskIndex())) {
       var input = new ReduceInput(runs.mergeAll(), context, consumedRecordCount);
-      if (definition.verifiesPrefix() && recordCount > 0) {
-        verifier.verifyReduce(input.copyPrefix(recordCount));
+      if (definition.verifiesPrefix() && getTotals().recordCount() > 0) {
+        verifier.verifyReduce(input.copyPrefix(getTotals().recordCount()));
       }
       timer.endPhase("merge");
       definition.program().reduce(context, input, output.getSink());
-      summary = input.createSummary(getTotals(), correction, definition.program());
+      summary = input.createSummary(getTotals(), definition.program());
     }
-    checkAllConsumed(countConsumedRecords());
+    checkAllConsumed(consumedRecordCount.get());
     output.writeRemainingRows();
     timer.endPhase("reduce");
     return new PendingResult(summary, output, context, timer, verifier.isVerified());

@@ -1,8 +1,4 @@
 package dev.millrace.engine.task;
-import java.util.concurrent.CompletableFuture;
-import dev.millrace.engine.task.TaskFixture.SingleReduce;
-import dev.millrace.engine.task.TaskResult.ReduceSummary;
-import dev.millrace.engine.segment.ShuffleTotals;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -15,7 +11,10 @@ import dev.millrace.api.Min;
 import dev.millrace.api.Sum;
 import dev.millrace.engine.javajob.JavaProgramLoader;
 import dev.millrace.engine.program.JobProgram;
+import dev.millrace.engine.segment.ShuffleTotals;
 import dev.millrace.engine.task.TaskFixture.MapOutput;
+import dev.millrace.engine.task.TaskFixture.SingleReduce;
+import dev.millrace.engine.task.TaskResult.ReduceSummary;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -28,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
@@ -109,7 +109,9 @@ class AggregateModelTest {
       int keyCount = List.of(1, 20, 1500).get(seed % 3);
       for (int index = 0; index < 3000; index++) {
         int key = shared.nextInt(keyCount);
-        long balance = (shared.nextLong() >>> (seed < FIRST_NARROW_SEED ? 1 : 16) >>> shared.nextInt(40)) * (mapIndex % 3 - 1);
+        long balance =
+            (shared.nextLong() >>> (seed < FIRST_NARROW_SEED ? 1 : 16) >>> shared.nextInt(40))
+                * (mapIndex % 3 - 1);
         BigDecimal amount = generateDecimal(random, seed / 3 % 6);
         Instant time = Instant.ofEpochSecond(random.nextInt(-2, 2), random.nextInt(3) * 1000L);
         double temperature = List.of(0.0, -0.0, Double.NaN, 1.5, -2.5).get(random.nextInt(5));
@@ -152,22 +154,18 @@ class AggregateModelTest {
     assertTotals(worker, seed, 3);
   }
 
-  /** The smaller budgets end the reducer's folding early, so that it merges the other segments. */
+  /** Segments arrive twice while the reducer waits, and exceed the smaller budgets. */
   @ParameterizedTest
   @MethodSource("listSeeds")
   void totalsOfManyMapsEqualThoseOfPlainJava(int seed) throws IOException {
     var worker = new TaskFixture(directory, seed < 18 ? (128 << 10) << seed % 5 : 32 << 20);
     worker.encoding = TaskFixture.listEncodings().get(seed % 5);
     worker.verifiesPrefix = seed % 4 == 0;
-    ReduceSummary summary = assertTotals(worker, seed + FIRST_NARROW_SEED * (seed % 2), 33);
-    if (seed == 23) {
-      assertThat(summary.heaviestKeyRecords()).as("records left to merge").isEqualTo(1);
-    }
+    assertTotals(worker, seed + FIRST_NARROW_SEED * (seed % 2), 9);
   }
 
-  private ReduceSummary assertTotals(TaskFixture worker, int seed, int mapCount) throws IOException {
+  private void assertTotals(TaskFixture worker, int seed, int mapCount) throws IOException {
     var reference = new TaskFixture(directory, 1 << 20);
-    ReduceSummary summary;
     Map<Integer, Totals> expected = new TreeMap<>();
     try (JobProgram program =
         JavaProgramLoader.copyProgram(RandomJob.class, Map.of("seed", "" + seed), directory)) {
@@ -188,8 +186,12 @@ class AggregateModelTest {
           assertThat(TaskFixture.deliverSegment(reduce, mapIndex, segment)).as("rerun").isFalse();
         }
       }
-      summary = (ReduceSummary) result.join().summary();
-      assertThat(summary.consumed()).isEqualTo(outputs.stream().map(output -> output.summary().produced()).reduce(ShuffleTotals.ZERO, ShuffleTotals::add));
+      var summary = (ReduceSummary) result.join().summary();
+      assertThat(summary.consumed())
+          .isEqualTo(
+              outputs.stream()
+                  .map(output -> output.summary().produced())
+                  .reduce(ShuffleTotals.ZERO, ShuffleTotals::add));
     }
 
     assertThat(Files.readAllLines(worker.directory.resolve("attempt-" + mapCount)))
@@ -199,6 +201,5 @@ class AggregateModelTest {
                 .toList());
     assertThat(worker.memory.getReservedBytes()).isZero();
     assertThat(worker.listScratchFiles()).isEmpty();
-    return summary;
   }
 }
