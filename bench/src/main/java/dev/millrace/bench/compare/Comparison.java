@@ -64,9 +64,11 @@ final class Comparison {
     Instant nextStartTime = startTime;
     for (int round = 0; round < warmupCount + runCount; round++) {
       for (Engine engine : engines) {
-        while (periodSeconds > 0 && Instant.now().isAfter(nextStartTime)) {
+        Duration delay = Duration.between(nextStartTime, Instant.now());
+        if (periodSeconds > 0 && delay.isPositive()) {
           System.err.println("No job could start at " + nextStartTime);
-          nextStartTime = nextStartTime.plusSeconds(periodSeconds);
+          nextStartTime =
+              nextStartTime.plusSeconds((delay.toSeconds() / periodSeconds + 1) * periodSeconds);
         }
         Thread.sleep(Duration.between(Instant.now(), nextStartTime));
         nextStartTime = nextStartTime.plusSeconds(periodSeconds);
