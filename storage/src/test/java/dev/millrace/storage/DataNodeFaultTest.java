@@ -148,10 +148,42 @@ class DataNodeFaultTest {
         site, Map.of("dfs.checksum.type", type, "dfs.bytes-per-checksum", bytesPerChecksum));
     try (var client = new RoutingStorage(Map.of("HADOOP_CONF_DIR", site.toString()))) {
       client.publishFile(file, CONTENT);
+      InputFile input = InputManifest.pinInputs(client, List.of(file)).files().getFirst();
+      assertThat(Arrays.mismatch(readInput(client, input), CONTENT)).isNegative();
     }
     assertStoresReplicas(3);
-    InputFile input = InputManifest.pinInputs(storage, List.of(file)).files().getFirst();
-    assertThat(Arrays.mismatch(readInput(input), CONTENT)).isNegative();
+  }
+
+  @Test
+  void readsTheOnlyReplicaThatHasChecksums() throws Exception {
+    InputFile input = writeFileWithoutChecksums(2);
+    // Each reader starts on a random replica.
+    for (int run = 0; run < 10; run++) {
+      assertThat(readInput(input)).isEqualTo(Arrays.copyOf(CONTENT, 1_000));
+    }
+  }
+
+  @Test
+  void failsPermanentlyIfNoReplicaHasChecksums() throws Exception {
+    InputFile input = writeFileWithoutChecksums(3);
+    assertThatThrownBy(() -> readInput(input))
+        .isExactlyInstanceOf(StorageException.class)
+        .hasMessageContaining("has no checksums");
+  }
+
+  /** Changes the data of {@code replicaCount} replicas, and sets their checksum type to NULL. */
+  private InputFile writeFileWithoutChecksums(int replicaCount) throws Exception {
+    InputFile input = writeCorruptFile(0);
+    LocatedBlock block = listBlocks().getFirst();
+    for (Path blockFile : findBlockFiles(block, FINALIZED).subList(0, replicaCount)) {
+      Files.write(blockFile, new byte[1_000]);
+      Path checksumFile =
+          Path.of(blockFile + "_" + block.getBlock().getGenerationStamp() + ".meta");
+      byte[] checksums = Files.readAllBytes(checksumFile);
+      checksums[Short.BYTES] = 0; // The type follows the version.
+      Files.write(checksumFile, checksums);
+    }
+    return input;
   }
 
   @Test
@@ -212,8 +244,12 @@ class DataNodeFaultTest {
   }
 
   private byte[] readInput(InputFile input) throws IOException {
+    return readInput(storage, input);
+  }
+
+  private byte[] readInput(Storage client, InputFile input) throws IOException {
     try (InputStream stream =
-        storage.openPinnedFile(input).openRanges(List.of(new FileRange(0, input.length())))) {
+        client.openPinnedFile(input).openRanges(List.of(new FileRange(0, input.length())))) {
       return stream.readAllBytes();
     }
   }

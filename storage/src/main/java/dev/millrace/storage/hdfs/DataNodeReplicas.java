@@ -96,8 +96,13 @@ final class DataNodeReplicas {
         isLocal(node) && !node.getStorageType().isTransient() // Those have no checksums.
             ? localBlocks.tryOpenRange(block, node, blockRange, allowsReadAhead)
             : Optional.empty();
-    InputStream input =
-        local.isPresent() ? local.get() : asStream(client.openReplica(block, node, blockRange));
+    InputStream input;
+    try {
+      input =
+          local.isPresent() ? local.get() : asStream(client.openReplica(block, node, blockRange));
+    } catch (ChecksumException e) {
+      throw new CorruptReplicaException(e, () -> reportReplica(block, node));
+    }
     return new FilterInputStream(input) {
       @Override
       public int read(byte[] bytes, int offset, int length) throws IOException {

@@ -1,5 +1,6 @@
 package dev.millrace.storage.hdfs;
 
+import dev.millrace.storage.BulkInputStream;
 import dev.millrace.storage.FileRange;
 import dev.millrace.storage.replica.ReplicaChannel;
 import java.io.IOException;
@@ -16,12 +17,14 @@ import org.apache.hadoop.crypto.CryptoProtocolVersion;
 import org.apache.hadoop.crypto.key.KeyProvider;
 import org.apache.hadoop.crypto.key.KeyProviderCryptoExtension;
 import org.apache.hadoop.crypto.key.KeyProviderCryptoExtension.EncryptedKeyVersion;
+import org.apache.hadoop.fs.ChecksumException;
 import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.fs.FileEncryptionInfo;
 import org.apache.hadoop.fs.StorageType;
 import org.apache.hadoop.fs.XAttrSetFlag;
 import org.apache.hadoop.fs.permission.FsCreateModes;
 import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.hdfs.BlockMissingException;
 import org.apache.hadoop.hdfs.BlockReader;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.DFSInputStream;
@@ -113,7 +116,53 @@ final class HdfsClient implements AutoCloseable {
   InputStream openStoredBytes(String path, long offset) throws IOException {
     DFSInputStream stream = client.open(path);
     stream.seek(offset);
-    return stream;
+    return new BulkInputStream() {
+      private List<Object> checkedReplica = List.of();
+
+      @Override
+      public int read(byte[] bytes, int start, int length) throws IOException {
+        int count = stream.read(bytes, start, length);
+        // One read uses one replica. The stream of an erasure-coded file does not name it.
+        DatanodeInfo node = stream.getCurrentDatanode();
+        if (count > 0
+            && node != null
+            && !checkedReplica.equals(List.of(stream.getCurrentBlock(), node))) {
+          probeReplica(path, stream.getPos() - 1, node);
+          checkedReplica = List.of(stream.getCurrentBlock(), node);
+        }
+        return count;
+      }
+
+      @Override
+      public void close() throws IOException {
+        stream.close();
+      }
+    };
+  }
+
+  /** Throws unless {@code node} has checksums for the block that contains {@code offset}. */
+  private void probeReplica(String path, long offset, DatanodeInfo node) throws IOException {
+    for (LocatedBlock block : locateBlocks(path, new FileRange(offset, 1)).getLocatedBlocks()) {
+      for (DatanodeInfoWithStorage location : block.getLocations()) {
+        if (location.equals(node)) {
+          try {
+            openReplica(block, location, new FileRange(0, 1)).close();
+            return;
+          } catch (ChecksumException e) {
+            throw new BlockMissingException(path, e.getMessage(), offset); // Another may be intact.
+          }
+        }
+      }
+    }
+    throw new BlockMissingException(path, node + " no longer has the replica", offset);
+  }
+
+  /**
+   * Returns false if the configuration turns checksums off. Otherwise a replica without them is
+   * damaged: a DataNode that has lost its checksum file still serves it, and Hadoop accepts that.
+   */
+  boolean requiresChecksums() {
+    return client.getConf().createChecksum(null).getChecksumSize() > 0;
   }
 
   /** Asks the KMS as this client's user, whichever thread calls. */
@@ -172,24 +221,37 @@ final class HdfsClient implements AutoCloseable {
   /** Opens {@code range}, relative to the block's start, on one DataNode. It verifies checksums. */
   BlockReader openReplica(LocatedBlock block, DatanodeInfoWithStorage node, FileRange range)
       throws IOException {
-    return new BlockReaderFactory(client.getConf())
-        .setConfiguration(configuration)
-        .setUserGroupInformation(user)
-        .setClientName(client.getClientName())
-        .setClientCacheContext(client.getClientContext())
-        .setCachingStrategy(client.getDefaultReadCachingStrategy())
-        .setRemotePeerFactory(this::connectToDataNode)
-        .setInetSocketAddress(getAddress(node))
-        .setDatanodeInfo(node)
-        .setStorageType(node.getStorageType())
-        .setFileName(block.getBlock().getBlockName())
-        .setBlock(block.getBlock())
-        .setBlockToken(block.getBlockToken())
-        .setStartOffset(range.offset())
-        .setLength(range.length())
-        .setVerifyChecksum(true)
-        .setAllowShortCircuitLocalReads(!opensBlockFilesByPath())
-        .build();
+    BlockReader reader =
+        new BlockReaderFactory(client.getConf())
+            .setConfiguration(configuration)
+            .setUserGroupInformation(user)
+            .setClientName(client.getClientName())
+            .setClientCacheContext(client.getClientContext())
+            .setCachingStrategy(client.getDefaultReadCachingStrategy())
+            .setRemotePeerFactory(this::connectToDataNode)
+            .setInetSocketAddress(getAddress(node))
+            .setDatanodeInfo(node)
+            .setStorageType(node.getStorageType())
+            .setFileName(block.getBlock().getBlockName())
+            .setBlock(block.getBlock())
+            .setBlockToken(block.getBlockToken())
+            .setStartOffset(range.offset())
+            .setLength(range.length())
+            .setVerifyChecksum(true)
+            .setAllowShortCircuitLocalReads(!opensBlockFilesByPath())
+            .build();
+    DataChecksum checksum = reader.getDataChecksum();
+    if ((checksum == null || checksum.getChecksumSize() == 0)
+        && requiresChecksums()
+        && !node.getStorageType().isTransient()) {
+      reader.close();
+      throw new ChecksumException(
+          "the replica on "
+              + node.getXferAddr()
+              + " has no checksums, but dfs.checksum.type is not NULL",
+          range.offset());
+    }
+    return reader;
   }
 
   void reportCorruptReplica(ExtendedBlock block, DatanodeInfo node) throws IOException {

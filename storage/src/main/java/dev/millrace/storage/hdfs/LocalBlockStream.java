@@ -58,6 +58,10 @@ final class LocalBlockStream extends BulkInputStream {
                 "posix_fadvise", descriptor, range.offset(), range.length(), POSIX_FADV_WILLNEED));
   }
 
+  boolean hasChecksums() {
+    return checksum.getChecksumSize() > 0;
+  }
+
   @Override
   public int read(byte[] bytes, int start, int length) throws IOException {
     int count = (int) Math.min(length, endOffset - offset);

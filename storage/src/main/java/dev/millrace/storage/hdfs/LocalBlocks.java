@@ -61,7 +61,12 @@ final class LocalBlocks {
       if (!allowsReadAhead) {
         LocalBlockStream.prefetchRange(blockFile, range);
       }
-      return Optional.of(new LocalBlockStream(blockFile, Path.of(paths.getMetaPath()), range));
+      var stream = new LocalBlockStream(blockFile, Path.of(paths.getMetaPath()), range);
+      if (!stream.hasChecksums() && client.requiresChecksums()) {
+        stream.close();
+        return Optional.empty();
+      }
+      return Optional.of(stream);
     } catch (IOException e) {
       pathsByReplica.remove(key);
       IOException cause = e instanceof RemoteException remote ? remote.unwrapRemoteException() : e;

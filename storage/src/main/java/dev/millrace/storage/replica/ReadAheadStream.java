@@ -131,8 +131,12 @@ final class ReadAheadStream extends BulkInputStream {
         throw unit.corruptions.isEmpty() || unit.hasUnavailableReplica
             ? StorageException.wrap(path, unit.latestFailure)
             : new StorageException(
-                "Cannot read %s: every replica fails its checksum between offsets %d and %d"
-                    .formatted(path, unit.range.offset(), unit.range.getEnd()),
+                "Cannot read %s: every replica fails its checksum between offsets %d and %d (%s)"
+                    .formatted(
+                        path,
+                        unit.range.offset(),
+                        unit.range.getEnd(),
+                        unit.corruptions.getFirst().getMessage()),
                 unit.corruptions.getFirst());
       }
       startRequests();
