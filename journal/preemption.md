@@ -89,5 +89,22 @@ An empty cell equals the first row.
 | Mapping a last replica behind its slow link |  |  |  |  |  |  |  |
 | Waiting for a local slot |  |  |  |  |  |  |  |
 
-The first four rules gain time. The last eight show little or no gain, and are candidates for deletion. None has been deleted or timed on machines:
-these workloads have no JIT compilation, no small job and no slow resource that recovers, which is what several of them are for.
+These workloads have no JIT compilation, no small job and no slow resource that recovers, which is what several of the rules are for.
+
+On 20 machines with heavy CPU steal, the healthy rollup with `String`s ran alone, twice for each row and not alternated. Seconds:
+
+| Disabled | 1 block | 4 blocks | 16 blocks |
+|---|---|---|---|
+| Nothing | 21.5, 22.1 | 26.2, 25.5 | 29.6, 29.3 |
+| Equal waves, spreading reducers, warm workers, and eight rules for faults or other jobs | 21.9, 21.6 | 25.2, 25.0 | 28.1, 26.5 |
+| Those, the preference for long queues, and the wait for a local slot | 22.9, 22.8 | 26.3, 27.2 | 29.1, 28.0 |
+
+| Rule | Decision |
+|---|---|
+| Equal waves | Deleted. The model's gain of 1.3 s did not appear on machines. Its test of 16 blocks now takes 1.402 times the disk limit, so its bound went from 1.4 to 1.41 |
+| Early maps on a slow sender; reading a slow local disk to detect its recovery | Deleted, on the model's evidence alone |
+| Long queues; waiting for a local slot | Kept: together 1 to 2 s on machines |
+| Slow workers in a first wave | Kept. Without it, the job after a worker's recovery takes 4.2 s instead of under 2.5 s (`BackupTest`) |
+| Mapping a last replica behind its slow link | Kept. Without it, that map takes four attempts instead of one (`HostTest`) |
+| A backup avoids the raced disk | Kept, but still a candidate: without it `DiskBoundTest` meets its time limit, and fails only its check of the avoided hosts |
+| New workers, warm workers, `TailGuard`, a user's first small job | Kept. None of these runs had the conditions that they are for |

@@ -145,16 +145,9 @@ public final class ProgressMeter {
     return nowMillis - lastAdvanceMillis;
   }
 
-  /**
-   * Returns the part of the current step that it had spent waiting for storage when it last
-   * reported.
-   */
-  public double getBlockedFraction() {
-    return (double) blockedMillis / (double) Math.max(1, lastReportMillis - stepStartMillis);
-  }
-
   public boolean isWaitingForInput() {
-    return getBlockedFraction() > MAX_COMPUTING_BLOCKED_FRACTION;
+    return blockedMillis
+        > MAX_COMPUTING_BLOCKED_FRACTION * (double) Math.max(1, getStepMillis(lastReportMillis));
   }
 
   /** Returns the time left in the phase. A stalled attempt is expected to stall as long again. */

@@ -191,10 +191,6 @@ final class JobQueue implements GraphListener {
     return entries.get(job);
   }
 
-  int getJobCount() {
-    return entries.size();
-  }
-
   QueuedJob getState(Job job) {
     return states.computeIfAbsent(job, _ -> new QueuedJob());
   }

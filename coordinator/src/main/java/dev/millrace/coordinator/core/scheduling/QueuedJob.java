@@ -10,7 +10,6 @@ final class QueuedJob {
   /** Workers that have finished one of the job's attempts and may be idle, latest first. */
   private final SequencedSet<Worker> warmWorkers = new LinkedHashSet<>();
 
-  private final WaveBalancer waves = new WaveBalancer();
   private final ReplicaAdvisor replicas = new ReplicaAdvisor();
 
   /** Since when the job has had a task to start and has started none. */
@@ -33,10 +32,6 @@ final class QueuedJob {
 
   ReplicaAdvisor getReplicas() {
     return replicas;
-  }
-
-  WaveBalancer getWaves() {
-    return waves;
   }
 
   long getLocalityWaitSinceMillis() {

@@ -33,9 +33,6 @@ public final class ReplicaAdvisor {
    */
   private static final double MIN_STORAGE_FRACTION = 0.75;
 
-  /** With this many waves of maps queued, a read from a slow local disk delays nothing. */
-  private static final int PROBE_BACKLOG_WAVES = 2;
-
   /** The replicas of other hosts' files that each host has been given. */
   private final Map<Host, Integer> replicaCounts = new HashMap<>();
 
@@ -52,8 +49,7 @@ public final class ReplicaAdvisor {
 
   StartAttempt.Builder buildHints(Task task, Worker worker, Cluster cluster, long nowMillis) {
     StartAttempt.Builder start =
-        StartAttempt.newBuilder()
-            .addAllAvoidedHosts(listAvoidedHosts(task, worker.getHost(), cluster));
+        StartAttempt.newBuilder().addAllAvoidedHosts(listAvoidedHosts(task, worker.getHost()));
     if (!task.getStage().feedsReducers()
         && cluster.hasComparableHosts()
         && task.getJob().getInput().isColocatedWithWorkers()) {
@@ -80,11 +76,8 @@ public final class ReplicaAdvisor {
     }
   }
 
-  private static Set<String> listAvoidedHosts(Task task, Host reader, Cluster cluster) {
+  private static Set<String> listAvoidedHosts(Task task, Host reader) {
     InputLayout input = task.getJob().getInput();
-    // Such a read is what shows that the disk has recovered.
-    boolean probesOwnDisk =
-        task.getStage().getPending().size() > PROBE_BACKLOG_WAVES * cluster.getSlotCount();
     // The disk that a slow attempt waits for need not have been found slow yet.
     List<Host> racedHosts =
         task.getRunning().stream()
@@ -96,7 +89,7 @@ public final class ReplicaAdvisor {
       for (int index = 0; index < block.getHostIndexesCount(); index++) {
         Host host = input.getReplicaHost(block, index);
         if (host.equals(reader)
-            ? host.hasSlowDisk() && !probesOwnDisk
+            ? host.hasSlowDisk()
             : host.getRemoteReadSpeed() < 1 || racedHosts.contains(host)) {
           names.add(input.getReplicaName(block, index));
         }

@@ -169,12 +169,7 @@ final class TaskAssigner {
 
   private WorkerFilter createFilter(Stage stage, boolean isRelaxed) {
     return new WorkerFilter(
-        stage,
-        queue.getState(stage.getJob()),
-        cluster,
-        clock.getActiveMillis(),
-        isRelaxed,
-        queue.getJobCount() == 1);
+        stage, queue.getState(stage.getJob()), cluster, clock.getActiveMillis(), isRelaxed);
   }
 
   /**

@@ -29,8 +29,6 @@ final class WorkerFilter {
   /** Compilation and a restarted DataNode slow the first few attempts, not only the first. */
   private static final int LAST_WAVE_WARM_ATTEMPTS_PER_SLOT = 8;
 
-  private static final int EARLY_BACKLOG_WAVES = 2;
-
   private final Stage stage;
   private final Job job;
   private final Cluster cluster;
@@ -44,22 +42,12 @@ final class WorkerFilter {
   /** Whether second choices are allowed: suspect workers, and more than a share of the reducers. */
   private final boolean isRelaxed;
 
-  /** See {@link WaveBalancer}. */
-  private final double mapsPerSlot;
-
-  WorkerFilter(
-      Stage stage,
-      QueuedJob queued,
-      Cluster cluster,
-      long nowMillis,
-      boolean isRelaxed,
-      boolean isOnlyJob) {
+  WorkerFilter(Stage stage, QueuedJob queued, Cluster cluster, long nowMillis, boolean isRelaxed) {
     this.stage = stage;
     this.cluster = cluster;
     this.nowMillis = nowMillis;
     this.isRelaxed = isRelaxed;
     job = stage.getJob();
-    mapsPerSlot = isOnlyJob ? queued.getWaves().computeMapsPerSlot(stage, cluster) : 1;
     blockedMillis = queued.getBlockedMillis(nowMillis);
     long typicalMillis = stage.getDurations().getTypicalMillis();
     preferenceMillis =
@@ -98,9 +86,6 @@ final class WorkerFilter {
 
   /** Requires a worker that {@link #allowsWorker} has accepted. */
   boolean allowsTask(Task task, Worker worker) {
-    if (task.getNextReason() == AttemptReason.FIRST && isWaveFull(worker)) {
-      return false;
-    }
     boolean isSecondAttempt = task.getNextReason() == AttemptReason.VERIFICATION;
     for (Attempt attempt : task.getRunning()) {
       // Only a frozen executor can be raced on its own worker.
@@ -151,17 +136,6 @@ final class WorkerFilter {
         || blockedMillis > Math.max(MIN_HEALTHY_WORKER_WAIT_MILLIS, preferenceMillis);
   }
 
-  private boolean isWaveFull(Worker worker) {
-    if (mapsPerSlot >= 1) {
-      return false;
-    }
-    JobWorker jobWorker = job.findJobWorker(worker);
-    return (stage.getWinners().getWinnerCount() == 0
-            && stage.getRunningCount() >= mapsPerSlot * cluster.getHealthySlotCount())
-        || (jobWorker != null
-            && jobWorker.countAssignments(stage) >= mapsPerSlot * worker.getSlotCount());
-  }
-
   /** An attempt that needs several slots may wait at a worker for other work, but not for peers. */
   private boolean exceedsMemory(Worker worker) {
     JobWorker jobWorker = job.findJobWorker(worker);
@@ -187,7 +161,8 @@ final class WorkerFilter {
 
   /** Returns whether a suspect worker would end a task before the healthy ones get to it. */
   private boolean wouldFinishEarlier(Worker worker) {
-    if (countRemainingAssignments(worker) <= cluster.getHealthySlotCount()) {
+    if (countRemainingAssignments(worker) <= cluster.getHealthySlotCount()
+        || (stage.feedsReducers() && worker.isSlow(Resource.OUTBOUND_LINK))) {
       return false;
     }
     double taskMillis = (double) stage.getDurations().getTypicalMillis();
@@ -197,7 +172,7 @@ final class WorkerFilter {
     }
     if (job.hasBackupsEnabled() && stage.getWinners().getWinnerCount() == 0) {
       // If it is still slow, the backup starts no later than a second wave would.
-      return stage.isMap() ? canSendOutput(worker) : !worker.isSlow(Resource.CPU);
+      return stage.isMap() || !worker.isSlow(Resource.CPU);
     }
     // A split of one block is read locally.
     boolean receivesInput =
@@ -206,14 +181,7 @@ final class WorkerFilter {
         Math.min(
             worker.getTaskSpeed(stage.isMap()),
             receivesInput ? worker.getSpeed(Resource.INBOUND_LINK) : 1);
-    return (speed == 1 || taskMillis / speed < backlogMillis + taskMillis) && canSendOutput(worker);
-  }
-
-  /** Early in a stage, a map whose output has to be replaced after all wastes only an idle slot. */
-  private boolean canSendOutput(Worker worker) {
-    return !worker.isSlow(Resource.OUTBOUND_LINK)
-        || !stage.feedsReducers()
-        || stage.getPending().size() > EARLY_BACKLOG_WAVES * cluster.getSlotCount();
+    return speed == 1 || taskMillis / speed < backlogMillis + taskMillis;
   }
 
   /** Prefers another machine than those the task failed on, and failing that another worker. */
