@@ -72,3 +72,11 @@ Encrypted files went through Hadoop's stream, which was opened for each 4 MiB on
 decrypted once for each opened file, as the client's user, and the ciphertext is read like any other block.
 
 Each checksum error was reported at once, so a reader with faulty memory could make the NameNode count a block as missing. As in `DFSInputStream`, a replica is now reported only after another was read.
+
+## Replicas without checksums
+
+The independent check damaged DataNodes' files, and a job committed 9111 for 1111 although an intact replica existed. We had assumed that `setVerifyChecksum(true)` always verifies.
+A DataNode whose `.meta` file is missing, or names the type NULL, serves the block without checksums, and both Hadoop's reader and our local one accepted that.
+
+Such a replica now counts as corrupt. Hadoop's own stream, our last resort, cannot be subclassed, so each replica that it has used is probed before its bytes are returned. That stream does not name the
+DataNodes of an erasure-coded file, so those remain unprotected. The NameNode does not record a file's checksum type, so a file that was written without checksums needs the same setting in its readers.

@@ -37,6 +37,33 @@ came back smaller, so the disks served reads of 15 to 100 KB.
 66 loaded machines, which delayed every later step. The runs show right totals under faults, but not the worst case in a job's last 3 s. Give each cluster its own schedule.
 The power losses killed the processes, but did not drop unsynced writes.
 
+## Timelines of late faults (a377bf8d)
+
+These machines lost 10% to 49% of their CPU time to their hosts, and the client 69%, so the times compare only with each other. The `String` rollup ran beside two lower-priority jobs,
+with 0.7 GB of page cache. The faults were chosen, not seeded. Without a fault it took 23.0 as the first job, then 19.7.
+
+| Faults | Seconds | Where the time went |
+|---|---|---|
+| Two power losses in the last 3 s | 21.5 | Reducers switched to copies at once |
+| A bad link and two power losses, early | 26.3 | Maps read locally, so the link was only ever seen as a silence. Its host got reducers, and one took 7 s |
+| A slow disk and two power losses, late | 26.5 | The last map ended at 21.2 and the first reducer at 24.0. No output of the slow disk's host was switched to its copy, so the reducers probably waited for it. 46 reduce attempts were preempted |
+| A bad link and two cuts, late | 24.3 | The backups that won started 3 s after the cut, and at least two ran on the host with the bad link |
+
+Two more runs took 20.3 and 19.4, but most of their faults came after the job. Not yet tried: switching to a copy as soon as a fetch is late, and giving no task in a stage's tail to a host that was lately silent.
+
+The full shuffle at 200 IOPS, with its input not evicted, took 114.9 and 112.6, with no failure or rerun and 3.5% and 0.2% of extra work. The loop in `FetchFailurePolicy` did not start, but it is not fixed.
+In the model, a source that serves nothing for 39 s, and pages for 4 s of every 5, has its four maps rerun. Counting only the time without a saturated disk toward the short timeouts did not change that, so it was not kept.
+
+Scheduling rules were turned off together for the healthy rollup. These are the coordinator's times of two runs each, which did not alternate.
+
+| Off | 1 block | 4 blocks | 16 blocks |
+|---|---|---|---|
+| Nothing | 21.5, 22.1 | 26.2, 25.5 | 29.6, 29.3 |
+| Eleven rules, among them `WaveBalancer`, `TailGuard`, `matchLastReplica` and cold-start avoidance | 21.9, 21.6 | 25.2, 25.0 | 28.1, 26.5 |
+| Those, `BALANCE_WEIGHT` and the wait for a local slot | 22.9, 22.8 | 26.3, 27.2 | 29.1, 28.0 |
+
+The last two rules gain about 1 s together. `WaveBalancer` gains 1.3 s in the model, and showed no gain here. Most of the others act only under faults or beside other jobs, which these runs lacked.
+
 ## 250 machines
 
 Groups took the time after the maps from 9 s to between 1.5 and 3.3 s, although the machines also had twice the cores. A third run with 996 workers, of 17.5 s, missed its cache eviction and does not count.
