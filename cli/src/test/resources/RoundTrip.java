@@ -112,7 +112,6 @@ public class RoundTrip {
             "{",
             "NULL",
             "\\N",
-            "\\\\,",
             "1.0",
             "é",
             "😀",

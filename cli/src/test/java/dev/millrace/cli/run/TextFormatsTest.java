@@ -81,9 +81,8 @@ class TextFormatsTest extends LocalRunFixture {
 
   @Test
   void ownRowOfNullsIsARecordForColumnsWithoutTypes() throws IOException {
-    writeInput("a.csv", "\"site\",cost\na,1\n,\n");
-    writeInput("b.csv", "\"cost\"\n1\n\n");
-    writeInput("part-00000.csv", "site,cost\n,\n");
+    writeInput("part-00000.csv", "site,cost\na,1\n,\n");
+    writeInput("part-00001.csv", "cost\n1\n\n");
     writeInput("c.json", "{\"cost\":1}\n{\"cost\":null}\n");
     Path job =
         writeFile(

@@ -2,7 +2,7 @@ package dev.millrace.engine.format;
 
 import dev.millrace.engine.format.parquet.ParquetReader;
 import dev.millrace.engine.format.text.RangeReader;
-import dev.millrace.engine.format.text.TextOptions;
+import dev.millrace.engine.format.text.SplitReader;
 import dev.millrace.engine.format.text.TextRows;
 import dev.millrace.engine.input.RangeSequence;
 import dev.millrace.engine.input.RangeSource;
@@ -29,7 +29,7 @@ public final class SplitInput implements InputSource, AutoCloseable {
   private final InputSplit split;
   private final JobSettings settings;
   private final Executor lastCheckExecutor;
-  private final RangeSequence<InputChunk> lines;
+  private final SplitReader lines;
   private final InputTally tally = new InputTally();
   private @Nullable ColumnEvidence evidence;
   private volatile @Nullable RangeSequence<RowBatch> batches;
@@ -47,7 +47,7 @@ public final class SplitInput implements InputSource, AutoCloseable {
     this.settings = settings;
     this.lastCheckExecutor = lastCheckExecutor;
     lines =
-        new RangeSequence<>(
+        new SplitReader(
             storage,
             split,
             lastCheckExecutor,
@@ -58,7 +58,7 @@ public final class SplitInput implements InputSource, AutoCloseable {
 
   @Override
   public @Nullable InputChunk readChunk() {
-    return lines.readNext();
+    return lines.readChunk();
   }
 
   @Override
@@ -137,8 +137,7 @@ public final class SplitInput implements InputSource, AutoCloseable {
     if (format == InputFormat.PARQUET) {
       return ParquetReader.open(storage, range, projection);
     }
-    TextOptions options = TextFormats.getRowOptions(format, settings, projection);
-    return new TextRows(
-        RangeReader.open(storage, range, options, tally), range.file().path(), projection);
+    return TextRows.open(
+        storage, range, TextFormats.getRowOptions(format, settings, projection), projection, tally);
   }
 }

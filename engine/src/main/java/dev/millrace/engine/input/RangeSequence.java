@@ -60,11 +60,9 @@ public final class RangeSequence<T> implements AutoCloseable {
     return null;
   }
 
-  /** See {@link RangeSource#recycle}. */
-  public void recycle(T records) {
-    if (rangeReader != null) {
-      rangeReader.recycle(records);
-    }
+  /** Returns the reader of the range that supplied the latest records. */
+  public @Nullable RangeSource<T> getCurrentSource() {
+    return rangeReader;
   }
 
   /**

@@ -22,7 +22,9 @@ public record InputChunk(
     long fileOffset,
     TextLayout layout,
     InputTally tally) {
-  /** {@code bytes} extends at least this far past {@code end}, with any content. */
+  /**
+   * Programs are fastest when {@code bytes} extends this far past {@code end}, with any content.
+   */
   public static final int PADDING_BYTES = 64;
 
   /** Returns the file offset of {@code bytes[index]}. */

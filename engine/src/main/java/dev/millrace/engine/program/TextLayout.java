@@ -50,7 +50,9 @@ public record TextLayout(
   /** What a later line that equals the header is. */
   public enum RepeatedHeader {
     SKIP,
-    KEEP
+    KEEP,
+    /** It is also a valid record, so it fails the job. */
+    UNKNOWN
   }
 
   /**
@@ -59,14 +61,7 @@ public record TextLayout(
    * @param line the names as the file's delimiter separates them
    * @param endOffset the offset of the next line
    * @param titleLines the lines above it
-   * @param repeatedTitles those that cannot be records, which concatenation repeats
    * @param isPadded whether spaces around a CSV field are not part of it
-   * @param repetition the value of {@code --repeated-header}
-   * @param isValidRecord whether the names are also a valid record for the job
-   * @param keepsBlankRows whether a row of the header's width without a value is a record
-   * @param keepsEmptyLines whether an empty line is a null in the file's only column
-   * @param isDirective whether it is {@code #Fields:}, so that no record starts with {@code #}
-   * @param numericColumnIndex a column with numbers in most of the first rows, or -1
    */
   @SuppressWarnings("ArrayRecordComponent") // Never modified or compared.
   public record Header(
@@ -74,14 +69,26 @@ public record TextLayout(
       List<String> names,
       long endOffset,
       List<byte[]> titleLines,
-      List<byte[]> repeatedTitles,
       boolean isPadded,
       DecimalSeparator decimalSeparator,
-      @Nullable RepeatedHeader repetition,
-      boolean isValidRecord,
+      LineRules rules) {}
+
+  /**
+   * Which of the lines below a header are records.
+   *
+   * @param repeatedTitles the title lines that cannot be records, which concatenation repeats
+   * @param keepsBlankRows whether a row of the header's width without a value is a record
+   * @param keepsEmptyLines whether an empty line is a null in the file's only column
+   * @param hasDirectives whether the header is a {@code #Fields:} directive, so that no line that
+   *     starts with {@code #} is a record
+   * @param numericColumnIndex a column with numbers in most of the first rows, or -1
+   */
+  public record LineRules(
+      RepeatedHeader repeatedHeader,
+      List<byte[]> repeatedTitles,
       boolean keepsBlankRows,
       boolean keepsEmptyLines,
-      boolean isDirective,
+      boolean hasDirectives,
       int numericColumnIndex) {}
 
   /** Returns the layout of lines that only the job interprets. */

@@ -3,14 +3,12 @@ package dev.millrace.engine.format.output;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.millrace.api.internal.Bytes;
-import dev.millrace.api.internal.CsvParser;
 import dev.millrace.engine.codec.DataType;
 import dev.millrace.engine.codec.EncodedRow;
 import dev.millrace.engine.codec.RowWriter;
 import dev.millrace.engine.codec.TableSchema;
 import dev.millrace.engine.format.output.PartitionStore.Partition;
 import dev.millrace.engine.format.text.HeaderPattern;
-import dev.millrace.engine.format.text.QuotedFields;
 import dev.millrace.engine.format.text.RecordFilter;
 import dev.millrace.engine.program.RowSink;
 import java.util.Arrays;
@@ -21,17 +19,15 @@ import org.jspecify.annotations.Nullable;
  * Writes CSV, or TSV with a header, with LF line ends. It quotes, as RFC 4180 does, each field that
  * a reader would otherwise change. A null is an empty field.
  *
- * <p>A reader takes a file's dialect from its first rows, which a later row may need to be
- * explicit: a quoted field in TSV, backslashes that Spark would read as escapes, or a row that is
- * blank or has the header's names. Rows are therefore held until the file ends, and such a row
- * gives the header the mark of {@link HeaderPattern#isMarked}.
+ * <p>A reader takes TSV for quoted only if its first rows are. The header of TSV, and the rows
+ * below it, are therefore held until a row needs quotes, in which case the first name has them too,
+ * or until the file ends.
  */
 final class QuotingWriter implements RowWriter {
   private static final byte[] NO_BYTES = {};
 
   private final RowSink file;
   private final boolean isCsv;
-  private final char delimiter;
   private final List<String> names;
   private final PartitionStore store;
   private @Nullable Partition heldLines;
@@ -39,8 +35,6 @@ final class QuotingWriter implements RowWriter {
   private byte[] line = new byte[256];
   private int length;
   private boolean hasQuotedField;
-  private boolean hasAmbiguousEscapes;
-  private boolean isMarked;
 
   QuotingWriter(
       OutputFormat format,
@@ -51,78 +45,74 @@ final class QuotingWriter implements RowWriter {
     this.file = file;
     this.store = store;
     isCsv = format == OutputFormat.CSV;
-    delimiter = isCsv ? ',' : '\t';
     names = schema.names().isEmpty() ? List.of("") : schema.names();
     if (hasHeader) {
-      heldLines = store.createPartition();
-      header = new HeaderPattern(formatHeader(true), delimiter);
-      isMarked = !isCsv && names.stream().anyMatch(QuotingWriter::needsQuotesInHeader);
+      formatHeader(false);
+      if (isCsv || hasQuotedField) {
+        writeHeader(!isCsv);
+      } else {
+        heldLines = store.createPartition();
+      }
     }
   }
 
   @Override
   public void writeRow(EncodedRow row) {
-    int columnCount = row.getColumnCount();
-    formatRow(row, columnCount);
-    boolean losesFirstBytes = RecordFilter.skipNonText(line, 0) > 0;
-    if (losesFirstBytes || (hasQuotedField && !isCsv && !isMarked)) {
-      isMarked |= !isCsv;
-      formatRow(row, losesFirstBytes ? 0 : columnCount);
-    }
-    if (header == null || heldLines == null) {
-      file.writeRows(line, 0, length, 1);
-      return;
-    }
-    if (header.hasNames(line, 0, length - 1)) {
-      isMarked = true;
-      for (int firstQuotedIndex : new int[] {0, columnCount - 1}) {
-        if (!header.isQuotedRecord(line, 0, length - 1)) {
-          formatRow(row, firstQuotedIndex);
-        }
+    boolean isRecord = tryFormatRow(row, 0);
+    if (heldLines != null) {
+      if (isRecord && !hasQuotedField) {
+        store.addBytes(heldLines, line, length);
+        return;
       }
+      writeHeader(true);
+      isRecord = tryFormatRow(row, 0);
     }
-    isMarked |= RecordFilter.isBlank(line, 0, length - 1, delimiter, true);
-    store.addBytes(heldLines, line, length);
+    // If the header has quotes around every name, a row with one quoted field differs from it.
+    if (!isRecord && !tryFormatRow(row, row.getColumnCount())) {
+      tryFormatRow(row, 1);
+    }
+    file.writeRows(line, 0, length, 1);
   }
 
   @Override
   public void finish() {
-    if (heldLines == null) {
-      return;
+    if (heldLines != null) {
+      writeHeader(false);
     }
-    byte[] headerLine = formatHeader(isMarked || hasAmbiguousEscapes);
-    // Spark can write a header whose only name is quoted, but it never writes a byte order mark.
-    boolean needsByteOrderMark =
-        hasAmbiguousEscapes && (names.size() == 1 || !HeaderPattern.isMarked(headerLine));
-    byte[] firstLine =
-        ((needsByteOrderMark ? "\uFEFF" : "") + new String(headerLine, UTF_8) + "\n")
-            .getBytes(UTF_8);
-    file.writeRows(firstLine, 0, firstLine.length, 0);
-    store.drainBlocks(heldLines, block -> file.writeRows(block, 0, block.length, countRows(block)));
-    heldLines = null;
   }
 
-  private int countRows(byte[] block) {
-    var parser = new CsvParser(delimiter);
-    int rowCount = 0;
-    for (int start = 0; start < block.length; rowCount++) {
-      start = parser.findRecordEnd(block, start, block.length, true) + 1;
+  /** Writes the header and the rows that were held. */
+  private void writeHeader(boolean quotesFirstName) {
+    formatHeader(quotesFirstName);
+    file.writeRows(line, 0, length, 0);
+    if (heldLines != null) {
+      store.drainBlocks(
+          heldLines,
+          block ->
+              file.writeRows(
+                  block, 0, block.length, Bytes.countByte(block, 0, block.length, (byte) '\n')));
+      heldLines = null;
     }
-    return rowCount;
   }
 
-  /** Returns the header without its LF. */
-  private byte[] formatHeader(boolean quotesFirstName) {
+  /** Readers find the delimiter in the header, so it has no other outside quotes. */
+  private void formatHeader(boolean quotesFirstName) {
     length = 0;
     for (String name : names) {
       appendField(
-          name.getBytes(UTF_8), (quotesFirstName && length == 0) || needsQuotesInHeader(name));
+          name.getBytes(UTF_8),
+          (quotesFirstName && length == 0) || name.matches("(?s)|[#{\\[].*|.*[\",;|\\t\\r\\n].*"));
     }
-    return Arrays.copyOf(line, length - 1);
+    line[length - 1] = '\n';
+    header = new HeaderPattern(Arrays.copyOf(line, length - 1), names, isCsv ? ',' : '\t');
   }
 
-  /** Quotes the fields from {@code firstQuotedIndex} on even without need. */
-  private void formatRow(EncodedRow row, int firstQuotedIndex) {
+  /**
+   * Returns false if a reader would take the line for a header, or remove its first bytes.
+   *
+   * @param quotedFieldCount the number of leading fields that are quoted even without need
+   */
+  private boolean tryFormatRow(EncodedRow row, int quotedFieldCount) {
     length = 0;
     hasQuotedField = false;
     boolean isOnlyColumn = row.getColumnCount() == 1;
@@ -137,13 +127,15 @@ final class QuotingWriter implements RowWriter {
       } else {
         appendField(
             text,
-            index >= firstQuotedIndex || (isCsv ? needsQuotesInCsv(text) : needsQuotesInTsv(text)));
+            index < quotedFieldCount || (isCsv ? needsQuotesInCsv(text) : needsQuotesInTsv(text)));
       }
     }
     if (length == 0) {
       appendField(NO_BYTES, true);
     }
     line[length - 1] = '\n';
+    return RecordFilter.skipNonText(line, 0) == 0
+        && (header == null || !header.matchesAnyOrder(line, 0, length - 1));
   }
 
   private void appendField(byte[] text, boolean isQuoted) {
@@ -153,7 +145,6 @@ final class QuotingWriter implements RowWriter {
       line = Arrays.copyOf(line, Math.max(maxLength, 2 * length));
     }
     if (isQuoted) {
-      hasAmbiguousEscapes |= QuotedFields.isAmbiguous(text, 0, text.length);
       line[length++] = '"';
       for (byte next : text) {
         line[length++] = next;
@@ -166,7 +157,7 @@ final class QuotingWriter implements RowWriter {
       System.arraycopy(text, 0, line, length, text.length);
       length += text.length;
     }
-    line[length++] = (byte) delimiter;
+    line[length++] = (byte) (isCsv ? ',' : '\t');
   }
 
   private static boolean canBeEmpty(DataType type) {
@@ -175,11 +166,6 @@ final class QuotingWriter implements RowWriter {
       case OPTIONAL -> canBeEmpty(type.getElementType());
       default -> false;
     };
-  }
-
-  /** Readers find the delimiter in the header, so it has no other outside quotes. */
-  private static boolean needsQuotesInHeader(String name) {
-    return name.matches("(?s)|[#{\\[].*|.*[\",;|\\t\\r\\n].*");
   }
 
   /** Some readers trim the spaces around a field that has no quotes. */
@@ -202,7 +188,7 @@ final class QuotingWriter implements RowWriter {
       index++;
     }
     return text[index] == '"'
-        || (isMarked && Bytes.containsByte(text, 0, text.length, (byte) '"'))
+        || (heldLines == null && Bytes.containsByte(text, 0, text.length, (byte) '"'))
         || Bytes.findAnyByte(text, 0, text.length, (byte) '\t', (byte) '\n', (byte) '\r')
             < text.length;
   }

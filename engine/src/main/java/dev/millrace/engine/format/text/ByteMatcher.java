@@ -1,7 +1,6 @@
 package dev.millrace.engine.format.text;
 
 import dev.millrace.api.internal.Bytes;
-import dev.millrace.engine.format.text.CsvMasks.Quoting;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
@@ -16,68 +15,43 @@ final class ByteMatcher {
   /** Multiplying by this gathers the high bits of a word's eight bytes in its top byte. */
   private static final long GATHER_HIGH_BITS = 0x0002040810204081L;
 
-  // Bit b of element g stands for the block's byte 64 * g + b.
-  long[] lineFeeds = {};
-  long[] delimiters = {};
-  private long[] quotes = {};
-  private long[] carriageReturns = {};
-
-  int groupCount;
-  boolean isAscii;
-  private int length;
   private long[] words = {};
   private byte[] wordMasks = {};
 
-  /** Loads the whole lines among {@code maxLength} bytes as the block, and returns its length. */
-  int loadLines(byte[] bytes, int start, int maxLength) {
-    length = Bytes.findAfterLastByte(bytes, start, start + maxLength, (byte) '\n') - start;
-    groupCount = Math.ceilDiv(length, Long.SIZE);
-    if (groupCount > lineFeeds.length) {
-      lineFeeds = new long[groupCount];
-      delimiters = new long[groupCount];
-      quotes = new long[groupCount];
-      carriageReturns = new long[groupCount];
-      words = new long[groupCount * Long.BYTES];
-      wordMasks = new byte[words.length];
+  /** Loads the block of {@code groupCount} groups of 64 bytes at {@code start}. */
+  void loadBlock(byte[] bytes, int start, int groupCount) {
+    int wordCount = groupCount * Long.BYTES;
+    if (wordCount > words.length) {
+      words = new long[wordCount];
+      wordMasks = new byte[wordCount];
     }
-    if (length > 0) {
-      copyWords(bytes, start, words, groupCount * Long.BYTES);
-      isAscii = matchLineFeedWords(words, groupCount * Long.BYTES, wordMasks) == 0;
-      packMasks(lineFeeds);
-    }
-    return length;
+    copyWords(bytes, start, words, wordCount);
   }
 
-  /** Sets {@link #delimiters}: in JSON, to quotes, backslashes and control characters. */
-  Quoting matchDelimiters(int dialect) {
-    if (dialect == Dialect.JSON) {
-      matchJsonWords(words, groupCount * Long.BYTES, wordMasks);
-      packMasks(delimiters);
-    } else if (dialect != Dialect.NONE) {
-      matchBytes(Dialect.getDelimiter(dialect), delimiters);
-    }
-    if (!Dialect.isCsv(dialect)) {
-      return Quoting.SIMPLE;
-    }
-    matchBytes('"', quotes);
-    matchBytes('\r', carriageReturns);
-    return CsvMasks.removeQuotedDelimiters(
-        delimiters, quotes, lineFeeds, carriageReturns, groupCount);
-  }
-
-  /** Returns whether the block's groups, which may extend past its end, hold {@code target}. */
-  boolean containsByte(char target) {
-    return matchAnyWords(words, groupCount * Long.BYTES, (byte) target) != 0;
-  }
-
-  private void matchBytes(char target, long[] masks) {
+  /**
+   * Sets bit b of {@code masks[g]} if the block's byte {@code 64 * g + b} equals {@code target}.
+   */
+  void matchBytes(char target, long[] masks, int groupCount) {
     matchWords(words, groupCount * Long.BYTES, Bytes.LOW_BITS * target, wordMasks);
-    packMasks(masks);
+    copyWords(wordMasks, 0, masks, groupCount);
   }
 
-  private void packMasks(long[] masks) {
+  /** Like {@link #matchBytes}, for quotes, backslashes and control characters. */
+  void matchJsonSpecials(long[] masks, int groupCount) {
+    matchJsonWords(words, groupCount * Long.BYTES, wordMasks);
     copyWords(wordMasks, 0, masks, groupCount);
-    masks[groupCount - 1] &= -1L >>> -length;
+  }
+
+  /** Like {@link #matchBytes}, for line feeds; returns whether the whole block is ASCII. */
+  boolean matchLineFeeds(long[] masks, int groupCount) {
+    long highBits = matchLineFeedWords(words, groupCount * Long.BYTES, wordMasks);
+    copyWords(wordMasks, 0, masks, groupCount);
+    return highBits == 0;
+  }
+
+  /** Returns whether the loaded groups hold {@code target}. */
+  boolean containsByte(char target, int groupCount) {
+    return matchAnyWords(words, groupCount * Long.BYTES, (byte) target) != 0;
   }
 
   private static long matchAnyWords(long[] words, int wordCount, byte target) {

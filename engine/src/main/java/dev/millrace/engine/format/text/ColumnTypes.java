@@ -40,12 +40,13 @@ final class ColumnTypes {
   ColumnTypes(List<Field> fields, SampleRow header, List<SampleRow> firstRows) {
     width = header.getWidth();
     isTyped = fields.stream().anyMatch(field -> field.kind() != Field.Kind.ANY);
-    List<String> names = header.listNames();
+    List<String> names = RecordFilter.normalizeNames(header.values);
     rows =
         firstRows.stream()
             .filter(row -> row.getWidth() == width && row.countValues() > 0)
-            .filter(row -> !row.listNames().equals(names))
-            .takeWhile(row -> !row.isOtherHeader(names))
+            .filter(row -> !RecordFilter.normalizeNames(row.values).equals(names))
+            .takeWhile(
+                row -> !RecordFilter.isOtherHeader(RecordFilter.normalizeNames(row.values), names))
             .toList();
     for (Field field : fields) {
       ColumnNames.listMatches(field, fields, header.values)
@@ -75,17 +76,22 @@ final class ColumnTypes {
         : NUMBER_OR_TIME.matcher(values.get(numericColumnIndex)).matches();
   }
 
-  /** Without types, only the writer's mark tells a row of nulls from a spreadsheet's padding. */
-  boolean isBlankRowValid(boolean isMarked) {
-    return (isMarked && !isTyped && !columnIndexes.isEmpty())
+  /**
+   * Returns whether a row without values is a record.
+   *
+   * @param isOwnFile whether Millrace wrote the file, so that the row is no spreadsheet's padding;
+   *     that decides for columns without types
+   */
+  boolean isBlankRowValid(boolean isOwnFile) {
+    return (isOwnFile && !isTyped && !columnIndexes.isEmpty())
         || isValidRecord(Collections.nCopies(width, ""));
   }
 
   /** Returns whether the table has one column, in which the job admits nulls. */
-  boolean isEmptyLineNull(boolean isMarked) {
+  boolean isEmptyLineNull(boolean isOwnFile) {
     return width == 1
         && columnIndexes.keySet().stream()
-            .anyMatch(field -> field.isOptional() || (isMarked && !isTyped));
+            .anyMatch(field -> field.isOptional() || (isOwnFile && !isTyped));
   }
 
   /**

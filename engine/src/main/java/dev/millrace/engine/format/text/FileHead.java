@@ -38,14 +38,14 @@ final class FileHead {
     compression =
         file.getCompression() != Compression.NONE
             ? file.getCompression()
-            : ContentStreams.detectCompression(peekBytes(ContentStreams.MAGIC_BYTES));
+            : DecompressedBytes.detectCompression(peekBytes(DecompressedBytes.MAGIC_BYTES));
     if (compression != Compression.NONE) {
-      content = ContentStreams.decompressStream(path, compression, content);
+      content = new DecompressedBytes(file.path(), compression, content);
     }
     isTranscoded = !options.settings().getEncoding().equals(UTF_8);
     try {
       if (isTranscoded) {
-        content = ContentStreams.transcodeStream(path, options.settings().getEncoding(), content);
+        content = new TranscodedBytes(path.toString(), options.settings().getEncoding(), content);
       }
       byte[] prefix = peekBytes(TextFormatCheck.SAMPLE_BYTES);
       TextFormatCheck.checkPrefix(path.toString(), prefix, prefix.length);
@@ -80,7 +80,7 @@ final class FileHead {
 
   /** Returns {@code stream}, some of the file's content, with an LF at the end of each line. */
   InputStream convertTerminators(InputStream stream) {
-    return hasCarriageReturnLines ? ContentStreams.replaceCarriageReturns(stream) : stream;
+    return hasCarriageReturnLines ? new CarriageReturnLines(stream) : stream;
   }
 
   private void detectLayout(TextOptions options) throws IOException {

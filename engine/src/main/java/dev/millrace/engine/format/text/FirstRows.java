@@ -16,8 +16,6 @@ import java.util.List;
  */
 @SuppressWarnings("ArrayRecordComponent") // Never modified or compared.
 record FirstRows(byte[] bytes, int limit, boolean isComplete) {
-  private static final long BYTE_ORDER_MARK = 0xbfbbef;
-
   /** Returns the offsets of the first lines from {@code start} on that are not empty. */
   List<Integer> listLineStarts(int start, int maxCount) {
     List<Integer> starts = new ArrayList<>();
@@ -100,12 +98,11 @@ record FirstRows(byte[] bytes, int limit, boolean isComplete) {
         : Quoting.UNKNOWN;
   }
 
-  /** Returns whether a row, or a byte order mark, rules Spark's backslash escapes out. */
+  /** Returns whether a row from {@code start} on rules backslash escapes out. */
   boolean provesDoubleQuoting(int start, char delimiter, int width) {
-    return (Bytes.readPaddedWord(bytes, 0) & 0xffffff) == BYTE_ORDER_MARK
-        || (Bytes.containsByte(bytes, start, limit, (byte) '"')
-            && parseRows(start, delimiter, Quoting.DOUBLE, width, Integer.MAX_VALUE).stream()
-                .anyMatch(row -> row.provesDoubleQuoting));
+    return Bytes.containsByte(bytes, start, limit, (byte) '"')
+        && parseRows(start, delimiter, Quoting.DOUBLE, width, Integer.MAX_VALUE).stream()
+            .anyMatch(row -> row.provesDoubleQuoting);
   }
 
   private long countMalformedRows(int start, char delimiter, Quoting quoting, int width) {

@@ -2,68 +2,81 @@ package dev.millrace.engine.format.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.millrace.api.internal.CsvParser;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.regex.Pattern;
+import java.util.Locale;
 
-/** Matches the lines that have all of a header's names, in any order, case and quoting. */
+/** Matches the lines that repeat a header, with its names in the same order or in another. */
 public final class HeaderPattern {
-  private static final Pattern MARKED = Pattern.compile("(?s)\"\\w([\\w ]*\\w)?\"([,\\t].*[^\"])?");
+  private final byte[] line;
+  private final byte[] unquotedLine;
+  private final char delimiter;
 
-  private final CsvParser parser;
-  private final SampleRow header;
+  /** Each leaves a spelling in which a writer can put the same values as a record. */
+  private final List<byte[]> reorderedSpellings;
 
-  /** Each byte's term of a checksum that ignores order, case and punctuation. */
-  private final int[] weights = new int[256];
+  /** The bytes of the spellings, without the bit for case. Most records start with another. */
+  private final BitSet alphabet = new BitSet();
 
-  private int checksum;
-
-  public HeaderPattern(byte[] line, char delimiter) {
-    parser = new CsvParser(delimiter);
-    header = SampleRow.parseRow(line, 0, line.length, parser);
-    Arrays.fill(weights, Integer.MAX_VALUE);
-    for (byte value : line) {
-      weights[value & 0xdf] = weights[(value | 0x20) & 0xff] = (value | 0x20) & 0xff;
+  public HeaderPattern(byte[] line, List<String> names, char delimiter) {
+    String joinedNames = String.join(String.valueOf(delimiter), names);
+    byte[] quotedLine = ('"' + String.join("\"" + delimiter + '"', names) + '"').getBytes(UTF_8);
+    this.line = line;
+    this.delimiter = delimiter;
+    // One name has only two spellings, and a writer needs one of them for a record.
+    unquotedLine = names.size() == 1 ? line : joinedNames.getBytes(UTF_8);
+    // pandas names unnamed columns 0, 1 and so on, and rows of small integers permute those.
+    reorderedSpellings =
+        joinedNames.chars().anyMatch(Character::isLetter)
+            ? List.of(line, Arrays.equals(line, unquotedLine) ? quotedLine : unquotedLine)
+            : List.of();
+    for (byte[] spelling : reorderedSpellings) {
+      for (byte value : spelling) {
+        alphabet.set(value & 0xdf);
+      }
     }
-    ("\"-_ ()" + delimiter).chars().forEach(ignored -> weights[ignored] = 0);
-    for (byte value : line) {
-      checksum += weights[value & 0xff];
+  }
+
+  /** Returns whether {@code bytes[start, end)} has the header's names in any order. */
+  public boolean matchesAnyOrder(byte[] bytes, int start, int end) {
+    for (byte[] spelling : reorderedSpellings) {
+      if (end - start == spelling.length && isReordered(bytes, start, spelling)) {
+        return true;
+      }
     }
+    return matchesInOrder(bytes, start, end);
   }
 
-  /**
-   * Returns whether a header quotes its first name without need, and not its last. So Millrace's
-   * writer marks a file that follows RFC 4180 and whose rows of nulls are records.
-   */
-  public static boolean isMarked(byte[] line) {
-    return MARKED.matcher(new String(line, UTF_8)).matches();
+  boolean matchesInOrder(byte[] bytes, int start, int end) {
+    return Arrays.equals(bytes, start, end, line, 0, line.length)
+        || Arrays.equals(bytes, start, end, unquotedLine, 0, unquotedLine.length);
   }
 
-  /** Returns whether {@code bytes[start, end)} has the header's names. */
-  public boolean hasNames(byte[] bytes, int start, int end) {
-    int remainder = checksum;
-    for (int index = start; index < end && remainder >= 0; index++) {
-      remainder -= weights[bytes[index] & 0xff];
+  /** Returns a mask with bit {@code length % 64} set for the length of each matching line. */
+  long getLengthMask() {
+    long mask = (1L << line.length) | (1L << unquotedLine.length);
+    for (byte[] spelling : reorderedSpellings) {
+      mask |= 1L << spelling.length;
     }
-    return remainder == 0 && hasNames(SampleRow.parseRow(bytes, start, end, parser).listNames());
+    return mask;
   }
 
-  /** Returns whether a line that has the names is quoted as a writer quotes a record. */
-  public boolean isQuotedRecord(byte[] bytes, int start, int end) {
-    SampleRow row = SampleRow.parseRow(bytes, start, end, parser);
-    boolean isQuoted =
-        start < end
-            && bytes[end - 1] == '"'
-            && (bytes[start] != '"' || row.values.equals(header.values));
-    return !Arrays.equals(row.line, header.line) && (isQuoted || header.getWidth() == 1);
+  private boolean isReordered(byte[] bytes, int start, byte[] spelling) {
+    for (int index = 0; index < spelling.length; index++) {
+      if (!alphabet.get(bytes[start + index] & 0xdf)) {
+        return false;
+      }
+    }
+    List<String> fields = splitFields(Arrays.copyOfRange(bytes, start, start + spelling.length));
+    List<String> names = splitFields(spelling);
+    return !fields.equals(names)
+        && fields.stream().sorted().toList().equals(names.stream().sorted().toList());
   }
 
-  /** pandas names unnamed columns 0, 1 and so on, and rows of small integers permute those. */
-  private boolean hasNames(List<String> values) {
-    List<String> names = header.listNames();
-    return values.equals(names)
-        || (String.join("", names).chars().anyMatch(Character::isLetter)
-            && values.stream().sorted().toList().equals(names.stream().sorted().toList()));
+  /** Keeps quotes, but neither case nor padding. */
+  private List<String> splitFields(byte[] bytes) {
+    return new SampleRow(bytes, delimiter, null, 0)
+        .values.stream().map(value -> value.toLowerCase(Locale.ROOT)).toList();
   }
 }

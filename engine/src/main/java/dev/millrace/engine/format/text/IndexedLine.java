@@ -37,8 +37,7 @@ final class IndexedLine implements Line {
 
   @Override
   public Text getText() {
-    block.checkUtf8(ByteRange.of(getStart(), end));
-    return TextAccess.wrapBytes(block.bytes, getStart(), end);
+    return wrapRange(block.checkUtf8(ByteRange.of(getStart(), end)));
   }
 
   @Override
@@ -105,7 +104,7 @@ final class IndexedLine implements Line {
   @Override
   public Text getCsvField(char delimiter, int index) {
     block.file.requestedDialect = Dialect.ofCsv(delimiter);
-    CsvParser parser = block.file.csvParser;
+    CsvParser parser = block.file.indexedCsv;
     long range;
     if (isIndexed(Dialect.ofCsv(delimiter), index)) {
       range = block.getCsvContent(getFieldStart(index), getFieldEnd(index));
@@ -217,5 +216,9 @@ final class IndexedLine implements Line {
 
   private int getFieldEnd(int index) {
     return Math.min(end, block.positions[firstSeparator + index + 1]);
+  }
+
+  private Text wrapRange(long range) {
+    return TextAccess.wrapBytes(block.bytes, ByteRange.getStart(range), ByteRange.getEnd(range));
   }
 }

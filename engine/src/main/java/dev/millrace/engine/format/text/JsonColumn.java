@@ -27,9 +27,10 @@ final class JsonColumn extends TextColumn {
   private final List<JsonColumn> children;
   private final JsonMembers members;
 
-  /** Supplies an absent value: the cell that holds the JSON, or a directory's column. */
+  /** Supplies the text of the value, as JSON if {@link #isEmbedded}, or else as a plain string. */
   private final @Nullable Column fallback;
 
+  private final boolean isEmbedded;
   private final boolean isTextField;
   private byte[] bytes = {};
   private long range = ByteRange.ABSENT;
@@ -39,19 +40,32 @@ final class JsonColumn extends TextColumn {
   private boolean wasPresent;
   private boolean wasAbsent;
 
-  JsonColumn(Field field, @Nullable Column fallback) {
-    this(
-        field,
-        fallback,
-        field.children().stream().map(child -> new JsonColumn(child, null)).toList());
-  }
-
-  private JsonColumn(Field field, @Nullable Column fallback, List<JsonColumn> children) {
+  private JsonColumn(
+      Field field, List<JsonColumn> children, @Nullable Column fallback, boolean isEmbedded) {
     super(field.name(), children);
     this.children = children;
     this.members = new JsonMembers(children, Set.of());
     this.fallback = fallback;
+    this.isEmbedded = isEmbedded;
     isTextField = field.kind() == Field.Kind.TEXT;
+  }
+
+  /**
+   * Creates the column of a member or an element.
+   *
+   * @param fallback supplies the value of an absent member
+   */
+  static JsonColumn ofMember(Field field, @Nullable Column fallback) {
+    return new JsonColumn(field, createChildren(field), fallback, false);
+  }
+
+  /** Creates the column of a list or a record whose JSON is the text of {@code source}. */
+  static JsonColumn ofText(Field field, Column source) {
+    return new JsonColumn(field, createChildren(field), source, true);
+  }
+
+  private static List<JsonColumn> createChildren(Field field) {
+    return field.children().stream().map(child -> ofMember(child, null)).toList();
   }
 
   /** Sets the value to a result of {@link JsonObject#getValueRange}. */
@@ -168,7 +182,7 @@ final class JsonColumn extends TextColumn {
   }
 
   private Text getContainer(int row, String openingBracket, String typeName) {
-    Text json = getText(row).trim();
+    Text json = isEmbedded ? getText(row).trim() : getText(row);
     if (!json.startsWith(openingBracket)) {
       throw createValueError("the value is not " + typeName + " of JSON");
     }

@@ -6,6 +6,7 @@ import dev.millrace.engine.program.InputOption;
 import dev.millrace.engine.program.Syntax;
 import dev.millrace.engine.program.TextLayout;
 import dev.millrace.engine.program.TextLayout.DecimalSeparator;
+import dev.millrace.engine.program.TextLayout.LineRules;
 import dev.millrace.engine.program.TextLayout.Quoting;
 import dev.millrace.engine.program.TextLayout.RepeatedHeader;
 import dev.millrace.engine.table.ColumnNames;
@@ -35,10 +36,14 @@ final class LayoutDetector {
   private static final Pattern JSON_START = Pattern.compile("\\s*(\\{|\\[\\s*(\\{|$))");
   private static final Pattern DELIMITING_COMMA = Pattern.compile("(?<!\\d),(?! )|,(?![\\d ])");
 
+  /** Millrace writes RFC 4180. The names of Spark's files also hold a UUID. */
+  private static final Pattern OWN_FILE_NAME = Pattern.compile("part-\\d+(\\.\\w+){0,2}");
+
   private final StoragePath path;
   private final FirstRows sample;
   private final TextOptions options;
   private final Set<String> requestedNames;
+  private final boolean isOwnFile;
   private boolean isCsv;
   private String delimiters;
 
@@ -46,6 +51,7 @@ final class LayoutDetector {
     this.path = path;
     this.sample = sample;
     this.options = options;
+    isOwnFile = OWN_FILE_NAME.matcher(path.getName()).matches();
     isCsv = options.declaresCsv();
     delimiters =
         options
@@ -227,8 +233,24 @@ final class LayoutDetector {
     if (!isDirective(start) && options.findValue(InputOption.HEADER_LINE).isEmpty()) {
       checkTitle(titleRows, start, header, types);
     }
-    boolean isMarked = HeaderPattern.isMarked(header.line);
-    boolean isValidRecord = types.isValidRecord(header.values);
+    var rules =
+        new LineRules(
+            options
+                .findValue(InputOption.REPEATED_HEADER)
+                .map(RepeatedHeader::valueOf)
+                .orElse(
+                    types.isValidRecord(header.values)
+                        ? RepeatedHeader.UNKNOWN
+                        : RepeatedHeader.SKIP),
+            titleRows.stream()
+                .filter(row -> !mayBeRecord(row, types))
+                .map(row -> row.line)
+                .toList(),
+            types.isBlankRowValid(isOwnFile),
+            types.isEmptyLineNull(isOwnFile),
+            isDirective(start),
+            types.getNumericColumnIndex());
+
     DecimalSeparator separator =
         options
             .findValue(InputOption.DECIMAL_SEPARATOR)
@@ -239,27 +261,9 @@ final class LayoutDetector {
         isQuoted ? Syntax.CSV : options.declaresLines() ? Syntax.LINES : Syntax.DELIMITED,
         delimiter,
         width > 1 && !options.declaresLines() ? delimiter : ',',
-        isMarked && width > 1 ? quoting : confirmEscapes(quoting, start, delimiter, width),
+        confirmEscapes(quoting, start, delimiter, width),
         new TextLayout.Header(
-            header.line,
-            header.values,
-            header.nextStart,
-            titleLines,
-            titleRows.stream()
-                .filter(row -> !mayBeRecord(row, types))
-                .map(row -> row.line)
-                .toList(),
-            isPadded,
-            separator,
-            options
-                .findValue(InputOption.REPEATED_HEADER)
-                .map(RepeatedHeader::valueOf)
-                .orElse(null),
-            isValidRecord,
-            types.isBlankRowValid(isMarked),
-            types.isEmptyLineNull(isMarked),
-            isDirective(start),
-            isMarked && isValidRecord ? -1 : types.getNumericColumnIndex()),
+            header.line, header.values, header.nextStart, titleLines, isPadded, separator, rules),
         Set.of());
   }
 
@@ -280,6 +284,7 @@ final class LayoutDetector {
   private Quoting confirmEscapes(Quoting quoting, int start, char delimiter, int width) {
     return quoting != Quoting.DOUBLE
             || options.findQuoting().isPresent()
+            || isOwnFile
             || sample.provesDoubleQuoting(start, delimiter, width)
         ? quoting
         : Quoting.DOUBLE_OR_BACKSLASH;

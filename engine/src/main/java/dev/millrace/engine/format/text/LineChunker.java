@@ -9,6 +9,7 @@ import dev.millrace.engine.program.InputTally;
 import dev.millrace.engine.program.TextLayout;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -254,7 +255,8 @@ final class LineChunker {
       if (nextOffset > nextLineOffset) {
         int start = RecordFilter.skipNonText(buffer, getIndex(offset));
         int end = RecordFilter.removeCarriageReturn(buffer, start, getIndex(nextOffset) - 1);
-        var row = SampleRow.parseRow(buffer, start, end, parser);
+        var row =
+            new SampleRow(Arrays.copyOfRange(buffer, start, end), parser.getDelimiter(), parser, 0);
         if (row.countValues() > 1 && row.paddedFieldCount == 0) {
           throw new InvalidInputException(
               path,

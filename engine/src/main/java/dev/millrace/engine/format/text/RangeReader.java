@@ -72,7 +72,7 @@ public final class RangeReader implements RangeSource<InputChunk> {
     return reader;
   }
 
-  TextLayout getLayout() {
+  public TextLayout getLayout() {
     return layout;
   }
 
@@ -85,8 +85,8 @@ public final class RangeReader implements RangeSource<InputChunk> {
     return chunk;
   }
 
-  @Override
-  public void recycle(InputChunk chunk) {
+  /** Allows the latest chunk's array to be overwritten. */
+  public void recycleChunk(InputChunk chunk) {
     if (chunker != null) {
       chunker.recycleChunk(chunk);
     }
@@ -137,7 +137,7 @@ public final class RangeReader implements RangeSource<InputChunk> {
   private void countTitleLines() {
     TextLayout.Header header = layout.header();
     if (header != null) {
-      SkipReason reason = header.isDirective() ? SkipReason.DIRECTIVE : SkipReason.TITLE;
+      SkipReason reason = header.rules().hasDirectives() ? SkipReason.DIRECTIVE : SkipReason.TITLE;
       header
           .titleLines()
           .forEach(line -> tally.addSkippedLine(line.length == 0 ? SkipReason.EMPTY_LINE : reason));

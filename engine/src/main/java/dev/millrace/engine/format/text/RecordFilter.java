@@ -4,47 +4,73 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.api.internal.Bytes;
-import dev.millrace.engine.input.StorageFailures;
-import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.InputTally.SkipReason;
 import dev.millrace.engine.program.Syntax;
-import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.program.TextLayout;
 import dev.millrace.engine.program.TextLayout.Header;
 import dev.millrace.engine.program.TextLayout.RepeatedHeader;
+import dev.millrace.engine.table.ColumnNames;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Tells records from what concatenation, log rotation and spreadsheets leave between them. */
 public final class RecordFilter {
+  /** What a line is. */
+  enum Verdict {
+    RECORD(null),
+    EMPTY_LINE(SkipReason.EMPTY_LINE),
+    BLANK_ROW(SkipReason.BLANK_ROW),
+    TITLE(SkipReason.TITLE),
+    DIRECTIVE(SkipReason.DIRECTIVE),
+    REPEATED_HEADER(SkipReason.REPEATED_HEADER),
+    /** A header whose columns differ from the first one's, by which every split reads the file. */
+    DIFFERENT_HEADER(null),
+    /** A line that equals the header and is a valid record. */
+    HEADER_OR_RECORD(null);
+
+    final @Nullable SkipReason skipReason;
+
+    Verdict(@Nullable SkipReason skipReason) {
+      this.skipReason = skipReason;
+    }
+  }
+
   static final String FIELDS_DIRECTIVE = "#Fields:";
 
   /** The end-of-file character that {@code copy a+b} appends on Windows. */
   private static final byte CONTROL_Z = 0x1a;
 
-  private static final String OTHER_HEADER =
-      "is a header with other columns, or another order, than the first; divide the file there or,"
-          + " if the line is a record, pass --repeated-header keep";
-  private static final String HEADER_OR_RECORD =
-      "equals the header, but is also a valid record; pass --repeated-header skip or keep";
-
-  /** The column whose number shows at once that a line is no header, or -1. */
-  final int numericColumnIndex;
-
   private final TextLayout layout;
-  private final char delimiter;
-  private final boolean hasTitles;
   private final @Nullable Header header;
   private final @Nullable HeaderPattern headerPattern;
+  private final List<String> normalizedNames;
+
+  /** Has bit {@code length % 64} set for the length of the header and of each line above it. */
+  private final long repeatedLengthMask;
+
+  /** The column whose number shows at once that a line is no header, or -1 if none is needed. */
+  final int numericColumnIndex;
 
   RecordFilter(TextLayout layout) {
     this.layout = layout;
-    delimiter = layout.delimiter();
     header = layout.header();
-    hasTitles = header != null && !header.repeatedTitles().isEmpty();
-    headerPattern = header == null ? null : new HeaderPattern(header.line(), delimiter);
-    numericColumnIndex = header == null ? -1 : header.numericColumnIndex();
+    normalizedNames = header == null ? List.of() : normalizeNames(header.names());
+    headerPattern =
+        header == null
+            ? null
+            : new HeaderPattern(header.line(), header.names(), layout.delimiter());
+    repeatedLengthMask =
+        header == null
+            ? 0
+            : header.rules().repeatedTitles().stream()
+                .mapToLong(line -> 1L << line.length)
+                .reduce(
+                    requireNonNull(headerPattern).getLengthMask(), (left, right) -> left | right);
+    numericColumnIndex =
+        header == null || header.rules().repeatedHeader() == RepeatedHeader.KEEP
+            ? -1
+            : header.rules().numericColumnIndex();
   }
 
   /**
@@ -77,101 +103,118 @@ public final class RecordFilter {
         names.split(names.contains("\t") ? " *\t *" : names.contains(",") ? " *, *" : " +", -1));
   }
 
-  /** Returns whether a line has only spaces, delimiters and, if {@code isCsv}, empty quotes. */
-  public static boolean isBlank(byte[] bytes, int start, int end, char delimiter, boolean isCsv) {
-    for (int index = start; index < end; index++) {
-      byte value = bytes[index];
-      if (isCsv
-          && value == '"'
-          && bytes[index + 1] == '"'
-          && (index + 2 == end || bytes[index + 2] == delimiter)) {
-        index++;
-      } else if (value != ' ' && value != '\t' && value != delimiter) {
-        return false;
-      }
-    }
-    return true;
-  }
-
   /**
    * Returns whether all of the line from {@code start} to {@code lineFeed} is a record.
    *
-   * @param fieldStart the start of the field at {@link #numericColumnIndex}, or else {@code start}
+   * @param fieldStart the start of the field at {@link #numericColumnIndex}, or else of any field
    */
-  boolean isWholeRecord(InputChunk chunk, int start, int lineFeed, int fieldStart) {
-    byte[] bytes = chunk.bytes();
-    byte first = getFirstValueByte(bytes, start);
+  boolean isWholeRecord(byte[] bytes, int start, int lineFeed, int fieldStart) {
+    int end = header == null ? lineFeed : removeCarriageReturn(bytes, start, lineFeed);
     boolean isOrdinary =
-        first > '#'
+        bytes[start] > '#'
             && (header == null
-                || (first != delimiter
-                    && !hasTitles
-                    && (numericColumnIndex == 0 || fieldStart > start)
-                    && isDigit(getFirstValueByte(bytes, fieldStart))));
+                || (bytes[start] != layout.delimiter()
+                    && !hasRepeatedLength(end - start)
+                    && (numericColumnIndex < 0 || isDigit(bytes[fieldStart]))));
     return isOrdinary
         || (skipNonText(bytes, start) == start
-            && findSkipReason(chunk, start, removeCarriageReturn(bytes, start, lineFeed)) == null);
+            && classifyLine(bytes, start, removeCarriageReturn(bytes, start, lineFeed), fieldStart)
+                == Verdict.RECORD);
   }
 
   /**
-   * Returns why a line, after {@link #skipNonText} and without its terminator, is no record.
+   * Classifies a line, after {@link #skipNonText} and without its terminator.
    *
-   * @throws TaskFailure at a later header that cannot be skipped
+   * @param fieldStart see {@link #isWholeRecord}
    */
-  @Nullable SkipReason findSkipReason(InputChunk chunk, int start, int end) {
-    byte[] bytes = chunk.bytes();
+  Verdict classifyLine(byte[] bytes, int start, int end, int fieldStart) {
     if (start == end) {
-      return header != null && header.keepsEmptyLines() ? null : SkipReason.EMPTY_LINE;
-    }
-    if (layout.syntax() != Syntax.LINES && isBlank(bytes, start, end, delimiter, layout.isCsv())) {
-      int width = 1 + Bytes.countByte(bytes, start, end, (byte) delimiter);
-      boolean isKept = header != null && header.keepsBlankRows() && width == header.names().size();
-      return isKept || (header == null && layout.isCsv()) ? null : SkipReason.BLANK_ROW;
+      return header != null && header.rules().keepsEmptyLines()
+          ? Verdict.RECORD
+          : Verdict.EMPTY_LINE;
     }
     if (header == null) {
-      return null;
+      return layout.syntax() == Syntax.JSON && isBlank(bytes, start, end)
+          ? Verdict.BLANK_ROW
+          : Verdict.RECORD;
     }
-    if (bytes[start] == '#' && header.isDirective()) {
+    if (layout.syntax() != Syntax.LINES && isBlank(bytes, start, end)) {
+      int width = 1 + Bytes.countByte(bytes, start, end, (byte) layout.delimiter());
+      return header.rules().keepsBlankRows() && width == normalizedNames.size()
+          ? Verdict.RECORD
+          : Verdict.BLANK_ROW;
+    }
+    if (bytes[start] == '#' && header.rules().hasDirectives()) {
       String line = new String(bytes, start, end - start, UTF_8);
-      if (line.startsWith(FIELDS_DIRECTIVE) && !splitDirectiveNames(line).equals(header.names())) {
-        throw createFailure(chunk, start, OTHER_HEADER);
-      }
-      return SkipReason.DIRECTIVE;
+      return line.startsWith(FIELDS_DIRECTIVE) && !splitDirectiveNames(line).equals(header.names())
+          ? Verdict.DIFFERENT_HEADER
+          : Verdict.DIRECTIVE;
     }
-    for (byte[] title : header.repeatedTitles()) {
-      if (Arrays.equals(bytes, start, end, title, 0, title.length)) {
-        return SkipReason.TITLE;
+    if (hasRepeatedLength(end - start)) {
+      Verdict verdict = classifyRepetition(header, bytes, start, end);
+      if (verdict != Verdict.RECORD) {
+        return verdict;
       }
     }
-    return header.repetition() != RepeatedHeader.KEEP && isRepetition(header, chunk, start, end)
-        ? SkipReason.REPEATED_HEADER
-        : null;
+    return numericColumnIndex < 0
+            || hasNumber(bytes, fieldStart, end)
+            || hasNumber(bytes, start, fieldStart)
+        ? Verdict.RECORD
+        : compareNames(header, Arrays.copyOfRange(bytes, start, end));
   }
 
-  private boolean isRepetition(Header header, InputChunk chunk, int start, int end) {
-    byte[] bytes = chunk.bytes();
-    boolean hasNames = requireNonNull(headerPattern).hasNames(bytes, start, end);
-    if (!hasNames && (numericColumnIndex < 0 || hasNumber(bytes, start, end))) {
-      return false;
-    }
-    if (numericColumnIndex < 0
-        && header.isValidRecord()
-        && headerPattern.isQuotedRecord(bytes, start, end)) {
-      return false;
-    }
-    SampleRow row = SampleRow.parseRow(bytes, start, end, layout.createCsvParser(delimiter));
-    List<String> names = SampleRow.normalizeNames(header.names());
-    boolean isEqual = row.listNames().equals(names) || Arrays.equals(row.line, header.line());
-    if (isEqual && header.isValidRecord() && header.repetition() != RepeatedHeader.SKIP) {
-      throw createFailure(chunk, start, HEADER_OR_RECORD);
-    }
-    if (!isEqual && (hasNames || row.isOtherHeader(names))) {
-      throw createFailure(chunk, start, OTHER_HEADER);
-    }
-    return isEqual;
+  private boolean hasRepeatedLength(int length) {
+    return (repeatedLengthMask & (1L << length)) != 0;
   }
 
-  /** Returns whether a field begins with a digit, after a quote or a sign. */
+  private Verdict classifyRepetition(Header header, byte[] bytes, int start, int end) {
+    RepeatedHeader rule = header.rules().repeatedHeader();
+    if (rule == RepeatedHeader.KEEP) {
+      return Verdict.RECORD;
+    }
+    if (requireNonNull(headerPattern).matchesAnyOrder(bytes, start, end)) {
+      if (!headerPattern.matchesInOrder(bytes, start, end)) {
+        return Verdict.DIFFERENT_HEADER;
+      }
+      return rule == RepeatedHeader.SKIP ? Verdict.REPEATED_HEADER : Verdict.HEADER_OR_RECORD;
+    }
+    for (byte[] line : header.rules().repeatedTitles()) {
+      if (Arrays.equals(bytes, start, end, line, 0, line.length)) {
+        return Verdict.TITLE;
+      }
+    }
+    return Verdict.RECORD;
+  }
+
+  /** Classifies a line without a number, in a file whose records have one. */
+  private Verdict compareNames(Header header, byte[] line) {
+    char delimiter = layout.delimiter();
+    List<String> values =
+        normalizeNames(new SampleRow(line, delimiter, layout.createCsvParser(delimiter), 0).values);
+    boolean isHeaderValidRecord = header.rules().repeatedHeader() != RepeatedHeader.SKIP;
+    if (values.equals(normalizedNames)) {
+      return isHeaderValidRecord ? Verdict.RECORD : Verdict.REPEATED_HEADER;
+    }
+    return isOtherHeader(values, normalizedNames) ? Verdict.DIFFERENT_HEADER : Verdict.RECORD;
+  }
+
+  /** Returns whether at least half of a row's normalized values, or of the names, are in both. */
+  static boolean isOtherHeader(List<String> values, List<String> normalizedNames) {
+    long nameCount =
+        values.stream()
+            .distinct()
+            .filter(value -> !value.isEmpty() && normalizedNames.contains(value))
+            .count();
+    boolean hasOtherWidth = values.size() > 1 && values.size() != normalizedNames.size();
+    return (nameCount > 1 || hasOtherWidth)
+        && 2 * nameCount >= Math.min(values.size(), normalizedNames.size());
+  }
+
+  static List<String> normalizeNames(List<String> names) {
+    return names.stream().map(name -> ColumnNames.normalizeName(name.replace("\"", ""))).toList();
+  }
+
+  /** Returns whether a field from {@code start} on begins with a digit, after a quote or a sign. */
   private boolean hasNumber(byte[] bytes, int start, int end) {
     for (int index = start; index < end; index++) {
       byte value = bytes[index];
@@ -179,23 +222,32 @@ public final class RecordFilter {
         return true;
       }
       if (value != '"' && value != ' ' && value != '-') {
-        index = Bytes.findByte(bytes, index, end, (byte) delimiter);
+        index = Bytes.findByte(bytes, index, end, (byte) layout.delimiter());
       }
     }
     return false;
-  }
-
-  private static byte getFirstValueByte(byte[] bytes, int fieldStart) {
-    return bytes[fieldStart] == '"' ? bytes[fieldStart + 1] : bytes[fieldStart];
   }
 
   private static boolean isDigit(byte value) {
     return value >= '0' && value <= '9';
   }
 
-  private static TaskFailure createFailure(InputChunk chunk, int start, String problem) {
-    return StorageFailures.toTaskFailure(
-        new InvalidInputException(
-            chunk.path(), "the line at offset " + chunk.getOffset(start) + " " + problem));
+  private boolean isBlank(byte[] bytes, int start, int end) {
+    for (int index = start; index < end; index++) {
+      byte current = bytes[index];
+      if (current == '"'
+          && layout.isCsv()
+          && bytes[index + 1] == '"'
+          && isFieldEnd(bytes[index + 2])) {
+        index++;
+      } else if (current != ' ' && current != '\t' && current != layout.delimiter()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean isFieldEnd(byte value) {
+    return value == layout.delimiter() || value == '\r' || value == '\n';
   }
 }

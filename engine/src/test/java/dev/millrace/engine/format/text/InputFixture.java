@@ -3,7 +3,6 @@ package dev.millrace.engine.format.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.millrace.engine.input.RangeSequence;
 import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.InputTally;
 import dev.millrace.engine.program.JobSettings;
@@ -44,9 +43,8 @@ final class InputFixture {
         Syntax.LINES, List.of(), true, new JobSettings(Map.of()).withHeader(hasHeader));
   }
 
-  static RangeSequence<InputChunk> openReader(
-      Storage storage, InputSplit split, boolean hasHeader) {
-    return new RangeSequence<InputChunk>(
+  static SplitReader openReader(Storage storage, InputSplit split, boolean hasHeader) {
+    return new SplitReader(
         storage,
         split,
         Runnable::run,
@@ -69,7 +67,7 @@ final class InputFixture {
     for (long start = 0; start < file.length(); start += splitBytes) {
       InputSplit split = createSplit(file, start, Math.min(start + splitBytes, file.length()));
       try (var reader =
-          new RangeSequence<InputChunk>(
+          new SplitReader(
               STORAGE,
               split,
               Runnable::run,
@@ -81,10 +79,10 @@ final class InputFixture {
     return records;
   }
 
-  static List<InputRecord> readRecords(RangeSequence<InputChunk> reader, boolean recycle) {
+  static List<InputRecord> readRecords(SplitReader reader, boolean recycle) {
     List<InputRecord> records = new ArrayList<>();
     List<InputChunk> retained = new ArrayList<>();
-    for (InputChunk chunk = reader.readNext(); chunk != null; chunk = reader.readNext()) {
+    for (InputChunk chunk = reader.readChunk(); chunk != null; chunk = reader.readChunk()) {
       assertThat(chunk.bytes().length - chunk.end())
           .isGreaterThanOrEqualTo(InputChunk.PADDING_BYTES);
       if (recycle) {

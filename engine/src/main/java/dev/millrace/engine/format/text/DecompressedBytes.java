@@ -11,20 +11,19 @@ import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InputStreamReader;
-import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.Locale;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.regex.Pattern;
 import net.jpountz.lz4.LZ4FrameInputStream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.apache.commons.compress.compressors.snappy.FramedSnappyCompressorInputStream;
-import org.apache.commons.io.input.ReaderInputStream;
 
-/** Converts a file's stored bytes to UTF-8 lines that end with LF. */
-final class ContentStreams {
+/**
+ * The content of all members or frames of a compressed file. Truncation, a wrong checksum and
+ * trailing bytes are errors.
+ */
+final class DecompressedBytes extends BulkInputStream {
   /** The length of the prefix that {@link #detectCompression} needs. */
   static final int MAGIC_BYTES = 10;
 
@@ -38,23 +37,16 @@ final class ContentStreams {
           Compression.SNAPPY, SNAPPY_FRAME,
           Compression.LZ4, LZ4_FRAME);
 
-  private interface BulkReader {
-    int readBytes(byte[] bytes, int start, int length) throws IOException;
-  }
+  private final StoragePath path;
+  private final Compression compression;
+  private final InputStream decoder;
 
-  private ContentStreams() {}
-
-  /** Reads all members or frames. Truncation, a wrong checksum and trailing bytes are errors. */
-  static InputStream decompressStream(StoragePath path, Compression compression, InputStream stored)
+  DecompressedBytes(StoragePath path, Compression compression, InputStream stored)
       throws IOException {
-    String format = compression.name().toLowerCase(Locale.ROOT);
-    Function<Exception, String> describer =
-        error ->
-            error instanceof EOFException
-                ? "its " + format + " data is truncated"
-                : "it is not complete, valid " + format + " data (" + error.getMessage() + ")";
+    this.path = path;
+    this.compression = compression;
     try {
-      InputStream decoder =
+      decoder =
           switch (compression) {
             case NONE -> stored;
             case GZIP -> new GzipStream(stored);
@@ -64,36 +56,9 @@ final class ContentStreams {
             case SNAPPY -> openSnappy(new BufferedInputStream(stored));
             case LZ4 -> openLz4(new BufferedInputStream(stored));
           };
-      return translateErrors(path, decoder, describer);
     } catch (IOException | RuntimeException e) {
-      throw translateError(path, e, describer);
+      throw translateException(e);
     }
-  }
-
-  /** A byte sequence that {@code charset} lacks is an error. */
-  static InputStream transcodeStream(StoragePath path, Charset charset, InputStream source)
-      throws IOException {
-    var reader = new InputStreamReader(source, charset.newDecoder());
-    return translateErrors(
-        path,
-        ReaderInputStream.builder()
-            .setReader(reader)
-            .setCharsetEncoder(StandardCharsets.UTF_8.newEncoder())
-            .get(),
-        _ -> "it holds bytes that are not valid " + charset + "; check --encoding");
-  }
-
-  /** Replaces each CR by an LF, which changes no offset. */
-  static InputStream replaceCarriageReturns(InputStream source) {
-    return wrapStream(
-        source,
-        (bytes, start, length) -> {
-          int count = source.read(bytes, start, length);
-          for (int index = start; index < start + count; index++) {
-            bytes[index] = bytes[index] == '\r' ? (byte) '\n' : bytes[index];
-          }
-          return count;
-        });
   }
 
   /** Returns the compression whose magic number starts {@code prefix}. */
@@ -106,11 +71,25 @@ final class ContentStreams {
   }
 
   /** Returns the first bytes of {@code stream} without consuming them. */
-  private static byte[] peekPrefix(BufferedInputStream stream) throws IOException {
+  static byte[] peekPrefix(BufferedInputStream stream) throws IOException {
     stream.mark(MAGIC_BYTES);
     byte[] prefix = stream.readNBytes(MAGIC_BYTES);
     stream.reset();
     return prefix;
+  }
+
+  @Override
+  public int read(byte[] bytes, int start, int length) throws IOException {
+    try {
+      return decoder.read(bytes, start, length);
+    } catch (IOException | RuntimeException e) {
+      throw translateException(e);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    decoder.close();
   }
 
   private static InputStream openSnappy(BufferedInputStream stored) throws IOException {
@@ -133,38 +112,16 @@ final class ContentStreams {
     return magicNumber.matcher(new String(prefix, StandardCharsets.ISO_8859_1)).lookingAt();
   }
 
-  private static InputStream translateErrors(
-      StoragePath path, InputStream decoder, Function<Exception, String> describer) {
-    return wrapStream(
-        decoder,
-        (bytes, start, length) -> {
-          try {
-            return decoder.read(bytes, start, length);
-          } catch (IOException | RuntimeException e) {
-            throw translateError(path, e, describer);
-          }
-        });
-  }
-
-  /** Storage errors pass through a decoder; any other error is the data's. */
-  private static StorageException translateError(
-      StoragePath path, Exception error, Function<Exception, String> describer) {
-    return error instanceof StorageException storageError
-        ? storageError
-        : new InvalidInputException(path.toString(), describer.apply(error));
-  }
-
-  private static InputStream wrapStream(InputStream source, BulkReader reader) {
-    return new BulkInputStream() {
-      @Override
-      public int read(byte[] bytes, int start, int length) throws IOException {
-        return reader.readBytes(bytes, start, length);
-      }
-
-      @Override
-      public void close() throws IOException {
-        source.close();
-      }
-    };
+  /** Storage errors pass through the decoder; any other error is the data's. */
+  private StorageException translateException(Exception exception) {
+    if (exception instanceof StorageException storageException) {
+      return storageException;
+    }
+    String format = compression.name().toLowerCase(Locale.ROOT);
+    return new InvalidInputException(
+        path.toString(),
+        exception instanceof EOFException
+            ? "its " + format + " data is truncated"
+            : "it is not complete, valid " + format + " data (" + exception.getMessage() + ")");
   }
 }
