@@ -72,6 +72,17 @@ Eight emulated hosts of one slot on a loaded machine, with disks of 20 MiB/s and
 
 In the last run, six of the eight reducers had finished after 22.3 s. The one behind the slow link got its backup when a slot was free, at 21 s, and that took 11 s as a single writer.
 
+## A real power loss
+
+At a377bf8d, a job wrote 2.16 GB to 20 DataNodes with `dfs.datanode.synconclose=false`. Within 2 s of its commit, they, the NameNode and both coordinators lost power.
+An unsynced control file on the client's machine was gone afterwards. After the restart:
+
+- The job was `COMMITTED`, with 40 of 40 reducers.
+- Hadoop's client read all 9,132,432 rows without a checksum error. The length was the input's plus 17 bytes for each row's key. The rows were not compared with a reference.
+- Before each DataNode restarted, the finalized block files totalled 12.499 GB. Three replicas of the input and the output need 12.478 GB.
+
+This is one run, and no run without the writer's syncs was made for comparison.
+
 ## What it costs
 
 - The writer's link carries two replicas where a pipeline's carries one. When all hosts write, each link's total is unchanged. A single writer is limited to half of its link.
