@@ -75,10 +75,21 @@ final class SharedRunStore implements AutoCloseable {
     droppedPartitions.add(partition);
   }
 
-  /** Adds the queued runs if they fill a batch. Call it after {@link #enqueueRun}. */
+  /**
+   * Adds the queued runs if they fill a batch. Call it after {@link #enqueueRun}. The reducer may
+   * have consumed them and closed this store in between, which is no failure.
+   */
   void addFullBatch() {
-    if (queuedBytes.get() >= batchBytes * (lock.isLocked() ? MAX_QUEUED_BATCH_COUNT : 1)) {
-      updateRuns(() -> true);
+    if (queuedBytes.get() < batchBytes * (lock.isLocked() ? MAX_QUEUED_BATCH_COUNT : 1)) {
+      return;
+    }
+    lock.lock();
+    try {
+      if (!queue.isEmpty()) {
+        updateRuns(() -> true);
+      }
+    } finally {
+      lock.unlock();
     }
   }
 

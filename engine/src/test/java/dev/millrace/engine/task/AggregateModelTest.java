@@ -11,7 +11,10 @@ import dev.millrace.api.Min;
 import dev.millrace.api.Sum;
 import dev.millrace.engine.javajob.JavaProgramLoader;
 import dev.millrace.engine.program.JobProgram;
+import dev.millrace.engine.segment.ShuffleTotals;
 import dev.millrace.engine.task.TaskFixture.MapOutput;
+import dev.millrace.engine.task.TaskFixture.SingleReduce;
+import dev.millrace.engine.task.TaskResult.ReduceSummary;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -24,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
@@ -33,7 +37,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Compares folds in the hash table, in spills and in the reducer with plain Java arithmetic. */
 class AggregateModelTest {
-  private static final int MAP_COUNT = 3;
+
+  /** From this seed on, each map's sums of balances fit in 64 bits. */
+  private static final int FIRST_NARROW_SEED = 36;
 
   @TempDir Path directory;
 
@@ -96,14 +102,16 @@ class AggregateModelTest {
       generateSplit(seed, mapIndex, output::emit);
     }
 
-    /** The balances of a key cancel over all maps, while partial sums exceed 64 bits. */
+    /** The balances of a key cancel over three maps, while partial sums exceed 64 bits. */
     static void generateSplit(int seed, int mapIndex, BiConsumer<Integer, Totals> output) {
       var shared = new Random(seed);
       var random = new Random(31L * seed + mapIndex + 1);
       int keyCount = List.of(1, 20, 1500).get(seed % 3);
       for (int index = 0; index < 3000; index++) {
         int key = shared.nextInt(keyCount);
-        long balance = (shared.nextLong() >>> 1 >>> shared.nextInt(40)) * (mapIndex - 1);
+        long balance =
+            (shared.nextLong() >>> (seed < FIRST_NARROW_SEED ? 1 : 16) >>> shared.nextInt(40))
+                * (mapIndex % 3 - 1);
         BigDecimal amount = generateDecimal(random, seed / 3 % 6);
         Instant time = Instant.ofEpochSecond(random.nextInt(-2, 2), random.nextInt(3) * 1000L);
         double temperature = List.of(0.0, -0.0, Double.NaN, 1.5, -2.5).get(random.nextInt(5));
@@ -143,25 +151,55 @@ class AggregateModelTest {
   @MethodSource("listSeeds")
   void totalsEqualThoseOfPlainJava(int seed) throws IOException {
     var worker = new TaskFixture(directory, seed < 18 ? 64 << 10 : 8 << 20);
+    assertTotals(worker, seed, 3);
+  }
+
+  /** Segments arrive twice while the reducer waits, and exceed the smaller budgets. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void totalsOfManyMapsEqualThoseOfPlainJava(int seed) throws IOException {
+    var worker = new TaskFixture(directory, seed < 18 ? (128 << 10) << seed % 5 : 32 << 20);
+    worker.encoding = TaskFixture.listEncodings().get(seed % 5);
+    worker.verifiesPrefix = seed % 4 == 0;
+    assertTotals(worker, seed + FIRST_NARROW_SEED * (seed % 2), 9);
+  }
+
+  private void assertTotals(TaskFixture worker, int seed, int mapCount) throws IOException {
     var reference = new TaskFixture(directory, 1 << 20);
     Map<Integer, Totals> expected = new TreeMap<>();
     try (JobProgram program =
         JavaProgramLoader.copyProgram(RandomJob.class, Map.of("seed", "" + seed), directory)) {
       List<MapOutput> outputs = new ArrayList<>();
-      for (int mapIndex = 0; mapIndex < MAP_COUNT; mapIndex++) {
+      for (int mapIndex = 0; mapIndex < mapCount; mapIndex++) {
         outputs.add(worker.runMap(program, mapIndex));
         assertThat(outputs.getLast().summary().digest())
             .isEqualTo(reference.runMap(program, mapIndex).summary().digest());
         RandomJob.generateSplit(
             seed, mapIndex, (key, totals) -> expected.merge(key, totals, Totals::fold));
       }
-      worker.runReduce(program, 0, outputs);
+      SingleReduce reduce = worker.createReduce(program, 0, mapCount);
+      CompletableFuture<TaskResult> result = CompletableFuture.supplyAsync(reduce::run);
+      for (int mapIndex = mapCount - 1; mapIndex >= 0; mapIndex--) {
+        byte[] segment = outputs.get(mapIndex).readSegment(0);
+        assertThat(TaskFixture.deliverSegment(reduce, mapIndex, segment)).isTrue();
+        if (mapIndex > 0) {
+          assertThat(TaskFixture.deliverSegment(reduce, mapIndex, segment)).as("rerun").isFalse();
+        }
+      }
+      var summary = (ReduceSummary) result.join().summary();
+      assertThat(summary.consumed())
+          .isEqualTo(
+              outputs.stream()
+                  .map(output -> output.summary().produced())
+                  .reduce(ShuffleTotals.ZERO, ShuffleTotals::add));
     }
 
-    assertThat(Files.readAllLines(worker.directory.resolve("attempt-" + MAP_COUNT)))
+    assertThat(Files.readAllLines(worker.directory.resolve("attempt-" + mapCount)))
         .isEqualTo(
             expected.entrySet().stream()
                 .map(entry -> entry.getKey() + "\t" + entry.getValue().format())
                 .toList());
+    assertThat(worker.memory.getReservedBytes()).isZero();
+    assertThat(worker.listScratchFiles()).isEmpty();
   }
 }

@@ -1,0 +1,36 @@
+package dev.millrace.engine.merge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+
+import dev.millrace.engine.memory.TaskMemory;
+import dev.millrace.engine.program.TaskContext;
+import dev.millrace.engine.scratch.ScratchSpace;
+import dev.millrace.engine.segment.PartitionRange;
+import dev.millrace.engine.segment.SegmentEncoding;
+import dev.millrace.engine.segment.SegmentIdentity;
+import dev.millrace.engine.segment.SegmentSummary;
+import dev.millrace.engine.segment.ShuffleTotals;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SharedRunStoreTest {
+  /** The reducer can end between a transfer's {@code enqueueRun} and its {@code addFullBatch}. */
+  @Test
+  void addFullBatchSucceedsAfterCloseHasEmptiedTheQueue(@TempDir Path directory) {
+    var memory = new TaskMemory(1 << 20);
+    var scratch = new ScratchSpace(new TaskContext(0, 1, directory), Long.MAX_VALUE);
+    var runs =
+        new SharedRunStore(memory, scratch, SegmentEncoding.LOOPBACK, new PartitionRange(0, 1));
+    List<byte[]> pages = runs.acquirePages(memory.getPageBytes(), false);
+    var summary = new SegmentSummary(memory.getPageBytes(), 1, 0, ShuffleTotals.ZERO, 0);
+    runs.enqueueRun(new MemoryRun(new SegmentIdentity(0, 0), summary, pages, pages.size(), null));
+
+    runs.close();
+
+    assertThatNoException().isThrownBy(runs::addFullBatch);
+    assertThat(memory.getReservedBytes()).isZero();
+  }
+}
