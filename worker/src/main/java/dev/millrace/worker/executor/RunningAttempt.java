@@ -51,6 +51,7 @@ final class RunningAttempt {
   private volatile @Nullable PartitionFetcher fetcher;
 
   private volatile @Nullable ComputeTimer computeTimer;
+  private volatile String replacementReason = "";
   private volatile boolean cancelled;
   private volatile State state = State.WAITING;
 
@@ -99,8 +100,12 @@ final class RunningAttempt {
     return created.compute();
   }
 
-  /** Reports the outcome of {@code sync} from another thread, which a cancellation abandons. */
-  synchronized void startSync(Supplier<ExecutorReport.Builder> sync) {
+  /**
+   * Reports the outcome of {@code sync} from another thread. A cancellation abandons that outcome,
+   * and reports {@code replacementReason} in its place.
+   */
+  synchronized void startSync(String replacementReason, Supplier<ExecutorReport.Builder> sync) {
+    this.replacementReason = replacementReason;
     Objects.requireNonNull(computeTimer).stop();
     Thread.ofPlatform().daemon().name("sync").start(() -> reportOutcome(sync.get()));
     if (state == State.COMPUTING) {
@@ -195,7 +200,10 @@ final class RunningAttempt {
 
   private void abandonSyncIfCancelled() {
     if (cancelled && state == State.SYNCING) {
-      sendOutcome(ExecutorReport.newBuilder().setFailure(Failures.CANCELLED));
+      sendOutcome(
+          ExecutorReport.newBuilder()
+              .setFailure(Failures.CANCELLED)
+              .setReplacementReason(replacementReason));
     }
   }
 

@@ -279,7 +279,7 @@ final class TaskThread {
     if (result == null || outcome.hasFailure()) {
       member.reportOutcome(outcome);
     } else if (result.needsSync()) {
-      member.startSync(() -> finishResult(result, outcome));
+      member.startSync(outcome.getReplacementReason(), () -> finishResult(result, outcome));
     } else {
       member.reportOutcome(finishResult(result, outcome));
     }
