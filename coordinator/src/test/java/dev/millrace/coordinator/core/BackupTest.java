@@ -155,6 +155,21 @@ class BackupTest {
   }
 
   @Test
+  void aFrozenGroupIsRacedOnTheOnlyWorker() {
+    ModelCluster small = new ModelCluster(CoreConfig.DEFAULT, 1);
+    small.addWorkers(1, 2);
+    ModelJob grouped = new ModelJob("grouped", 1, 24);
+    grouped.reduceCpuMillis = 100;
+    small.scheduleAction(1_500, small.workers.getFirst()::freezeExecutor);
+
+    JobStatus status = small.runJob(grouped);
+
+    // The map takes 1 s, and the reducers take at most 2.4 s on the remaining slot.
+    assertThat(status.summary().elapsedMillis()).isLessThan(4_200);
+    assertThat(status.attempts().backupsWon()).isGreaterThan(1);
+  }
+
+  @Test
   void aMapThatIsQueuedBehindAFrozenExecutorGetsABackup() {
     ModelJob background = new ModelJob("background", 1_000, 0);
     background.request.setPriority(1);

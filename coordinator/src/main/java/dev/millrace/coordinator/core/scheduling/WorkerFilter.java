@@ -88,11 +88,12 @@ final class WorkerFilter {
   boolean allowsTask(Task task, Worker worker) {
     boolean isSecondAttempt = task.getNextReason() == AttemptReason.VERIFICATION;
     for (Attempt attempt : task.getRunning()) {
-      // Only a frozen executor can be raced on its own worker.
+      // Only a frozen executor can be raced on its own worker. Waiting members have no reports.
       if (attempt.getWorker().equals(worker)
           && !isSecondAttempt
           && (cluster.getHealthyWorkerCount() > 1
-              || attempt.getProgress().getSilentMillis() == 0)) {
+              || attempt.getGroupMembers().stream()
+                  .allMatch(member -> member.getProgress().getSilentMillis() == 0))) {
         return false;
       }
     }
