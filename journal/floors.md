@@ -122,3 +122,28 @@ The same VM, with 2 s of steal and the commit's own examples. DuckDB now writes 
 |---|---|---|---|
 | `rollup` | [4.67 1.37] 1.17 1.11 1.12 (15.3) | [9.33 5.27] 4.56 4.57 4.75 (60.1) | [3.81 2.53] 2.10 2.10 2.11 (29.0) |
 | `parquet --files 32` | [4.00 0.995] 0.867 0.862 0.826 (11.5) | [9.97 2.71] 2.48 2.54 2.31 (31.5) | [0.811 0.643] 0.645 0.678 0.664 (8.9) |
+
+## Small jobs and many tasks again: a377bf8d
+
+An 8-core VM, `bench/run compare ... --cores 8 --peers none`, with 0.1.0's examples on every side. Median seconds, and CPU seconds in parentheses.
+
+| Workload | 0.1.0 | 0.2.0 | a377bf8d |
+|---|---|---|---|
+| `many_tasks`, two alternating passes with 39 s of steal in all | 10.9 (70.5), 11.1 (67.2) | | 10.2 (72.8), 10.9 (72.8) |
+| `tiny`, nine jobs, the last of three passes | 0.167 | 0.165 | 0.190 |
+| `tiny_cli`, the same | 1.06 | 1.19 | 1.17 |
+
+Steal made the first pass of the small jobs three times as slow, so their rows cannot resolve 10%. A series of `plain`, `strings` and `cold` had 809 s of steal, and is void.
+On a shared machine with a load average near 5, seven alternating 1 MB jobs on long-running clusters took 28 ms in 0.1.0's coordinator and 31 ms in a377bf8d's, which includes two verifications. The
+commands took 0.81 and 0.82 s.
+
+The miss of `many_tasks` on 16 cores did not appear on eight, and is not fixed. The maps still end later, at 9.0 s against 6.1 s. With 2,688 maps, merging takes the daemon 1.2 to 1.4 CPU s, where
+0.1.0 spent 2.9 s on serving and fetching. A profile of 16,500 samples of the daemon and its executors also shows costs that 0.1.0 lacks: renaming each output 477, reading `schedstat` 312, and
+`WriteBehind`'s listings 101.
+
+| Tried and dropped | Result |
+|---|---|
+| Initializing javac and Jackson on other threads while picocli builds its parser | 2% to 6% less time in the client, for 20% more CPU time. No gain on two cores |
+| Queueing a batch of disk actions without waiting for each | 0.17 to 0.11 CPU s in the disk threads, of 13 s for the job |
+
+Creating `TextComparisonCheck` takes 60 of the client's 1,617 wall-clock samples, perhaps for work that javac would do later, and running it takes 4.

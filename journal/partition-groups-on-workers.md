@@ -85,3 +85,21 @@ d21bfe9, with equal outputs and no executor replaced. That is one run each on a 
 | A detached executor keeps its slot | 1 | `NO_IDLE_SLOT` |
 | One cancelled member detaches its group | 1 | `MEMORY_IS_BOUNDED` |
 | A cancelled member is sent to the next executor | 11 | `CANCELLATION_IS_FINAL` |
+
+## Frozen executors and paused DataNodes on a local cluster
+
+A task sent SIGSTOP to its own executor. Seconds from submission to commit at a377bf8d, one run each on a shared machine, with equal outputs.
+
+| Frozen | Three workers of one slot: healthy, frozen | One worker of two slots |
+|---|---|---|
+| The only map | 0.25, 0.60 | 0.20, 1.28 |
+| The only reducer | 0.25, 0.80 | 0.20, 1.40 |
+| One of 200 short maps | 0.73, 1.15 | 0.93, 1.48 |
+| One of 24 reducers | 0.17, 0.67 | 0.45, **11.4** |
+
+A backup may share a worker only with a silent attempt, and the coordinator ignores the reports of waiting members, so those were never silent. Any member's silence now counts.
+The last case then took 0.97 and 1.66 s, against 0.15 s.
+
+With one of four DataNodes paused before its submission, a rollup of 400 MB took 0.65 to 0.71 s in six runs, against 0.26 to 0.37 s. A pause in mid-block was not timed.
+
+Reading the executor found that cancelling a syncing member discarded its request for replacement, so the executor ran one more task. The report of the cancellation now carries the request.
