@@ -101,7 +101,7 @@ On 20 machines with heavy CPU steal, the healthy rollup with `String`s ran alone
 
 | Rule | Decision |
 |---|---|
-| Equal waves | Deleted. The model's gain of 1.3 s did not appear on machines. Its test of 16 blocks now takes 1.402 times the disk limit, so its bound went from 1.4 to 1.41 |
+| Equal waves | Deleted. The model's gain of 1.3 s did not appear on machines. Its test of 16 blocks then took 1.402 times the disk limit. [A smaller rule](last-wave.md) restored the bound of 1.4 |
 | Early maps on a slow sender; reading a slow local disk to detect its recovery | Deleted, on the model's evidence alone |
 | Long queues; waiting for a local slot | Kept: together 1 to 2 s on machines |
 | Slow workers in a first wave | Kept. Without it, the job after a worker's recovery takes 4.2 s instead of under 2.5 s (`BackupTest`) |

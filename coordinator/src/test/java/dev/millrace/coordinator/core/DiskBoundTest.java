@@ -31,7 +31,7 @@ class DiskBoundTest {
   private final ModelCluster cluster = model.cluster;
 
   @ParameterizedTest
-  @CsvSource({"1, 1.15", "4, 1.25", "16, 1.41"})
+  @CsvSource({"1, 1.15", "4, 1.25", "16, 1.4"})
   void aHealthyRollupStaysNearTheDiskLimitAndRepeatsNothing(
       int blocksPerSplit, double limitFactor) {
     ModelJob job = model.createRollup("job", blocksPerSplit);

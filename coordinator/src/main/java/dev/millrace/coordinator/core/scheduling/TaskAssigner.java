@@ -32,6 +32,9 @@ final class TaskAssigner {
   /** A slot gets its next map this long before its current one is expected to end. */
   private static final long SEND_AHEAD_MILLIS = 250;
 
+  /** The heartbeats show within this time whether new maps saturate the disks. */
+  private static final long DISK_LOAD_DELAY_MILLIS = 2_000;
+
   private final LogicalClock clock;
   private final Cluster cluster;
   private final HostEstimator estimator;
@@ -118,10 +121,7 @@ final class TaskAssigner {
 
   private boolean tryStartAttempt(JobQueue.Entry entry, boolean isFirstInLine) {
     Job job = entry.job();
-    if (!entry.isRunnable()
-        && job.isOutputMissing()
-        && queue.countWaitingReducers() + 1
-            > MAX_WAITING_REDUCER_SLOT_FRACTION * cluster.getSlotCount()) {
+    if (exceedsWaitingReducerLimit(entry) || isFirstWaveFull(job.getMaps())) {
       entry.state().restartBlockedTimer(clock.getActiveMillis());
       return false;
     }
@@ -158,6 +158,35 @@ final class TaskAssigner {
       entry.state().restartBlockedTimer(clock.getActiveMillis());
     }
     return match != null;
+  }
+
+  private boolean exceedsWaitingReducerLimit(JobQueue.Entry entry) {
+    return !entry.isRunnable()
+        && entry.job().isOutputMissing()
+        && queue.countWaitingReducers() + 1
+            > MAX_WAITING_REDUCER_SLOT_FRACTION * cluster.getSlotCount();
+  }
+
+  /**
+   * A last wave on under half of the slots would leave the disks idle for the duration of a map.
+   * The half wave therefore runs first, if it saturates the disks and no other job would fill it.
+   */
+  private boolean isFirstWaveFull(Stage maps) {
+    int slotCount = cluster.getHealthySlotCount();
+    if (maps.getWinners().getWinnerCount() > 0 || 2 * maps.getRunningCount() <= slotCount) {
+      return false;
+    }
+    Attempt oldest = maps.getRunning().getFirst();
+    Job job = maps.getJob();
+    // The oldest map has the largest split.
+    long mapCount =
+        job.getLedger().getPlannedInputBytes() / Math.max(1, oldest.getTask().getInputBytes());
+    return mapCount > slotCount
+        && 2 * mapCount <= 3L * slotCount
+        && job.getInput().getBlocks(oldest.getTask()).size() > 1
+        && (cluster.areDisksSaturated()
+            || clock.getActiveMillis() - oldest.getStartMillis() < DISK_LOAD_DELAY_MILLIS)
+        && graph.listJobs().size() == 1;
   }
 
   private Placement createPlacement(JobQueue.Entry entry, boolean isRelaxed) {
