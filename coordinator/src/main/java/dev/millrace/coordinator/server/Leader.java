@@ -117,7 +117,7 @@ final class Leader implements AutoCloseable {
    * Starts the leader's threads, and returns false when leadership is lost or true after a hang.
    */
   boolean leadCluster(BooleanSupplier isolated) throws InterruptedException {
-    Thread.ofPlatform().daemon().name("log-writer").start(() -> writeLog(isolated));
+    storageThreads.execute(() -> writeLog(isolated));
     taskLogThread.start();
     eventLoopThread.start();
     try {
@@ -310,7 +310,7 @@ final class Leader implements AutoCloseable {
     messagePermits.release(Integer.MAX_VALUE / 2);
     replies.values().forEach(reply -> reply.completeExceptionally(new NotLeaderException(null)));
     try {
-      // A process that stops right after a job would otherwise leave its staging directory behind.
+      // Lets the last batch of the log end, and the deletion of a finished job's staging directory.
       storageThreads.awaitTermination(1, TimeUnit.SECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
@@ -381,6 +381,7 @@ final class Leader implements AutoCloseable {
   }
 
   private void writeLog(BooleanSupplier isolated) {
+    Thread.currentThread().setName("log-writer");
     try {
       log.writeBatches(isolated);
     } catch (LeadershipLostException | InterruptedException e) {
