@@ -89,3 +89,77 @@ One vectorized search of each block replaced that test. On one core beside the `
 The rules for undecided input were timed over 1.4 million rows of TSV with a header, before and after: 109 and 119 against 119 and 113 by index, and 133 and 132 against 153 and 134 with an input record.
 A profile of the input record shows no single cause for its 10%: `FieldCursor.getText` has 8% of the samples, which `Line` also spends on finding a field, `trim` 1.4%, and the generated factory with `getChild` 2.3%.
 It also counts each line's fields and searches each block for quotes, which reading by index omits.
+
+## Second pass: no file names, and fewer paths
+
+This replaces the rules above that use the name `part-NNNNN`.
+
+### Our own files
+
+| Evidence that `"a\\b"` has two backslashes | Result |
+|---|---|
+| The file's name | Removed: a renamed Spark file was misread, and our renamed file was refused |
+| None: RFC 4180 by default | Rejected: it misreads Spark's files without a message |
+| Needless quotes in the record itself | Rejected: Spark's `quoteAll` writes them too, and a row may have no other field |
+| Always a byte order mark, or always a quoted name | Rejected: it changes the first line of ordinary outputs |
+| Only the first name quoted, in a file that needs it | Built and removed. `getmerge` of a plain part and such a part leaves `"query",country` below `query,country`, which is a valid record. With one column it also looks like `quoteAll` |
+| **A byte order mark, in a file that needs it** | Chosen. Readers remove it from any line, so a merged header still equals the first. DuckDB, pyarrow and pandas ignore it |
+
+CSV with a header now holds its rows until the file ends, as TSV did. Headerless CSV and files of 0.2.0 have no mark, so such a field is refused with the option's name.
+
+A row of only delimiters, for a Python job whose columns have no types:
+
+| Option | Result |
+|---|---|
+| A record only in `part-NNNNN` | Removed: a renamed file, and any file from pandas, lost its rows of nulls |
+| A record only below a marked header | Built and removed: files of 0.2.0 lost theirs |
+| Always a record | `int(None)` fails on a spreadsheet's padding |
+| **A record unless `map` raises** | Chosen. Such a job has no other declaration of what is valid. Unlike a header, a row of nulls that `map` accepts is data by the contract, and an all-`Optional` Java job gets it too |
+
+### Later headers
+
+A checksum that matched the names in any order, case, quoting and padding was built and removed. It failed jobs at `QUERY,COUNTRY`, which is a valid record and not equal to the header.
+It also replaced the mask of lengths by a test for a digit, which took a repeated header with the name `2nd` for a record. TSV needs its quoted first name, so there that spelling counts as equal.
+
+A header that renames a column, in a table without numbers, stays a record. It is valid, and neither above the header nor equal to it, so the contract leaves no choice.
+
+### `123.0` as text
+
+It stays `123.0`. A cell has no type, and Millrace writes the texts `1.0` and `1` without quotes and must read them back as two values. Declared as `long`, both are one key.
+
+| Option | Why not |
+|---|---|
+| Drop `.0` in a column whose first rows all have it | Changes a column of versions |
+| Refuse such a column | Refuses ordinary files, including ours |
+| Fail if one file has only `N.0` and another only `N` | Two part files of one output can differ so; and it misses concatenated files |
+
+### Missing columns on HDFS
+
+The client's check was extended to HDFS, 64 files at a time, and not kept. On an idle machine of 8 cores, `run --detach` took 2.38, 1.60 and 1.53 s against 1.45, 0.94 and 0.94 s,
+so every typed job would pay 0.6 s for starting the HDFS client. Its system test failed, and the cause was not found. The gap to the contract remains.
+
+### Size
+
+| Lines | 0.2.0 | Before | Now |
+|---|---|---|---|
+| `format.text` with `TextLayout` and `Syntax`; in 0.2.0 `layout`, `line` and the text classes of `input` | 4,069 | 4,767 | 4,184 |
+| With the CSV parser of `api`, and `TextFormats` | 4,493 | 5,071 | 4,488 |
+
+Typed rows now read the block that `Line` reads, one function decides the quoting, and one class wraps the decoding streams. The separate index for jobs that read no field is gone; its cost was not measured.
+
+### Speed and variants
+
+On a VM of 8 cores, with the readers of dad9ce38. `bench/run program --passes 9` over 1.15 million events, four processes at a time, median CPU milliseconds of three alternating runs:
+
+| Job | 0.2.0 | a377bf8d | Now |
+|---|---|---|---|
+| `Line` by index, TSV with a header | 272, 266, 267 | 217, 195, 237 | 221, 228, 222 |
+| The same `map` with an input record | 275, 294, 213 | 225, 239, 246 | 232, 224, 193 |
+| `BillingRollupTyped`, which parses an `Instant`, TSV | 276, 337, 318 | 242, 202, 260 | 241, 275, 227 |
+| The same, CSV | 372, 348, 322 | 347, 247, 284 | 340, 373, 284 |
+| The same, JSON | 780, 698, 643 | 734, 726, 634 | 715, 760, 689 |
+
+No difference between the last two columns exceeds the noise. `bench/run compare csv json --cores 8 --size 2g --files 16`, medians of two alternating series: CSV took 0.75 and 0.84 s
+against 1.04 and 0.82 s in 0.2.0, and JSON 1.39 and 1.18 s against 1.40 and 1.24 s. JSON is the slowest format; its profile is led by `parseCompactMembers`, `SeparatorIndex.build` and the matching of names.
+
+Of 246 generated variants of four inputs, 174 gave the clean result, 62 were refused, 7 had no rows and 3 had a refused reference file. None gave a wrong result.

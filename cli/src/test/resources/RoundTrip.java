@@ -112,6 +112,7 @@ public class RoundTrip {
             "{",
             "NULL",
             "\\N",
+            "\\\\,",
             "1.0",
             "é",
             "😀",

@@ -29,4 +29,9 @@ record BatchPrefix(RowBatch batch, int rowCount) implements RowBatch {
   public byte[] formatRecord(int row) {
     return batch.formatRecord(row);
   }
+
+  @Override
+  public boolean isBlank(int row) {
+    return batch.isBlank(row);
+  }
 }

@@ -2,6 +2,7 @@ package dev.millrace.cli.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,7 +20,6 @@ class RoundTripTest extends LocalRunFixture {
   @ParameterizedTest
   @ValueSource(strings = {"AllTypes", "TwoTexts", "OneOptionalText", "OneText", "OneNumber"})
   void everyFormatReadsBackEqual(String shape) throws IOException {
-
     String expected = writeSeeds(shape);
     for (String format : List.of("tsv", "csv", "json", "parquet")) {
       Path table = directory.resolve(format);
@@ -32,6 +32,9 @@ class RoundTripTest extends LocalRunFixture {
       Outcome write =
           runCommand(arguments, "--class=Write" + shape, "--input", input, "--output", table);
       assertThat(write.exitCode()).as(write.stderr()).isZero();
+      for (File file : FileUtils.listFiles(table.toFile(), null, false)) {
+        Files.move(file.toPath(), table.resolve("renamed-" + file.getName()));
+      }
       Outcome read =
           runCommand(
               List.of("run", JOBS, "--sequential"),

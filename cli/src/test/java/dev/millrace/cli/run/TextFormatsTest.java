@@ -92,6 +92,20 @@ class TextFormatsTest extends LocalRunFixture {
   }
 
   @Test
+  void blankRowIsARecordWithoutTypesUnlessMapRaises() throws IOException {
+    writeInput("renamed.csv", "site,cost\na,1\n,\n");
+    String job = "INPUT_COLUMNS = ['cost']\ndef map(row):\n    yield from [('x', 1)] * 600\n";
+    assertThat(String.join("", computeParts(writeFile("count.py", job), "--reducers=0")))
+        .isEqualTo("x\t1\n".repeat(1200));
+
+    Path parsingJob = writeFile("parse.py", job + "    int(row['cost'])\n");
+    assertThat(String.join("", computeParts(parsingJob, "--reducers=0")))
+        .isEqualTo("x\t1\n".repeat(600));
+    writeInput("renamed.csv", "site,cost\na,1\nb,\n");
+    assertThat(captureError(1, parsingJob, "--reducers=0")).contains("Bad record", "offset 14");
+  }
+
+  @Test
   void laterQuotedFieldOfTsvIsABadRecordInEveryKindOfJob() throws IOException {
     writeInput("a.tsv", "site_name\tcost\n" + "é\t1\n".repeat(5000) + "\"é\"\t1\n");
     for (Path job : writeJobs()) {

@@ -2,7 +2,7 @@ package dev.millrace.engine.format;
 
 import dev.millrace.engine.format.parquet.ParquetReader;
 import dev.millrace.engine.format.text.RangeReader;
-import dev.millrace.engine.format.text.SplitReader;
+import dev.millrace.engine.format.text.TextOptions;
 import dev.millrace.engine.format.text.TextRows;
 import dev.millrace.engine.input.RangeSequence;
 import dev.millrace.engine.input.RangeSource;
@@ -29,7 +29,7 @@ public final class SplitInput implements InputSource, AutoCloseable {
   private final InputSplit split;
   private final JobSettings settings;
   private final Executor lastCheckExecutor;
-  private final SplitReader lines;
+  private final RangeSequence<InputChunk> lines;
   private final InputTally tally = new InputTally();
   private @Nullable ColumnEvidence evidence;
   private volatile @Nullable RangeSequence<RowBatch> batches;
@@ -47,18 +47,18 @@ public final class SplitInput implements InputSource, AutoCloseable {
     this.settings = settings;
     this.lastCheckExecutor = lastCheckExecutor;
     lines =
-        new SplitReader(
+        new RangeSequence<>(
             storage,
             split,
             lastCheckExecutor,
             range ->
-                RangeReader.open(
+                new RangeReader(
                     storage, range, TextFormats.getLineOptions(range.file(), settings), tally));
   }
 
   @Override
   public @Nullable InputChunk readChunk() {
-    return lines.readChunk();
+    return lines.readNext();
   }
 
   @Override
@@ -137,7 +137,8 @@ public final class SplitInput implements InputSource, AutoCloseable {
     if (format == InputFormat.PARQUET) {
       return ParquetReader.open(storage, range, projection);
     }
-    return TextRows.open(
-        storage, range, TextFormats.getRowOptions(format, settings, projection), projection, tally);
+    TextOptions options = TextFormats.getRowOptions(format, settings, projection);
+    return new TextRows(
+        new RangeReader(storage, range, options, tally), range.file().path(), projection);
   }
 }

@@ -60,9 +60,11 @@ public final class RangeSequence<T> implements AutoCloseable {
     return null;
   }
 
-  /** Returns the reader of the range that supplied the latest records. */
-  public @Nullable RangeSource<T> getCurrentSource() {
-    return rangeReader;
+  /** See {@link RangeSource#recycle}. */
+  public void recycle(T records) {
+    if (rangeReader != null) {
+      rangeReader.recycle(records);
+    }
   }
 
   /**

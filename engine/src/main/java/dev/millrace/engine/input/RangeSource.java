@@ -14,6 +14,9 @@ public interface RangeSource<T> extends Closeable {
   /** Returns the next records, or null at the end of the range. */
   @Nullable T readNext() throws IOException;
 
+  /** Allows the memory of the latest {@code records} to be overwritten. */
+  default void recycle(T records) {}
+
   /** Returns how much of the range is done, in stored bytes: its length at the end. */
   long getProcessedBytes();
 }

@@ -24,14 +24,12 @@ public final class JitOptions {
         "-XX:CompileCommand=inline,dev.millrace.engine.table.TextColumn::get*",
         "-XX:CompileCommand=inline,dev.millrace.engine.format.text.CellColumn::getText",
         "-XX:CompileCommand=inline,dev.millrace.engine.format.text.JsonColumn::getText",
-        "-XX:CompileCommand=inline,dev.millrace.engine.format.text.FieldCursor::getText",
+        "-XX:CompileCommand=inline,dev.millrace.engine.format.text.LineBlock::getCell*",
         // These run once for each block or on slow paths. Inlining would only compile them again
         // for each caller and each job.
         "-XX:CompileCommand=dontinline,dev.millrace.engine.format.text.ByteMatcher::*Words",
         "-XX:CompileCommand=dontinline,dev.millrace.engine.format.text.LineScanner::*",
         "-XX:CompileCommand=dontinline,dev.millrace.engine.format.text.SeparatorIndex::*",
-        "-XX:CompileCommand=dontinline,dev.millrace.engine.format.text.LineBlock::scan*",
-        "-XX:CompileCommand=dontinline,dev.millrace.engine.format.text.FieldCursor::scanLine",
-        "-XX:CompileCommand=dontinline,dev.millrace.engine.format.text.JsonLineColumn::checkRecord");
+        "-XX:CompileCommand=dontinline,dev.millrace.engine.format.text.LineBlock::scan*");
   }
 }

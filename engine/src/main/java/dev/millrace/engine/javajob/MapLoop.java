@@ -56,7 +56,7 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
     StageCode stageCode = instance.code.stageCode;
     this.inputBinding = sourceStage == null ? stageCode.bindFiles(isRightSource) : null;
     this.results = sourceStage == null ? null : stageCode.createRows(isRightSource, sourceStage);
-    this.scanner = new LineScanner(input, !instance.code.mayRetainViews);
+    this.scanner = new LineScanner(!instance.code.mayRetainViews);
     this.sink = sink;
     this.keyCodec = instance.code.keyCodec;
     this.valueCodec =
@@ -76,7 +76,8 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
         context.reportProgress();
       }
     } else if (inputBinding == null) {
-      for (LineBlock block = scanner.readBlock(); block != null; block = scanner.readBlock()) {
+      LineBlock block;
+      while ((block = scanner.readBlock(input::readChunk, input::recycle)) != null) {
         context.checkCancelled();
         mapBlock(block);
         context.reportProgress();

@@ -1,5 +1,7 @@
 package dev.millrace.engine.program;
 
+import java.util.Arrays;
+
 /**
  * Whole lines of one file, after its header. The chunk starts and ends between two records. Every
  * line ends with LF; the reader appends one to a last line that lacks it. {@code LineCursor} finds
@@ -22,10 +24,14 @@ public record InputChunk(
     long fileOffset,
     TextLayout layout,
     InputTally tally) {
-  /**
-   * Programs are fastest when {@code bytes} extends this far past {@code end}, with any content.
-   */
+  /** {@code bytes} extends at least this far past {@code end}, with any content. */
   public static final int PADDING_BYTES = 64;
+
+  public InputChunk {
+    if (bytes.length < end + PADDING_BYTES) {
+      bytes = Arrays.copyOf(bytes, end + PADDING_BYTES);
+    }
+  }
 
   /** Returns the file offset of {@code bytes[index]}. */
   public long getOffset(int index) {

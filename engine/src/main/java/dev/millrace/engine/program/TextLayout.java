@@ -36,7 +36,11 @@ public record TextLayout(
      */
     DOUBLE_OR_BACKSLASH,
     /** Neither an option nor the first rows say, so a quoted field is an error. */
-    UNKNOWN
+    UNKNOWN;
+
+    public boolean opensField() {
+      return this != NONE && this != UNKNOWN;
+    }
   }
 
   /** The character before a number's fraction. */
@@ -50,9 +54,7 @@ public record TextLayout(
   /** What a later line that equals the header is. */
   public enum RepeatedHeader {
     SKIP,
-    KEEP,
-    /** It is also a valid record, so it fails the job. */
-    UNKNOWN
+    KEEP
   }
 
   /**
@@ -61,7 +63,14 @@ public record TextLayout(
    * @param line the names as the file's delimiter separates them
    * @param endOffset the offset of the next line
    * @param titleLines the lines above it
+   * @param repeatedTitles those that cannot be records, which concatenation repeats
    * @param isPadded whether spaces around a CSV field are not part of it
+   * @param repetition the value of {@code --repeated-header}
+   * @param isValidRecord whether the names are also a valid record for the job
+   * @param keepsBlankRows whether a row of the header's width without a value is a record
+   * @param keepsEmptyLines whether an empty line is a null in the file's only column
+   * @param isDirective whether it is {@code #Fields:}, so that no record starts with {@code #}
+   * @param numericColumnIndex a column with numbers in most of the first rows, or -1
    */
   @SuppressWarnings("ArrayRecordComponent") // Never modified or compared.
   public record Header(
@@ -69,26 +78,14 @@ public record TextLayout(
       List<String> names,
       long endOffset,
       List<byte[]> titleLines,
+      List<byte[]> repeatedTitles,
       boolean isPadded,
       DecimalSeparator decimalSeparator,
-      LineRules rules) {}
-
-  /**
-   * Which of the lines below a header are records.
-   *
-   * @param repeatedTitles the title lines that cannot be records, which concatenation repeats
-   * @param keepsBlankRows whether a row of the header's width without a value is a record
-   * @param keepsEmptyLines whether an empty line is a null in the file's only column
-   * @param hasDirectives whether the header is a {@code #Fields:} directive, so that no line that
-   *     starts with {@code #} is a record
-   * @param numericColumnIndex a column with numbers in most of the first rows, or -1
-   */
-  public record LineRules(
-      RepeatedHeader repeatedHeader,
-      List<byte[]> repeatedTitles,
+      @Nullable RepeatedHeader repetition,
+      boolean isValidRecord,
       boolean keepsBlankRows,
       boolean keepsEmptyLines,
-      boolean hasDirectives,
+      boolean isDirective,
       int numericColumnIndex) {}
 
   /** Returns the layout of lines that only the job interprets. */
@@ -102,13 +99,6 @@ public record TextLayout(
 
   public boolean isCsv() {
     return syntax == Syntax.CSV;
-  }
-
-  /**
-   * Returns whether only the first rows, and no option or suffix, say that each line is a record.
-   */
-  public boolean isUndeclaredLines() {
-    return syntax == Syntax.LINES && quoting == Quoting.UNKNOWN;
   }
 
   public boolean isPadded() {
@@ -125,15 +115,7 @@ public record TextLayout(
     return header == null ? 0 : header.endOffset();
   }
 
-  /**
-   * Returns whether a job may parse a record as CSV with {@code fieldDelimiter}. Otherwise the
-   * record may be one line of several that belong together.
-   */
-  public boolean allowsCsv(char fieldDelimiter) {
-    return allowsAnyCsv() || (syntax != Syntax.LINES && fieldDelimiter == delimiter);
-  }
-
-  /** Returns whether {@link #allowsCsv} holds for every delimiter. */
+  /** Returns whether no record can be one line of several, whatever delimiter a job chooses. */
   public boolean allowsAnyCsv() {
     return quoting == Quoting.NONE || getColumnCount() == 1;
   }

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.millrace.engine.codec.TableSink;
 import dev.millrace.engine.pipe.ByteBlock;
 import dev.millrace.engine.pipe.PipeProtocol;
+import dev.millrace.engine.program.InputTally;
+import dev.millrace.engine.program.InputTally.SkipReason;
 import dev.millrace.engine.program.JobParameters;
 import dev.millrace.engine.program.RecordBatch;
 import dev.millrace.engine.program.RecordSink;
@@ -17,6 +19,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Decodes the frames that one task's Python process writes. */
 final class FrameReader implements PipeProtocol.Consumer {
@@ -34,6 +37,7 @@ final class FrameReader implements PipeProtocol.Consumer {
   private int[] partStarts = {};
 
   private boolean done;
+  private long blankRowCount;
 
   FrameReader(TaskContext context, JobParameters parameters, RecordSink records) {
     this(context, parameters, records, (_, _, _, _) -> {}, List.of());
@@ -74,6 +78,12 @@ final class FrameReader implements PipeProtocol.Consumer {
     if (!done) {
       throw createFailure("The Python job exited before its task was complete");
     }
+  }
+
+  /** Counts the blank rows that {@code map} rejected as skipped lines, after the process ended. */
+  void countBlankRows(InputTally tally) {
+    context.addInputRecords(-blankRowCount);
+    LongStream.range(0, blankRowCount).forEach(_ -> tally.addSkippedLine(SkipReason.BLANK_ROW));
   }
 
   /** Returns false if the frame at {@code frameStart} has not arrived completely. */
@@ -127,6 +137,7 @@ final class FrameReader implements PipeProtocol.Consumer {
         byte[] line = Arrays.copyOfRange(bytes, partStarts[2], partStarts[3]);
         checkFrame(context.getBadRecords().trySkipRecord(getText(0), getLong(1), line, getText(3)));
       }
+      case FrameType.BLANK_ROW -> blankRowCount++;
       case FrameType.COUNTER -> {
         checkFrame(partCount == 2);
         context.getCounters().addToCounter(getText(0), getLong(1));

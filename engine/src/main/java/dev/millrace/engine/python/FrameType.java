@@ -29,6 +29,9 @@ final class FrameType {
   /** From Python: URI, 64-bit offset, line and reason. */
   static final byte BAD_RECORD = 'B';
 
+  /** From Python, without parts: {@code map} raised for a blank row, which is thus no record. */
+  static final byte BLANK_ROW = 'S';
+
   /** From Python: a counter's name and 64-bit amount. */
   static final byte COUNTER = 'C';
 

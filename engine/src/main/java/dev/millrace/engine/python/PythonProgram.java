@@ -97,20 +97,22 @@ public final class PythonProgram implements JobProgram {
 
   @Override
   public void map(TaskContext context, InputSource input, RecordSink output) {
-    runPhase(
-        context,
-        "map",
-        produceMapInput(context, input),
-        new FrameReader(context, parameters, output));
+    runMapPhase(context, "map", input, new FrameReader(context, parameters, output));
   }
 
   @Override
   public void mapToRows(TaskContext context, InputSource input, RowSink output) {
-    runPhase(
+    runMapPhase(
         context,
         "map-only",
-        produceMapInput(context, input),
+        input,
         new FrameReader(context, parameters, output, listOutputColumns(settings)));
+  }
+
+  private void runMapPhase(
+      TaskContext context, String phase, InputSource input, FrameReader reader) {
+    runPhase(context, phase, produceMapInput(context, input), reader);
+    reader.countBlankRows(input.getTally());
   }
 
   @Override

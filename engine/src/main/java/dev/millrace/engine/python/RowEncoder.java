@@ -9,13 +9,17 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Pickles a batch as a flat list with three items for each row: its offset, its stored text or
- * None, and a dict of its columns or the reason why it is a bad record.
+ * Pickles a batch as a flat list with three items for each row: its offset, its stored text or None
+ * or {@link #BLANK_ROW}, and a dict of its columns or the reason why it is a bad record.
  */
 final class RowEncoder {
+  /** Marks a blank row of a job without types. It is a record unless {@code map} raises. */
+  private static final Boolean BLANK_ROW = false;
+
   private final List<Field> fields;
   private final List<String> names;
   private final boolean includesStoredText;
+  private final boolean isUntyped;
   private final PickleWriter pickle = new PickleWriter();
 
   /**
@@ -25,6 +29,7 @@ final class RowEncoder {
     this.fields = fields;
     this.names = fields.stream().map(Field::name).toList();
     this.includesStoredText = includesStoredText;
+    isUntyped = fields.stream().allMatch(field -> field.kind() == Field.Kind.ANY);
   }
 
   /** Returns the pickle, which is valid until the next call. */
@@ -34,7 +39,11 @@ final class RowEncoder {
       pickle.writeLong(batch.getOffset(row));
       int rowStart = pickle.getLength();
       try {
-        pickle.writeValue(includesStoredText ? batch.formatRecord(row) : null);
+        if (isUntyped && batch.isBlank(row)) {
+          pickle.writeValue(BLANK_ROW);
+        } else {
+          pickle.writeValue(includesStoredText ? batch.formatRecord(row) : null);
+        }
         writeColumns(batch.getRecordColumn(), row);
       } catch (IllegalArgumentException | DateTimeException exception) {
         pickle.truncate(rowStart);

@@ -44,7 +44,7 @@ final class MapperInput implements PipeProtocol.Producer {
         && chunk != null
         && (concatenatesFiles || chunk.path().equals(currentPath))) {
       int recordCount = 0;
-      for (var lines = LineCursor.withEmptyLines(chunk); lines.advance(); recordCount++) {
+      for (var lines = new LineCursor(chunk, true); lines.advance(); recordCount++) {
         if (addsOffsets) {
           byte[] key =
               (chunk.getOffset(lines.getStart()) + "\t").getBytes(StandardCharsets.US_ASCII);

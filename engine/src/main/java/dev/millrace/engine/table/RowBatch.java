@@ -14,4 +14,9 @@ public interface RowBatch {
 
   /** Returns a record for messages and the file of bad records, as one line. */
   byte[] formatRecord(int row);
+
+  /** Returns whether a record is a line of CSV or TSV without a value, which may be padding. */
+  default boolean isBlank(int row) {
+    return false;
+  }
 }

@@ -28,6 +28,7 @@ RECORD_BOUNDS = struct.Struct("<II")
 PARTS_PER_FRAME = 512
 PICKLE_PROTOCOL = 3  # Fixed, so that the shuffled bytes do not depend on the interpreter's default.
 KEY_SUFFIX_END = b"K"  # A pickle ends with a period.
+BLANK_ROW = False  # In place of the text of a row that is a record unless map raises.
 RUNTIME_DIRECTORY = os.path.dirname(os.path.abspath(__file__))
 
 
@@ -183,20 +184,28 @@ class Task:
                         append(dumps(pair[1], PICKLE_PROTOCOL))
                         if type(key) is not bytes:
                             output[-1] += create_key_suffix(pair[0])
-                    if len(output) >= PARTS_PER_FRAME and not self.remaining_bad_records:
+                    if len(output) >= PARTS_PER_FRAME and not self.may_skip(line):
                         self.flush_output()
             except Exception as error:
                 del output[committed_length:]
-                self.skip_record(offset, line or repr(row).encode(errors="replace"), error)
+                self.skip_record(offset, line, row, error)
             if context.pending_counts:
                 self.commit_counts()
         self.flush_output()
 
-    def skip_record(self, offset, line, error):
+    def may_skip(self, line):
+        return self.remaining_bad_records or line is BLANK_ROW
+
+    def skip_record(self, offset, line, row, error):
         self.check_layout()
         self.context.pending_counts.clear()
         # A MemoryError may not recur in another attempt.
-        if isinstance(error, MemoryError) or not self.remaining_bad_records:
+        is_fatal = isinstance(error, MemoryError) or not self.may_skip(line)
+        if line is BLANK_ROW and not is_fatal:
+            self.write_frame(b"S", [])
+            return
+        line = line or repr(row).encode(errors="replace")
+        if is_fatal:
             self.failure_details = f"\n  record: {line[:200].decode(errors='replace')!r}"
             raise TaskFailure(f"Bad record in {self.uri.decode()} at offset {offset}") from error
         self.remaining_bad_records -= 1

@@ -9,6 +9,7 @@ import dev.millrace.engine.codec.RowWriter;
 import dev.millrace.engine.codec.TableSchema;
 import dev.millrace.engine.format.output.PartitionStore.Partition;
 import dev.millrace.engine.format.text.HeaderPattern;
+import dev.millrace.engine.format.text.QuotedFields;
 import dev.millrace.engine.format.text.RecordFilter;
 import dev.millrace.engine.program.RowSink;
 import java.util.Arrays;
@@ -19,12 +20,13 @@ import org.jspecify.annotations.Nullable;
  * Writes CSV, or TSV with a header, with LF line ends. It quotes, as RFC 4180 does, each field that
  * a reader would otherwise change. A null is an empty field.
  *
- * <p>A reader takes TSV for quoted only if its first rows are. The header of TSV, and the rows
- * below it, are therefore held until a row needs quotes, in which case the first name has them too,
- * or until the file ends.
+ * <p>A reader takes a file's dialect from its first rows, so a file with a header holds its rows
+ * until it ends. TSV with a quoted field then has a quoted first name. A file with backslashes that
+ * Spark would read as escapes starts with a byte order mark, which Spark never writes.
  */
 final class QuotingWriter implements RowWriter {
   private static final byte[] NO_BYTES = {};
+  private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
 
   private final RowSink file;
   private final boolean isCsv;
@@ -35,6 +37,9 @@ final class QuotingWriter implements RowWriter {
   private byte[] line = new byte[256];
   private int length;
   private boolean hasQuotedField;
+  private boolean isQuotedTsv;
+  private boolean hasAmbiguousEscapes;
+  private long heldRowCount;
 
   QuotingWriter(
       OutputFormat format,
@@ -47,11 +52,10 @@ final class QuotingWriter implements RowWriter {
     isCsv = format == OutputFormat.CSV;
     names = schema.names().isEmpty() ? List.of("") : schema.names();
     if (hasHeader) {
-      formatHeader(false);
-      if (isCsv || hasQuotedField) {
-        writeHeader(!isCsv);
-      } else {
-        heldLines = store.createPartition();
+      heldLines = store.createPartition();
+      formatHeader();
+      if (!isCsv && hasQuotedField) {
+        enableTsvQuoting();
       }
     }
   }
@@ -59,49 +63,52 @@ final class QuotingWriter implements RowWriter {
   @Override
   public void writeRow(EncodedRow row) {
     boolean isRecord = tryFormatRow(row, 0);
-    if (heldLines != null) {
-      if (isRecord && !hasQuotedField) {
-        store.addBytes(heldLines, line, length);
-        return;
-      }
-      writeHeader(true);
+    if (!isCsv && !isQuotedTsv && (!isRecord || hasQuotedField)) {
+      enableTsvQuoting();
       isRecord = tryFormatRow(row, 0);
     }
     // If the header has quotes around every name, a row with one quoted field differs from it.
     if (!isRecord && !tryFormatRow(row, row.getColumnCount())) {
       tryFormatRow(row, 1);
     }
-    file.writeRows(line, 0, length, 1);
+    if (heldLines == null) {
+      file.writeRows(line, 0, length, 1);
+    } else {
+      store.addBytes(heldLines, line, length);
+      heldRowCount++;
+    }
   }
 
   @Override
   public void finish() {
-    if (heldLines != null) {
-      writeHeader(false);
+    if (heldLines == null) {
+      return;
+    }
+    if (hasAmbiguousEscapes) {
+      file.writeRows(BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length, 0);
+    }
+    formatHeader();
+    file.writeRows(line, 0, length, 0);
+    store.drainBlocks(heldLines, block -> file.writeRows(block, 0, block.length, 0));
+    heldLines = null;
+    // A block's line feeds may lie in quoted fields, so the rows are counted apart from the blocks.
+    for (; heldRowCount > 0; heldRowCount -= Integer.MAX_VALUE) {
+      file.writeRows(NO_BYTES, 0, 0, (int) Math.min(heldRowCount, Integer.MAX_VALUE));
     }
   }
 
-  /** Writes the header and the rows that were held. */
-  private void writeHeader(boolean quotesFirstName) {
-    formatHeader(quotesFirstName);
-    file.writeRows(line, 0, length, 0);
-    if (heldLines != null) {
-      store.drainBlocks(
-          heldLines,
-          block ->
-              file.writeRows(
-                  block, 0, block.length, Bytes.countByte(block, 0, block.length, (byte) '\n')));
-      heldLines = null;
-    }
+  private void enableTsvQuoting() {
+    isQuotedTsv = true;
+    formatHeader();
   }
 
   /** Readers find the delimiter in the header, so it has no other outside quotes. */
-  private void formatHeader(boolean quotesFirstName) {
+  private void formatHeader() {
     length = 0;
     for (String name : names) {
       appendField(
           name.getBytes(UTF_8),
-          (quotesFirstName && length == 0) || name.matches("(?s)|[#{\\[].*|.*[\",;|\\t\\r\\n].*"));
+          (isQuotedTsv && length == 0) || name.matches("(?s)|[#{\\[].*|.*[\",;|\\t\\r\\n].*"));
     }
     line[length - 1] = '\n';
     header = new HeaderPattern(Arrays.copyOf(line, length - 1), names, isCsv ? ',' : '\t');
@@ -145,6 +152,7 @@ final class QuotingWriter implements RowWriter {
       line = Arrays.copyOf(line, Math.max(maxLength, 2 * length));
     }
     if (isQuoted) {
+      hasAmbiguousEscapes |= QuotedFields.isAmbiguous(text, 0, text.length);
       line[length++] = '"';
       for (byte next : text) {
         line[length++] = next;
@@ -188,7 +196,7 @@ final class QuotingWriter implements RowWriter {
       index++;
     }
     return text[index] == '"'
-        || (heldLines == null && Bytes.containsByte(text, 0, text.length, (byte) '"'))
+        || (isQuotedTsv && Bytes.containsByte(text, 0, text.length, (byte) '"'))
         || Bytes.findAnyByte(text, 0, text.length, (byte) '\t', (byte) '\n', (byte) '\r')
             < text.length;
   }

@@ -15,43 +15,123 @@ final class ByteMatcher {
   /** Multiplying by this gathers the high bits of a word's eight bytes in its top byte. */
   private static final long GATHER_HIGH_BITS = 0x0002040810204081L;
 
+  /** What the quotes of a block look like. */
+  enum Quoting {
+    /** Every quote opens or closes a field. */
+    SIMPLE,
+    /** Some quoted fields contain doubled quotes. */
+    ESCAPED,
+    /** Some line needs the scalar parser, to be accepted or refused. */
+    IRREGULAR
+  }
+
+  // Bit b of element g stands for the block's byte 64 * g + b.
+  long[] lineFeeds = {};
+  long[] delimiters = {};
+  private long[] quotes = {};
+  private long[] carriageReturns = {};
+
+  int groupCount;
+  boolean isAscii;
+  private int length;
   private long[] words = {};
   private byte[] wordMasks = {};
 
-  /** Loads the block of {@code groupCount} groups of 64 bytes at {@code start}. */
-  void loadBlock(byte[] bytes, int start, int groupCount) {
-    int wordCount = groupCount * Long.BYTES;
-    if (wordCount > words.length) {
-      words = new long[wordCount];
-      wordMasks = new byte[wordCount];
+  /** Loads the whole lines among {@code maxLength} bytes as the block, and returns its length. */
+  int loadLines(byte[] bytes, int start, int maxLength) {
+    length = Bytes.findAfterLastByte(bytes, start, start + maxLength, (byte) '\n') - start;
+    groupCount = Math.ceilDiv(length, Long.SIZE);
+    if (groupCount > lineFeeds.length) {
+      lineFeeds = new long[groupCount];
+      delimiters = new long[groupCount];
+      quotes = new long[groupCount];
+      carriageReturns = new long[groupCount];
+      words = new long[groupCount * Long.BYTES];
+      wordMasks = new byte[words.length];
     }
-    copyWords(bytes, start, words, wordCount);
+    if (length > 0) {
+      copyWords(bytes, start, words, groupCount * Long.BYTES);
+      isAscii = matchLineFeedWords(words, groupCount * Long.BYTES, wordMasks) == 0;
+      packMasks(lineFeeds);
+    }
+    return length;
   }
 
-  /**
-   * Sets bit b of {@code masks[g]} if the block's byte {@code 64 * g + b} equals {@code target}.
-   */
-  void matchBytes(char target, long[] masks, int groupCount) {
-    matchWords(words, groupCount * Long.BYTES, Bytes.LOW_BITS * target, wordMasks);
-    copyWords(wordMasks, 0, masks, groupCount);
+  /** Sets {@link #delimiters}: in JSON, to quotes, backslashes and control characters. */
+  Quoting matchDelimiters(int dialect) {
+    if (dialect == Dialect.JSON) {
+      matchJsonWords(words, groupCount * Long.BYTES, wordMasks);
+      packMasks(delimiters);
+    } else if (dialect != Dialect.NONE) {
+      matchBytes(Dialect.getDelimiter(dialect), delimiters);
+    }
+    if (!Dialect.isCsv(dialect)) {
+      return Quoting.SIMPLE;
+    }
+    matchBytes('"', quotes);
+    matchBytes('\r', carriageReturns);
+    return removeQuotedDelimiters();
   }
 
-  /** Like {@link #matchBytes}, for quotes, backslashes and control characters. */
-  void matchJsonSpecials(long[] masks, int groupCount) {
-    matchJsonWords(words, groupCount * Long.BYTES, wordMasks);
-    copyWords(wordMasks, 0, masks, groupCount);
-  }
-
-  /** Like {@link #matchBytes}, for line feeds; returns whether the whole block is ASCII. */
-  boolean matchLineFeeds(long[] masks, int groupCount) {
-    long highBits = matchLineFeedWords(words, groupCount * Long.BYTES, wordMasks);
-    copyWords(wordMasks, 0, masks, groupCount);
-    return highBits == 0;
-  }
-
-  /** Returns whether the loaded groups hold {@code target}. */
-  boolean containsByte(char target, int groupCount) {
+  /** Returns whether the block's groups, which may extend past its end, hold {@code target}. */
+  boolean containsByte(char target) {
     return matchAnyWords(words, groupCount * Long.BYTES, (byte) target) != 0;
+  }
+
+  /** Clears the bits of {@code delimiters} that lie inside quotes, and classifies the block. */
+  private Quoting removeQuotedDelimiters() {
+    long errors = 0;
+    long escapes = 0;
+    long inside = 0;
+    long closing = 0;
+    long closingReturns = 0;
+    long separators = Long.MIN_VALUE; // The block starts at a line start.
+    for (int group = 0; group < groupCount; group++) {
+      inside = computePrefixXor(quotes[group]) ^ (inside >> 63);
+      delimiters[group] &= ~inside;
+      long opening = quotes[group] & inside;
+
+      long previousClosing = closing;
+      closing = quotes[group] & ~inside;
+      long afterClosing = shiftMask(closing, previousClosing);
+
+      long previousSeparators = separators;
+      separators = delimiters[group] | lineFeeds[group];
+
+      long previousReturns = closingReturns;
+      closingReturns = afterClosing & carriageReturns[group];
+
+      escapes |= afterClosing & opening;
+      errors |= lineFeeds[group] & inside;
+      errors |= opening & ~(afterClosing | shiftMask(separators, previousSeparators));
+      errors |= afterClosing & ~(opening | separators | closingReturns);
+      errors |= shiftMask(closingReturns, previousReturns) & ~lineFeeds[group];
+    }
+    return errors != 0 ? Quoting.IRREGULAR : escapes != 0 ? Quoting.ESCAPED : Quoting.SIMPLE;
+  }
+
+  /** Returns the mask of the bytes that follow a set bit. */
+  private static long shiftMask(long mask, long previousMask) {
+    return (mask << 1) | (previousMask >>> 63);
+  }
+
+  private static long computePrefixXor(long mask) {
+    mask ^= mask << 1;
+    mask ^= mask << 2;
+    mask ^= mask << 4;
+    mask ^= mask << 8;
+    mask ^= mask << 16;
+    return mask ^ (mask << 32);
+  }
+
+  private void matchBytes(char target, long[] masks) {
+    matchWords(words, groupCount * Long.BYTES, Bytes.LOW_BITS * target, wordMasks);
+    packMasks(masks);
+  }
+
+  private void packMasks(long[] masks) {
+    copyWords(wordMasks, 0, masks, groupCount);
+    masks[groupCount - 1] &= -1L >>> -length;
   }
 
   private static long matchAnyWords(long[] words, int wordCount, byte target) {

@@ -1,20 +1,23 @@
 package dev.millrace.engine.format.text;
 
 import dev.millrace.api.Text;
+import dev.millrace.engine.program.TextLayout.DecimalSeparator;
+import dev.millrace.engine.program.TextLayout.Header;
+import dev.millrace.engine.table.Column;
 import dev.millrace.engine.table.Field;
 import dev.millrace.engine.table.TextColumn;
 import java.util.List;
 
-/** One column of a CSV or TSV file. Its values are those of its cursor's current line. */
+/** One column of a CSV or TSV file. */
 final class CellColumn extends TextColumn {
-  private final FieldCursor cursor;
+  private final TextRows rows;
   private final int index;
   private final boolean holdsText;
   private final List<String> constants;
 
-  CellColumn(Field field, FieldCursor cursor, int index) {
+  private CellColumn(Field field, TextRows rows, int index) {
     super(field.name());
-    this.cursor = cursor;
+    this.rows = rows;
     this.index = index;
     constants = field.constants();
     holdsText =
@@ -23,13 +26,22 @@ final class CellColumn extends TextColumn {
             || field.kind() == Field.Kind.ANY;
   }
 
+  /** A cell holds a list or a record as JSON. */
+  static Column bindField(Field field, TextRows rows, int index, Header header) {
+    var cell = new CellColumn(field, rows, index);
+    if (field.kind().isNumeric() && header.decimalSeparator() != DecimalSeparator.POINT) {
+      return new LocalizedNumberColumn(cell, header.decimalSeparator());
+    }
+    return field.children().isEmpty() ? cell : new JsonColumn(field, cell);
+  }
+
   /** Text is null only in an empty, unquoted cell. Other types also have databases' spellings. */
   @Override
   public boolean isNull(int row) {
     if (holdsText) {
-      return cursor.isAbsent(index);
+      return rows.getBlock().isCellAbsent(row, index);
     }
-    Text text = cursor.getText(index).trim();
+    Text text = getText(row).trim();
     return isNullSpelling(text)
         && (constants.isEmpty() || constants.stream().noneMatch(text.toString()::equalsIgnoreCase));
   }
@@ -43,6 +55,6 @@ final class CellColumn extends TextColumn {
 
   @Override
   public Text getText(int row) {
-    return cursor.getText(index);
+    return rows.getBlock().getCell(row, index);
   }
 }

@@ -32,7 +32,9 @@ final class ColumnTypes {
   private final boolean isTyped;
   private final List<SampleRow> rows;
   private final Map<Field, Integer> columnIndexes = new HashMap<>();
-  private final int numericColumnIndex;
+
+  /** The first of the columns with the most numbers, or -1 if none has one in half the rows. */
+  final int numericColumnIndex;
 
   /**
    * @param firstRows the rows below {@code header}
@@ -40,27 +42,18 @@ final class ColumnTypes {
   ColumnTypes(List<Field> fields, SampleRow header, List<SampleRow> firstRows) {
     width = header.getWidth();
     isTyped = fields.stream().anyMatch(field -> field.kind() != Field.Kind.ANY);
-    List<String> names = RecordFilter.normalizeNames(header.values);
+    List<String> names = header.listNames();
     rows =
         firstRows.stream()
             .filter(row -> row.getWidth() == width && row.countValues() > 0)
-            .filter(row -> !RecordFilter.normalizeNames(row.values).equals(names))
-            .takeWhile(
-                row -> !RecordFilter.isOtherHeader(RecordFilter.normalizeNames(row.values), names))
+            .filter(row -> !row.listNames().equals(names))
+            .takeWhile(row -> !row.isOtherHeader(names))
             .toList();
     for (Field field : fields) {
       ColumnNames.listMatches(field, fields, header.values)
           .forEach(index -> columnIndexes.put(field, index));
     }
     numericColumnIndex = findNumericColumn(header);
-  }
-
-  /**
-   * Returns the first of the columns with the most numbers, or -1 if none has one in half of the
-   * rows.
-   */
-  int getNumericColumnIndex() {
-    return numericColumnIndex;
   }
 
   boolean isValidRecord(List<String> values) {
@@ -76,22 +69,15 @@ final class ColumnTypes {
         : NUMBER_OR_TIME.matcher(values.get(numericColumnIndex)).matches();
   }
 
-  /**
-   * Returns whether a row without values is a record.
-   *
-   * @param isOwnFile whether Millrace wrote the file, so that the row is no spreadsheet's padding;
-   *     that decides for columns without types
-   */
-  boolean isBlankRowValid(boolean isOwnFile) {
-    return (isOwnFile && !isTyped && !columnIndexes.isEmpty())
-        || isValidRecord(Collections.nCopies(width, ""));
+  /** Columns without types admit nulls. */
+  boolean isBlankRowValid() {
+    return (!isTyped && !columnIndexes.isEmpty()) || isValidRecord(Collections.nCopies(width, ""));
   }
 
   /** Returns whether the table has one column, in which the job admits nulls. */
-  boolean isEmptyLineNull(boolean isOwnFile) {
+  boolean isEmptyLineNull() {
     return width == 1
-        && columnIndexes.keySet().stream()
-            .anyMatch(field -> field.isOptional() || (isOwnFile && !isTyped));
+        && columnIndexes.keySet().stream().anyMatch(field -> field.isOptional() || !isTyped);
   }
 
   /**

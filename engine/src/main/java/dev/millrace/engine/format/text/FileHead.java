@@ -9,7 +9,6 @@ import dev.millrace.engine.program.TextLayout;
 import dev.millrace.engine.program.TextLayout.Quoting;
 import dev.millrace.storage.Compression;
 import dev.millrace.storage.InputFile;
-import dev.millrace.storage.StoragePath;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
@@ -21,69 +20,53 @@ final class FileHead {
   private static final int SAMPLE_BYTES = 16 << 10;
   private static final int MAX_SAMPLE_BYTES = 4 << 20;
 
-  private final StoragePath path;
-  private final Compression compression;
-  private final boolean isTranscoded;
-  private InputStream content;
-  private TextLayout layout;
+  final Compression compression;
+
+  /** Whether offsets in the content differ from stored ones, so that one range reads all. */
+  final boolean isReadWhole;
+
+  final TextLayout layout;
+
+  /** The file's UTF-8 content from offset 0. Closing it closes the stored bytes. */
+  InputStream content;
+
+  private final String path;
   private boolean hasCarriageReturnLines;
 
   /**
    * @param stored the file's bytes from offset 0
    */
   FileHead(InputFile file, InputStream stored, TextOptions options) throws IOException {
-    path = file.path();
-    layout = options.getLineLayout();
+    path = file.path().toString();
     content = stored;
     compression =
         file.getCompression() != Compression.NONE
             ? file.getCompression()
-            : DecompressedBytes.detectCompression(peekBytes(DecompressedBytes.MAGIC_BYTES));
+            : ContentStreams.detectCompression(peekBytes(ContentStreams.MAGIC_BYTES));
     if (compression != Compression.NONE) {
-      content = new DecompressedBytes(file.path(), compression, content);
+      content = ContentStreams.decompressStream(file.path(), compression, content);
     }
-    isTranscoded = !options.settings().getEncoding().equals(UTF_8);
+    boolean isTranscoded = !options.settings().getEncoding().equals(UTF_8);
+    isReadWhole = compression != Compression.NONE || isTranscoded;
     try {
       if (isTranscoded) {
-        content = new TranscodedBytes(path.toString(), options.settings().getEncoding(), content);
+        content =
+            ContentStreams.transcodeStream(file.path(), options.settings().getEncoding(), content);
       }
-      byte[] prefix = peekBytes(TextFormatCheck.SAMPLE_BYTES);
-      TextFormatCheck.checkPrefix(path.toString(), prefix, prefix.length);
-      if (options.needsFirstLines()) {
-        detectLayout(options);
-      }
+      TextFormatCheck.checkPrefix(path, peekBytes(TextFormatCheck.SAMPLE_BYTES));
+      layout = options.needsFirstLines() ? detectLayout(options) : options.getLineLayout();
     } catch (IOException e) {
       content.close();
       throw e;
     }
   }
 
-  /**
-   * Returns whether offsets in the content differ from stored ones, so that one range reads all.
-   */
-  boolean isReadWhole() {
-    return compression != Compression.NONE || isTranscoded;
-  }
-
-  Compression getCompression() {
-    return compression;
-  }
-
-  TextLayout getLayout() {
-    return layout;
-  }
-
-  /** Returns the file's UTF-8 content from offset 0. Closing it closes the stored bytes. */
-  InputStream getContent() {
-    return content;
-  }
-
   /** Returns {@code stream}, some of the file's content, with an LF at the end of each line. */
   InputStream convertTerminators(InputStream stream) {
-    return hasCarriageReturnLines ? new CarriageReturnLines(stream) : stream;
+    return hasCarriageReturnLines ? ContentStreams.replaceCarriageReturns(stream) : stream;
   }
 
-  private void detectLayout(TextOptions options) throws IOException {
+  private TextLayout detectLayout(TextOptions options) throws IOException {
     for (int length = SAMPLE_BYTES; length <= MAX_SAMPLE_BYTES; length *= 4) {
       byte[] prefix = peekBytes(length);
       int lineFeed = Bytes.findByte(prefix, 0, prefix.length, (byte) '\n');
@@ -94,30 +77,28 @@ final class FileHead {
         content = convertTerminators(content);
         prefix = peekBytes(length);
       } else if (lineFeed < prefix.length) {
-        TextFormatCheck.checkLineTerminator(path.toString(), prefix, lineFeed, false);
+        TextFormatCheck.checkLineTerminator(path, prefix, lineFeed, false);
       }
       boolean isWholeFile = prefix.length < length;
       byte[] sample = Arrays.copyOf(prefix, prefix.length + 1);
       sample[prefix.length] = (byte) (isWholeFile ? '\n' : 0);
       int limit = Bytes.findAfterLastByte(sample, 0, sample.length, (byte) '\n');
       var rows = new FirstRows(sample, limit, isWholeFile || length == MAX_SAMPLE_BYTES);
-      TextLayout detected = LayoutDetector.detectLayout(path, rows, options);
+      TextLayout detected = new LayoutDetector(path, rows, options).detectLayout();
       if (detected != null || isWholeFile) {
-        layout = detected == null ? layout : detected;
-        return;
+        return detected == null ? options.getLineLayout() : detected;
       }
     }
     if (options.hasHeader() && options.syntax() != Syntax.JSON) {
       throw new InvalidInputException(
-          path.toString(), "no header ends in its first " + MAX_SAMPLE_BYTES + " bytes");
+          path, "no header ends in its first " + MAX_SAMPLE_BYTES + " bytes");
     }
     if (options.declaresCsv()) {
       char delimiter = options.findValue(InputOption.DELIMITER).orElse(",").charAt(0);
       Quoting quoting = options.findQuoting().orElse(Quoting.DOUBLE);
-      layout = new TextLayout(Syntax.CSV, delimiter, delimiter, quoting, null, Set.of());
-    } else if (options.syntax() == Syntax.JSON) {
-      layout = TextLayout.forJson(Set.of());
+      return new TextLayout(Syntax.CSV, delimiter, delimiter, quoting, null, Set.of());
     }
+    return options.syntax() == Syntax.JSON ? TextLayout.forJson(Set.of()) : options.getLineLayout();
   }
 
   /**

@@ -1,22 +1,32 @@
 package dev.millrace.engine.format.text;
 
 import dev.millrace.api.internal.CsvParser;
+import dev.millrace.api.internal.Utf8;
 import dev.millrace.engine.input.StorageFailures;
 import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.Syntax;
 import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.program.TextLayout;
+import dev.millrace.engine.table.ColumnNames;
+import dev.millrace.engine.table.Field;
 import dev.millrace.storage.StoragePath;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What the lines of one input file share within a split: its path, its layout and how it is read.
  */
 final class FileState {
+  /** Bounds the cache of a job that looks up names which it finds in its data. */
+  private static final int MAX_CACHED_NAME_COUNT = 10_000;
+
   final String uri;
   final String path;
   final TextLayout layout;
   final RecordFilter filter;
+  final int columnCount;
 
   /** Whether fields may be quoted although the file is not read as CSV. */
   final boolean checksQuotes;
@@ -24,8 +34,8 @@ final class FileState {
   /** The dialect of the layout, by which a name without a delimiter is looked up. */
   final int namedDialect;
 
-  /** Unescapes the fields of indexed lines, which follow RFC 4180. It never parses. */
-  final CsvParser indexedCsv = new CsvParser(',');
+  /** Unescapes indexed fields, and holds the cells of a typed job's current row otherwise. */
+  final CsvParser csvParser;
 
   /**
    * The dialect that the job last used in this block, by which the next one is indexed. Only a
@@ -36,14 +46,20 @@ final class FileState {
   /** Fails the task even if the job catches it. */
   private @Nullable TaskFailure failure;
 
-  private @Nullable Header parsedHeader;
+  // The header as headerDialect splits it. The keys are the job's own strings.
+  private final Map<String, Integer> indexesByName = new HashMap<>();
+  private List<String> names = List.of();
+  private int nameCount;
+  private int headerDialect = Dialect.NONE;
 
-  FileState(InputChunk firstChunk, int requestedDialect) {
+  FileState(InputChunk firstChunk) {
     this.uri = firstChunk.path();
     this.path = StoragePath.parse(uri).path();
     this.layout = firstChunk.layout();
     this.filter = new RecordFilter(layout);
-    this.requestedDialect = requestedDialect;
+    columnCount = layout.getColumnCount();
+    csvParser = layout.createCsvParser(layout.delimiter());
+    requestedDialect = Dialect.ofLayout(layout);
     checksQuotes =
         layout.syntax() == Syntax.DELIMITED && layout.quoting() != TextLayout.Quoting.NONE;
 
@@ -53,7 +69,8 @@ final class FileState {
 
   /** Fails the task unless the job may parse records as CSV with {@code delimiter}. */
   void checkCsvAllowed(char delimiter) {
-    if (!layout.allowsCsv(delimiter)) {
+    if (!layout.allowsAnyCsv()
+        && (layout.syntax() == Syntax.LINES || delimiter != layout.delimiter())) {
       failure =
           StorageFailures.toTaskFailure(
               new InvalidInputException(
@@ -79,20 +96,50 @@ final class FileState {
 
   /** Returns the index of a named field in a line of {@code fieldCount} fields. */
   int getColumnIndex(int dialect, String name, int fieldCount) {
-    Header current = parsedHeader;
-    if (current == null || current.dialect != dialect) {
-      current = parseHeader(dialect, name);
-    }
-    return current.getColumnIndex(name, fieldCount);
+    Integer index = indexesByName.get(name);
+    return index != null && dialect == headerDialect && fieldCount == nameCount
+        ? index
+        : findColumnIndex(dialect, name, fieldCount);
   }
 
-  private Header parseHeader(int dialect, String name) {
+  static IllegalArgumentException createFieldCountError(
+      int fieldCount, int expected, String advice) {
+    return new IllegalArgumentException(
+        "the line's field count is " + fieldCount + " but the header's is " + expected + advice);
+  }
+
+  private int findColumnIndex(int dialect, String name, int fieldCount) {
     TextLayout.Header header = layout.header();
     if (header == null) {
       throw new IllegalArgumentException(
           "reading field \"" + name + "\" by name needs the --header option");
     }
-    parsedHeader = new Header(header.line(), dialect, layout);
-    return parsedHeader;
+    byte[] line = header.line();
+    if (dialect != headerDialect || indexesByName.size() == MAX_CACHED_NAME_COUNT) {
+      Utf8.checkValid(line, 0, line.length);
+      char delimiter = Dialect.getDelimiter(dialect);
+      CsvParser parser = Dialect.isCsv(dialect) ? layout.createCsvParser(delimiter) : null;
+      names = new SampleRow(line, delimiter, parser, 0).values;
+      nameCount = names.size();
+      headerDialect = dialect;
+      indexesByName.clear();
+    }
+    List<Integer> matches =
+        ColumnNames.listMatches(Field.of(name, Field.Kind.TEXT), List.of(), names);
+    if (matches.size() != 1) {
+      throw new IllegalArgumentException(
+          "column \"%s\" %s in the header %s%s"
+              .formatted(
+                  name,
+                  matches.isEmpty() ? "is not" : "occurs more than once",
+                  Utf8.quoteExcerpt(line, 0, line.length),
+                  nameCount == 1 ? ", which does not hold the delimiter" : ""));
+    }
+    if (fieldCount != nameCount) {
+      throw createFieldCountError(
+          fieldCount, nameCount, "; if that is intended, read fields by index");
+    }
+    indexesByName.put(name, matches.getFirst());
+    return matches.getFirst();
   }
 }

@@ -16,6 +16,8 @@ import java.util.List;
  */
 @SuppressWarnings("ArrayRecordComponent") // Never modified or compared.
 record FirstRows(byte[] bytes, int limit, boolean isComplete) {
+  private static final long BYTE_ORDER_MARK = 0xbfbbef;
+
   /** Returns the offsets of the first lines from {@code start} on that are not empty. */
   List<Integer> listLineStarts(int start, int maxCount) {
     List<Integer> starts = new ArrayList<>();
@@ -29,10 +31,6 @@ record FirstRows(byte[] bytes, int limit, boolean isComplete) {
 
   int findNextLine(int start) {
     return Bytes.findByte(bytes, start, limit, (byte) '\n') + 1;
-  }
-
-  int countLines(int end) {
-    return Bytes.countByte(bytes, 0, end, (byte) '\n');
   }
 
   byte[] copyLine(int start) {
@@ -51,7 +49,7 @@ record FirstRows(byte[] bytes, int limit, boolean isComplete) {
    */
   List<SampleRow> parseRows(int start, char delimiter, Quoting quoting, int width, int maxCount) {
     CsvParser parser =
-        quoting == Quoting.DOUBLE || quoting == Quoting.BACKSLASH
+        quoting.opensField()
             ? new CsvParser(delimiter, quoting == Quoting.BACKSLASH, false, width)
             : null;
     List<SampleRow> rows = new ArrayList<>();
@@ -73,42 +71,33 @@ record FirstRows(byte[] bytes, int limit, boolean isComplete) {
     return rows;
   }
 
-  /** Returns the escapes of the rows from {@code start} on: RFC 4180, unless it fits fewer. */
-  Quoting detectEscapes(int start, char delimiter, int width) {
-    return Bytes.contains(bytes, start, limit, new byte[] {'\\', '"'})
-            && countMalformedRows(start, delimiter, Quoting.BACKSLASH, width)
-                < countMalformedRows(start, delimiter, Quoting.DOUBLE, width)
-        ? Quoting.BACKSLASH
-        : Quoting.DOUBLE;
-  }
-
   /**
-   * Returns the quoting of rows in a format that may have none. They are quoted if they have a
-   * quoted field, and every quote is where a CSV writer puts it.
+   * Returns the quoting of the rows from {@code start} on: RFC 4180, unless it fits fewer.
+   *
+   * @param isImplied if false, the rows need a quoted field, and every quote where CSV has it
    */
-  Quoting detectOptionalQuoting(int start, char delimiter, int width) {
-    if (!Bytes.containsByte(bytes, start, limit, (byte) '"')) {
-      return Quoting.UNKNOWN;
+  Quoting detectQuoting(int start, char delimiter, int width, boolean isImplied) {
+    int maxCount = Bytes.containsByte(bytes, start, limit, (byte) '"') ? Integer.MAX_VALUE : 0;
+    List<SampleRow> rows = parseRows(start, delimiter, Quoting.DOUBLE, width, maxCount);
+    boolean excludesSpark =
+        (Bytes.readPaddedWord(bytes, 0) & 0xffffff) == BYTE_ORDER_MARK
+            || rows.stream().anyMatch(row -> row.provesDoubleQuoting);
+    Quoting quoting = excludesSpark ? Quoting.DOUBLE : Quoting.DOUBLE_OR_BACKSLASH;
+    if (Bytes.contains(bytes, start, limit, new byte[] {'\\', '"'})) {
+      List<SampleRow> escapedRows = parseRows(start, delimiter, Quoting.BACKSLASH, width, maxCount);
+      if (countMalformedRows(escapedRows) < countMalformedRows(rows)) {
+        rows = escapedRows;
+        quoting = Quoting.BACKSLASH;
+      }
     }
-    Quoting escapes = detectEscapes(start, delimiter, width);
-    List<SampleRow> rows = parseRows(start, delimiter, escapes, width, Integer.MAX_VALUE);
-    return rows.stream().anyMatch(row -> row.hasQuotedField)
-            && rows.stream().noneMatch(row -> row.hasStrayQuote || row.isMalformed)
-        ? escapes
-        : Quoting.UNKNOWN;
+    boolean isEvident =
+        rows.stream().anyMatch(row -> row.hasQuotedField)
+            && rows.stream().noneMatch(row -> row.hasStrayQuote || row.isMalformed);
+    return isImplied || isEvident ? quoting : Quoting.UNKNOWN;
   }
 
-  /** Returns whether a row from {@code start} on rules backslash escapes out. */
-  boolean provesDoubleQuoting(int start, char delimiter, int width) {
-    return Bytes.containsByte(bytes, start, limit, (byte) '"')
-        && parseRows(start, delimiter, Quoting.DOUBLE, width, Integer.MAX_VALUE).stream()
-            .anyMatch(row -> row.provesDoubleQuoting);
-  }
-
-  private long countMalformedRows(int start, char delimiter, Quoting quoting, int width) {
-    return parseRows(start, delimiter, quoting, width, Integer.MAX_VALUE).stream()
-        .filter(row -> row.isMalformed)
-        .count();
+  private static long countMalformedRows(List<SampleRow> rows) {
+    return rows.stream().filter(row -> row.isMalformed).count();
   }
 
   private byte[] copyRecord(int start, int lineFeed) {

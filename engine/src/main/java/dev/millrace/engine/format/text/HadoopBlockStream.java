@@ -1,10 +1,10 @@
 package dev.millrace.engine.format.text;
 
 import dev.millrace.storage.BulkInputStream;
-import java.io.EOFException;
+import dev.millrace.storage.Compression;
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.ByteBuffer;
 import net.jpountz.lz4.LZ4Factory;
 import org.xerial.snappy.Snappy;
 
@@ -19,41 +19,16 @@ final class HadoopBlockStream extends BulkInputStream {
   /** LZ4 and Snappy expand a byte to at most this many. */
   private static final int MAX_EXPANSION_RATIO = 255;
 
-  private interface ChunkDecoder {
-    /** Decodes all of {@code chunk} into at most {@code maxLength} bytes; returns their number. */
-    int decodeChunk(byte[] chunk, byte[] target, int maxLength) throws IOException;
-  }
-
-  private final InputStream source;
-  private final ChunkDecoder decoder;
+  private final DataInputStream source;
+  private final Compression compression;
   private byte[] content = {};
   private int position;
   private int limit;
   private int remainingBlockBytes;
 
-  private HadoopBlockStream(InputStream source, ChunkDecoder decoder) {
-    this.source = source;
-    this.decoder = decoder;
-  }
-
-  static HadoopBlockStream ofSnappy(InputStream source) {
-    return new HadoopBlockStream(
-        source,
-        (chunk, target, maxLength) -> {
-          // The native decoder does not check the bounds of its target.
-          if (Integer.compareUnsigned(Snappy.uncompressedLength(chunk), maxLength) > 0) {
-            throw new IOException("a chunk is longer than its block");
-          }
-          return Snappy.uncompress(chunk, 0, chunk.length, target, 0);
-        });
-  }
-
-  static HadoopBlockStream ofLz4(InputStream source) {
-    var decompressor = LZ4Factory.fastestInstance().safeDecompressor();
-    return new HadoopBlockStream(
-        source,
-        (chunk, target, maxLength) ->
-            decompressor.decompress(chunk, 0, chunk.length, target, 0, maxLength));
+  HadoopBlockStream(BufferedInputStream source, Compression compression) {
+    this.source = new DataInputStream(source);
+    this.compression = compression;
   }
 
   @Override
@@ -61,13 +36,11 @@ final class HadoopBlockStream extends BulkInputStream {
     while (position == limit) {
       if (remainingBlockBytes > 0) {
         readChunk();
-        continue;
-      }
-      byte[] blockLength = source.readNBytes(Integer.BYTES);
-      if (blockLength.length == 0) {
+      } else if (ContentStreams.peekPrefix(source).length == 0) {
         return -1;
+      } else {
+        remainingBlockBytes = readLength(Integer.MAX_VALUE);
       }
-      remainingBlockBytes = parseLength(blockLength, Integer.MAX_VALUE);
     }
     int count = Math.min(length, limit - position);
     System.arraycopy(content, position, bytes, start, count);
@@ -81,11 +54,9 @@ final class HadoopBlockStream extends BulkInputStream {
   }
 
   private void readChunk() throws IOException {
-    int chunkBytes = parseLength(source.readNBytes(Integer.BYTES), MAX_CHUNK_BYTES);
+    int chunkBytes = readLength(MAX_CHUNK_BYTES);
     var chunk = new byte[chunkBytes];
-    if (source.readNBytes(chunk, 0, chunkBytes) < chunkBytes) {
-      throw new EOFException();
-    }
+    source.readFully(chunk);
     int maxLength =
         Math.clamp(
             (long) MAX_EXPANSION_RATIO * chunkBytes,
@@ -95,15 +66,24 @@ final class HadoopBlockStream extends BulkInputStream {
       content = new byte[maxLength];
     }
     position = 0;
-    limit = decoder.decodeChunk(chunk, content, maxLength);
+    limit = decodeChunk(chunk, maxLength);
     remainingBlockBytes -= limit;
   }
 
-  private static int parseLength(byte[] bytes, int maxLength) throws IOException {
-    if (bytes.length < Integer.BYTES) {
-      throw new EOFException();
+  private int decodeChunk(byte[] chunk, int maxLength) throws IOException {
+    if (compression == Compression.LZ4) {
+      var decompressor = LZ4Factory.fastestInstance().safeDecompressor();
+      return decompressor.decompress(chunk, 0, chunk.length, content, 0, maxLength);
     }
-    int length = ByteBuffer.wrap(bytes).getInt();
+    // The native decoder does not check the bounds of its target.
+    if (Integer.compareUnsigned(Snappy.uncompressedLength(chunk), maxLength) > 0) {
+      throw new IOException("a chunk is longer than its block");
+    }
+    return Snappy.uncompress(chunk, 0, chunk.length, content, 0);
+  }
+
+  private int readLength(int maxLength) throws IOException {
+    int length = source.readInt();
     if (length < 0 || length > maxLength) {
       throw new IOException("a block or chunk has the invalid length " + length);
     }

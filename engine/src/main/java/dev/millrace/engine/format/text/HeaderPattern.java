@@ -2,16 +2,17 @@ package dev.millrace.engine.format.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /** Matches the lines that repeat a header, with its names in the same order or in another. */
 public final class HeaderPattern {
-  private final byte[] line;
-  private final byte[] unquotedLine;
   private final char delimiter;
+  private final List<byte[]> equalLines = new ArrayList<>();
 
   /** Each leaves a spelling in which a writer can put the same values as a record. */
   private final List<byte[]> reorderedSpellings;
@@ -20,12 +21,17 @@ public final class HeaderPattern {
   private final BitSet alphabet = new BitSet();
 
   public HeaderPattern(byte[] line, List<String> names, char delimiter) {
-    String joinedNames = String.join(String.valueOf(delimiter), names);
-    byte[] quotedLine = ('"' + String.join("\"" + delimiter + '"', names) + '"').getBytes(UTF_8);
-    this.line = line;
+    String separator = String.valueOf(delimiter);
+    String joinedNames = String.join(separator, names);
+    byte[] quotedLine = ('"' + String.join('"' + separator + '"', names) + '"').getBytes(UTF_8);
     this.delimiter = delimiter;
     // One name has only two spellings, and a writer needs one of them for a record.
-    unquotedLine = names.size() == 1 ? line : joinedNames.getBytes(UTF_8);
+    byte[] unquotedLine = names.size() == 1 ? line : joinedNames.getBytes(UTF_8);
+    equalLines.addAll(List.of(line, unquotedLine));
+    if (delimiter == '\t' && names.size() > 1) {
+      // The parts of one TSV output differ in whether their first name is quoted.
+      equalLines.add(('"' + joinedNames.replaceFirst("\t", "\"\t")).getBytes(UTF_8));
+    }
     // pandas names unnamed columns 0, 1 and so on, and rows of small integers permute those.
     reorderedSpellings =
         joinedNames.chars().anyMatch(Character::isLetter)
@@ -49,17 +55,24 @@ public final class HeaderPattern {
   }
 
   boolean matchesInOrder(byte[] bytes, int start, int end) {
-    return Arrays.equals(bytes, start, end, line, 0, line.length)
-        || Arrays.equals(bytes, start, end, unquotedLine, 0, unquotedLine.length);
+    return isAnyLine(equalLines, bytes, start, end);
   }
 
-  /** Returns a mask with bit {@code length % 64} set for the length of each matching line. */
-  long getLengthMask() {
-    long mask = (1L << line.length) | (1L << unquotedLine.length);
-    for (byte[] spelling : reorderedSpellings) {
-      mask |= 1L << spelling.length;
+  static boolean isAnyLine(List<byte[]> lines, byte[] bytes, int start, int end) {
+    for (byte[] line : lines) {
+      if (Arrays.equals(bytes, start, end, line, 0, line.length)) {
+        return true;
+      }
     }
-    return mask;
+    return false;
+  }
+
+  /** Returns a mask with bit {@code length % 64} set for each matching line and each title. */
+  long computeLengthMask(List<byte[]> titles) {
+    return Stream.of(equalLines, reorderedSpellings, titles)
+        .flatMap(List::stream)
+        .mapToLong(line -> 1L << line.length)
+        .reduce(0, (left, right) -> left | right);
   }
 
   private boolean isReordered(byte[] bytes, int start, byte[] spelling) {

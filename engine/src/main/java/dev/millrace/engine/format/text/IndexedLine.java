@@ -37,7 +37,8 @@ final class IndexedLine implements Line {
 
   @Override
   public Text getText() {
-    return wrapRange(block.checkUtf8(ByteRange.of(getStart(), end)));
+    block.checkUtf8(ByteRange.of(getStart(), end));
+    return TextAccess.wrapBytes(block.bytes, getStart(), end);
   }
 
   @Override
@@ -104,7 +105,7 @@ final class IndexedLine implements Line {
   @Override
   public Text getCsvField(char delimiter, int index) {
     block.file.requestedDialect = Dialect.ofCsv(delimiter);
-    CsvParser parser = block.file.indexedCsv;
+    CsvParser parser = block.file.csvParser;
     long range;
     if (isIndexed(Dialect.ofCsv(delimiter), index)) {
       range = block.getCsvContent(getFieldStart(index), getFieldEnd(index));
@@ -216,9 +217,5 @@ final class IndexedLine implements Line {
 
   private int getFieldEnd(int index) {
     return Math.min(end, block.positions[firstSeparator + index + 1]);
-  }
-
-  private Text wrapRange(long range) {
-    return TextAccess.wrapBytes(block.bytes, ByteRange.getStart(range), ByteRange.getEnd(range));
   }
 }

@@ -27,10 +27,9 @@ final class JsonColumn extends TextColumn {
   private final List<JsonColumn> children;
   private final JsonMembers members;
 
-  /** Supplies the text of the value, as JSON if {@link #isEmbedded}, or else as a plain string. */
+  /** Supplies an absent value: the cell that holds the JSON, or a directory's column. */
   private final @Nullable Column fallback;
 
-  private final boolean isEmbedded;
   private final boolean isTextField;
   private byte[] bytes = {};
   private long range = ByteRange.ABSENT;
@@ -40,32 +39,19 @@ final class JsonColumn extends TextColumn {
   private boolean wasPresent;
   private boolean wasAbsent;
 
-  private JsonColumn(
-      Field field, List<JsonColumn> children, @Nullable Column fallback, boolean isEmbedded) {
+  JsonColumn(Field field, @Nullable Column fallback) {
+    this(
+        field,
+        fallback,
+        field.children().stream().map(child -> new JsonColumn(child, null)).toList());
+  }
+
+  private JsonColumn(Field field, @Nullable Column fallback, List<JsonColumn> children) {
     super(field.name(), children);
     this.children = children;
     this.members = new JsonMembers(children, Set.of());
     this.fallback = fallback;
-    this.isEmbedded = isEmbedded;
     isTextField = field.kind() == Field.Kind.TEXT;
-  }
-
-  /**
-   * Creates the column of a member or an element.
-   *
-   * @param fallback supplies the value of an absent member
-   */
-  static JsonColumn ofMember(Field field, @Nullable Column fallback) {
-    return new JsonColumn(field, createChildren(field), fallback, false);
-  }
-
-  /** Creates the column of a list or a record whose JSON is the text of {@code source}. */
-  static JsonColumn ofText(Field field, Column source) {
-    return new JsonColumn(field, createChildren(field), source, true);
-  }
-
-  private static List<JsonColumn> createChildren(Field field) {
-    return field.children().stream().map(child -> ofMember(child, null)).toList();
   }
 
   /** Sets the value to a result of {@link JsonObject#getValueRange}. */
@@ -182,7 +168,7 @@ final class JsonColumn extends TextColumn {
   }
 
   private Text getContainer(int row, String openingBracket, String typeName) {
-    Text json = isEmbedded ? getText(row).trim() : getText(row);
+    Text json = getText(row).trim();
     if (!json.startsWith(openingBracket)) {
       throw createValueError("the value is not " + typeName + " of JSON");
     }

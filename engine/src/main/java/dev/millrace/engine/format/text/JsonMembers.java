@@ -13,7 +13,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Passes the members of JSON objects to the columns whose names they match. */
@@ -51,6 +50,7 @@ final class JsonMembers {
   /** Returns the members in {@code sample} that match a field whose exact name is beside them. */
   static Set<String> findShadowedNames(FirstRows sample, List<Field> fields) {
     Set<List<String>> nameLists = new HashSet<>();
+    Set<String> shadowedNames = new HashSet<>();
     for (int start : sample.listLineStarts(0, Integer.MAX_VALUE)) {
       byte[] line = sample.copyLine(start);
       try {
@@ -59,16 +59,12 @@ final class JsonMembers {
         // The split that owns the line reports it as a bad record.
       }
     }
-    Set<String> shadowedNames = new HashSet<>();
-    for (List<String> memberNames : nameLists) {
-      Set<String> exactMatches =
-          fields.stream()
-              .map(Field::name)
-              .filter(memberNames::contains)
-              .map(ColumnNames::normalizeName)
-              .collect(Collectors.toSet());
-      memberNames.stream()
-          .filter(name -> exactMatches.contains(ColumnNames.normalizeName(name)))
+    for (Field field : fields) {
+      String normalizedName = ColumnNames.normalizeName(field.name());
+      nameLists.stream()
+          .filter(names -> names.contains(field.name()))
+          .flatMap(List::stream)
+          .filter(name -> ColumnNames.normalizeName(name).equals(normalizedName))
           .forEach(shadowedNames::add);
     }
     return shadowedNames;

@@ -2,15 +2,14 @@ package dev.millrace.engine.format.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.millrace.api.internal.Bytes;
 import dev.millrace.engine.program.InputOption;
 import dev.millrace.engine.program.Syntax;
 import dev.millrace.engine.program.TextLayout;
 import dev.millrace.engine.program.TextLayout.DecimalSeparator;
-import dev.millrace.engine.program.TextLayout.LineRules;
 import dev.millrace.engine.program.TextLayout.Quoting;
 import dev.millrace.engine.program.TextLayout.RepeatedHeader;
 import dev.millrace.engine.table.ColumnNames;
-import dev.millrace.storage.StoragePath;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -36,22 +35,17 @@ final class LayoutDetector {
   private static final Pattern JSON_START = Pattern.compile("\\s*(\\{|\\[\\s*(\\{|$))");
   private static final Pattern DELIMITING_COMMA = Pattern.compile("(?<!\\d),(?! )|,(?![\\d ])");
 
-  /** Millrace writes RFC 4180. The names of Spark's files also hold a UUID. */
-  private static final Pattern OWN_FILE_NAME = Pattern.compile("part-\\d+(\\.\\w+){0,2}");
-
-  private final StoragePath path;
+  private final String path;
   private final FirstRows sample;
   private final TextOptions options;
   private final Set<String> requestedNames;
-  private final boolean isOwnFile;
   private boolean isCsv;
   private String delimiters;
 
-  private LayoutDetector(StoragePath path, FirstRows sample, TextOptions options) {
+  LayoutDetector(String path, FirstRows sample, TextOptions options) {
     this.path = path;
     this.sample = sample;
     this.options = options;
-    isOwnFile = OWN_FILE_NAME.matcher(path.getName()).matches();
     isCsv = options.declaresCsv();
     delimiters =
         options
@@ -64,15 +58,11 @@ final class LayoutDetector {
   }
 
   /** Returns a file's layout, or null if {@code sample} holds neither its header nor a record. */
-  static @Nullable TextLayout detectLayout(StoragePath path, FirstRows sample, TextOptions options)
-      throws InvalidInputException {
+  @Nullable TextLayout detectLayout() throws InvalidInputException {
     List<Integer> lineStarts = sample.listLineStarts(0, SAMPLE_ROW_COUNT);
-    return lineStarts.isEmpty()
-        ? null
-        : new LayoutDetector(path, sample, options).detectLayout(lineStarts);
-  }
-
-  private @Nullable TextLayout detectLayout(List<Integer> lineStarts) throws InvalidInputException {
+    if (lineStarts.isEmpty()) {
+      return null;
+    }
     String firstLine = sample.getLineText(lineStarts.getFirst());
     boolean isJson =
         options.syntax() == Syntax.JSON
@@ -105,7 +95,7 @@ final class LayoutDetector {
     SampleRow header = isDirective(start) ? parseDirective(start) : parseRow(start);
     if (header == null && sample.isComplete()) {
       throw new InvalidInputException(
-          path.toString(), "it has no header at --header-line " + headerLine.orElse("1"));
+          path, "it has no header at --header-line " + headerLine.orElse("1"));
     }
     return header == null ? null : createTableLayout(start, header);
   }
@@ -116,7 +106,7 @@ final class LayoutDetector {
     for (int index = 0; index < delimiters.length(); index++) {
       char delimiter = delimiters.charAt(index);
       List<SampleRow> candidate =
-          sample.parseRows(0, delimiter, chooseRowQuoting(0, delimiter), 0, SAMPLE_ROW_COUNT);
+          sample.parseRows(0, delimiter, detectQuoting(0, delimiter, 0), 0, SAMPLE_ROW_COUNT);
       if (candidate.isEmpty()) {
         return null;
       }
@@ -129,18 +119,12 @@ final class LayoutDetector {
       }
     }
     char delimiter = rows.getFirst().delimiter;
-    Quoting quoting = chooseRowQuoting(0, delimiter);
+    Quoting quoting = detectQuoting(0, delimiter, 0);
     if (!isCsv && (quoting == Quoting.NONE || !isCsvTable(rows))) {
       return options.getLineLayout();
     }
     char csvDelimiter = delimiters.length() == 1 ? delimiter : ',';
-    return new TextLayout(
-        Syntax.CSV,
-        delimiter,
-        csvDelimiter,
-        confirmEscapes(quoting, 0, delimiter, 0),
-        null,
-        Set.of());
+    return new TextLayout(Syntax.CSV, delimiter, csvDelimiter, quoting, null, Set.of());
   }
 
   private static long countSplitRows(List<SampleRow> rows) {
@@ -216,8 +200,8 @@ final class LayoutDetector {
   private TextLayout createTableLayout(int start, SampleRow header) throws InvalidInputException {
     char delimiter = header.delimiter;
     int width = header.getWidth();
-    Quoting quoting = detectQuoting(start, header);
-    boolean isQuoted = quoting == Quoting.DOUBLE || quoting == Quoting.BACKSLASH;
+    Quoting quoting = detectQuoting(start, delimiter, width);
+    boolean isQuoted = quoting.opensField();
 
     List<byte[]> titleLines = new ArrayList<>();
     for (int offset = 0; offset < start; offset = sample.findNextLine(offset)) {
@@ -233,24 +217,6 @@ final class LayoutDetector {
     if (!isDirective(start) && options.findValue(InputOption.HEADER_LINE).isEmpty()) {
       checkTitle(titleRows, start, header, types);
     }
-    var rules =
-        new LineRules(
-            options
-                .findValue(InputOption.REPEATED_HEADER)
-                .map(RepeatedHeader::valueOf)
-                .orElse(
-                    types.isValidRecord(header.values)
-                        ? RepeatedHeader.UNKNOWN
-                        : RepeatedHeader.SKIP),
-            titleRows.stream()
-                .filter(row -> !mayBeRecord(row, types))
-                .map(row -> row.line)
-                .toList(),
-            types.isBlankRowValid(isOwnFile),
-            types.isEmptyLineNull(isOwnFile),
-            isDirective(start),
-            types.getNumericColumnIndex());
-
     DecimalSeparator separator =
         options
             .findValue(InputOption.DECIMAL_SEPARATOR)
@@ -261,33 +227,28 @@ final class LayoutDetector {
         isQuoted ? Syntax.CSV : options.declaresLines() ? Syntax.LINES : Syntax.DELIMITED,
         delimiter,
         width > 1 && !options.declaresLines() ? delimiter : ',',
-        confirmEscapes(quoting, start, delimiter, width),
+        quoting,
         new TextLayout.Header(
-            header.line, header.values, header.nextStart, titleLines, isPadded, separator, rules),
+            header.line,
+            header.values,
+            header.nextStart,
+            titleLines,
+            titleRows.stream()
+                .filter(row -> !mayBeRecord(row, types))
+                .map(row -> row.line)
+                .toList(),
+            isPadded,
+            separator,
+            options
+                .findValue(InputOption.REPEATED_HEADER)
+                .map(RepeatedHeader::valueOf)
+                .orElse(null),
+            types.isValidRecord(header.values),
+            types.isBlankRowValid(),
+            types.isEmptyLineNull(),
+            isDirective(start),
+            types.numericColumnIndex),
         Set.of());
-  }
-
-  private Quoting detectQuoting(int start, SampleRow header) {
-    if (options.declaresLines()) {
-      return Quoting.NONE;
-    }
-    if (options.findQuoting().isPresent()) {
-      return options.findQuoting().get();
-    }
-    if (impliesQuoting(start, header.delimiter)) {
-      return sample.detectEscapes(start, header.delimiter, header.getWidth());
-    }
-    return sample.detectOptionalQuoting(start, header.delimiter, header.getWidth());
-  }
-
-  /** Returns {@code quoting}, unless it is DOUBLE only by default. */
-  private Quoting confirmEscapes(Quoting quoting, int start, char delimiter, int width) {
-    return quoting != Quoting.DOUBLE
-            || options.findQuoting().isPresent()
-            || isOwnFile
-            || sample.provesDoubleQuoting(start, delimiter, width)
-        ? quoting
-        : Quoting.DOUBLE_OR_BACKSLASH;
   }
 
   /** Fails if a line above the header at {@code start} may be a record, or the real header. */
@@ -302,17 +263,17 @@ final class LayoutDetector {
               || (needsGap && row.nextStart == start && !isGap);
       if (mayBeHeader || mayBeRecord(row, types)) {
         throw new InvalidInputException(
-            path.toString(),
+            path,
             ("line %d looks like the header, but a line above it may be a record, the header or a"
                     + " title. Pass --header-line N; the lines above line N are then skipped")
-                .formatted(sample.countLines(start) + 1));
+                .formatted(Bytes.countByte(sample.bytes(), 0, start, (byte) '\n') + 1));
       }
     }
   }
 
   private boolean mayBeRecord(SampleRow titleRow, ColumnTypes types) {
     return (!requestedNames.isEmpty()
-            || types.getNumericColumnIndex() >= 0
+            || types.numericColumnIndex >= 0
             || 2 * titleRow.countValues() > titleRow.getWidth())
         && !isSeparatorHint(titleRow)
         && types.isValidRecord(titleRow.values);
@@ -378,29 +339,26 @@ final class LayoutDetector {
 
   /** Parses rows before the quoting is known: with quotes, unless the first is then malformed. */
   private List<SampleRow> parseRows(int start, char delimiter, int maxCount) {
-    Quoting quoting =
-        options.declaresLines() ? Quoting.NONE : options.findQuoting().orElse(Quoting.DOUBLE);
+    Quoting quoting = options.findQuoting().orElse(Quoting.DOUBLE);
     List<SampleRow> rows = sample.parseRows(start, delimiter, quoting, 0, maxCount);
     return !rows.isEmpty() && rows.getFirst().isMalformed
-        ? sample.parseRows(start, delimiter, chooseRowQuoting(start, delimiter), 0, maxCount)
+        ? sample.parseRows(start, delimiter, detectQuoting(start, delimiter, 0), 0, maxCount)
         : rows;
   }
 
-  private Quoting chooseRowQuoting(int start, char delimiter) {
-    return options
-        .findQuoting()
-        .orElseGet(
-            () ->
-                impliesQuoting(start, delimiter)
-                    ? sample.detectEscapes(start, delimiter, 0)
-                    : Quoting.NONE);
-  }
-
-  /** Unless CSV is declared, tabs and bars imply quoting only if the row starts with a quote. */
-  private boolean impliesQuoting(int start, char delimiter) {
-    return isCsv
-        || delimiter == ','
-        || delimiter == ';'
-        || sample.getLineText(start).startsWith("\"");
+  /**
+   * Unless CSV is declared, tabs and bars imply quoting only if the row starts with a quote.
+   *
+   * @param width the header's, or 0 if none is known
+   */
+  private Quoting detectQuoting(int start, char delimiter, int width) {
+    if (options.findQuoting().isPresent()) {
+      return options.findQuoting().get();
+    }
+    boolean isImplied =
+        isCsv || delimiter == ',' || delimiter == ';' || sample.getLineText(start).startsWith("\"");
+    return isImplied || width > 0
+        ? sample.detectQuoting(start, delimiter, width, isImplied)
+        : Quoting.NONE;
   }
 }

@@ -1,12 +1,15 @@
 package dev.millrace.engine.format.text;
 
 import dev.millrace.api.Line;
+import dev.millrace.api.Text;
+import dev.millrace.api.TextAccess;
 import dev.millrace.api.internal.ByteRange;
 import dev.millrace.api.internal.Bytes;
 import dev.millrace.api.internal.CsvParser;
 import dev.millrace.api.internal.DelimitedFields;
 import dev.millrace.api.internal.JsonObject;
 import dev.millrace.api.internal.Utf8;
+import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.TextLayout.Quoting;
 
 /** Consecutive records of one file, with the positions of their fields in one dialect. */
@@ -27,25 +30,27 @@ public final class LineBlock {
   /**
    * Whether an indexed block has escaped quotes in CSV, or any quote in TSV that may have quoting.
    */
-  final boolean needsUnquoting;
+  private final boolean needsUnquoting;
 
-  final boolean isPadded;
+  /** Whether each cell is an indexed field, less any quotes around it. */
+  private final boolean hasPlainCells;
 
+  private final boolean isCsv;
+  private final boolean isPadded;
   private final int[] lineBoundaries;
   private final int boundaryShift;
   private final int lineCount;
   private final boolean isValidUtf8;
 
   LineBlock(
-      byte[] bytes,
-      long baseOffset,
+      InputChunk chunk,
       FileState file,
       SeparatorIndex index,
       int dialect,
       boolean isValidUtf8,
       boolean needsUnquoting) {
-    this.bytes = bytes;
-    this.baseOffset = baseOffset;
+    this.bytes = chunk.bytes();
+    this.baseOffset = chunk.getOffset(0);
     this.file = file;
     this.positions = index.positions;
     this.lineBoundaries = index.lineBoundaries;
@@ -55,6 +60,8 @@ public final class LineBlock {
     this.isValidUtf8 = isValidUtf8;
     this.needsUnquoting = needsUnquoting;
     this.isPadded = file.layout.isPadded() && file.isReadAs(dialect);
+    isCsv = file.layout.isCsv();
+    hasPlainCells = dialect != Dialect.NONE && !needsUnquoting && !isPadded;
   }
 
   /** Returns the number of records. */
@@ -76,21 +83,104 @@ public final class LineBlock {
     return new IndexedLine(this, first, getLastSeparator(lineIndex) - first, getLineEnd(lineIndex));
   }
 
+  /**
+   * Precedes the reading of a row's cells. It refuses another number of them than the header's,
+   * since any may have shifted.
+   */
+  void checkCells(int row) {
+    int cellCount = hasPlainCells ? getLastSeparator(row) - getFirstSeparator(row) : scanCells(row);
+    if (cellCount != file.columnCount) {
+      throw FileState.createFieldCountError(cellCount, file.columnCount, "");
+    }
+  }
+
+  /** Creates the view in one expression, which lets the JIT remove it. */
+  Text getCell(int row, int index) {
+    byte[] source = bytes;
+    int start;
+    int end;
+    if (hasPlainCells) {
+      int separator = getFirstSeparator(row) + index;
+      start = positions[separator] + 1;
+      end = getCellEnd(row, separator, index);
+      if (isCsv && source[start] == '"') {
+        start++;
+        end--;
+      }
+    } else {
+      Text text = TextAccess.wrapCsvField(bytes, scanCell(row, index), file.csvParser);
+      source = TextAccess.getBytes(text);
+      start = TextAccess.getStart(text);
+      end = TextAccess.getEnd(text);
+    }
+    return TextAccess.wrapBytes(source, start, end);
+  }
+
+  /** Returns whether a cell is empty and not in quotes. */
+  boolean isCellAbsent(int row, int index) {
+    long range = scanCell(row, index);
+    return ByteRange.getStart(range) == ByteRange.getEnd(range)
+        && bytes[ByteRange.getEnd(range)] != '"';
+  }
+
+  boolean isBlank(int row) {
+    return RecordFilter.isBlank(
+        bytes, getLineStart(row), getLineEnd(row), file.layout.delimiter(), isCsv);
+  }
+
+  void scanJsonMembers(int row, JsonMembers members) {
+    members.assignMembers(bytes, parseJson(getFirstSeparator(row), getLineEnd(row)), isValidUtf8);
+  }
+
+  private int getCellEnd(int row, int separator, int index) {
+    return index == file.columnCount - 1 ? getLineEnd(row) : positions[separator + 1];
+  }
+
+  /** Returns the number of cells. Checks unread ones too, since the next lines may continue one. */
+  private int scanCells(int row) {
+    int start = getLineStart(row);
+    int end = getLineEnd(row);
+    char delimiter = file.layout.delimiter();
+    for (int cellStart = start; file.checksQuotes && cellStart < end; ) {
+      int cellEnd = Bytes.findByte(bytes, cellStart, end, (byte) delimiter);
+      QuotedFields.checkUnquoted(bytes, cellStart, cellEnd);
+      cellStart = cellEnd + 1;
+    }
+    if (dialect != Dialect.NONE) {
+      return getLastSeparator(row) - getFirstSeparator(row);
+    }
+    return isCsv
+        ? file.csvParser.parseRecord(bytes, start, end).getFieldCount()
+        : scanFieldCount(start, end, delimiter);
+  }
+
+  private long scanCell(int row, int index) {
+    if (dialect == Dialect.NONE) {
+      return isCsv
+          ? checkCsvContent(file.csvParser.getField(index))
+          : scanField(getLineStart(row), getLineEnd(row), file.layout.delimiter(), index);
+    }
+    int separator = getFirstSeparator(row) + index;
+    int start = positions[separator] + 1;
+    int end = getCellEnd(row, separator, index);
+    return isCsv ? getCsvContent(start, end) : ByteRange.of(start, end);
+  }
+
   /** Returns the index, in {@link #positions}, of the separator before a line. */
-  int getFirstSeparator(int lineIndex) {
+  private int getFirstSeparator(int lineIndex) {
     return lineBoundaries[lineIndex << boundaryShift];
   }
 
   /** Returns the index, in {@link #positions}, of a line's LF. */
-  int getLastSeparator(int lineIndex) {
+  private int getLastSeparator(int lineIndex) {
     return lineBoundaries[(lineIndex << boundaryShift) + 1];
   }
 
-  int getLineStart(int lineIndex) {
+  private int getLineStart(int lineIndex) {
     return positions[getFirstSeparator(lineIndex)] + 1;
   }
 
-  int getLineEnd(int lineIndex) {
+  private int getLineEnd(int lineIndex) {
     int lineFeed = positions[getLastSeparator(lineIndex)];
     return lineFeed > 0 && bytes[lineFeed - 1] == '\r' ? lineFeed - 1 : lineFeed;
   }

@@ -9,7 +9,6 @@ import dev.millrace.engine.program.InputTally;
 import dev.millrace.engine.program.TextLayout;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +50,6 @@ final class LineChunker {
   private long bufferOffset;
   private int wholeLinesEnd = -1;
   private boolean bufferReusable;
-  private boolean started;
   private boolean endOfStream;
 
   /**
@@ -64,7 +62,8 @@ final class LineChunker {
       long rangeEnd,
       TextLayout layout,
       InputTally tally,
-      Limits limits) {
+      Limits limits)
+      throws IOException {
     this.stream = stream;
     this.path = path;
     this.rangeStart = rangeStart;
@@ -74,6 +73,7 @@ final class LineChunker {
     csvParser = layout.isCsv() ? layout.createCsvParser(layout.delimiter()) : null;
     this.tally = tally;
     bufferOffset = getStreamOffset(rangeStart);
+    skipPrecedingLine();
   }
 
   /** Reading starts one byte early, because that byte says whether a line starts the range. */
@@ -89,7 +89,7 @@ final class LineChunker {
   boolean skipCsvRecords(long offset) throws IOException {
     CsvParser parser = Objects.requireNonNull(csvParser);
     boolean isAtRecord = rangeStart == layout.getDataOffset();
-    while ((!isAtRecord || getPendingOffset() < offset) && bufferOwnedLine()) {
+    while ((!isAtRecord || getOffset(position) < offset) && bufferOwnedLine()) {
       long next = findNextRecord(parser, getOffset(position), !isAtRecord);
       if (next < 0) {
         isAtRecord = true;
@@ -110,7 +110,9 @@ final class LineChunker {
     int end = findChunkEnd();
     if (csvParser != null) {
       end = findRecordBoundary(csvParser, end);
-    } else if (layout.isUndeclaredLines() && !PlainLines.startsAsTsvOrJson(buffer, position, end)) {
+    } else if (layout.header() == null
+        && layout.quoting() == TextLayout.Quoting.UNKNOWN
+        && !PlainLines.startsAsTsvOrJson(buffer, position, end)) {
       end = checkNoMultiLineRecord(end);
     }
 
@@ -125,24 +127,13 @@ final class LineChunker {
     bufferReusable = chunk.bytes() == buffer;
   }
 
-  /** Returns the offset of the first line that has been neither skipped nor handed out. */
-  private long getPendingOffset() throws IOException {
-    if (!started) {
-      started = true;
-      if (rangeStart > 0) {
-        skipPrecedingLine();
-      }
-    }
-    return getOffset(position);
-  }
-
   private boolean bufferOwnedLine() throws IOException {
-    return getPendingOffset() < rangeEnd && bufferWholeLine();
+    return getOffset(position) < rangeEnd && bufferWholeLine();
   }
 
   /** Stops at the end of the range, so a line that spans many ranges is not scanned by each. */
   private void skipPrecedingLine() throws IOException {
-    while (getOffset(position) < rangeEnd && !endOfStream) {
+    while (rangeStart > 0 && getOffset(position) < rangeEnd && !endOfStream) {
       refillBuffer(1);
       int lineFeed = Bytes.findByte(buffer, position, limit, LINE_FEED);
       if (lineFeed < limit) {
@@ -170,7 +161,8 @@ final class LineChunker {
       buffer[limit++] = LINE_FEED;
     }
     if (getOffset(position) == 0) {
-      checkFirstLine(lineFeed);
+      boolean onlyLine = lineFeed > limits.maxLineBytes() || (endOfStream && lineFeed == limit - 1);
+      TextFormatCheck.checkLineTerminator(path, buffer, lineFeed, onlyLine);
     }
     if (lineFeed - position > limits.maxLineBytes()) {
       throw new InvalidInputException(
@@ -186,11 +178,6 @@ final class LineChunker {
     while (position + 1 < limit && buffer[position] == 0 && buffer[position + 1] == 0) {
       position++;
     }
-  }
-
-  private void checkFirstLine(int lineFeed) throws InvalidInputException {
-    boolean onlyLine = lineFeed > limits.maxLineBytes() || (endOfStream && lineFeed == limit - 1);
-    TextFormatCheck.checkLineTerminator(path, buffer, lineFeed, onlyLine);
   }
 
   /** Returns the index after the last buffered line that is complete and owned. */
@@ -255,8 +242,7 @@ final class LineChunker {
       if (nextOffset > nextLineOffset) {
         int start = RecordFilter.skipNonText(buffer, getIndex(offset));
         int end = RecordFilter.removeCarriageReturn(buffer, start, getIndex(nextOffset) - 1);
-        var row =
-            new SampleRow(Arrays.copyOfRange(buffer, start, end), parser.getDelimiter(), parser, 0);
+        var row = SampleRow.parseRow(buffer, start, end, parser);
         if (row.countValues() > 1 && row.paddedFieldCount == 0) {
           throw new InvalidInputException(
               path,

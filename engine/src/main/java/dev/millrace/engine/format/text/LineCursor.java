@@ -2,11 +2,10 @@ package dev.millrace.engine.format.text;
 
 import dev.millrace.api.internal.Bytes;
 import dev.millrace.api.internal.CsvParser;
-import dev.millrace.engine.input.StorageFailures;
 import dev.millrace.engine.program.InputChunk;
+import dev.millrace.engine.program.InputTally.SkipReason;
 import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.program.TextLayout;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +26,8 @@ public final class LineCursor {
     this(chunk, false);
   }
 
-  private LineCursor(InputChunk chunk, boolean isVerbatim) {
+  /** If {@code isVerbatim}, an empty line or a blank row is a record, as in Hadoop Streaming. */
+  public LineCursor(InputChunk chunk, boolean isVerbatim) {
     TextLayout layout = chunk.layout();
     this.chunk = chunk;
     this.isVerbatim = isVerbatim;
@@ -35,13 +35,6 @@ public final class LineCursor {
     filter = new RecordFilter(layout);
     csvParser = layout.isCsv() ? layout.createCsvParser(layout.delimiter()) : null;
     nextStart = chunk.start();
-  }
-
-  /**
-   * Returns a cursor for which an empty line or a blank row is a record, as in Hadoop Streaming.
-   */
-  public static LineCursor withEmptyLines(InputChunk chunk) {
-    return new LineCursor(chunk, true);
   }
 
   /**
@@ -59,9 +52,14 @@ public final class LineCursor {
               : csvParser.findRecordEnd(bytes, start, chunk.end(), true);
       nextStart = lineFeed + 1;
       end = RecordFilter.removeCarriageReturn(bytes, start, lineFeed);
-      if (isRecord(start > lineStart)) {
+      boolean hasText = start == lineStart || start < end;
+      SkipReason reason =
+          hasText ? filter.findSkipReason(chunk, start, end) : SkipReason.EMPTY_LINE;
+      boolean isBlank = reason == SkipReason.EMPTY_LINE || reason == SkipReason.BLANK_ROW;
+      if (reason == null || (isVerbatim && hasText && isBlank)) {
         return true;
       }
+      chunk.tally().addSkippedLine(reason);
     }
     return false;
   }
@@ -79,35 +77,5 @@ public final class LineCursor {
   /** Returns the index after the current record's LF. */
   public int getNextStart() {
     return nextStart;
-  }
-
-  private boolean isRecord(boolean followsNonText) {
-    RecordFilter.Verdict verdict =
-        followsNonText && start == end
-            ? RecordFilter.Verdict.EMPTY_LINE
-            : filter.classifyLine(bytes, start, end, start);
-    boolean isRecord =
-        switch (verdict) {
-          case RECORD -> true;
-          case EMPTY_LINE, BLANK_ROW -> isVerbatim && !(followsNonText && start == end);
-          case TITLE, DIRECTIVE, REPEATED_HEADER -> false;
-          case DIFFERENT_HEADER ->
-              throw createFailure(
-                  "is a header with other columns, or another order, than the first; divide the file"
-                      + " there or, if the line is a record, pass --repeated-header keep");
-          case HEADER_OR_RECORD ->
-              throw createFailure(
-                  "equals the header, but is also a valid record; pass --repeated-header skip or keep");
-        };
-    if (!isRecord) {
-      chunk.tally().addSkippedLine(Objects.requireNonNull(verdict.skipReason));
-    }
-    return isRecord;
-  }
-
-  private TaskFailure createFailure(String problem) {
-    return StorageFailures.toTaskFailure(
-        new InvalidInputException(
-            chunk.path(), "the line at offset " + chunk.getOffset(start) + " " + problem));
   }
 }

@@ -6,7 +6,7 @@ import dev.millrace.api.internal.ByteRange;
 import dev.millrace.api.internal.Bytes;
 
 /** Refuses the quoted fields whose meaning a file's dialect leaves open. */
-final class QuotedFields {
+public final class QuotedFields {
   static final byte[] BACKSLASH_PAIR = {'\\', '\\'};
 
   private QuotedFields() {}
@@ -15,15 +15,18 @@ final class QuotedFields {
    * Throws if the content of a CSV field, in {@code range}, is quoted and has ambiguous escapes.
    */
   static void checkEscapes(byte[] bytes, long range) {
-    int start = ByteRange.getStart(range);
     int end = ByteRange.getEnd(range);
-    if (bytes[end] == '"'
-        && Bytes.contains(bytes, start, end, BACKSLASH_PAIR)
-        && !provesDoubleQuoting(new String(bytes, start, end - start, ISO_8859_1))) {
+    if (bytes[end] == '"' && isAmbiguous(bytes, ByteRange.getStart(range), end)) {
       throw new IllegalArgumentException(
           "a quoted field has \\\\, which Spark writes for one backslash and other tools for two;"
               + " pass --quoting backslash to read one, or --quoting double to read two");
     }
+  }
+
+  /** Returns whether a quoted field's content is valid, but differs, in both kinds of escapes. */
+  public static boolean isAmbiguous(byte[] bytes, int start, int end) {
+    return Bytes.contains(bytes, start, end, BACKSLASH_PAIR)
+        && !provesDoubleQuoting(new String(bytes, start, end - start, ISO_8859_1));
   }
 
   /** Returns whether a writer of backslash escapes never puts {@code content} between quotes. */

@@ -6,7 +6,6 @@ import dev.millrace.engine.program.InputTally;
 import dev.millrace.engine.program.InputTally.SkipReason;
 import dev.millrace.engine.program.TextLayout;
 import dev.millrace.storage.FileRange;
-import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputSplit;
 import dev.millrace.storage.PinnedFile;
 import dev.millrace.storage.Storage;
@@ -33,7 +32,7 @@ public final class RangeReader implements RangeSource<InputChunk> {
   private final PinnedFile file;
   private final LineChunker.Limits limits;
   private final InputTally tally;
-  private TextLayout layout = TextLayout.LINES;
+  private TextLayout layout;
 
   private @Nullable StoredBytes stored;
   private InputStream content = InputStream.nullInputStream();
@@ -41,38 +40,32 @@ public final class RangeReader implements RangeSource<InputChunk> {
   /** Null when the range has no further record. */
   private @Nullable LineChunker chunker;
 
-  private RangeReader(
-      InputSplit.Range range, PinnedFile file, InputTally tally, LineChunker.Limits limits) {
-    this.range = range;
-    this.file = file;
-    this.limits = limits;
-    this.tally = tally;
-  }
-
-  public static RangeReader open(
-      Storage storage, InputSplit.Range range, TextOptions options, InputTally tally)
+  public RangeReader(Storage storage, InputSplit.Range range, TextOptions options, InputTally tally)
       throws IOException {
-    return open(storage, range, options, tally, DEFAULT_LIMITS);
+    this(storage, range, options, tally, DEFAULT_LIMITS);
   }
 
-  static RangeReader open(
+  RangeReader(
       Storage storage,
       InputSplit.Range range,
       TextOptions options,
       InputTally tally,
       LineChunker.Limits limits)
       throws IOException {
-    var reader = new RangeReader(range, storage.openPinnedFile(range.file()), tally, limits);
+    this.range = range;
+    this.limits = limits;
+    this.tally = tally;
+    file = storage.openPinnedFile(range.file());
+    layout = options.getLineLayout();
     try {
-      reader.openContent(options);
+      openContent(options);
     } catch (IOException | RuntimeException e) {
-      reader.close();
+      content.close();
       throw e;
     }
-    return reader;
   }
 
-  public TextLayout getLayout() {
+  TextLayout getLayout() {
     return layout;
   }
 
@@ -85,8 +78,8 @@ public final class RangeReader implements RangeSource<InputChunk> {
     return chunk;
   }
 
-  /** Allows the latest chunk's array to be overwritten. */
-  public void recycleChunk(InputChunk chunk) {
+  @Override
+  public void recycle(InputChunk chunk) {
     if (chunker != null) {
       chunker.recycleChunk(chunk);
     }
@@ -105,8 +98,6 @@ public final class RangeReader implements RangeSource<InputChunk> {
   }
 
   private void openContent(TextOptions options) throws IOException {
-    InputFile input = range.file();
-    layout = options.getLineLayout();
     if (range.offset() > 0 && PlainLines.isApplicable(options)) {
       byte[] sample = openStoredBytes(range.offset()).readNBytes(PlainLines.SAMPLE_BYTES);
       if (PlainLines.matchesSample(sample, options)) {
@@ -115,29 +106,29 @@ public final class RangeReader implements RangeSource<InputChunk> {
         return;
       }
     }
-    var head = new FileHead(input, openStoredBytes(0), options);
-    content = head.getContent();
-    layout = head.getLayout();
+    var head = new FileHead(range.file(), openStoredBytes(0), options);
+    content = head.content;
+    layout = head.layout;
     if (range.offset() > 0) {
-      if (!head.isReadWhole()) {
+      if (!head.isReadWhole) {
         openLaterRange(head);
       }
       return;
     }
-    if (PlainLines.isApplicable(options) && (head.isReadWhole() || layout.isCsv())) {
+    if (PlainLines.isApplicable(options) && (head.isReadWhole || layout.isCsv())) {
       checkLaterRanges(head, options);
     }
     countTitleLines();
     long startOffset = layout.getDataOffset();
     content.skipNBytes(LineChunker.getStreamOffset(startOffset));
     chunker =
-        createChunker(content, startOffset, head.isReadWhole() ? Long.MAX_VALUE : getEndOffset());
+        createChunker(content, startOffset, head.isReadWhole ? Long.MAX_VALUE : getEndOffset());
   }
 
   private void countTitleLines() {
     TextLayout.Header header = layout.header();
     if (header != null) {
-      SkipReason reason = header.rules().hasDirectives() ? SkipReason.DIRECTIVE : SkipReason.TITLE;
+      SkipReason reason = header.isDirective() ? SkipReason.DIRECTIVE : SkipReason.TITLE;
       header
           .titleLines()
           .forEach(line -> tally.addSkippedLine(line.length == 0 ? SkipReason.EMPTY_LINE : reason));
@@ -155,8 +146,8 @@ public final class RangeReader implements RangeSource<InputChunk> {
         if (PlainLines.matchesSample(sample.readAllBytes(), options)) {
           throw new InvalidInputException(
               range.file().path().toString(),
-              head.isReadWhole()
-                  ? "it is compressed; add the suffix " + head.getCompression().getFileSuffix()
+              head.isReadWhole
+                  ? "it is compressed; add the suffix " + head.compression.getFileSuffix()
                   : "it starts as CSV but has other lines at offset %d; pass --input-format"
                       .formatted(offset));
         }
@@ -191,7 +182,8 @@ public final class RangeReader implements RangeSource<InputChunk> {
     return content;
   }
 
-  private LineChunker createChunker(InputStream stream, long startOffset, long endOffset) {
+  private LineChunker createChunker(InputStream stream, long startOffset, long endOffset)
+      throws IOException {
     return new LineChunker(
         stream, range.file().path().toString(), startOffset, endOffset, layout, tally, limits);
   }

@@ -4,73 +4,50 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.api.internal.Bytes;
+import dev.millrace.engine.input.StorageFailures;
+import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.InputTally.SkipReason;
 import dev.millrace.engine.program.Syntax;
+import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.program.TextLayout;
 import dev.millrace.engine.program.TextLayout.Header;
 import dev.millrace.engine.program.TextLayout.RepeatedHeader;
-import dev.millrace.engine.table.ColumnNames;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Tells records from what concatenation, log rotation and spreadsheets leave between them. */
 public final class RecordFilter {
-  /** What a line is. */
-  enum Verdict {
-    RECORD(null),
-    EMPTY_LINE(SkipReason.EMPTY_LINE),
-    BLANK_ROW(SkipReason.BLANK_ROW),
-    TITLE(SkipReason.TITLE),
-    DIRECTIVE(SkipReason.DIRECTIVE),
-    REPEATED_HEADER(SkipReason.REPEATED_HEADER),
-    /** A header whose columns differ from the first one's, by which every split reads the file. */
-    DIFFERENT_HEADER(null),
-    /** A line that equals the header and is a valid record. */
-    HEADER_OR_RECORD(null);
-
-    final @Nullable SkipReason skipReason;
-
-    Verdict(@Nullable SkipReason skipReason) {
-      this.skipReason = skipReason;
-    }
-  }
-
   static final String FIELDS_DIRECTIVE = "#Fields:";
 
   /** The end-of-file character that {@code copy a+b} appends on Windows. */
   private static final byte CONTROL_Z = 0x1a;
 
+  private static final String OTHER_HEADER =
+      "is a header with other columns, or another order, than the first; divide the file there or,"
+          + " if the line is a record, pass --repeated-header keep";
+  private static final String HEADER_OR_RECORD =
+      "equals the header, but is also a valid record; pass --repeated-header skip or keep";
+
+  /** The column whose number shows at once that a line is no header, or -1. */
+  final int numericColumnIndex;
+
   private final TextLayout layout;
+  private final char delimiter;
   private final @Nullable Header header;
   private final @Nullable HeaderPattern headerPattern;
-  private final List<String> normalizedNames;
-
-  /** Has bit {@code length % 64} set for the length of the header and of each line above it. */
   private final long repeatedLengthMask;
-
-  /** The column whose number shows at once that a line is no header, or -1 if none is needed. */
-  final int numericColumnIndex;
 
   RecordFilter(TextLayout layout) {
     this.layout = layout;
+    delimiter = layout.delimiter();
     header = layout.header();
-    normalizedNames = header == null ? List.of() : normalizeNames(header.names());
     headerPattern =
-        header == null
-            ? null
-            : new HeaderPattern(header.line(), header.names(), layout.delimiter());
+        header == null ? null : new HeaderPattern(header.line(), header.names(), delimiter);
     repeatedLengthMask =
         header == null
             ? 0
-            : header.rules().repeatedTitles().stream()
-                .mapToLong(line -> 1L << line.length)
-                .reduce(
-                    requireNonNull(headerPattern).getLengthMask(), (left, right) -> left | right);
-    numericColumnIndex =
-        header == null || header.rules().repeatedHeader() == RepeatedHeader.KEEP
-            ? -1
-            : header.rules().numericColumnIndex();
+            : requireNonNull(headerPattern).computeLengthMask(header.repeatedTitles());
+    numericColumnIndex = header == null ? -1 : header.numericColumnIndex();
   }
 
   /**
@@ -103,118 +80,98 @@ public final class RecordFilter {
         names.split(names.contains("\t") ? " *\t *" : names.contains(",") ? " *, *" : " +", -1));
   }
 
+  /** Returns whether a line has only spaces, delimiters and, if {@code isCsv}, empty quotes. */
+  static boolean isBlank(byte[] bytes, int start, int end, char delimiter, boolean isCsv) {
+    for (int index = start; index < end; index++) {
+      byte value = bytes[index];
+      if (isCsv
+          && value == '"'
+          && bytes[index + 1] == '"'
+          && (index + 2 == end || bytes[index + 2] == delimiter)) {
+        index++;
+      } else if (value != ' ' && value != '\t' && value != delimiter) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /**
    * Returns whether all of the line from {@code start} to {@code lineFeed} is a record.
    *
-   * @param fieldStart the start of the field at {@link #numericColumnIndex}, or else of any field
+   * @param fieldStart the start of the field at {@link #numericColumnIndex}, or else {@code start}
    */
-  boolean isWholeRecord(byte[] bytes, int start, int lineFeed, int fieldStart) {
+  boolean isWholeRecord(InputChunk chunk, int start, int lineFeed, int fieldStart) {
+    byte[] bytes = chunk.bytes();
     int end = header == null ? lineFeed : removeCarriageReturn(bytes, start, lineFeed);
+    byte first = getFirstValueByte(bytes, start);
     boolean isOrdinary =
-        bytes[start] > '#'
+        first > '#'
             && (header == null
-                || (bytes[start] != layout.delimiter()
-                    && !hasRepeatedLength(end - start)
-                    && (numericColumnIndex < 0 || isDigit(bytes[fieldStart]))));
+                || (first != delimiter
+                    && (repeatedLengthMask & (1L << (end - start))) == 0
+                    && (numericColumnIndex < 0 || isDigit(getFirstValueByte(bytes, fieldStart)))));
     return isOrdinary
         || (skipNonText(bytes, start) == start
-            && classifyLine(bytes, start, removeCarriageReturn(bytes, start, lineFeed), fieldStart)
-                == Verdict.RECORD);
+            && findSkipReason(chunk, start, removeCarriageReturn(bytes, start, lineFeed)) == null);
   }
 
   /**
-   * Classifies a line, after {@link #skipNonText} and without its terminator.
+   * Returns why a line, after {@link #skipNonText} and without its terminator, is no record.
    *
-   * @param fieldStart see {@link #isWholeRecord}
+   * @throws TaskFailure at a later header that cannot be skipped
    */
-  Verdict classifyLine(byte[] bytes, int start, int end, int fieldStart) {
+  @Nullable SkipReason findSkipReason(InputChunk chunk, int start, int end) {
+    byte[] bytes = chunk.bytes();
     if (start == end) {
-      return header != null && header.rules().keepsEmptyLines()
-          ? Verdict.RECORD
-          : Verdict.EMPTY_LINE;
+      return header != null && header.keepsEmptyLines() ? null : SkipReason.EMPTY_LINE;
+    }
+    if (layout.syntax() != Syntax.LINES && isBlank(bytes, start, end, delimiter, layout.isCsv())) {
+      int width = 1 + Bytes.countByte(bytes, start, end, (byte) delimiter);
+      boolean isKept = header != null && header.keepsBlankRows() && width == header.names().size();
+      return isKept || (header == null && layout.isCsv()) ? null : SkipReason.BLANK_ROW;
     }
     if (header == null) {
-      return layout.syntax() == Syntax.JSON && isBlank(bytes, start, end)
-          ? Verdict.BLANK_ROW
-          : Verdict.RECORD;
+      return null;
     }
-    if (layout.syntax() != Syntax.LINES && isBlank(bytes, start, end)) {
-      int width = 1 + Bytes.countByte(bytes, start, end, (byte) layout.delimiter());
-      return header.rules().keepsBlankRows() && width == normalizedNames.size()
-          ? Verdict.RECORD
-          : Verdict.BLANK_ROW;
-    }
-    if (bytes[start] == '#' && header.rules().hasDirectives()) {
+    if (bytes[start] == '#' && header.isDirective()) {
       String line = new String(bytes, start, end - start, UTF_8);
-      return line.startsWith(FIELDS_DIRECTIVE) && !splitDirectiveNames(line).equals(header.names())
-          ? Verdict.DIFFERENT_HEADER
-          : Verdict.DIRECTIVE;
-    }
-    if (hasRepeatedLength(end - start)) {
-      Verdict verdict = classifyRepetition(header, bytes, start, end);
-      if (verdict != Verdict.RECORD) {
-        return verdict;
+      if (line.startsWith(FIELDS_DIRECTIVE) && !splitDirectiveNames(line).equals(header.names())) {
+        throw createFailure(chunk, start, OTHER_HEADER);
       }
+      return SkipReason.DIRECTIVE;
     }
-    return numericColumnIndex < 0
-            || hasNumber(bytes, fieldStart, end)
-            || hasNumber(bytes, start, fieldStart)
-        ? Verdict.RECORD
-        : compareNames(header, Arrays.copyOfRange(bytes, start, end));
+    if (HeaderPattern.isAnyLine(header.repeatedTitles(), bytes, start, end)) {
+      return SkipReason.TITLE;
+    }
+    return header.repetition() != RepeatedHeader.KEEP && isRepetition(header, chunk, start, end)
+        ? SkipReason.REPEATED_HEADER
+        : null;
   }
 
-  private boolean hasRepeatedLength(int length) {
-    return (repeatedLengthMask & (1L << length)) != 0;
-  }
-
-  private Verdict classifyRepetition(Header header, byte[] bytes, int start, int end) {
-    RepeatedHeader rule = header.rules().repeatedHeader();
-    if (rule == RepeatedHeader.KEEP) {
-      return Verdict.RECORD;
-    }
+  private boolean isRepetition(Header header, InputChunk chunk, int start, int end) {
+    byte[] bytes = chunk.bytes();
+    boolean mayBeRecord = header.isValidRecord() && header.repetition() != RepeatedHeader.SKIP;
     if (requireNonNull(headerPattern).matchesAnyOrder(bytes, start, end)) {
-      if (!headerPattern.matchesInOrder(bytes, start, end)) {
-        return Verdict.DIFFERENT_HEADER;
+      boolean isEqual = headerPattern.matchesInOrder(bytes, start, end);
+      if (!isEqual || mayBeRecord) {
+        throw createFailure(chunk, start, isEqual ? HEADER_OR_RECORD : OTHER_HEADER);
       }
-      return rule == RepeatedHeader.SKIP ? Verdict.REPEATED_HEADER : Verdict.HEADER_OR_RECORD;
+      return true;
     }
-    for (byte[] line : header.rules().repeatedTitles()) {
-      if (Arrays.equals(bytes, start, end, line, 0, line.length)) {
-        return Verdict.TITLE;
-      }
+    if (numericColumnIndex < 0 || hasNumber(bytes, start, end)) {
+      return false;
     }
-    return Verdict.RECORD;
-  }
-
-  /** Classifies a line without a number, in a file whose records have one. */
-  private Verdict compareNames(Header header, byte[] line) {
-    char delimiter = layout.delimiter();
-    List<String> values =
-        normalizeNames(new SampleRow(line, delimiter, layout.createCsvParser(delimiter), 0).values);
-    boolean isHeaderValidRecord = header.rules().repeatedHeader() != RepeatedHeader.SKIP;
-    if (values.equals(normalizedNames)) {
-      return isHeaderValidRecord ? Verdict.RECORD : Verdict.REPEATED_HEADER;
+    SampleRow row = SampleRow.parseRow(bytes, start, end, layout.createCsvParser(delimiter));
+    List<String> names = SampleRow.normalizeNames(header.names());
+    boolean hasNames = row.listNames().equals(names);
+    if (!hasNames && row.isOtherHeader(names)) {
+      throw createFailure(chunk, start, OTHER_HEADER);
     }
-    return isOtherHeader(values, normalizedNames) ? Verdict.DIFFERENT_HEADER : Verdict.RECORD;
+    return hasNames && !mayBeRecord;
   }
 
-  /** Returns whether at least half of a row's normalized values, or of the names, are in both. */
-  static boolean isOtherHeader(List<String> values, List<String> normalizedNames) {
-    long nameCount =
-        values.stream()
-            .distinct()
-            .filter(value -> !value.isEmpty() && normalizedNames.contains(value))
-            .count();
-    boolean hasOtherWidth = values.size() > 1 && values.size() != normalizedNames.size();
-    return (nameCount > 1 || hasOtherWidth)
-        && 2 * nameCount >= Math.min(values.size(), normalizedNames.size());
-  }
-
-  static List<String> normalizeNames(List<String> names) {
-    return names.stream().map(name -> ColumnNames.normalizeName(name.replace("\"", ""))).toList();
-  }
-
-  /** Returns whether a field from {@code start} on begins with a digit, after a quote or a sign. */
+  /** Returns whether a field begins with a digit, after a quote or a sign. */
   private boolean hasNumber(byte[] bytes, int start, int end) {
     for (int index = start; index < end; index++) {
       byte value = bytes[index];
@@ -222,32 +179,23 @@ public final class RecordFilter {
         return true;
       }
       if (value != '"' && value != ' ' && value != '-') {
-        index = Bytes.findByte(bytes, index, end, (byte) layout.delimiter());
+        index = Bytes.findByte(bytes, index, end, (byte) delimiter);
       }
     }
     return false;
+  }
+
+  private static byte getFirstValueByte(byte[] bytes, int fieldStart) {
+    return bytes[fieldStart] == '"' ? bytes[fieldStart + 1] : bytes[fieldStart];
   }
 
   private static boolean isDigit(byte value) {
     return value >= '0' && value <= '9';
   }
 
-  private boolean isBlank(byte[] bytes, int start, int end) {
-    for (int index = start; index < end; index++) {
-      byte current = bytes[index];
-      if (current == '"'
-          && layout.isCsv()
-          && bytes[index + 1] == '"'
-          && isFieldEnd(bytes[index + 2])) {
-        index++;
-      } else if (current != ' ' && current != '\t' && current != layout.delimiter()) {
-        return false;
-      }
-    }
-    return true;
-  }
-
-  private boolean isFieldEnd(byte value) {
-    return value == layout.delimiter() || value == '\r' || value == '\n';
+  private static TaskFailure createFailure(InputChunk chunk, int start, String problem) {
+    return StorageFailures.toTaskFailure(
+        new InvalidInputException(
+            chunk.path(), "the line at offset " + chunk.getOffset(start) + " " + problem));
   }
 }

@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.millrace.api.TextAccess;
 import dev.millrace.api.internal.ByteRange;
 import dev.millrace.api.internal.CsvParser;
+import dev.millrace.engine.table.ColumnNames;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,30 @@ final class SampleRow {
       isMalformed = true;
       values.add(new String(line, UTF_8));
     }
+  }
+
+  static SampleRow parseRow(byte[] bytes, int start, int end, CsvParser parser) {
+    return new SampleRow(Arrays.copyOfRange(bytes, start, end), parser.getDelimiter(), parser, 0);
+  }
+
+  static List<String> normalizeNames(List<String> names) {
+    return names.stream().map(name -> ColumnNames.normalizeName(name.replace("\"", ""))).toList();
+  }
+
+  /** Returns the values in the form in which names are compared. */
+  List<String> listNames() {
+    return normalizeNames(values);
+  }
+
+  /** Returns whether at least half of the values, or of {@code normalizedNames}, are in both. */
+  boolean isOtherHeader(List<String> normalizedNames) {
+    long nameCount =
+        listNames().stream()
+            .distinct()
+            .filter(value -> !value.isEmpty() && normalizedNames.contains(value))
+            .count();
+    return (nameCount > 1 || (getWidth() > 1 && getWidth() != normalizedNames.size()))
+        && 2 * nameCount >= Math.min(getWidth(), normalizedNames.size());
   }
 
   int getWidth() {

@@ -1,5 +1,6 @@
 package dev.millrace.engine.format.text;
 
+import dev.millrace.engine.program.InputChunk;
 import java.util.Arrays;
 
 /** The positions of a block's delimiters and line feeds. */
@@ -47,7 +48,7 @@ final class SeparatorIndex {
   }
 
   /** Returns whether each line of a block that {@link #build} indexed is one whole record. */
-  boolean hasOnlyRecords(byte[] bytes, RecordFilter filter, boolean hasFileDelimiters) {
+  boolean hasOnlyRecords(InputChunk chunk, RecordFilter filter, boolean hasFileDelimiters) {
     int columnIndex = hasFileDelimiters ? Math.max(0, filter.numericColumnIndex) : 0;
     int start = positions[0] + 1;
     for (int lineIndex = 1; lineIndex <= lineCount; lineIndex++) {
@@ -57,7 +58,7 @@ final class SeparatorIndex {
           columnIndex == 0
               ? start
               : positions[Math.min(lineBoundaries[lineIndex - 1] + columnIndex, boundary - 1)] + 1;
-      if (!filter.isWholeRecord(bytes, start, lineFeed, fieldStart)) {
+      if (!filter.isWholeRecord(chunk, start, lineFeed, fieldStart)) {
         return false;
       }
       start = lineFeed + 1;
@@ -98,27 +99,6 @@ final class SeparatorIndex {
       } while (separators != 0);
     }
     lineCount = boundaryCount - 1;
-    boundaryShift = 0;
-  }
-
-  /** Like {@link #build}, without delimiters. */
-  void buildLines(int start, long[] lineFeeds, int groupCount) {
-    reserveGroups(groupCount);
-    positions[0] = start - 1;
-    int positionCount = 1;
-    for (int group = 0; group < groupCount; group++) {
-      long mask = lineFeeds[group];
-      int positionIndex = positionCount;
-      positionCount += Long.bitCount(mask);
-      do {
-        positions[positionIndex++] = start + group * Long.SIZE + Long.numberOfTrailingZeros(mask);
-        mask &= mask - 1;
-      } while (mask != 0);
-    }
-    for (int index = 0; index < positionCount; index++) {
-      lineBoundaries[index] = index;
-    }
-    lineCount = positionCount - 1;
     boundaryShift = 0;
   }
 

@@ -52,19 +52,18 @@ final class TextFormatCheck {
 
   private TextFormatCheck() {}
 
-  /** Checks {@code bytes[0, length)}, the start of the file after decompression. */
-  static void checkPrefix(String path, byte[] bytes, int length) throws InvalidInputException {
-    int sampleLength = Math.min(length, SAMPLE_BYTES);
-    String sample = new String(bytes, 0, sampleLength, ISO_8859_1);
+  /** Checks the start of the file after decompression. */
+  static void checkPrefix(String path, byte[] bytes) throws InvalidInputException {
+    String sample = new String(bytes, ISO_8859_1);
     for (Signature signature : SIGNATURES) {
       if (signature.prefix().matcher(sample).lookingAt()) {
         throw new InvalidInputException(path, signature.problem());
       }
     }
-    if (ZLIB_HEADER.matcher(sample).lookingAt() && !isUtf8Prefix(bytes, sampleLength)) {
+    if (ZLIB_HEADER.matcher(sample).lookingAt() && !isUtf8Prefix(bytes)) {
       throw new InvalidInputException(path, "it is binary zlib data; add the suffix .deflate");
     }
-    if (sample.indexOf(0) >= 0 && !isUtf8Prefix(bytes, sampleLength)) {
+    if (sample.indexOf(0) >= 0 && !isUtf8Prefix(bytes)) {
       throw new InvalidInputException(path, "it is binary data, not lines of text");
     }
   }
@@ -85,10 +84,10 @@ final class TextFormatCheck {
     }
   }
 
-  private static boolean isUtf8Prefix(byte[] bytes, int length) {
+  private static boolean isUtf8Prefix(byte[] bytes) {
     return !UTF_8
         .newDecoder()
-        .decode(ByteBuffer.wrap(bytes, 0, length), CharBuffer.allocate(length), false)
+        .decode(ByteBuffer.wrap(bytes), CharBuffer.allocate(bytes.length), false)
         .isError();
   }
 }

@@ -29,7 +29,9 @@ public record TextOptions(
   }
 
   Optional<Quoting> findQuoting() {
-    return findValue(InputOption.QUOTING).map(Quoting::valueOf);
+    return declaresLines()
+        ? Optional.of(Quoting.NONE)
+        : findValue(InputOption.QUOTING).map(Quoting::valueOf);
   }
 
   /** Returns whether the format makes each line a record, whatever the other options say. */
@@ -40,10 +42,9 @@ public record TextOptions(
   /** Returns whether fields are declared to have CSV's quotes. */
   boolean declaresCsv() {
     boolean hasDelimiter = findValue(InputOption.DELIMITER).isPresent();
-    return !declaresLines()
-        && findQuoting()
-            .map(quoting -> quoting != Quoting.NONE)
-            .orElse(syntax == Syntax.CSV || (syntax == null && hasDelimiter && !hasHeader()));
+    return findQuoting()
+        .map(quoting -> quoting != Quoting.NONE)
+        .orElse(syntax == Syntax.CSV || (syntax == null && hasDelimiter && !hasHeader()));
   }
 
   /** Returns whether the file's layout depends on its first lines. */

@@ -1,65 +1,35 @@
 package dev.millrace.engine.format.text;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.millrace.engine.input.RangeSource;
-import dev.millrace.engine.program.InputChunk;
-import dev.millrace.engine.program.InputSource;
-import dev.millrace.engine.program.InputTally;
 import dev.millrace.engine.program.Syntax;
 import dev.millrace.engine.program.TextLayout;
 import dev.millrace.engine.table.Column;
+import dev.millrace.engine.table.ColumnNames;
+import dev.millrace.engine.table.Field;
 import dev.millrace.engine.table.Projection;
 import dev.millrace.engine.table.RowBatch;
-import dev.millrace.storage.InputSplit;
-import dev.millrace.storage.Storage;
+import dev.millrace.engine.table.SchemaException;
 import dev.millrace.storage.StoragePath;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.Objects;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a range of CSV, TSV or JSON lines as typed rows. It is also its own latest batch. */
 public final class TextRows implements RangeSource<RowBatch>, RowBatch {
   private final RangeReader reader;
   private final LineScanner scanner;
-  private final int dialect;
-
-  /** Null if the file has neither a header nor a record. */
-  private final @Nullable BlockColumn records;
-
+  private final Column records;
   private @Nullable LineBlock block;
 
-  private TextRows(RangeReader reader, StoragePath file, Projection projection) throws IOException {
-    TextLayout layout = reader.getLayout();
+  /** Closes {@code reader}, and throws {@link SchemaException}, if its header lacks a column. */
+  public TextRows(RangeReader reader, StoragePath file, Projection projection) throws IOException {
     this.reader = reader;
-    scanner = new LineScanner(new ChunkSource(reader), !projection.mayRetainViews());
-    dialect = Dialect.ofLayout(layout);
-    if (layout.syntax() == Syntax.JSON) {
-      records = JsonLineColumn.bindFields(file, layout, projection.fields());
-    } else {
-      records =
-          layout.header() == null
-              ? null
-              : DelimitedRecordColumn.bindFields(
-                  file, layout, layout.header(), projection.fields());
-    }
-  }
-
-  /**
-   * Opens a range.
-   *
-   * @throws dev.millrace.engine.table.SchemaException if its header lacks a column
-   */
-  public static TextRows open(
-      Storage storage,
-      InputSplit.Range range,
-      TextOptions options,
-      Projection projection,
-      InputTally tally)
-      throws IOException {
-    RangeReader reader = RangeReader.open(storage, range, options, tally);
+    scanner = new LineScanner(!projection.mayRetainViews());
     try {
-      return new TextRows(reader, range.file().path(), projection);
-    } catch (IOException e) {
+      records = bindFields(file, reader.getLayout(), projection.fields());
+    } catch (SchemaException e) {
       reader.close();
       throw e;
     }
@@ -67,10 +37,9 @@ public final class TextRows implements RangeSource<RowBatch>, RowBatch {
 
   @Override
   public @Nullable RowBatch readNext() throws IOException {
-    for (block = readBlock(); block != null; block = readBlock()) {
-      block.file.requestedDialect = dialect;
-      if (records != null && block.getLineCount() > 0) {
-        records.startBlock(block);
+    while ((block = scanner.readBlock(reader::readNext, reader::recycle)) != null) {
+      block.file.requestedDialect = Dialect.ofLayout(reader.getLayout());
+      if (block.getLineCount() > 0) {
         return this;
       }
     }
@@ -89,50 +58,81 @@ public final class TextRows implements RangeSource<RowBatch>, RowBatch {
 
   @Override
   public int getRowCount() {
-    return Objects.requireNonNull(block).getLineCount();
+    return getBlock().getLineCount();
   }
 
   @Override
   public Column getRecordColumn() {
-    return Objects.requireNonNull(records);
+    return records;
   }
 
   @Override
   public String getUri() {
-    return Objects.requireNonNull(block).getUri();
+    return getBlock().getUri();
   }
 
   @Override
   public long getOffset(int row) {
-    return Objects.requireNonNull(block).getLine(row).getOffset();
+    return getBlock().getLine(row).getOffset();
   }
 
   @Override
   public byte[] formatRecord(int row) {
-    return Objects.requireNonNull(block).getLine(row).toByteArray();
+    return getBlock().getLine(row).toByteArray();
   }
 
-  private @Nullable LineBlock readBlock() throws IOException {
-    try {
-      return scanner.readBlock();
-    } catch (UncheckedIOException e) {
-      throw e.getCause();
+  @Override
+  public boolean isBlank(int row) {
+    return getBlock().isBlank(row);
+  }
+
+  LineBlock getBlock() {
+    return requireNonNull(block);
+  }
+
+  private Column bindFields(StoragePath file, TextLayout layout, List<Field> fields)
+      throws SchemaException {
+    if (layout.syntax() == Syntax.JSON) {
+      List<JsonColumn> columns =
+          fields.stream()
+              .map(
+                  field ->
+                      new JsonColumn(
+                          field, ColumnNames.findDirectoryColumn(file, field).orElse(null)))
+              .toList();
+      return new RecordColumn(columns, new JsonMembers(columns, layout.shadowedNames()));
     }
+    TextLayout.Header header = layout.header();
+    // Only a file without records has no header.
+    return new RecordColumn(
+        header == null
+            ? List.of()
+            : new ColumnNames(file, header.names(), true)
+                .bindColumns(
+                    fields, (field, index) -> CellColumn.bindField(field, this, index, header)),
+        null);
   }
 
-  private record ChunkSource(RangeReader reader) implements InputSource {
+  private final class RecordColumn extends Column {
+    private final @Nullable JsonMembers jsonMembers;
+
+    RecordColumn(List<? extends Column> children, @Nullable JsonMembers jsonMembers) {
+      super("record", children);
+      this.jsonMembers = jsonMembers;
+    }
+
     @Override
-    public @Nullable InputChunk readChunk() {
-      try {
-        return reader.readNext();
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
+    public boolean isNull(int row) {
+      return false;
+    }
+
+    @Override
+    public void checkRecord(int row) {
+      if (jsonMembers == null) {
+        getBlock().checkCells(row);
+      } else {
+        getBlock().scanJsonMembers(row, jsonMembers);
       }
-    }
-
-    @Override
-    public void recycle(InputChunk chunk) {
-      reader.recycleChunk(chunk);
     }
   }
 }

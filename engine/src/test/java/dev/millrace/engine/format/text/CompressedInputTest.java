@@ -141,7 +141,7 @@ class CompressedInputTest {
 
   private InputStream openDecoder(byte[] member, InputStream source) throws IOException {
     InputFile file = writeContent(member);
-    return new DecompressedBytes(file.path(), file.getCompression(), source);
+    return ContentStreams.decompressStream(file.path(), file.getCompression(), source);
   }
 
   private void assertRefused(byte[] content) {

@@ -3,6 +3,7 @@ package dev.millrace.engine.format.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.engine.input.RangeSequence;
 import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.InputTally;
 import dev.millrace.engine.program.JobSettings;
@@ -43,12 +44,13 @@ final class InputFixture {
         Syntax.LINES, List.of(), true, new JobSettings(Map.of()).withHeader(hasHeader));
   }
 
-  static SplitReader openReader(Storage storage, InputSplit split, boolean hasHeader) {
-    return new SplitReader(
+  static RangeSequence<InputChunk> openReader(
+      Storage storage, InputSplit split, boolean hasHeader) {
+    return new RangeSequence<InputChunk>(
         storage,
         split,
         Runnable::run,
-        range -> RangeReader.open(storage, range, createLineOptions(hasHeader), new InputTally()));
+        range -> new RangeReader(storage, range, createLineOptions(hasHeader), new InputTally()));
   }
 
   static List<String> readLines(InputFile file) {
@@ -67,11 +69,11 @@ final class InputFixture {
     for (long start = 0; start < file.length(); start += splitBytes) {
       InputSplit split = createSplit(file, start, Math.min(start + splitBytes, file.length()));
       try (var reader =
-          new SplitReader(
+          new RangeSequence<InputChunk>(
               STORAGE,
               split,
               Runnable::run,
-              range -> RangeReader.open(STORAGE, range, options, new InputTally(), limits))) {
+              range -> new RangeReader(STORAGE, range, options, new InputTally(), limits))) {
         records.addAll(readRecords(reader, chunkBytes % 2 == 0));
         assertThat(reader.getProcessedBytes()).isEqualTo(split.getLength());
       }
@@ -79,10 +81,10 @@ final class InputFixture {
     return records;
   }
 
-  static List<InputRecord> readRecords(SplitReader reader, boolean recycle) {
+  static List<InputRecord> readRecords(RangeSequence<InputChunk> reader, boolean recycle) {
     List<InputRecord> records = new ArrayList<>();
     List<InputChunk> retained = new ArrayList<>();
-    for (InputChunk chunk = reader.readChunk(); chunk != null; chunk = reader.readChunk()) {
+    for (InputChunk chunk = reader.readNext(); chunk != null; chunk = reader.readNext()) {
       assertThat(chunk.bytes().length - chunk.end())
           .isGreaterThanOrEqualTo(InputChunk.PADDING_BYTES);
       if (recycle) {

@@ -42,7 +42,7 @@ class LineScannerTest {
         content.append(line);
         offset += line.getBytes(UTF_8).length;
       }
-      byte[] bytes = content.repeat("\n\t,\"é", random.nextInt(20)).toString().getBytes(UTF_8);
+      byte[] bytes = content.repeat("\n\t,\"é", random.nextInt(11, 20)).toString().getBytes(UTF_8);
       chunks.add(
           new InputChunk(
               bytes,
@@ -53,8 +53,9 @@ class LineScannerTest {
               TextLayout.LINES,
               new InputTally()));
     }
-    var scanner = new LineScanner(chunks::poll, reusesBuffers);
-    for (LineBlock block = scanner.readBlock(); block != null; block = scanner.readBlock()) {
+    var scanner = new LineScanner(reusesBuffers);
+    LineBlock block;
+    while ((block = scanner.readBlock(chunks::poll, _ -> {})) != null) {
       for (int index = 0; index < block.getLineCount(); index++) {
         assertThat(block.getLine(index).getOffset()).isEqualTo(expectedOffsets.remove());
         consumer.accept(block.getLine(index));

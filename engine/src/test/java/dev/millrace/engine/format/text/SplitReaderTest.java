@@ -208,7 +208,7 @@ class SplitReaderTest {
     InputFile file = writeText("a\n".repeat(200_000));
     try (var reader =
         InputFixture.openReader(STORAGE, createSplit(file, 0, file.length()), false)) {
-      assertThat(reader.readChunk()).isNotNull();
+      assertThat(reader.readNext()).isNotNull();
       Path path = Files.writeString(directory.resolve("input.txt"), "b\n".repeat(newLineCount));
       Files.setLastModifiedTime(path, FileTime.fromMillis(1000));
       assertThatThrownBy(() -> readRecords(reader, true))

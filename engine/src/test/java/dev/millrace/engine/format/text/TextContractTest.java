@@ -76,6 +76,8 @@ class TextContractTest {
   @ValueSource(
       strings = {
         "query,country\na,US\ncountry,query\nDE,b",
+        "query\tcountry\na\tUS\n\"query\"\tcountry\nb\tDE",
+        "query,2nd,country\na,1,US\nquery,2nd,country\nb,2,DE",
         "query, country\na, US\nCountry, Query\nDE, b",
         "query,country\na,US\n\"country\",\"query\"\nDE,b",
         "query\tcountry\r\na\tUS\r\ncountry\tquery\r\nDE\tb",
@@ -124,6 +126,39 @@ class TextContractTest {
             "[, empty]",
             "[query, [country]]",
             "[QUERY, [COUNTRY]]");
+  }
+
+  @Test
+  void renamedHeaderIsARecordOnlyInATableWithoutNumbers() {
+    String header = "query,country,site\n";
+    assertThat(readRows(PrintSearches.class, "a.csv", header + "a,US,x\nquery,country,host"))
+        .containsExactly("[a, [US]]", "[query, [country]]");
+    assertThatThrownBy(
+            createTester(PrintSearches.class, "a.csv", header + "a,US,1\nquery,country,host")
+                ::runJob)
+        .hasMessageContainingAll("offset 26", "--repeated-header");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a.csv", "part-00000.csv", "part-00000"})
+  void contentDecidesTheEscapesWhateverTheFileName(String fileName) {
+    String row = "\n\"a\\\\b,\",US";
+    for (String header : List.of("query,country", "\"query\",\"country\"")) {
+      assertThatThrownBy(createTester(PrintSearches.class, fileName, header + row)::runJob)
+          .hasMessageContainingAll("Bad record", "--quoting backslash");
+    }
+    assertThat(readRows(PrintSearches.class, fileName, "\uFEFFquery,country" + row))
+        .containsExactly("[a\\\\b,, [US]]");
+  }
+
+  record Campaign(long id, String version) {}
+
+  static class PrintCampaigns extends Print<Campaign> {}
+
+  @Test
+  void cellIsANumberOnlyIfTheJobDeclaresOne() {
+    assertThat(readRows(PrintCampaigns.class, "a.csv", "id,version\n123.0,1.0\n123,1"))
+        .containsExactly("[123, 1.0]", "[123, 1]");
   }
 
   enum Country {

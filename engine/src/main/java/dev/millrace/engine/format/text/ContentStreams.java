@@ -1,0 +1,162 @@
+package dev.millrace.engine.format.text;
+
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import dev.millrace.engine.gzip.GzipStream;
+import dev.millrace.engine.gzip.ZlibStream;
+import dev.millrace.storage.BulkInputStream;
+import dev.millrace.storage.Compression;
+import dev.millrace.storage.StorageException;
+import dev.millrace.storage.StoragePath;
+import java.io.BufferedInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import net.jpountz.lz4.LZ4FrameInputStream;
+import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
+import org.apache.commons.compress.compressors.snappy.FramedSnappyCompressorInputStream;
+import org.apache.commons.io.input.ReaderInputStream;
+
+/** Converts a file's stored bytes to UTF-8 lines that end with LF. */
+final class ContentStreams {
+  /** The length of the prefix that {@link #detectCompression} needs. */
+  static final int MAGIC_BYTES = 10;
+
+  private static final Map<Compression, Pattern> MAGIC_NUMBERS =
+      Map.of(
+          Compression.GZIP, compileMagic("\\x1f\\x8b"),
+          Compression.ZSTANDARD, compileMagic("\\x28\\xb5\\x2f\\xfd"),
+          Compression.BZIP2, compileMagic("BZh[1-9](1AY&SY|\\x17rE8P)"),
+          Compression.SNAPPY, compileMagic("\\xff\\x06\\x00\\x00sNaPpY"),
+          Compression.LZ4, compileMagic("\\x04\\x22\\x4d\\x18"));
+
+  private interface BulkReader {
+    int readBytes(byte[] bytes, int start, int length) throws IOException;
+  }
+
+  private ContentStreams() {}
+
+  /** Reads all members or frames. Truncation, a wrong checksum and trailing bytes are errors. */
+  static InputStream decompressStream(StoragePath path, Compression compression, InputStream stored)
+      throws IOException {
+    String format = compression.name().toLowerCase(Locale.ROOT);
+    Function<Exception, String> describer =
+        error ->
+            error instanceof EOFException
+                ? "its " + format + " data is truncated"
+                : "it is not complete, valid " + format + " data (" + error.getMessage() + ")";
+    try {
+      InputStream decoder =
+          switch (compression) {
+            case NONE -> stored;
+            case GZIP -> new GzipStream(stored);
+            case ZSTANDARD -> new ZstdInputStreamNoFinalizer(stored);
+            case BZIP2 -> new BZip2CompressorInputStream(new BufferedInputStream(stored), true);
+            case DEFLATE -> new ZlibStream(stored);
+            case SNAPPY, LZ4 -> openFramesOrBlocks(compression, new BufferedInputStream(stored));
+          };
+      return translateErrors(path, decoder, describer);
+    } catch (IOException | RuntimeException e) {
+      throw translateError(path, e, describer);
+    }
+  }
+
+  /** A byte sequence that {@code charset} lacks is an error. */
+  static InputStream transcodeStream(StoragePath path, Charset charset, InputStream source)
+      throws IOException {
+    var reader = new InputStreamReader(source, charset.newDecoder());
+    return translateErrors(
+        path,
+        ReaderInputStream.builder()
+            .setReader(reader)
+            .setCharsetEncoder(StandardCharsets.UTF_8.newEncoder())
+            .get(),
+        _ -> "it holds bytes that are not valid " + charset + "; check --encoding");
+  }
+
+  /** Replaces each CR by an LF, which changes no offset. */
+  static InputStream replaceCarriageReturns(InputStream source) {
+    return wrapStream(
+        source,
+        (bytes, start, length) -> {
+          int count = source.read(bytes, start, length);
+          for (int index = start; index < start + count; index++) {
+            bytes[index] = bytes[index] == '\r' ? (byte) '\n' : bytes[index];
+          }
+          return count;
+        });
+  }
+
+  /** Returns the compression whose magic number starts {@code prefix}. */
+  static Compression detectCompression(byte[] prefix) {
+    String text = new String(prefix, StandardCharsets.ISO_8859_1);
+    return MAGIC_NUMBERS.entrySet().stream()
+        .filter(entry -> entry.getValue().matcher(text).lookingAt())
+        .map(Map.Entry::getKey)
+        .findAny()
+        .orElse(Compression.NONE);
+  }
+
+  /** Returns the first bytes of {@code stream} without consuming them. */
+  static byte[] peekPrefix(InputStream stream) throws IOException {
+    stream.mark(MAGIC_BYTES);
+    byte[] prefix = stream.readNBytes(MAGIC_BYTES);
+    stream.reset();
+    return prefix;
+  }
+
+  private static InputStream openFramesOrBlocks(Compression compression, BufferedInputStream stored)
+      throws IOException {
+    if (detectCompression(peekPrefix(stored)) != compression) {
+      return new HadoopBlockStream(stored, compression);
+    }
+    return compression == Compression.LZ4
+        ? new LZ4FrameInputStream(stored)
+        : new FramedSnappyCompressorInputStream(stored);
+  }
+
+  private static Pattern compileMagic(String regex) {
+    return Pattern.compile(regex, Pattern.DOTALL);
+  }
+
+  private static InputStream translateErrors(
+      StoragePath path, InputStream decoder, Function<Exception, String> describer) {
+    return wrapStream(
+        decoder,
+        (bytes, start, length) -> {
+          try {
+            return decoder.read(bytes, start, length);
+          } catch (IOException | RuntimeException e) {
+            throw translateError(path, e, describer);
+          }
+        });
+  }
+
+  /** Storage errors pass through a decoder; any other error is the data's. */
+  private static StorageException translateError(
+      StoragePath path, Exception error, Function<Exception, String> describer) {
+    return error instanceof StorageException storageError
+        ? storageError
+        : new InvalidInputException(path.toString(), describer.apply(error));
+  }
+
+  private static InputStream wrapStream(InputStream source, BulkReader reader) {
+    return new BulkInputStream() {
+      @Override
+      public int read(byte[] bytes, int start, int length) throws IOException {
+        return reader.readBytes(bytes, start, length);
+      }
+
+      @Override
+      public void close() throws IOException {
+        source.close();
+      }
+    };
+  }
+}
