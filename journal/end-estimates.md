@@ -26,6 +26,7 @@ within 30 s, and two top-priority rollups of 20 s. Negative means that the job e
 | A running map's own latest speed, while it waits for storage | Top-priority jobs had -8% to +20%, and +44% in a first run. With the mean of finished maps, -9% to -13% |
 | Equal shares, after shared scans began to hold jobs together | 3, 3, 4 and 5 of 32 missed on four seeds |
 | Weighting a job by its recent map time relative to its equals' | 2, 2, 1 and 2 missed; other scheduler changes landed between the two runs. The full shuffle, which follows the scan, still has -22% to -34% |
+| The weights alone, on twelve seeds at 7e81d7bb | 1.5 of 32 jobs missed with them and 3.0 without; the mean error was 5.9% against 8.1%. They stay |
 | A step's minimum duration from the earlier run's running time, in place of its mean or longest task | Top-priority jobs went from about -10% to between -4% and +4%, with the same misses. A real two-stage pipeline of 48 s went from about -18% to +5% (one run each) |
 
 In a first night on 20 machines, without earlier runs, 25 of 32 large jobs were within 20%. The six Parquet jobs, which ran while others still arrived, had -29% to -46%,

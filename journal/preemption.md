@@ -108,3 +108,35 @@ On 20 machines with heavy CPU steal, the healthy rollup with `String`s ran alone
 | Mapping a last replica behind its slow link | Kept. Without it, that map takes four attempts instead of one (`HostTest`) |
 | A backup avoids the raced disk | Kept, but still a candidate: without it `DiskBoundTest` meets its time limit, and fails only its check of the avoided hosts |
 | New workers, warm workers, `TailGuard`, a user's first small job | Kept. None of these runs had the conditions that they are for |
+
+## A third screening
+
+Twelve seeds at 7e81d7bb. Each cell is the healthy mean, and the mean and worst under faults, in model seconds. An empty cell is within 0.05 s of the first row's means.
+"Beside" is the four-block rollup beside a scan of a lower priority, with a slow host and two power losses. The last column is `FaultExperiment`'s rollup, with killed and frozen workers.
+The rollups of one and four blocks, the Parquet rollup and the shuffle with 20 reducers changed by at most 0.05 s.
+
+| Disabled | Shuffle with output | Beside | 100 workers | Decision |
+|---|---|---|---|---|
+| Nothing | 24.9, 28.6, 38.9 | 21.6, 24.1, 27.7 | 30.8, 34.2, 36.1 | |
+| Mapping a last replica behind its slow link | | | | Deleted with its test. With three replicas it needs two lost hosts and a slow third, and it never applied to a split of many blocks |
+| Avoiding new workers | 24.9, 28.7, 38.9 | | 30.8, 34.4, 35.9 | See below |
+| Preferring warm workers | 25.1, 28.7, 38.0 | | 30.9, 33.8, 35.1 | No gain here, but the model has no class loading, which a job of 0.1 s pays for. It now uses the order of the job's workers instead of a set of its own |
+| `TailGuard` | | 21.8, 24.5, 28.0 | | Kept: 0.4 s under T19's conditions |
+| Using slow workers at all | 24.9, 29.3, 38.9 | 21.6, 24.3, 27.7 | | Kept |
+| Telling running writers other hosts | 24.9, 28.7, 37.9 | 21.6, 24.3, 29.1 | | Kept |
+| A backup avoids the raced disk | | | | Kept. The model's reader leaves a slow replica by itself after 0.4 s, and the rule has five lines |
+| Shrinking groups when slots join | | | | Kept. These clusters do not grow |
+
+A restarted worker was then given a third of its speed for 6 s, for its JIT compilation. With 30 seeds, the mean and worst under power losses:
+
+| A new worker | Beside | 100 workers |
+|---|---|---|
+| Is used like any other | 24.4, 27.7 | 35.1, 40.4 |
+| **Joins a stage only while 5 s of it are queued** | 24.0, 27.7 | 34.1, 35.7 |
+| That, and its last wave only after eight tasks in each slot (deleted) | 24.0, 27.7 | 34.1, 35.6 |
+
+Each stage also had a second queue, of the tasks without a healthy local worker, which the cluster updated whenever a host became unhealthy. Now remote reads
+are allowed while the first queued task has no such worker. The deletions together moved no mean of eleven workloads by more than disabling the warm workers alone had.
+
+The search for a reducer to displace ended with a scan of all fetching reducers, in every pass in which the map stayed blocked. It now probes the 64 youngest,
+and then 64 of the job's workers in rotation, so a map that only one worker may run still reaches it.

@@ -2,11 +2,16 @@ package dev.millrace.coordinator.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.coordinator.core.event.Request;
 import dev.millrace.coordinator.core.model.DiskBoundCluster;
 import dev.millrace.coordinator.core.model.ModelCluster;
 import dev.millrace.coordinator.core.model.ModelJob;
+import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.coordinator.core.view.AttemptState;
+import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.coordinator.core.view.JobStatus;
+import dev.millrace.protocol.message.TaskKind;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Preemption reaches its victims, and discards a bounded amount of work. */
@@ -54,6 +59,34 @@ class PreemptionTest {
                 .count())
         // Each later loss can also take the slots of four running reruns.
         .isBetween(1L, (20L + 2 * 4) * 8);
+  }
+
+  @Test
+  void aRerunFindsTheOnlyReducerThatItMayDisplaceBehindManyYoungerOnes() {
+    ModelCluster cluster = ModelCluster.withWorkers(200);
+    ModelJob job = new ModelJob("job", 200, 200);
+    job.segmentBytes = 4 << 20;
+    job.copiesSucceed = false;
+    job.request.setBackupsEnabled(false);
+    cluster.submitJob(job);
+    cluster.runUntil(() -> cluster.startedAttempts.size() >= job.mapCount + job.reducerCount);
+    List<String> workerIds =
+        cluster.getTimeline(job).stream()
+            .filter(attempt -> attempt.kind() == TaskKind.REDUCE)
+            .map(AttemptView::workerId)
+            .toList();
+    for (String workerId : workerIds.subList(1, workerIds.size())) {
+      cluster.postRequest(new Request.DrainWorker(ModelCluster.ADMINISTRATOR, workerId, true));
+    }
+    cluster.runFor(100);
+
+    cluster.getWorker(workerIds.getLast()).killProcess();
+    cluster.runFor(500);
+
+    assertThat(cluster.getTimeline(job))
+        .filteredOn(attempt -> attempt.reason() == AttemptReason.RERUN)
+        .extracting(AttemptView::workerId)
+        .containsExactly(workerIds.getFirst());
   }
 
   private static ModelJob createLongJob(String id, String user, int priority) {

@@ -45,7 +45,6 @@ public final class Cluster {
   private final SequencedMap<Host, Long> lostHosts = new LinkedHashMap<>();
 
   private final SequencedSet<Host> healthyHosts = new LinkedHashSet<>();
-  private final SequencedSet<Host> newlyUnhealthyHosts = new LinkedHashSet<>();
 
   private final Set<Worker> healthyWorkers = new HashSet<>();
   private final Set<Worker> suspectWorkers = new LinkedHashSet<>();
@@ -152,13 +151,6 @@ public final class Cluster {
         + "m: the largest has "
         + (largestBytes >> 20)
         + "m in all of its slots";
-  }
-
-  /** Returns the hosts that have lost their last healthy worker since the previous call. */
-  public List<Host> takeNewlyUnhealthyHosts() {
-    List<Host> hosts = List.copyOf(newlyUnhealthyHosts);
-    newlyUnhealthyHosts.clear();
-    return hosts;
   }
 
   /** Returns the host of a DataNode, whose workers may use its name or its address. */
@@ -291,7 +283,6 @@ public final class Cluster {
         healthyHosts.add(host);
       } else {
         healthyHosts.remove(host);
-        newlyUnhealthyHosts.add(host);
       }
     }
     if (worker.isSuspect()) {

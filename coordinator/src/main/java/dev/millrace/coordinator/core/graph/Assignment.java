@@ -18,7 +18,6 @@ public final class Assignment {
   /** The attempts whose end the worker has not reported, in task order. */
   private final List<Attempt> members;
 
-  private int runningCount;
   private boolean isQueued = true;
 
   Assignment(List<Attempt> members, long sequence, long startMillis) {
@@ -28,7 +27,6 @@ public final class Assignment {
     jobWorker = members.getFirst().getJobWorker();
     stage = members.getFirst().getStage();
     initialMemberCount = members.size();
-    runningCount = members.size();
   }
 
   public Stage getStage() {
@@ -68,7 +66,7 @@ public final class Assignment {
 
   /** Returns false once all members have ended. A cancelled one holds the slots a little longer. */
   public boolean isRunning() {
-    return runningCount > 0;
+    return members.stream().anyMatch(Attempt::isRunning);
   }
 
   public boolean isFetching() {
@@ -81,10 +79,6 @@ public final class Assignment {
 
   List<Attempt> getMembers() {
     return members;
-  }
-
-  void countEndedMember() {
-    runningCount--;
   }
 
   void markDequeued() {

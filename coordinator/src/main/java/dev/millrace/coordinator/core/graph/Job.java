@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core.graph;
 
+import dev.millrace.coordinator.core.cluster.BoundedScan;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.state.JobLedger;
@@ -13,7 +14,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
+import java.util.SequencedMap;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +43,7 @@ public final class Job {
   private final Timeline timeline;
   private final AttemptTally tally = new AttemptTally();
   private final ArtifactTree artifactTree = new ArtifactTree();
-  private final Map<Worker, JobWorker> jobWorkers = new LinkedHashMap<>();
+  private final SequencedMap<Worker, JobWorker> jobWorkers = new LinkedHashMap<>();
   private final SequencedSet<Attempt> fetchingReducers = new LinkedHashSet<>();
 
   private Hold hold = Hold.NONE;
@@ -157,8 +158,16 @@ public final class Job {
     return jobWorkers.get(worker);
   }
 
+  /** Returns those with a recent success first. */
   public Collection<JobWorker> getJobWorkers() {
     return Collections.unmodifiableCollection(jobWorkers.values());
+  }
+
+  /** Returns some of its workers, and all of them over repeated calls. */
+  public List<Worker> sampleWorkers() {
+    List<Worker> workers = jobWorkers.keySet().stream().limit(BoundedScan.LIMIT).toList();
+    workers.forEach(worker -> jobWorkers.putLast(worker, jobWorkers.get(worker)));
+    return workers;
   }
 
   /** Returns the running reduce attempts that are not known to have fetched all of their input. */
@@ -252,7 +261,8 @@ public final class Job {
     }
   }
 
-  void recordSuccess(long nowMillis) {
+  void recordSuccess(JobWorker jobWorker, long nowMillis) {
+    jobWorkers.putFirst(jobWorker.getWorker(), jobWorker);
     infrastructureFailure = null;
     firstResultMillis = Math.min(firstResultMillis, nowMillis);
   }

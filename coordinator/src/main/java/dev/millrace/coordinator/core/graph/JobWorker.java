@@ -78,7 +78,7 @@ public final class JobWorker {
 
   void recordSuccess(Stage stage, long nowMillis) {
     worker.countSuccess();
-    job.recordSuccess(nowMillis);
+    job.recordSuccess(this, nowMillis);
     consecutiveFailureCount = 0;
     if (stage.isMap()) {
       finishedMapCount++;

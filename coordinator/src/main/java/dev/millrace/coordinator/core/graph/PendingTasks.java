@@ -7,7 +7,6 @@ import dev.millrace.coordinator.core.cluster.Host;
 import dev.millrace.coordinator.core.view.AttemptReason;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.function.Function;
@@ -22,10 +21,6 @@ public final class PendingTasks {
   }
 
   private final TaskQueue all = new TaskQueue();
-
-  /** Tasks that no healthy worker could read locally at some time since they were queued. */
-  private final TaskQueue withoutLocalWorker = new TaskQueue();
-
   private final Map<Host, HostTasks> tasksByHost = new HashMap<>();
   private final SequencedSet<Host> hosts = new LinkedHashSet<>();
   private int count;
@@ -34,10 +29,6 @@ public final class PendingTasks {
 
   public TaskQueue getAll() {
     return all;
-  }
-
-  public TaskQueue getWithoutLocalWorker() {
-    return withoutLocalWorker;
   }
 
   public boolean isEmpty() {
@@ -77,9 +68,6 @@ public final class PendingTasks {
     count++;
     boolean isRepeated = task.getNextReason() != AttemptReason.FIRST;
     all.addTask(task, isRepeated);
-    if (!hasLocalWorker(task)) {
-      withoutLocalWorker.addTask(task, isRepeated);
-    }
     for (Host host : task.getLocalHosts()) {
       HostTasks local = tasksByHost.computeIfAbsent(host, _ -> new HostTasks());
       local.queue.addTask(task, isRepeated);
@@ -100,24 +88,5 @@ public final class PendingTasks {
         }
       }
     }
-  }
-
-  /** Notes that {@code host} has no healthy worker any more. */
-  void onHostUnhealthy(Host host) {
-    HostTasks local = tasksByHost.get(host);
-    for (Task task : local == null ? List.<Task>of() : local.queue.listTasks().reversed()) {
-      if (!hasLocalWorker(task)) {
-        withoutLocalWorker.addTask(task, true);
-      }
-    }
-  }
-
-  private static boolean hasLocalWorker(Task task) {
-    for (Host host : task.getLocalHosts()) {
-      if (host.hasHealthyWorker()) {
-        return true;
-      }
-    }
-    return false;
   }
 }

@@ -13,7 +13,7 @@ final class SampleWindow {
   void addSample(double value) {
     int ringIndex = (int) (sampleCount % CAPACITY);
     int keptCount = (int) Math.min(sampleCount, CAPACITY - 1);
-    if (isFull()) {
+    if (sampleCount >= CAPACITY) {
       int oldestIndex = Arrays.binarySearch(sortedSamples, samples[ringIndex]);
       System.arraycopy(
           sortedSamples, oldestIndex + 1, sortedSamples, oldestIndex, keptCount - oldestIndex);
@@ -28,10 +28,6 @@ final class SampleWindow {
 
   boolean isEmpty() {
     return sampleCount == 0;
-  }
-
-  boolean isFull() {
-    return sampleCount >= CAPACITY;
   }
 
   /** Returns the lower median, or 0 without samples. */

@@ -169,8 +169,14 @@ public final class Task {
     return needsResult() && (running.size() < requiredCount || isBackupRequested);
   }
 
-  int takeAttemptNumber() {
-    return nextAttemptNumber++;
+  AttemptId takeAttemptId(int epoch) {
+    return AttemptId.newBuilder()
+        .setJob(getJob().getLedger().getKey())
+        .setKind(stage.getKind())
+        .setTaskIndex(index)
+        .setEpoch(epoch)
+        .setNumber(nextAttemptNumber++)
+        .build();
   }
 
   void addAttempt(Attempt attempt) {

@@ -15,11 +15,9 @@ import dev.millrace.protocol.message.AttemptResult;
 import dev.millrace.protocol.message.CancelAttempt;
 import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.DefineJob;
-import dev.millrace.protocol.message.GroupMember;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.RemoveJob;
 import dev.millrace.protocol.message.StartAttempt;
-import dev.millrace.protocol.message.VerifyMode;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -28,7 +26,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -140,6 +137,7 @@ public final class TaskGraph {
     jobs.remove(job.getLedger().getKey());
     job.markRemoved();
     cancelAllAttempts(job, "The job ended");
+    job.getTimeline().releaseAttempts(clock);
     job.getJobWorkers()
         .forEach(jobWorker -> getLoad(jobWorker.getWorker()).jobWorkers.remove(jobWorker));
     outbox.broadcastMessage(
@@ -169,7 +167,7 @@ public final class TaskGraph {
     JobWorker jobWorker = new JobWorker(job, worker);
     job.addJobWorker(jobWorker);
     getLoad(worker).jobWorkers.add(jobWorker);
-    DefineJob.Builder definition = JobDefinitions.buildDefinition(job.getLedger());
+    DefineJob.Builder definition = CoordinatorMessages.buildDefinition(job.getLedger());
     job.getArtifactTree().addWorker(worker).ifPresent(definition::setArtifactPeer);
     outbox.sendMessage(
         worker.getConnectionId(), CoordinatorMessage.newBuilder().setDefineJob(definition));
@@ -189,54 +187,27 @@ public final class TaskGraph {
     loads.remove(worker);
   }
 
-  public void onHostUnhealthy(Host host) {
-    jobs.values().forEach(job -> job.getMaps().getPending().onHostUnhealthy(host));
-  }
-
   /**
    * Sends one attempt of each of {@code tasks} to a worker, as one {@link Assignment}.
    *
    * @param tasks one map, or reduces of consecutive partitions
-   * @param storageHints gives a task's replica hosts and avoided hosts
+   * @param hints the fields of the message that are not derived from the attempts
+   * @param hostChooser gives the hosts of a task's output file
    */
   public void startAssignment(
-      List<Task> tasks, Worker worker, Function<Task, StartAttempt.Builder> storageHints) {
-    Task first = tasks.getFirst();
-    JobLedger ledger = first.getJob().getLedger();
-    JobWorker jobWorker = joinJob(first.getJob(), worker);
-    StartAttempt.Builder start = storageHints.apply(first);
+      List<Task> tasks,
+      Worker worker,
+      StartAttempt.Builder hints,
+      Function<Task, List<Host>> hostChooser) {
+    JobWorker jobWorker = joinJob(tasks.getFirst().getJob(), worker);
     List<Attempt> members = new ArrayList<>();
     for (Task task : tasks) {
-      AttemptId id =
-          AttemptId.newBuilder()
-              .setJob(ledger.getKey())
-              .setKind(task.getStage().getKind())
-              .setTaskIndex(task.getIndex())
-              .setEpoch(epoch)
-              .setNumber(task.takeAttemptNumber())
-              .build();
-      List<String> hosts =
-          (members.isEmpty() ? start : storageHints.apply(task)).getReplicaHostsList();
-      if (!members.isEmpty()) {
-        start.addFurtherMembersBuilder().setAttempt(id).addAllReplicaHosts(hosts);
-      }
-      Attempt attempt = createAttempt(id, task, jobWorker);
-      if (!hosts.isEmpty()) {
-        attempt.setOutputHosts(
-            hosts.stream().map(cluster::findHost).filter(Objects::nonNull).toList());
-      }
-      members.add(attempt);
+      List<Host> hosts = hostChooser.apply(task);
+      members.add(createAttempt(task.takeAttemptId(epoch), task, jobWorker));
+      members.getLast().setOutputHosts(hosts);
     }
-    if (first.getStage().isMap()) {
-      start.addAllSplit(ledger.getPlan().getSplits(first.getIndex()).getRangesList());
-    }
-    start
-        .setAttempt(members.getFirst().getId())
-        .setNeedsOtherExecutor(
-            first.needsConfirmation() && first.getJob().getVerifyMode() == VerifyMode.VERIFY_ALL);
     addAssignment(members);
-    outbox.sendMessage(
-        worker.getConnectionId(), CoordinatorMessage.newBuilder().setStartAttempt(start));
+    outbox.sendMessage(worker.getConnectionId(), CoordinatorMessages.buildStart(members, hints));
   }
 
   /** Tracks attempts of {@code job} that a registration lists, as one running assignment. */
@@ -271,7 +242,6 @@ public final class TaskGraph {
     attempt.end(state, message, clock.getEpochMillis());
     attempt.getTask().removeRunning(attempt);
     attempt.getStage().removeRunning(attempt);
-    assignment.countEndedMember();
     if (!assignment.isRunning()) {
       attempt.getJobWorker().addAssignments(attempt.getStage(), -1);
     }
@@ -377,10 +347,7 @@ public final class TaskGraph {
     outbox.sendMessage(
         attempt.getWorker().getConnectionId(),
         CoordinatorMessage.newBuilder()
-            .setChangeReplicaHosts(
-                GroupMember.newBuilder()
-                    .setAttempt(attempt.getId())
-                    .addAllReplicaHosts(hosts.stream().map(Host::getName).toList())));
+            .setChangeReplicaHosts(CoordinatorMessages.buildMember(attempt)));
   }
 
   /** Queues a finished task again, whose winner has been revoked. */

@@ -47,21 +47,17 @@ public final class TaskQueue {
     return best;
   }
 
-  public void addTask(Task task, boolean isFirst) {
+  void addTask(Task task, boolean isFirst) {
     if (!isFirst) {
       tasks.addLast(task);
       return;
     }
     tasks.addFirst(task);
     if (++insertionsSinceCompaction > Math.max(MAX_SCANNED_TASKS, tasks.size() / 2)) {
-      List<Task> remaining = listTasks();
+      List<Task> remaining = tasks.stream().filter(Task::isPending).distinct().toList();
       tasks.clear();
       tasks.addAll(remaining);
       insertionsSinceCompaction = 0;
     }
-  }
-
-  List<Task> listTasks() {
-    return tasks.stream().filter(Task::isPending).distinct().toList();
   }
 }

@@ -9,6 +9,7 @@ import dev.millrace.protocol.log.WinnerChosen;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.TaskKind;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.stream.Stream;
@@ -18,20 +19,24 @@ public final class Timeline {
   private static final int ATTEMPTS_PER_TASK = 3;
   private static final int EXTRA_ATTEMPTS = 2_000;
   private static final int RECENT_FAILURE_COUNT = 5;
+  private static final int CONVERSIONS_PER_TICK = 500;
 
-  /** The winners that previous leaders logged. */
-  private final List<AttemptView> inheritedWinners;
+  /** The winners that previous leaders logged and, after the job's end, the converted attempts. */
+  private final List<AttemptView> views = new ArrayList<>();
 
   private final Deque<Attempt> attempts = new ArrayDeque<>();
   private final Deque<AttemptView> recentFailures = new ArrayDeque<>();
   private final int capacity;
 
+  /** Creates the timeline of a job that was never scheduled. */
+  public Timeline() {
+    capacity = 0;
+  }
+
   Timeline(JobLedger ledger) {
-    inheritedWinners =
-        Stream.of(TaskKind.MAP, TaskKind.REDUCE)
-            .flatMap(kind -> ledger.getWinners(kind).streamWinners())
-            .map(Timeline::toView)
-            .toList();
+    Stream.of(TaskKind.MAP, TaskKind.REDUCE)
+        .flatMap(kind -> ledger.getWinners(kind).streamWinners())
+        .forEach(winner -> views.add(toView(winner)));
     capacity =
         ATTEMPTS_PER_TASK * (ledger.getPlan().getSplitsCount() + ledger.getPlan().getReducerCount())
             + EXTRA_ATTEMPTS;
@@ -42,13 +47,24 @@ public final class Timeline {
   }
 
   public List<AttemptView> listAttempts() {
-    return Stream.concat(inheritedWinners.stream(), attempts.stream().map(Attempt::toView))
-        .toList();
+    return Stream.concat(views.stream(), attempts.stream().map(Attempt::toView)).toList();
   }
 
-  /** This timeline must not change afterwards. */
-  public FinalTimeline toFinalTimeline(LogicalClock clock) {
-    return new FinalTimeline(inheritedWinners, attempts, clock);
+  public int getAttemptCount() {
+    return views.size() + attempts.size();
+  }
+
+  /**
+   * Converts an ended job's attempts to views, which releases its scheduling state. That takes
+   * several ticks, so that a large job does not stall the event loop.
+   */
+  void releaseAttempts(LogicalClock clock) {
+    for (int count = 0; count < CONVERSIONS_PER_TICK && !attempts.isEmpty(); count++) {
+      views.add(attempts.removeFirst().toView());
+    }
+    if (!attempts.isEmpty()) {
+      clock.scheduleTimer(1, () -> releaseAttempts(clock));
+    }
   }
 
   void addAttempt(Attempt attempt) {

@@ -3,7 +3,7 @@ package dev.millrace.coordinator.core.job;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.coordinator.core.event.Command;
-import dev.millrace.coordinator.core.graph.FinalTimeline;
+import dev.millrace.coordinator.core.graph.Timeline;
 import dev.millrace.coordinator.core.scheduling.Scheduler;
 import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.core.state.JobHistory;
@@ -35,7 +35,7 @@ final class HistoryRetention {
   /** A shorter list of files saves too little to be dropped. */
   private static final int MIN_TRIMMED_FILES = 1_000;
 
-  private record StageTimeline(@Nullable String name, FinalTimeline timeline) {}
+  private record StageTimeline(@Nullable String name, Timeline timeline) {}
 
   private final CoreConfig config;
   private final JobHistory history;
@@ -142,7 +142,7 @@ final class HistoryRetention {
   }
 
   private void retainTimeline(String jobId, StageTimeline stage) {
-    FinalTimeline timeline = stage.timeline();
+    Timeline timeline = stage.timeline();
     while (!finalTimelines.isEmpty()
         && retainedAttemptCount + timeline.getAttemptCount() > MAX_HISTORY_ATTEMPTS) {
       removeTimeline(finalTimelines.firstEntry().getKey());

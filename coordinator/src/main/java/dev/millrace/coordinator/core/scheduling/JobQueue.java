@@ -6,6 +6,8 @@ import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.LogicalClock;
+import dev.millrace.coordinator.core.status.EndEstimate;
+import dev.millrace.coordinator.core.status.EndEstimator;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -163,14 +165,17 @@ final class JobQueue implements GraphListener {
         });
   }
 
-  boolean isUrgent(Job job) {
-    return getState(job).isUrgent();
-  }
-
-  /** Moves a job before the others of its priority, or back among them. */
-  void setUrgent(Job job, boolean isUrgent) {
-    if (isUrgent != isUrgent(job)) {
-      getState(job).setUrgent(isUrgent);
+  /** A job that was at risk stays ahead until its deadline, or it would soon be at risk again. */
+  void checkDeadline(Job job, EndEstimator ends) {
+    QueuedJob state = getState(job);
+    long deadlineMillis = job.getLedger().getRequest().getDeadlineEpochMillis();
+    boolean isUrgent = deadlineMillis > clock.getEpochMillis();
+    if (isUrgent && !state.isUrgent()) {
+      EndEstimate end = ends.estimateEnd(job);
+      isUrgent = end != null && end.expectedEpochMillis() > deadlineMillis;
+    }
+    if (isUrgent != state.isUrgent()) {
+      state.setUrgent(isUrgent);
       onJobChanged(job);
     }
   }
@@ -184,7 +189,7 @@ final class JobQueue implements GraphListener {
   }
 
   private int computeRank(Job job) {
-    return 4 * (job.getLedger().getPriority() + 1) + (isUrgent(job) ? 2 : 0);
+    return 4 * (job.getLedger().getPriority() + 1) + (getState(job).isUrgent() ? 2 : 0);
   }
 
   @Nullable Entry findEntry(Job job) {

@@ -2,6 +2,7 @@ package dev.millrace.coordinator.core.scheduling;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.millrace.coordinator.core.cluster.BoundedScan;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.Host;
 import dev.millrace.coordinator.core.cluster.HostEstimator;
@@ -9,12 +10,12 @@ import dev.millrace.coordinator.core.cluster.IdleWorkers;
 import dev.millrace.coordinator.core.cluster.Resource;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.Job;
+import dev.millrace.coordinator.core.graph.JobWorker;
 import dev.millrace.coordinator.core.graph.PendingTasks;
 import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.view.AttemptReason;
 import java.util.function.Function;
-import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Matches one stage's pending tasks with workers at one instant. */
@@ -30,35 +31,34 @@ final class Placement {
   /** What balancing the hosts' queues is worth, relative to reading a whole split locally. */
   private static final double BALANCE_WEIGHT = 0.25;
 
+  private static final int MAX_WARM_WORKERS = 8;
+
   private final Stage stage;
   private final WorkerFilter filter;
   private final Job job;
   private final PendingTasks pending;
-  private final QueuedJob queued;
   private final SharedScans scans;
   private final Cluster cluster;
-  private final long nowMillis;
   private final boolean allowsRemoteReads;
 
+  /** Requires a stage with a pending task. */
   Placement(
       Stage stage,
-      QueuedJob queued,
       WorkerFilter filter,
       SharedScans scans,
       Cluster cluster,
       HostEstimator estimator,
-      long nowMillis) {
+      long localityWaitMillis) {
     this.stage = stage;
-    this.queued = queued;
     this.filter = filter;
     this.scans = scans;
     this.cluster = cluster;
-    this.nowMillis = nowMillis;
     job = stage.getJob();
     pending = stage.getPending();
     allowsRemoteReads =
         isRemoteReadFaster(
-            Math.max(MIN_LINK_BYTES_PER_MILLI, estimator.getTypicalRate(Resource.INBOUND_LINK)));
+            Math.max(MIN_LINK_BYTES_PER_MILLI, estimator.getTypicalRate(Resource.INBOUND_LINK)),
+            localityWaitMillis);
   }
 
   Stage getStage() {
@@ -74,10 +74,6 @@ final class Placement {
     IdleWorkers idle = cluster.getIdleWorkers();
     Worker common = job.getColocation().getWorker();
     Match match = common != null && common.hasFreeSlot() ? matchWorker(common) : null;
-    boolean hasRemoteTasks = pending.getWithoutLocalWorker().findFirst() != null;
-    if (match == null && hasRemoteTasks && pending.getHostCount() > 0) {
-      match = idle.scanSuspectWorkers(this::matchLastReplica);
-    }
     if (match != null || idle.getHostCount() == 0) {
       return match;
     }
@@ -90,11 +86,11 @@ final class Placement {
         pending.getHostCount() < idle.getHostCount()
             ? pending.scanHosts(probe)
             : idle.scanHosts(probe);
-    if (match == null && (allowsRemoteReads || hasRemoteTasks)) {
-      match = findWarmMatch();
-      if (match == null) {
-        match = idle.scanHealthyWorkers(this::matchWorker);
-      }
+    if (match == null && allowsRemoteReads) {
+      Match warm =
+          BoundedScan.findFirst(
+              job.getJobWorkers().stream().limit(MAX_WARM_WORKERS).toList(), this::matchWarmWorker);
+      match = warm != null ? warm : idle.scanHealthyWorkers(this::matchWorker);
     }
     Match immediate =
         match == null || hasEnoughFreeSlots(job, match.worker())
@@ -114,82 +110,46 @@ final class Placement {
     if (!filter.allowsWorker(worker)) {
       return null;
     }
-    ToDoubleFunction<Task> remoteScorer =
-        task -> filter.allowsTask(task, worker) ? scoreRemoteTask(task, worker.getHost()) : -1;
+    Host host = worker.getHost();
     Task task =
         pending.findBestLocalTask(
-            worker.getHost(),
-            local ->
-                filter.allowsTask(local, worker) ? scoreLocalTask(local, worker.getHost()) : -1);
-    if (task == null) {
-      task = pending.getWithoutLocalWorker().findBest(remoteScorer);
-    }
+            host, local -> filter.allowsTask(local, worker) ? scoreLocalTask(local, host) : -1);
     if (task == null && allowsRemoteReads) {
-      task = pending.getAll().findBest(remoteScorer);
+      task =
+          pending
+              .getAll()
+              .findBest(any -> filter.allowsTask(any, worker) ? scoreRemoteTask(any, host) : -1);
     }
     return task == null ? null : new Match(task, worker);
   }
 
   /** Compares what a remote read adds to a map with the past and expected wait for a local slot. */
-  private boolean isRemoteReadFaster(double linkRate) {
+  private boolean isRemoteReadFaster(double linkRate, long waitedMillis) {
+    Task next = requireNonNull(pending.getAll().findFirst());
     // A local slot is not worth the preemption of an older reducer.
-    if (pending.getHostCount() == 0 || !job.getFetchingReducers().isEmpty()) {
+    if (next.getLocalHosts().stream().noneMatch(Host::hasHealthyWorker)
+        || !job.getFetchingReducers().isEmpty()) {
       return true;
     }
     double typicalMillis = (double) stage.getDurations().getTypicalMillis();
     double slotsPerHost = (double) cluster.getSlotCount() / Math.max(1, cluster.getHostCount());
-    double readMillis =
-        (double) requireNonNull(pending.getAll().findFirst()).getInputBytes()
-            * slotsPerHost
-            / linkRate;
-    double waitedMillis =
-        queued.getLocalityWaitSinceMillis() < 0
-            ? 0
-            : (double) (nowMillis - queued.getLocalityWaitSinceMillis());
+    double readMillis = (double) next.getInputBytes() * slotsPerHost / linkRate;
     // Until a duration is known, the local maps take at least as long as the job has waited.
     double expectedMillis =
-        (typicalMillis > 0 ? typicalMillis : waitedMillis)
+        (typicalMillis > 0 ? typicalMillis : (double) waitedMillis)
             * (0.5 + pending.size() / (pending.getHostCount() * slotsPerHost));
-    return Math.max(waitedMillis, expectedMillis)
+    return Math.max((double) waitedMillis, expectedMillis)
         >= Math.min(readMillis - typicalMillis, MAX_LOCALITY_WAIT_MILLIS);
   }
 
-  /** If a split's only replica is behind a slow link, its map runs there instead of reading it. */
-  private @Nullable Match matchLastReplica(Worker worker) {
-    if (!(worker.isSlow(Resource.OUTBOUND_LINK) || worker.isSlow(Resource.INBOUND_LINK))
-        || !WorkerFilter.canRunJob(job, worker, nowMillis)) {
-      return null;
-    }
-    Task task =
-        pending.findBestLocalTask(
-            worker.getHost(),
-            local ->
-                !local.hasWinner()
-                        && !local.isColocated()
-                        && local.getRunning().isEmpty()
-                        && local.getAvoidedWorkers().isEmpty()
-                        && job.getInput()
-                                .computeStoredFraction(
-                                    local,
-                                    host ->
-                                        !host.equals(worker.getHost())
-                                            && host.getRemoteReadSpeed() == 1)
-                            < 0.5
-                    ? Double.POSITIVE_INFINITY
-                    : -1);
-    return task == null ? null : new Match(task, worker);
-  }
-
-  private @Nullable Match findWarmMatch() {
-    for (Worker worker = queued.takeWarmWorker();
-        worker != null;
-        worker = queued.takeWarmWorker()) {
-      Match match = worker.isHealthy() && worker.hasFreeSlot() ? matchWorker(worker) : null;
-      if (match != null) {
-        return match;
-      }
-    }
-    return null;
+  /** A worker that has finished one of the job's maps has loaded and compiled its code. */
+  private @Nullable Match matchWarmWorker(JobWorker jobWorker) {
+    Worker worker = jobWorker.getWorker();
+    return worker.hasFreeSlot()
+            && worker.isHealthy()
+            && jobWorker.countFinishedAttempts(job.getMaps()) > 0
+        ? matchWorker(worker)
+        : null;
   }
 
   /**

@@ -14,10 +14,10 @@ import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.coordinator.core.view.AttemptState;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -53,7 +53,6 @@ final class Preemptor {
   private long passStartSequence;
 
   Preemptor(JobQueue queue, Cluster cluster, TaskGraph graph, LogicalClock clock) {
-
     this.cluster = cluster;
     this.graph = graph;
     this.queue = queue;
@@ -110,25 +109,25 @@ final class Preemptor {
                     : mayPreempt(entry, other));
     Function<Worker, Placement.@Nullable Match> probe =
         worker -> tryPreemptOn(worker, placement, isVictim);
-    List<SequencedSet<Attempt>> candidates = listCandidates(entry, isVictim);
-    if (candidates.isEmpty() && !displacesReducers) {
-      return null;
+    List<SequencedSet<Attempt>> candidates = new ArrayList<>(listCandidates(entry, isVictim));
+    if (displacesReducers) {
+      candidates.add(job.getFetchingReducers());
     }
     Placement.Match match =
         BoundedScan.findFirst(
             candidates,
             set ->
                 BoundedScan.findFirst(set.reversed(), attempt -> probe.apply(attempt.getWorker())));
-    if (match != null) {
+    if (match != null || candidates.isEmpty()) {
       return match;
     }
     // That search is bounded, so it can miss the only workers on which the next task may start.
     Task next = requireNonNull(placement.getStage().getPending().getAll().findFirst());
-    Stream<Worker> workers =
+    return BoundedScan.findFirst(
         displacesReducers
-            ? job.getFetchingReducers().reversed().stream().map(Attempt::getWorker)
-            : next.getLocalHosts().stream().flatMap(host -> host.getWorkers().stream());
-    return workers.toList().stream().map(probe).filter(Objects::nonNull).findFirst().orElse(null);
+            ? job.sampleWorkers()
+            : next.getLocalHosts().stream().flatMap(host -> host.getWorkers().stream()).toList(),
+        probe);
   }
 
   /** Lists sets of attempts, each in start order, whose youngest passes {@code isVictim}. */

@@ -1,14 +1,7 @@
 package dev.millrace.coordinator.core.scheduling;
 
-import dev.millrace.coordinator.core.cluster.Worker;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
-import org.jspecify.annotations.Nullable;
-
 /** What scheduling remembers of one job between passes. */
 final class QueuedJob {
-  /** Workers that have finished one of the job's attempts and may be idle, latest first. */
-  private final SequencedSet<Worker> warmWorkers = new LinkedHashSet<>();
 
   private final ReplicaAdvisor replicas = new ReplicaAdvisor();
 
@@ -24,9 +17,6 @@ final class QueuedJob {
   /** Its deadline is at risk, so it goes before the other jobs of its priority. */
   private boolean isUrgent;
 
-  /** The reduce assignments that its own speculative maps have preempted. */
-  private int displacedReducerCount;
-
   /** When its first attempt started, or -1. */
   private long firstStartMillis = -1;
 
@@ -34,8 +24,8 @@ final class QueuedJob {
     return replicas;
   }
 
-  long getLocalityWaitSinceMillis() {
-    return localityWaitSinceMillis;
+  long getLocalityWaitMillis(long nowMillis) {
+    return localityWaitSinceMillis < 0 ? 0 : nowMillis - localityWaitSinceMillis;
   }
 
   long getBlockedMillis(long nowMillis) {
@@ -50,14 +40,6 @@ final class QueuedJob {
     if (localityWaitSinceMillis < 0) {
       localityWaitSinceMillis = nowMillis;
     }
-  }
-
-  int getDisplacedReducerCount() {
-    return displacedReducerCount;
-  }
-
-  void countDisplacedReducer() {
-    displacedReducerCount++;
   }
 
   boolean isUrgent() {
@@ -94,13 +76,5 @@ final class QueuedJob {
 
   long getAgeMillis(long nowMillis) {
     return firstStartMillis < 0 ? 0 : nowMillis - firstStartMillis;
-  }
-
-  void addWarmWorker(Worker worker) {
-    warmWorkers.addFirst(worker);
-  }
-
-  @Nullable Worker takeWarmWorker() {
-    return warmWorkers.isEmpty() ? null : warmWorkers.removeFirst();
   }
 }

@@ -2,13 +2,11 @@ package dev.millrace.coordinator.core.scheduling;
 
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.Host;
-import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.graph.InputLayout;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.protocol.log.PlannedBlock;
-import dev.millrace.protocol.message.StartAttempt;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -24,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * notices a dead DataNode much later than the scheduler does, and a slow one never. It also places
  * replicas at random, so the fullest disk would get a third more than the mean.
  */
-public final class ReplicaAdvisor {
+final class ReplicaAdvisor {
   private static final int REPLICA_COUNT = 3;
 
   /**
@@ -38,32 +36,25 @@ public final class ReplicaAdvisor {
 
   private int replicaCount;
 
-  ReplicaAdvisor() {}
-
   /** Returns healthy hosts for a file of the coordinator, or none if storage is to choose. */
-  public static List<String> chooseLogHosts(Cluster cluster, long nowMillis) {
+  static List<String> chooseLogHosts(Cluster cluster, long nowMillis) {
     return cluster.hasComparableHosts()
-        ? listNames(new ReplicaAdvisor().chooseHosts(null, List.of(), cluster, nowMillis))
+        ? new ReplicaAdvisor()
+            .chooseHosts(null, List.of(), cluster, nowMillis).stream().map(Host::getName).toList()
         : List.of();
   }
 
-  StartAttempt.Builder buildHints(Task task, Worker worker, Cluster cluster, long nowMillis) {
-    StartAttempt.Builder start =
-        StartAttempt.newBuilder().addAllAvoidedHosts(listAvoidedHosts(task, worker.getHost()));
-    if (!task.getStage().feedsReducers()
-        && cluster.hasComparableHosts()
-        && task.getJob().getInput().isColocatedWithWorkers()) {
-      // A repeated attempt must not wait for the same disks.
-      Attempt previous = task.findLatestAttempt();
-      start.addAllReplicaHosts(
-          listNames(
-              chooseHosts(
-                  worker.getHost(),
-                  previous == null ? List.of() : previous.getOutputHosts(),
-                  cluster,
-                  nowMillis)));
+  /** Returns the hosts for the output file of a task's next attempt, or none. */
+  List<Host> chooseOutputHosts(Task task, Host writer, Cluster cluster, long nowMillis) {
+    if (task.getStage().feedsReducers()
+        || !cluster.hasComparableHosts()
+        || !task.getJob().getInput().isColocatedWithWorkers()) {
+      return List.of();
     }
-    return start;
+    // A repeated attempt must not wait for the same disks.
+    Attempt previous = task.findLatestAttempt();
+    return chooseHosts(
+        writer, previous == null ? List.of() : previous.getOutputHosts(), cluster, nowMillis);
   }
 
   /** Spares a running attempt the timeout on a host that has failed since it started. */
@@ -76,7 +67,7 @@ public final class ReplicaAdvisor {
     }
   }
 
-  private static Set<String> listAvoidedHosts(Task task, Host reader) {
+  static Set<String> listAvoidedHosts(Task task, Host reader) {
     InputLayout input = task.getJob().getInput();
     // The disk that a slow attempt waits for need not have been found slow yet.
     List<Host> racedHosts =
@@ -138,9 +129,5 @@ public final class ReplicaAdvisor {
 
   private static boolean isInFirstRack(Host host, List<Host> hosts) {
     return host.getRack().equals(hosts.getFirst().getRack());
-  }
-
-  private static List<String> listNames(List<Host> hosts) {
-    return hosts.stream().map(Host::getName).toList();
   }
 }

@@ -8,12 +8,12 @@ import dev.millrace.coordinator.core.cluster.LivenessMonitor;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.graph.ExtraWorkGate;
-import dev.millrace.coordinator.core.graph.FinalTimeline;
 import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.JobListener;
 import dev.millrace.coordinator.core.graph.ProgressTracker;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
+import dev.millrace.coordinator.core.graph.Timeline;
 import dev.millrace.coordinator.core.recovery.BackupPolicy;
 import dev.millrace.coordinator.core.recovery.FailoverGrace;
 import dev.millrace.coordinator.core.recovery.FetchFailurePolicy;
@@ -29,7 +29,6 @@ import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.coordinator.core.status.ClusterActivity;
-import dev.millrace.coordinator.core.status.EndEstimate;
 import dev.millrace.coordinator.core.status.EndEstimator;
 import dev.millrace.coordinator.core.status.JobActivity;
 import dev.millrace.coordinator.core.status.JobExplainer;
@@ -56,7 +55,7 @@ import org.jspecify.annotations.Nullable;
 /** The entry point of scheduling: it routes worker messages and ticks to the policies. */
 public final class Scheduler {
   /** What remains of a job's scheduling state after its end. */
-  public record RemovedJob(JobActivity activity, FinalTimeline timeline) {}
+  public record RemovedJob(JobActivity activity, Timeline timeline) {}
 
   /** The interval of the work that visits every active job. */
   private static final long SWEEP_INTERVAL_MILLIS = 60;
@@ -139,7 +138,7 @@ public final class Scheduler {
   public RemovedJob removeJob(JobKey key) {
     Job job = graph.findJob(key);
     if (job == null) { // It was never added, because it made leaders hang.
-      return new RemovedJob(JobActivity.NONE, FinalTimeline.createEmpty(clock));
+      return new RemovedJob(JobActivity.NONE, new Timeline());
     }
     graph.removeJob(job);
     catalog.removeJob(job);
@@ -153,7 +152,7 @@ public final class Scheduler {
     times.removeJob(job);
     ends.removeJob(job);
     passDue = true;
-    return new RemovedJob(explainer.describeJob(job), job.getTimeline().toFinalTimeline(clock));
+    return new RemovedJob(explainer.describeJob(job), job.getTimeline());
   }
 
   /** Revokes the winners whose files storage has lost. */
@@ -307,33 +306,18 @@ public final class Scheduler {
     gate.reviewWork();
     backups.checkSilentWorkers();
     slowSources.checkSources();
-    cluster.takeNewlyUnhealthyHosts().forEach(graph::onHostUnhealthy);
     queue.refreshTimedRanks();
     ends.sampleSharesIfDue();
     for (Job job : graph.listJobs()) {
       job.runIsolated(() -> retries.checkPathsShared(job));
       job.runIsolated(() -> retries.checkTaskMemory(job));
-
-      job.runIsolated(() -> checkDeadline(job));
+      job.runIsolated(() -> queue.checkDeadline(job, ends));
       job.runIsolated(() -> times.logTimesIfDue(job));
       if (hasNewWorkers) {
         job.runIsolated(() -> PartitionGrouper.shrinkOversizedGroups(job, cluster, graph));
       }
     }
     hasNewWorkers = false;
-  }
-
-  /** A job that was at risk stays ahead until its deadline, or it would soon be at risk again. */
-  private void checkDeadline(Job job) {
-    JobRequest request = job.getLedger().getRequest();
-    long availableMillis = request.getDeadlineEpochMillis() - clock.getEpochMillis();
-    if (!request.hasDeadlineEpochMillis() || availableMillis <= 0) {
-      queue.setUrgent(job, false);
-    } else if (!queue.isUrgent(job)) {
-      EndEstimate end = ends.estimateEnd(job);
-      queue.setUrgent(
-          job, end != null && end.expectedEpochMillis() > request.getDeadlineEpochMillis());
-    }
   }
 
   private void onHeartbeat(Worker worker, Heartbeat heartbeat) {

@@ -14,6 +14,7 @@ import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.recovery.VerificationSampler;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.view.AttemptReason;
+import dev.millrace.protocol.message.StartAttempt;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -66,10 +67,7 @@ final class TaskAssigner {
     preemptor = new Preemptor(queue, cluster, graph, clock);
   }
 
-  /** Notes that an attempt's executor is now warm for its job. */
   void onSuccess(Attempt attempt) {
-    queue.getState(attempt.getJob()).addWarmWorker(attempt.getWorker());
-
     if (attempt.getStage().isMap()) {
       sendAheadCandidates.add(attempt.getWorker());
     }
@@ -121,11 +119,10 @@ final class TaskAssigner {
 
   private boolean tryStartAttempt(JobQueue.Entry entry, boolean isFirstInLine) {
     Job job = entry.job();
-    if (exceedsWaitingReducerLimit(entry) || isFirstWaveFull(job.getMaps())) {
-      entry.state().restartBlockedTimer(clock.getActiveMillis());
-      return false;
-    }
-    if (tailGuard.blocksStage(requireNonNull(job.findRunnableStage()), clock.getActiveMillis())) {
+    Stage stage = requireNonNull(job.findRunnableStage());
+    if (exceedsWaitingReducerLimit(entry)
+        || isFirstWaveFull(job.getMaps())
+        || tailGuard.blocksStage(stage, clock.getActiveMillis())) {
       entry.state().restartBlockedTimer(clock.getActiveMillis());
       return false;
     }
@@ -134,12 +131,12 @@ final class TaskAssigner {
             != null) {
       return true;
     }
-    Placement placement = createPlacement(entry, false);
+    Placement placement = createPlacement(stage, false);
     if (tryTakeSlot(entry, isFirstInLine, placement, placement.findIdleMatch())) {
       return true;
     }
-    if (!placement.getStage().isMap() || !cluster.getSuspectWorkers().isEmpty()) {
-      Placement relaxed = createPlacement(entry, true);
+    if (!stage.isMap() || !cluster.getSuspectWorkers().isEmpty()) {
+      Placement relaxed = createPlacement(stage, true);
       Placement.Match match = relaxed.findIdleMatch();
       if (tryTakeSlot(
           entry,
@@ -189,11 +186,10 @@ final class TaskAssigner {
         && graph.listJobs().size() == 1;
   }
 
-  private Placement createPlacement(JobQueue.Entry entry, boolean isRelaxed) {
-    Stage stage = requireNonNull(entry.job().findRunnableStage());
-    long nowMillis = clock.getActiveMillis();
+  private Placement createPlacement(Stage stage, boolean isRelaxed) {
+    long waitMillis = queue.getState(stage.getJob()).getLocalityWaitMillis(clock.getActiveMillis());
     return new Placement(
-        stage, entry.state(), createFilter(stage, isRelaxed), scans, cluster, estimator, nowMillis);
+        stage, createFilter(stage, isRelaxed), scans, cluster, estimator, waitMillis);
   }
 
   private WorkerFilter createFilter(Stage stage, boolean isRelaxed) {
@@ -294,16 +290,18 @@ final class TaskAssigner {
   }
 
   private void startAssignment(List<Task> tasks, Worker worker) {
-    ReplicaAdvisor replicas = queue.getState(tasks.getFirst().getJob()).getReplicas();
+    Task first = tasks.getFirst();
+    ReplicaAdvisor replicas = queue.getState(first.getJob()).getReplicas();
     graph.startAssignment(
         tasks,
         worker,
+        StartAttempt.newBuilder()
+            .addAllAvoidedHosts(ReplicaAdvisor.listAvoidedHosts(first, worker.getHost()))
+            .setVerifiesPrefix(sampler.needsPrefixVerification(first)),
         task ->
-            replicas
-                .buildHints(task, worker, cluster, clock.getActiveMillis())
-                .setVerifiesPrefix(sampler.needsPrefixVerification(task)));
-    sampler.onAttemptStarted(tasks.getFirst());
-    scans.onAttemptStarted(tasks.getFirst().getRunning().getLast());
+            replicas.chooseOutputHosts(task, worker.getHost(), cluster, clock.getActiveMillis()));
+    sampler.onAttemptStarted(first);
+    scans.onAttemptStarted(first.getRunning().getLast());
   }
 
   /** Finds a busy worker at which a map can wait for one of the same job that is about to end. */

@@ -26,9 +26,6 @@ final class WorkerFilter {
   /** The time that a new executor may need to load and compile the code of a stage. */
   private static final long COLD_START_MILLIS = 5_000;
 
-  /** Compilation and a restarted DataNode slow the first few attempts, not only the first. */
-  private static final int LAST_WAVE_WARM_ATTEMPTS_PER_SLOT = 8;
-
   private final Stage stage;
   private final Job job;
   private final Cluster cluster;
@@ -59,7 +56,7 @@ final class WorkerFilter {
             / Math.max(1, cluster.getHealthySlotCount());
   }
 
-  static boolean canRunJob(Job job, Worker worker, long nowMillis) {
+  private boolean canRunJob(Worker worker) {
     JobWorker jobWorker = job.findJobWorker(worker);
     return worker.isUsable()
         && worker.countSlots(job.getLedger().getRequest()) <= worker.getSlotCount()
@@ -67,7 +64,7 @@ final class WorkerFilter {
   }
 
   boolean allowsWorker(Worker worker) {
-    if (!canRunJob(job, worker, nowMillis) || exceedsMemory(worker)) {
+    if (!canRunJob(worker) || exceedsMemory(worker)) {
       return false;
     }
     if (worker.equals(job.getColocation().getWorker()) || (isRelaxed && hasPlacementTimedOut())) {
@@ -98,9 +95,7 @@ final class WorkerFilter {
       }
     }
     Worker common = job.getColocation().getWorker();
-    if (job.getColocation().appliesTo(task, nowMillis)
-        && common != null
-        && canRunJob(job, common, nowMillis)) {
+    if (job.getColocation().appliesTo(task, nowMillis) && common != null && canRunJob(common)) {
       return worker.equals(common);
     }
     boolean isForSpeed =
@@ -117,19 +112,11 @@ final class WorkerFilter {
         || isBestAlternative(task, worker);
   }
 
-  /**
-   * Returns whether a worker started after the job's first result, and has run too little of it.
-   */
+  /** Returns whether a worker started after the job's first result, and is new to the stage. */
   boolean isColdStart(Worker worker) {
-    if (worker.getColdStartMillis() <= job.getFirstResultMillis()) {
-      return false;
-    }
     JobWorker jobWorker = job.findJobWorker(worker);
-    int requiredCount =
-        stage.getPending().size() < cluster.getSlotCount()
-            ? LAST_WAVE_WARM_ATTEMPTS_PER_SLOT * worker.getSlotCount()
-            : 1;
-    return jobWorker == null || jobWorker.countFinishedAttempts(stage) < requiredCount;
+    return worker.getColdStartMillis() > job.getFirstResultMillis()
+        && (jobWorker == null || jobWorker.countFinishedAttempts(stage) == 0);
   }
 
   private boolean hasPlacementTimedOut() {

@@ -1,0 +1,55 @@
+package dev.millrace.coordinator.core.graph;
+
+import dev.millrace.coordinator.core.state.JobLedger;
+import dev.millrace.protocol.log.JobPlan;
+import dev.millrace.protocol.message.CoordinatorMessage;
+import dev.millrace.protocol.message.DefineJob;
+import dev.millrace.protocol.message.GroupMember;
+import dev.millrace.protocol.message.JobRequest;
+import dev.millrace.protocol.message.StartAttempt;
+import dev.millrace.protocol.message.VerifyMode;
+import java.util.List;
+
+/** Builds what a worker needs to know about a job and its attempts. */
+final class CoordinatorMessages {
+  private CoordinatorMessages() {}
+
+  static DefineJob.Builder buildDefinition(JobLedger ledger) {
+    JobRequest request = ledger.getRequest();
+    JobPlan plan = ledger.getPlan();
+    return DefineJob.newBuilder()
+        .setJob(ledger.getKey())
+        .setJobId(request.getJobId())
+        .setUser(request.getUser())
+        .setProgram(request.getProgram())
+        .setMapCount(plan.getSplitsCount())
+        .setReducerCount(plan.getReducerCount())
+        .setAttemptDirectoryUri(plan.getAttemptDirectoryUri())
+        .setShuffleSecret(ledger.getSubmission().getShuffleSecret())
+        .setTaskMemoryBytes(request.getTaskMemoryBytes())
+        .setMaxBadRecords(request.getMaxBadRecords())
+        .setNoProgressTimeoutMillis(request.getNoProgressTimeoutMillis());
+  }
+
+  static CoordinatorMessage.Builder buildStart(List<Attempt> members, StartAttempt.Builder hints) {
+    GroupMember first = buildMember(members.getFirst());
+    Task task = members.getFirst().getTask();
+    hints
+        .setAttempt(first.getAttempt())
+        .addAllReplicaHosts(first.getReplicaHostsList())
+        .setNeedsOtherExecutor(
+            task.needsConfirmation() && task.getJob().getVerifyMode() == VerifyMode.VERIFY_ALL);
+    members.subList(1, members.size()).forEach(next -> hints.addFurtherMembers(buildMember(next)));
+    if (task.getStage().isMap()) {
+      hints.addAllSplit(
+          task.getJob().getLedger().getPlan().getSplits(task.getIndex()).getRangesList());
+    }
+    return CoordinatorMessage.newBuilder().setStartAttempt(hints);
+  }
+
+  static GroupMember buildMember(Attempt attempt) {
+    GroupMember.Builder member = GroupMember.newBuilder().setAttempt(attempt.getId());
+    attempt.getOutputHosts().forEach(host -> member.addReplicaHosts(host.getName()));
+    return member.build();
+  }
+}
