@@ -49,8 +49,18 @@ collections, and a collection that was cleared and filled with the other type.
 | Option | Result |
 |---|---|
 | A javac listener over the static types | Chosen. It sees generics, chained calls, lambdas and method references |
-| A type analysis of the bytecode, for jars too | Not built: it would be a second implementation, and erasure hides `map.get(key).contains(text)` and captured variables |
+| A type analysis of the bytecode, for jars too | Added later for jars only, below. It cannot replace the listener: erasure hides `map.get(key).contains(text)` and captured variables |
 | Failing at run time whenever the two types meet | Not built: a `Set<Object>` or a general `equals` may meet both rightly |
 
 Two of the 20 test expressions have no useful static type (`List.of("c1", 1)`, and a `Predicate<Object>`), so the run-time check stays for those and for jars. It now reads a subclass
 that overrides no read method, and forgets its cached verdict at `clear()`.
+
+### Jars
+
+A jar passed on each night without a match. `CallSites` now gives the operand types of every call, with the stack analysis that `Output.write` already had, and a jar is refused
+if they prove a miss. Of the 20 expressions it refuses 10; the run-time check finds the others. A source file can be corrected at once, but a released jar that works must keep running, so the rule is stricter about proof:
+
+| Evidence for a lookup | Result |
+|---|---|
+| The declared type of a field or a local variable | First draft, removed: a `Set<String>` may be a `TreeSet` that compares by `toString`, or a library's map that converts keys |
+| **A field's declared type, if each store to it is a JDK hash set, hash map or list** | Chosen. It takes a second pass over the methods |

@@ -6,6 +6,7 @@ import dev.millrace.cli.support.TemporaryDirectory;
 import dev.millrace.engine.bytecode.JarClasses;
 import dev.millrace.engine.bytecode.JobWarnings;
 import dev.millrace.engine.bytecode.OwnClasses;
+import dev.millrace.engine.bytecode.TextComparisons;
 import dev.millrace.engine.javajob.JobClass;
 import dev.millrace.engine.javajob.JobClassLoader;
 import dev.millrace.engine.javajob.PipelineBuilder;
@@ -136,7 +137,16 @@ public final class JobCompiler {
     }
     Set<String> warnings = new LinkedHashSet<>();
     for (String name : jobNames) {
-      warnings.addAll(JobWarnings.findWarnings(classes, OwnClasses.forJar(jar, name), name));
+      OwnClasses ownClasses = OwnClasses.forJar(jar, name);
+      warnings.addAll(JobWarnings.findWarnings(classes, ownClasses, name));
+      // The compiler has checked a source file, with more type information.
+      if (jar.equals(jobFile)) {
+        List<String> locations = TextComparisons.findLocations(classes, ownClasses, name);
+        if (!locations.isEmpty()) {
+          throw new JobCompileException(
+              String.join("; ", locations) + ": " + TextComparisons.MESSAGE);
+        }
+      }
     }
     return new CompiledJob(
         Files.readAllBytes(jar),

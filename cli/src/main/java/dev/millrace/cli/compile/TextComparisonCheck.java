@@ -12,6 +12,7 @@ import com.sun.source.util.TreePath;
 import com.sun.source.util.TreePathScanner;
 import com.sun.source.util.Trees;
 import dev.millrace.api.Text;
+import dev.millrace.engine.bytecode.TextComparisons;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -39,8 +40,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class TextComparisonCheck extends TreePathScanner<@Nullable Void, @Nullable Void>
     implements TaskListener {
-  private static final String MESSAGE =
-      "a Text never equals a String; use text.contentEquals(string), text.toString() or Text.of(string)";
   private static final Set<String> UTILITY_CLASSES =
       Set.of(
           "java.util.Objects",
@@ -117,7 +116,10 @@ final class TextComparisonCheck extends TreePathScanner<@Nullable Void, @Nullabl
         && isStandard(method)
         && comparesTextWithString(method.getSimpleName().toString(), operands)) {
       trees.printMessage(
-          Diagnostic.Kind.ERROR, MESSAGE, call, getCurrentPath().getCompilationUnit());
+          Diagnostic.Kind.ERROR,
+          TextComparisons.MESSAGE,
+          call,
+          getCurrentPath().getCompilationUnit());
     }
   }
 

@@ -18,26 +18,16 @@ class TextComparisonTest extends LocalRunFixture {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "text.equals(\"c1\")",
-        "\"c1\".equals(text)",
         "Set.of(List.of(\"c1\")).contains(List.of(text))",
         "Set.of(Map.entry(\"c1\", 1)).contains(Map.entry(text, 1))",
         "Optional.of(text).equals(Optional.of(\"c1\"))",
-        "Collections.disjoint(List.of(text), Set.of(\"c1\"))",
-        "Collections.frequency(List.of(\"c1\"), text) > 0",
         "Optional.of(text).filter(java.util.function.Predicate.isEqual(\"c1\")).isPresent()",
-        "Objects.equals(\"c1\", text)",
         "new HashSet<String>() {{ add(\"c1\"); }}.contains(text)",
         "new LinkedHashMap<String, Integer>(Map.of(\"c1\", 1)) { boolean has(Text key) { return containsKey(key); } }.has(text)",
-        "Set.of(\"c1\").contains(text)",
-        "List.of(Text.of(\"c1\")).indexOf(text.toString()) >= 0",
         "new HashMap<>(Map.of(\"c1\", true)).getOrDefault(text, false)",
         "Map.of(1, \"c1\").containsValue(text)",
-        "table.get(text.toString()) != null",
         "new ArrayList<>(List.of(text)).removeAll(Set.of(\"c1\"))",
-        "Optional.of(text).filter(new HashSet<>(Set.of(\"c1\"))::contains).isPresent()",
-        "Optional.of(text).map(Map.of(\"c1\", 1)::get).isPresent()",
-        "Optional.of(text).filter(\"c1\"::equals).isPresent()"
+        "Optional.of(text).filter(new HashSet<>(Set.of(\"c1\"))::contains).isPresent()"
       })
   void missBetweenTextAndStringIsRefusedInSourceAndFailsAJar(String condition) throws Exception {
     Path source = writeJob(condition);
@@ -50,10 +40,61 @@ class TextComparisonTest extends LocalRunFixture {
   @ValueSource(
       strings = {
         "Set.of(List.of(\"c1\", 1)).contains(List.of(text, 1))",
-        "java.util.function.Predicate.isEqual(\"c1\").test(text)"
+        "java.util.function.Predicate.isEqual(\"c1\").test(text)",
+        "text.equals(Objects.<Object>requireNonNull(\"c1\"))",
+        "Objects.equals(Objects.<Object>requireNonNull(\"c1\"), text)",
+        "Collections.disjoint(List.of(text), refill(\"c1\"))",
+        "Collections.frequency(refill(\"c1\"), text) > 0",
+        "new ArrayList<>(List.of(Text.of(\"c1\"))).indexOf(text.toString()) >= 0",
+        "new HashMap<>(table).get(text.toString()) != null",
+        "Optional.<Object>of(text).map(Map.of(\"c1\", 1)::get).isPresent()",
+        "Optional.<Object>of(text).filter(\"c1\"::equals).isPresent()"
       })
   void missThatStaticTypesDoNotShowFailsAJar(String condition) throws IOException {
     assertJarFails(writeJob(condition));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "text.equals(\"c1\")",
+        "\"c1\".equals(text)",
+        "Collections.disjoint(List.of(text), Set.of(\"c1\"))",
+        "Collections.frequency(List.of(\"c1\"), text) > 0",
+        "Objects.equals(\"c1\", text)",
+        "Set.of(\"c1\").contains(text)",
+        "List.of(Text.of(\"c1\")).indexOf(text.toString()) >= 0",
+        "table.get(text.toString()) != null",
+        "names.contains(text)",
+        "Optional.of(text).map(Map.of(\"c1\", 1)::get).isPresent()",
+        "Optional.of(text).filter(\"c1\"::equals).isPresent()"
+      })
+  void missThatBytecodeShowsIsRefusedWhateverTheData(String condition) throws Exception {
+    Path source = writeJob(condition);
+    assertThatThrownBy(() -> JobCompiler.compileJob(source, null))
+        .hasMessageContaining("Filter.java:14: error: a Text never equals a String");
+    Path jar = buildJar(source);
+    assertThatThrownBy(() -> JobCompiler.compileJob(jar, null))
+        .hasMessageContaining("Filter.map, line 14: a Text never equals a String");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "table.containsKey(text) && Set.of(\"c1\").contains(text.toString())",
+        "List.of(\"c1\", text).contains(text)",
+        "Map.of(text, \"c1\").containsKey(text)",
+        "(line.getOffset() == 0 ? text : \"c1\").equals(text)",
+        "(line.getOffset() == 0 ? Set.of(text) : Set.of(\"c1\")).contains(text)",
+        "switch (0) { default -> { Object key = \"c0\"; while (!key.equals(text)) key = text; yield true; } }",
+        "new HashSet<String>() { public boolean contains(Object key) { return true; } }.contains(text)",
+        "sortedNames.contains(text)",
+        "convertingNames.contains(text)"
+      })
+  void correctJarRuns(String condition) throws IOException {
+    writeInput("a", "c1\n");
+    assertThat(computeParts(buildJar(writeJob(condition)), "--file", writeTable()))
+        .containsExactly("c1\n");
   }
 
   private void assertJarFails(Path source) throws IOException {
@@ -154,6 +195,16 @@ class TextComparisonTest extends LocalRunFixture {
             values.clear();
             values.add(value);
             return values;
+          }
+
+          static final Set<String> names =
+              List.of("c1").stream().collect(java.util.stream.Collectors.toSet());
+          final Set<String> sortedNames = new TreeSet<>(Comparator.<Object, String>comparing(Object::toString));
+          Set<String> convertingNames = new HashSet<>();
+
+          public Filter() {
+            sortedNames.add("c1");
+            convertingNames = new HashSet<>() { public boolean contains(Object key) { return true; } };
           }
         }
         """

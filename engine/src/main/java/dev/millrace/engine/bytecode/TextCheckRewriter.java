@@ -25,8 +25,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Inserts a call of {@link TextChecks} before each comparison and lookup that takes an Object. Type
- * arguments are erased in a jar, so only the running job shows which types meet there.
+ * Inserts a call of {@link TextChecks} before each comparison and lookup that takes an Object. It
+ * covers the types that only the running job shows.
  */
 public final class TextCheckRewriter {
   private static final ClassDesc CHECKS = ClassDesc.of(TextChecks.class.getName());
