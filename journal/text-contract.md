@@ -136,7 +136,16 @@ It stays `123.0`. A cell has no type, and Millrace writes the texts `1.0` and `1
 ### Missing columns on HDFS
 
 The client's check was extended to HDFS, 64 files at a time, and not kept. On an idle machine of 8 cores, `run --detach` took 2.38, 1.60 and 1.53 s against 1.45, 0.94 and 0.94 s,
-so every typed job would pay 0.6 s for starting the HDFS client. Its system test failed, and the cause was not found. The gap to the contract remains.
+so every typed job would pay 0.6 s for starting the HDFS client. Its system test had a Python job without `reduce`, which the client refuses.
+
+| Cheaper option | Why not |
+|---|---|
+| One file of each directory first | The 0.6 s are the client's start, not the files. It also proves nothing about the other files |
+| In the client, beside the first maps | Records are mapped first anyway; each file is opened twice on saturated disks; `--detach` has no client |
+| A planning stage on the workers | Its barrier waits for the slowest disk before every typed job starts |
+
+So the task's own check stays, and the gap to the contract is this: if only some files of an HDFS input lack a column, other files may be mapped before the job fails. That costs time, never a result.
+A name that all files lack maps no record. `StorageChangesIT` shows both cases, and that neither commits.
 
 ### Size
 

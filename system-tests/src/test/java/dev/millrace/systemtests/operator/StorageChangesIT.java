@@ -1,5 +1,6 @@
 package dev.millrace.systemtests.operator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.millrace.systemtests.SharedCluster;
@@ -69,6 +70,52 @@ class StorageChangesIT {
       assertThat(cluster.runCommand("wait", "job").stderr())
           .contains("no longer exists")
           .doesNotContain("share");
+    }
+  }
+
+  @Test
+  void missingColumnOnHdfsFailsBeforeItsFileIsMappedAndCommitsNothing() throws Exception {
+    Path mappedSites = directory.resolve("mapped-sites");
+    Path job =
+        Files.writeString(
+            directory.resolve("job.py"),
+            """
+        INPUT_COLUMNS = {"site": str, "cost": int}
+        def map(row):
+            with open("%s", "a") as log:
+                log.write(row["site"])
+            yield row["site"], row["cost"]
+        """
+                .formatted(mappedSites));
+    try (var cluster = new StartedCluster(directory.resolve("cluster"))) {
+      String root =
+          cluster
+              .startNodes("--workers", 1, "--storage", "hdfs", "--datanodes", 1)
+              .get("hdfsUri")
+              .asText();
+      try (var hdfs = new DFSClient(URI.create(root), new Configuration())) {
+        for (String content : List.of("site,price\nb,1\n", "site,cost\na,1\n")) {
+          try (var file =
+              hdfs.create(content.contains("cost") ? "/input/a.csv" : "/input/b.csv", false)) {
+            file.write(content.getBytes(UTF_8));
+          }
+          Files.writeString(mappedSites, "");
+          CommandResult result =
+              cluster.runCommand(
+                  "run",
+                  job,
+                  "--reducers=0",
+                  "--max-bad-records=9",
+                  "--input",
+                  root + "/input",
+                  "--output",
+                  root + "/output");
+          assertThat(result.exitCode()).isEqualTo(1);
+          assertThat(result.stderr()).contains("b.csv", "no column cost");
+          assertThat(Files.readString(mappedSites)).doesNotContain("b");
+          assertThat(hdfs.exists("/output")).isFalse();
+        }
+      }
     }
   }
 
