@@ -1,7 +1,7 @@
 package dev.millrace.bench;
 
 import dev.millrace.bench.compare.BacklogCommand;
-import dev.millrace.bench.compare.ClusterCommand;
+import dev.millrace.bench.compare.RemoteClusterCommand;
 import dev.millrace.bench.compare.CompareCommand;
 import dev.millrace.bench.coordinator.FailoverCommand;
 import dev.millrace.bench.coordinator.SchedulerCommand;
@@ -27,7 +27,7 @@ import picocli.CommandLine.ScopeType;
       SoakCommand.class,
       ProgramCommand.class,
       LibrariesCommand.class,
-      ClusterCommand.class,
+      RemoteClusterCommand.class,
       BacklogCommand.class,
       PlotCommand.class,
       FaultsCommand.class,

@@ -14,7 +14,7 @@ import dev.millrace.systemtests.probe.Execution;
 import dev.millrace.systemtests.probe.Execution.Point;
 import dev.millrace.systemtests.support.Gates.Gate;
 import dev.millrace.systemtests.support.Polling;
-import dev.millrace.systemtests.workload.Dataset;
+import dev.millrace.systemtests.workload.SeededInput;
 import dev.millrace.systemtests.workload.JobKind;
 import dev.millrace.systemtests.workload.JobRun;
 import dev.millrace.systemtests.workload.JobTemplate;
@@ -92,7 +92,7 @@ class FailureCasesIT extends OwnClusterTestBase {
   @Test
   void keepsValueOrderThroughSpillsAndAWorkerLoss() throws IOException {
     startCluster(ClusterSpec.ofWorkers(3, 1).withTaskMemory("48m"));
-    Dataset twoFilesOf40Megabytes = new Dataset(1, 2, 400_000, false);
+    SeededInput twoFilesOf40Megabytes = new SeededInput(1, 2, 400_000, false);
     workload.startJob(
         workload.prepareJob(
             new JobTemplate(JobKind.LIST_VALUES, twoFilesOf40Megabytes, 40_000_000, 2)));

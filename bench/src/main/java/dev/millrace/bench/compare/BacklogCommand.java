@@ -311,7 +311,7 @@ public final class BacklogCommand implements Callable<Integer> {
       Path source =
           Files.writeString(
               jobDirectory.resolve(className + ".java"), query.formatJavaSource(className));
-      PreparedProgram program = Workload.prepareProgram(List.of(source.toString()), jobDirectory);
+      PreparedProgram program = ExampleWorkload.prepareProgram(List.of(source.toString()), jobDirectory);
       boolean isParquet = query.style() == Query.Style.PARQUET;
       var engine =
           new MillraceEngine(
@@ -354,7 +354,7 @@ public final class BacklogCommand implements Callable<Integer> {
         "SHUFFLE",
         null,
         prepareExample(
-            Workload.REGROUP,
+            ExampleWorkload.REGROUP,
             text.resolve(pattern),
             4 * reducerCount,
             verifier.client(),
@@ -375,7 +375,7 @@ public final class BacklogCommand implements Callable<Integer> {
         "BILLING",
         null,
         prepareExample(
-            Workload.STRINGS,
+            ExampleWorkload.STRINGS,
             StoragePath.parse(textUri),
             reducerCount,
             verifier.client(),
@@ -386,12 +386,12 @@ public final class BacklogCommand implements Callable<Integer> {
   }
 
   private MillraceEngine prepareExample(
-      Workload workload, StoragePath input, int partitionCount, ApiClient client, Path directory)
+      ExampleWorkload workload, StoragePath input, int partitionCount, ApiClient client, Path directory)
       throws Exception {
     return new MillraceEngine(
         client,
         List.of(),
-        Workload.prepareProgram(
+        ExampleWorkload.prepareProgram(
             workload.getProgramArguments(),
             Files.createDirectory(directory.resolve(workload.name()))),
         input,

@@ -30,7 +30,7 @@ record ClusterVerifier(ApiClient client, Storage storage, PreparedProgram summar
     return new ClusterVerifier(
         client,
         storage,
-        Workload.prepareProgram(
+        ExampleWorkload.prepareProgram(
             List.of(
                 Checkout.resolvePath("bench/jobs/SummarizeRows.java").toString(),
                 "--jars=" + Distribution.findClassPathEntry(Hashing.class)),

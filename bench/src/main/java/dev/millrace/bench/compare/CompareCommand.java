@@ -40,7 +40,7 @@ public final class CompareCommand implements Callable<Integer> {
   private static final long TINY_BYTES = 1_000_000;
 
   @Parameters(paramLabel = "WORKLOAD", description = "${COMPLETION-CANDIDATES}")
-  private List<Workload> workloads = List.of(Workload.values());
+  private List<ExampleWorkload> workloads = List.of(ExampleWorkload.values());
 
   @Option(names = "--peers", split = ",", description = "The peers to run, or none.")
   private List<String> peers = List.of("spark", "duckdb", "hadoop");
@@ -106,9 +106,9 @@ public final class CompareCommand implements Callable<Integer> {
     try (var storage = new RoutingStorage()) {
       try {
         InputKind generatedKind = null;
-        for (Workload workload : workloads) {
+        for (ExampleWorkload workload : workloads) {
           Dataset dataset = createDataset(workload.inputKind);
-          if (workload == Workload.PIPELINE) {
+          if (workload == ExampleWorkload.PIPELINE) {
             generatedKind = workload.inputKind;
             RowSummary expected = generateBillingInput(dataset, storage, input, directory);
             rows.addAll(runWorkload(workload, directory, storage, input, expected));
@@ -193,7 +193,7 @@ public final class CompareCommand implements Callable<Integer> {
   }
 
   private List<String> runWorkload(
-      Workload workload, Path parent, Storage storage, StoragePath input, RowSummary expected)
+      ExampleWorkload workload, Path parent, Storage storage, StoragePath input, RowSummary expected)
       throws Exception {
     Path directory = Files.createTempDirectory(parent, workload.name());
     Path clusterDirectory = directory.resolve("cluster");
@@ -208,7 +208,7 @@ public final class CompareCommand implements Callable<Integer> {
                   peer.startEngine(
                       getPinningPrefix(), input.path(), workload.getReducerCount(), directory);
           engines.add(
-              workload == Workload.COLD
+              workload == ExampleWorkload.COLD
                   ? new ColdPeerEngine(peer.getName(), starter)
                   : starter.startEngine());
         }
@@ -232,12 +232,12 @@ public final class CompareCommand implements Callable<Integer> {
   }
 
   private Engine startMillrace(
-      Workload workload, Path directory, Path clusterDirectory, StoragePath input)
+      ExampleWorkload workload, Path directory, Path clusterDirectory, StoragePath input)
       throws Exception {
     List<String> run = buildCommand("run");
     run.addAll(workload.getProgramArguments());
     run.addAll(List.of("--input=" + input, "--reducers=" + workload.getReducerCount()));
-    if (workload == Workload.COLD) {
+    if (workload == ExampleWorkload.COLD) {
       if (CommandLine.populateCommand(new ConnectionOptions()).isConfigured()) {
         throw new IllegalStateException(
             "the cold workload needs a user with no configured cluster");
@@ -254,7 +254,7 @@ public final class CompareCommand implements Callable<Integer> {
       Path tokenFile = clusterDirectory.resolve("keys/user.token");
       connection.add("--token-file=" + Files.writeString(tokenFile, token));
     }
-    if (workload == Workload.TINY_CLI) {
+    if (workload == ExampleWorkload.TINY_CLI) {
       run.addAll(connection);
       return new CommandEngine(run, directory.resolve("run.log"));
     }
@@ -265,16 +265,16 @@ public final class CompareCommand implements Callable<Integer> {
     return new MillraceEngine(
         client,
         processes,
-        Workload.prepareProgram(workload.getProgramArguments(), directory),
+        ExampleWorkload.prepareProgram(workload.getProgramArguments(), directory),
         input,
         workload.getReducerCount(),
         chooseSplitBytes(workload),
         true);
   }
 
-  private @Nullable Long chooseSplitBytes(Workload workload) {
-    return workload == Workload.MANY_TASKS
-        ? Long.valueOf(inputBytes / Workload.MANY_TASKS_MAP_COUNT)
+  private @Nullable Long chooseSplitBytes(ExampleWorkload workload) {
+    return workload == ExampleWorkload.MANY_TASKS
+        ? Long.valueOf(inputBytes / ExampleWorkload.MANY_TASKS_MAP_COUNT)
         : splitBytes;
   }
 

@@ -50,7 +50,7 @@ final class Comparison {
 
   /** Returns one row for each engine. A ratio is an engine's median over the first engine's. */
   List<String> compareEngines(
-      Workload workload,
+      ExampleWorkload workload,
       List<Engine> engines,
       Storage storage,
       StoragePath outputParent,

@@ -13,7 +13,7 @@ public final class ExpectedOutput {
 
   private ExpectedOutput() {}
 
-  static RowSummary computeSummary(Workload workload, Dataset dataset) {
+  static RowSummary computeSummary(ExampleWorkload workload, Dataset dataset) {
     if (workload.hasTypedHour()) {
       return RowSummary.summarizeRows(
           ExpectedTotals.computeRows(dataset).stream()
@@ -21,7 +21,7 @@ public final class ExpectedOutput {
               .iterator(),
           workload.getKeyFieldCount());
     }
-    return workload == Workload.REGROUP
+    return workload == ExampleWorkload.REGROUP
         ? summarizeRegroup(dataset)
         : ExpectedTotals.computeSummary(dataset);
   }

@@ -42,7 +42,7 @@ final class ShapedInput {
     IntStream.range(0, fileCount).parallel().forEach(index -> writeFile(index, directory));
   }
 
-  RowSummary computeSummary(Workload workload) {
+  RowSummary computeSummary(ExampleWorkload workload) {
     if (shape != DataShape.DISTINCT_KEYS) {
       return summarizeFiles(workload, 0, fileCount);
     }
@@ -53,8 +53,8 @@ final class ShapedInput {
         .reduce(RowSummary.EMPTY, RowSummary::add);
   }
 
-  private RowSummary summarizeFiles(Workload workload, int startIndex, int endIndex) {
-    return workload == Workload.REGROUP
+  private RowSummary summarizeFiles(ExampleWorkload workload, int startIndex, int endIndex) {
+    return workload == ExampleWorkload.REGROUP
         ? RegroupSummarizer.summarizeFiles(this::generateLines, startIndex, endIndex)
         : summarizeRollup(
             IntStream.range(startIndex, endIndex).parallel(),

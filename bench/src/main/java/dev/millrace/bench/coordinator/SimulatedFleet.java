@@ -15,7 +15,7 @@ final class SimulatedFleet implements AutoCloseable {
 
   final FleetRecorder recorder = new FleetRecorder();
   private final long meanTaskMillis;
-  private final List<SimulatedWorker> workers = new ArrayList<>();
+  private final List<SocketWorker> workers = new ArrayList<>();
   private final ExecutorService receivers = Executors.newVirtualThreadPerTaskExecutor();
   private final ScheduledExecutorService fileTimers =
       Executors.newScheduledThreadPool(TIMER_THREAD_COUNT);
@@ -30,7 +30,7 @@ final class SimulatedFleet implements AutoCloseable {
   void startWorkers(CoordinatorNodes nodes, int workerCount) {
     nodes.client.listJobs(); // Returns once a coordinator leads.
     for (int index = 0; index < workerCount; index++) {
-      SimulatedWorker worker = new SimulatedWorker("worker-" + index, this);
+      SocketWorker worker = new SocketWorker("worker-" + index, this);
       workers.add(worker);
       receivers.execute(() -> worker.runConnections(nodes));
     }
@@ -40,7 +40,7 @@ final class SimulatedFleet implements AutoCloseable {
 
   /** Makes one busy worker lose its unfinished attempts, as a crash of its executor would. */
   void discardAttemptsOfOneWorker() {
-    if (workers.stream().noneMatch(SimulatedWorker::discardAttempts)) {
+    if (workers.stream().noneMatch(SocketWorker::discardAttempts)) {
       throw new IllegalStateException("No worker has an unfinished attempt");
     }
   }

@@ -32,7 +32,7 @@ record FaultSchedule(List<Step> steps) {
   record Step(long offsetMillis, int workerIndex, Action action) {}
 
   /** Each fault has its own worker and a uniformly distributed time below {@code windowMillis}. */
-  static FaultSchedule draw(Scenario scenario, int workerCount, long windowMillis, long seed) {
+  static FaultSchedule draw(FaultScenario scenario, int workerCount, long windowMillis, long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     List<Integer> workers = new ArrayList<>(IntStream.range(0, workerCount).boxed().toList());
     Collections.shuffle(workers, random);

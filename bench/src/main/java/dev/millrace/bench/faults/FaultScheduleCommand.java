@@ -24,7 +24,7 @@ public final class FaultScheduleCommand implements Runnable {
   private long seed = 1;
 
   @Option(names = "--scenario", description = "slow or faults.")
-  private Scenario scenario = Scenario.FAULTS;
+  private FaultScenario scenario = FaultScenario.FAULTS;
 
   @Override
   public void run() {

@@ -53,7 +53,7 @@ public final class FaultsCommand implements Callable<Integer> {
 
   /** One run, as saved in the results directory. CPU time includes the background jobs'. */
   private record Trial(
-      Scenario scenario,
+      FaultScenario scenario,
       long seed,
       double cpuSeconds,
       List<FaultSchedule.Step> faults,
@@ -100,7 +100,7 @@ public final class FaultsCommand implements Callable<Integer> {
       description =
           "Runs of each scenario, which alternate: healthy, slow and faults, each also with _no_backups. Each run has its own seed.",
       defaultValue = "healthy=5,healthy_no_backups=3,slow=5,slow_no_backups=3,faults=20")
-  Map<Scenario, Integer> runCounts = new LinkedHashMap<>();
+  Map<FaultScenario, Integer> runCounts = new LinkedHashMap<>();
 
   @Option(names = "--seed", description = "The seed of the input and of the first run's faults.")
   long firstSeed = 1;
@@ -121,7 +121,7 @@ public final class FaultsCommand implements Callable<Integer> {
       System.err.println("Cannot limit the workers: " + obstacle.get());
       return 2;
     }
-    runCounts.merge(Scenario.HEALTHY, 1, Math::max);
+    runCounts.merge(FaultScenario.HEALTHY, 1, Math::max);
     ClusterSpec spec =
         ClusterSpec.ofWorkers(workerCount, 1).withTaskMemory(taskMemory).withOwnDisks(DISK_BYTES);
     try (Testbed testbed = new Testbed(directory, spec, job)) {
@@ -146,7 +146,7 @@ public final class FaultsCommand implements Callable<Integer> {
       }
       restoreWorkers(testbed.getCluster());
       for (int round = 0; round < Collections.max(runCounts.values()); round++) {
-        for (Scenario scenario : Scenario.values()) {
+        for (FaultScenario scenario : FaultScenario.values()) {
           if (round < runCounts.getOrDefault(scenario, 0)) {
             JobSpec main =
                 describeJob(
@@ -187,11 +187,11 @@ public final class FaultsCommand implements Callable<Integer> {
   }
 
   private Trial runTrial(
-      Testbed testbed, JobSpec main, JobSpec background, Scenario scenario, long seed)
+      Testbed testbed, JobSpec main, JobSpec background, FaultScenario scenario, long seed)
       throws Exception {
     TestCluster cluster = testbed.getCluster();
     long windowMillis =
-        trials.isEmpty() ? 0 : (long) (computeMedian(Scenario.HEALTHY, Trial::getSeconds) * 1e3);
+        trials.isEmpty() ? 0 : (long) (computeMedian(FaultScenario.HEALTHY, Trial::getSeconds) * 1e3);
     FaultSchedule schedule = FaultSchedule.draw(scenario, workerCount, windowMillis, seed);
     double startCpuSeconds = readCpuSeconds(cluster);
     List<SubmittedJob> jobs = new ArrayList<>();
@@ -259,7 +259,7 @@ public final class FaultsCommand implements Callable<Integer> {
   }
 
   private void printSummary() {
-    double healthySeconds = computeMedian(Scenario.HEALTHY, Trial::getSeconds);
+    double healthySeconds = computeMedian(FaultScenario.HEALTHY, Trial::getSeconds);
     System.out.printf(
         Locale.ROOT,
         "%n%d workers of %.2f cores; every output verified; ratios are to the healthy median%n",
@@ -267,7 +267,7 @@ public final class FaultsCommand implements Callable<Integer> {
         getLimits().coreCount());
     System.out.println(
         "| Scenario | Runs | Median s | Median | Worst | CPU s |\n|---|---|---|---|---|---|");
-    for (Scenario scenario : Scenario.values()) {
+    for (FaultScenario scenario : FaultScenario.values()) {
       double[] seconds = listSortedValues(scenario, Trial::getSeconds);
       if (seconds.length > 0) {
         double median = computeMedian(scenario, Trial::getSeconds);
@@ -284,12 +284,12 @@ public final class FaultsCommand implements Callable<Integer> {
     }
   }
 
-  private double computeMedian(Scenario scenario, ToDoubleFunction<Trial> measure) {
+  private double computeMedian(FaultScenario scenario, ToDoubleFunction<Trial> measure) {
     double[] values = listSortedValues(scenario, measure);
     return (values[(values.length - 1) / 2] + values[values.length / 2]) / 2;
   }
 
-  private double[] listSortedValues(Scenario scenario, ToDoubleFunction<Trial> measure) {
+  private double[] listSortedValues(FaultScenario scenario, ToDoubleFunction<Trial> measure) {
     return trials.stream()
         .filter(trial -> trial.scenario() == scenario)
         .mapToDouble(measure)

@@ -5,7 +5,7 @@ import dev.millrace.cli.client.HttpTransport.Response;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.cli.support.Formats;
-import dev.millrace.cli.support.Polling;
+import dev.millrace.cli.support.ProcessPolling;
 import dev.millrace.coordinator.http.api.ApiError;
 import dev.millrace.coordinator.http.api.ErrorCode;
 import dev.millrace.coordinator.http.api.Json;
@@ -100,7 +100,7 @@ final class LeaderChannel {
               "Waiting for a leading coordinator at " + address + ": " + failure.getMessage());
           hasPrintedNotice = true;
         }
-        Polling.sleepBeforeRetry(elapsed.plusMillis(call.waitMillis()));
+        ProcessPolling.sleepBeforeRetry(elapsed.plusMillis(call.waitMillis()));
       }
     }
   }

@@ -63,7 +63,7 @@ record ClusterDirectory(Path path) {
     return new LocalNode(role, index, id, path.resolve("nodes").resolve(id));
   }
 
-  List<LocalNode> listNodes(ClusterSpec spec, NodeRole... roles) {
+  List<LocalNode> listNodes(LocalClusterSpec spec, NodeRole... roles) {
     List<LocalNode> nodes = new ArrayList<>();
     for (NodeRole role : roles) {
       int nodeCount =
@@ -109,17 +109,17 @@ record ClusterDirectory(Path path) {
     }
   }
 
-  ClusterSpec readSpec() throws IOException {
+  LocalClusterSpec readSpec() throws IOException {
     requireCluster();
     byte[] content = Files.readAllBytes(getSpecFile());
-    ClusterSpec spec;
+    LocalClusterSpec spec;
     try {
-      spec = Json.parse(content, ClusterSpec.class);
+      spec = Json.parse(content, LocalClusterSpec.class);
     } catch (IOException e) {
       throw new CommandException(
           ExitCode.USAGE, getSpecFile() + " is damaged, or is not a Millrace cluster's file", e);
     }
-    if (spec.formatVersion() != ClusterSpec.FORMAT_VERSION) {
+    if (spec.formatVersion() != LocalClusterSpec.FORMAT_VERSION) {
       throw new CommandException(
           ExitCode.USAGE,
           getSpecFile() + " has the unsupported formatVersion " + spec.formatVersion());
@@ -127,7 +127,7 @@ record ClusterDirectory(Path path) {
     return spec;
   }
 
-  void writeSpec(ClusterSpec spec) throws IOException {
+  void writeSpec(LocalClusterSpec spec) throws IOException {
     PrivateFiles.writeFile(getSpecFile(), Json.formatBytes(spec));
   }
 

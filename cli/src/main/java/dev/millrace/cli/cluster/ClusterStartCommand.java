@@ -88,8 +88,8 @@ final class ClusterStartCommand implements Callable<Integer> {
     directory.createDirectory();
     try (var _ = directory.acquireLock()) {
       boolean wasStarted = directory.isStarted();
-      ClusterSpec previous = directory.exists() ? directory.readSpec() : ClusterSpec.EMPTY;
-      ClusterSpec spec = resolveSpec(previous, wasStarted);
+      LocalClusterSpec previous = directory.exists() ? directory.readSpec() : LocalClusterSpec.EMPTY;
+      LocalClusterSpec spec = resolveSpec(previous, wasStarted);
       LocalCluster.stopNodes(
           directory.listNodes(previous, NodeRole.WORKER).stream()
               .skip(spec.workerCount())
@@ -138,14 +138,14 @@ final class ClusterStartCommand implements Callable<Integer> {
                 + " itself; to set it, run 'millrace coordinator' and 'millrace worker'");
       }
     }
-    if (!NodeConfig.of(settings).get(ConfigKeys.BIND_HOST).equals(ClusterSpec.HOST)) {
+    if (!NodeConfig.of(settings).get(ConfigKeys.BIND_HOST).equals(LocalClusterSpec.HOST)) {
       throw new CommandException(
           ExitCode.USAGE,
           "a local cluster listens on loopback only; to set bind-host, run 'millrace coordinator' and 'millrace worker'");
     }
   }
 
-  private ClusterSpec resolveSpec(ClusterSpec previous, boolean wasStarted) throws IOException {
+  private LocalClusterSpec resolveSpec(LocalClusterSpec previous, boolean wasStarted) throws IOException {
     boolean isNew = previous.coordinators().isEmpty();
     boolean hadHdfs = previous.findHdfsUri().isPresent();
     boolean hasHdfs = storageKind == null ? hadHdfs : storageKind == StorageKind.HDFS;

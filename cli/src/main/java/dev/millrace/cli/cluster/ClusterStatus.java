@@ -28,7 +28,7 @@ public record ClusterStatus(
   public record Daemon(String id, @Nullable Long pid, boolean alive, String dataDirectory) {}
 
   static ClusterStatus inspectCluster(ClusterDirectory directory) throws IOException {
-    ClusterSpec spec = directory.readSpec();
+    LocalClusterSpec spec = directory.readSpec();
     Optional<URI> leaderUrl =
         directory.isStarted()
             ? new ApiClient(directory.readAddress(), Duration.ZERO).findLeader()

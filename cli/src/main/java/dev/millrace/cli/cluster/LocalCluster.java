@@ -4,8 +4,8 @@ import dev.millrace.cli.client.ApiClient;
 import dev.millrace.cli.client.RequestRefusedException;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.ExitCode;
-import dev.millrace.cli.support.Polling;
-import dev.millrace.cli.support.Processes;
+import dev.millrace.cli.support.ProcessPolling;
+import dev.millrace.cli.support.DetachedProcesses;
 import dev.millrace.coordinator.core.view.JobSummary;
 import dev.millrace.coordinator.core.view.WorkerView;
 import dev.millrace.coordinator.http.AccessTokens;
@@ -29,11 +29,11 @@ final class LocalCluster {
   private static final Duration CANCEL_TIMEOUT = Duration.ofSeconds(10);
 
   private final ClusterDirectory directory;
-  private final ClusterSpec spec;
+  private final LocalClusterSpec spec;
   private final Map<LocalNode, Process> startedProcesses = new HashMap<>();
   private final long startEpochMillis = System.currentTimeMillis();
 
-  LocalCluster(ClusterDirectory directory, ClusterSpec spec) {
+  LocalCluster(ClusterDirectory directory, LocalClusterSpec spec) {
     this.directory = directory;
     this.spec = spec;
   }
@@ -143,14 +143,14 @@ final class LocalCluster {
         findProcesses(directory.listNodes(spec, NodeRole.COORDINATOR));
     coordinators.forEach(ProcessHandle::destroy);
     List<ProcessHandle> processes = findProcesses(directory.listNodes(spec, NodeRole.values()));
-    List<ProcessHandle> executors = Processes.listChildren(processes);
-    Polling.waitUntil(
+    List<ProcessHandle> executors = DetachedProcesses.listChildren(processes);
+    ProcessPolling.waitUntil(
         CANCEL_TIMEOUT,
         () ->
             coordinators.isEmpty()
                 || spec.coordinators().stream()
                     .allMatch(ports -> LoopbackPorts.isFree(ports.httpPort())));
-    Processes.killProcesses(Stream.concat(processes.stream(), executors.stream()).toList());
+    DetachedProcesses.killProcesses(Stream.concat(processes.stream(), executors.stream()).toList());
     directory.deleteFiles();
   }
 
@@ -162,9 +162,9 @@ final class LocalCluster {
   static void stopNodes(List<LocalNode> nodes) throws IOException {
     List<ProcessHandle> processes = findProcesses(nodes);
     if (!processes.isEmpty()) {
-      List<ProcessHandle> executors = Processes.listChildren(processes);
-      Processes.stopProcesses(processes);
-      Processes.killProcesses(executors);
+      List<ProcessHandle> executors = DetachedProcesses.listChildren(processes);
+      DetachedProcesses.stopProcesses(processes);
+      DetachedProcesses.killProcesses(executors);
     }
     for (LocalNode node : nodes) {
       node.forgetProcess();
@@ -181,7 +181,7 @@ final class LocalCluster {
           startedProcesses.forEach(LocalCluster::requireAlive);
           return condition.getAsBoolean();
         };
-    if (!Polling.waitUntil(START_TIMEOUT.plusSeconds(spec.workerCount()), checkedCondition)) {
+    if (!ProcessPolling.waitUntil(START_TIMEOUT.plusSeconds(spec.workerCount()), checkedCondition)) {
       throw new CommandException(
           ExitCode.FAILED,
           "timed out waiting for "

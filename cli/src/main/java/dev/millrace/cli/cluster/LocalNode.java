@@ -2,7 +2,7 @@ package dev.millrace.cli.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.millrace.cli.support.Processes;
+import dev.millrace.cli.support.DetachedProcesses;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -28,14 +28,14 @@ record LocalNode(NodeRole role, int index, String id, Path directory) {
   Process startProcess(ProcessBuilder builder) throws IOException {
     Files.createDirectories(directory);
     Process process =
-        Processes.detachCommand(builder)
+        DetachedProcesses.detachCommand(builder)
             .directory(directory.toFile())
             .redirectInput(new File("/dev/null"))
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()))
             .start();
     Files.writeString(getPidFile(), process.pid() + "\n");
-    Files.writeString(getIdentityFile(), Processes.findIdentity(process.toHandle()).orElse(""));
+    Files.writeString(getIdentityFile(), DetachedProcesses.findIdentity(process.toHandle()).orElse(""));
     return process;
   }
 
@@ -49,7 +49,7 @@ record LocalNode(NodeRole role, int index, String id, Path directory) {
     return findRecordedPid()
         .flatMap(ProcessHandle::of)
         .filter(
-            process -> identity.isPresent() && Processes.findIdentity(process).equals(identity));
+            process -> identity.isPresent() && DetachedProcesses.findIdentity(process).equals(identity));
   }
 
   void forgetProcess() throws IOException {

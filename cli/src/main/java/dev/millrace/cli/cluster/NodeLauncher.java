@@ -36,9 +36,9 @@ final class NodeLauncher {
   private static final int MAX_HDFS_REPLICATION = 3;
 
   private final ClusterDirectory directory;
-  private final ClusterSpec spec;
+  private final LocalClusterSpec spec;
 
-  NodeLauncher(ClusterDirectory directory, ClusterSpec spec) {
+  NodeLauncher(ClusterDirectory directory, LocalClusterSpec spec) {
     this.directory = directory;
     this.spec = spec;
   }
@@ -71,7 +71,7 @@ final class NodeLauncher {
   }
 
   private Map<ConfigKey<?>, Object> getCoordinatorSettings(LocalNode node) {
-    ClusterSpec.CoordinatorPorts ports = spec.coordinators().get(node.index());
+    LocalClusterSpec.CoordinatorPorts ports = spec.coordinators().get(node.index());
     String stateUri =
         spec.findHdfsUri()
             .map(uri -> uri + "/_millrace")
@@ -86,7 +86,7 @@ final class NodeLauncher {
   private Map<ConfigKey<?>, Object> getWorkerSettings(LocalNode node) {
     String addresses =
         spec.coordinators().stream()
-            .map(ports -> ClusterSpec.HOST + ":" + ports.controlPort())
+            .map(ports -> LocalClusterSpec.HOST + ":" + ports.controlPort())
             .collect(Collectors.joining(","));
     return Map.of(
         ConfigKeys.WORKER_ID, node.id(),
@@ -104,7 +104,7 @@ final class NodeLauncher {
           ConfigKeys.WORKER_SLOTS.name(), Integer.toString(Math.max(1, slotShare)));
     }
     settings.put(ConfigKeys.KEY_DIRECTORY.name(), directory.getKeyDirectory().toString());
-    settings.put(ConfigKeys.BIND_HOST.name(), ClusterSpec.HOST);
+    settings.put(ConfigKeys.BIND_HOST.name(), LocalClusterSpec.HOST);
     nodeSettings.forEach((key, value) -> settings.put(key.name(), value.toString()));
     List<String> arguments = new ArrayList<>(List.of(node.role().getCommandName()));
     settings.forEach((key, value) -> arguments.addAll(List.of("--set", key + "=" + value)));
@@ -121,7 +121,7 @@ final class NodeLauncher {
     command.addAll(List.of("-cp", findHdfsLibraryDirectory() + "/*"));
     command.addAll(List.of("dev.millrace.localhdfs.HdfsDaemon", node.role().getCommandName()));
     command.addAll(List.of("--dir", node.getDataDirectory().toString()));
-    command.addAll(List.of("--namenode", ClusterSpec.HOST + ":" + spec.nameNodePort()));
+    command.addAll(List.of("--namenode", LocalClusterSpec.HOST + ":" + spec.nameNodePort()));
     int replication = Math.min(MAX_HDFS_REPLICATION, spec.dataNodePorts().size());
     command.addAll(List.of("--replication", Integer.toString(replication)));
     if (node.role() == NodeRole.DATANODE) {

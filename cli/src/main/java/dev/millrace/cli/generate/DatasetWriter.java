@@ -98,7 +98,7 @@ public record DatasetWriter(Dataset dataset, EventFormat format, Storage storage
           List.of(
               GenerateJob.class,
               Dataset.class,
-              Event.class,
+              AdEvent.class,
               EventFormat.class,
               EventFormatter.class,
               EventGenerator.class)) {

@@ -57,11 +57,11 @@ final class EventFormatter {
     return String.join(",", COLUMNS);
   }
 
-  String formatEvent(Event event) {
+  String formatEvent(AdEvent event) {
     line.setLength(0);
     columnIndex = 0;
     appendHex(startColumn(), event.eventId);
-    appendDigits(startColumn().append(Event.DATE).append('T'), event.getHour(), 2);
+    appendDigits(startColumn().append(AdEvent.DATE).append('T'), event.getHour(), 2);
     appendDigits(line.append(':'), event.millisOfDay / 60_000 % 60, 2);
     appendDigits(line.append(':'), event.millisOfDay / 1_000 % 60, 2);
     appendDigits(line.append('.'), event.millisOfDay % 1_000, 3);
@@ -88,7 +88,7 @@ final class EventFormatter {
     return line.append(separators[columnIndex++]);
   }
 
-  private static void appendPublisher(StringBuilder text, Event event) {
+  private static void appendPublisher(StringBuilder text, AdEvent event) {
     text.append(WORDS[event.publisherWordIndex]).append(event.publisherNumber).append(".example");
   }
 

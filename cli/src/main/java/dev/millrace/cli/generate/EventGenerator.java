@@ -35,10 +35,10 @@ public final class EventGenerator {
     generateFile(fileIndex, event -> consumer.accept(formatter.formatEvent(event)));
   }
 
-  void generateFile(int fileIndex, Consumer<Event> consumer) {
+  void generateFile(int fileIndex, Consumer<AdEvent> consumer) {
     var random = new SplittableRandom(mixBits(mixBits(dataset.seed()) + fileIndex));
     long firstEventNumber = mixBits(dataset.seed() + 1) + fileIndex * dataset.eventsPerFile();
-    var event = new Event();
+    var event = new AdEvent();
     for (long eventIndex = 0; eventIndex < dataset.eventsPerFile(); eventIndex++) {
       event.eventId = mixBits(firstEventNumber + eventIndex);
       long millis = eventIndex * MILLIS_PER_DAY / dataset.eventsPerFile();
@@ -49,22 +49,22 @@ public final class EventGenerator {
     }
   }
 
-  private void drawAttributes(Event event, SplittableRandom random) {
+  private void drawAttributes(AdEvent event, SplittableRandom random) {
     event.isClick = random.nextInt(100) < CLICK_PERCENT;
     // The multiplier is coprime with 10^7, so distinct ranks have distinct campaign IDs.
     event.campaignId =
         (int) ((drawCampaignRank(random) * 6_180_339L + 1_234_567) % Dataset.MAX_CAMPAIGN_COUNT);
     event.creativeIndex = random.nextInt(8);
-    event.publisherWordIndex = random.nextInt(Event.WORD_COUNT);
+    event.publisherWordIndex = random.nextInt(AdEvent.WORD_COUNT);
     event.publisherNumber = random.nextInt(500);
     event.userId = mixBits(mixBits(dataset.seed() + 2) + random.nextLong(userCount));
-    event.countryIndex = random.nextInt(Event.COUNTRY_COUNT);
-    event.deviceIndex = random.nextInt(Event.DEVICE_COUNT);
+    event.countryIndex = random.nextInt(AdEvent.COUNTRY_COUNT);
+    event.deviceIndex = random.nextInt(AdEvent.DEVICE_COUNT);
     event.costMicros =
         event.isClick ? random.nextInt(50_000, 2_000_000) : random.nextInt(200, 12_000);
-    event.pathLength = random.nextInt(1, Event.MAX_PATH_LENGTH + 1);
+    event.pathLength = random.nextInt(1, AdEvent.MAX_PATH_LENGTH + 1);
     for (int index = 0; index < event.pathLength; index++) {
-      event.pathWordIndexes[index] = random.nextInt(Event.WORD_COUNT);
+      event.pathWordIndexes[index] = random.nextInt(AdEvent.WORD_COUNT);
     }
     event.pageNumber = random.nextInt(1_000_000);
     event.browserMajorVersion = random.nextInt(120, 157);

@@ -57,7 +57,7 @@ public final class ExpectedTotals {
     var row = new StringBuilder("c");
     EventFormatter.appendDigits(row, key / HOURS_PER_DAY, 7);
     EventFormatter.appendDigits(
-        row.append('\t').append(Event.DATE).append('T'), key % HOURS_PER_DAY, 2);
+        row.append('\t').append(AdEvent.DATE).append('T'), key % HOURS_PER_DAY, 2);
     return row
         + "\t"
         + totals.impressionCount

@@ -8,7 +8,7 @@ import dev.millrace.cli.generate.EventFormat;
 import dev.millrace.cli.support.CommandException;
 import dev.millrace.cli.support.Distribution;
 import dev.millrace.cli.support.ExitCode;
-import dev.millrace.cli.support.Polling;
+import dev.millrace.cli.support.ProcessPolling;
 import dev.millrace.cli.support.TemporaryDirectory;
 import dev.millrace.protocol.config.ConfigKeys;
 import dev.millrace.storage.StoragePath;
@@ -135,7 +135,7 @@ final class TrainingRun {
             .findFirst()
             .orElseThrow();
     executor.destroy();
-    if (!Polling.waitUntil(EXECUTOR_EXIT_TIMEOUT, () -> !executor.isAlive())) {
+    if (!ProcessPolling.waitUntil(EXECUTOR_EXIT_TIMEOUT, () -> !executor.isAlive())) {
       throw new CommandException(ExitCode.FAILED, "the training executor did not exit");
     }
   }

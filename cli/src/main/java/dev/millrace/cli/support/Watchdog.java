@@ -21,7 +21,7 @@ public final class Watchdog implements AutoCloseable {
         .command()
         .addAll(0, List.of("/bin/sh", "-c", "read -r line; " + script, "millrace-watchdog"));
     return new Watchdog(
-        Processes.detachCommand(builder)
+        DetachedProcesses.detachCommand(builder)
             .redirectErrorStream(true)
             .redirectOutput(ProcessBuilder.Redirect.DISCARD)
             .start());

@@ -115,11 +115,11 @@ final class SimulatedAssignment {
 
   private void fetchSegments() {
     Set<String> failingSources = new TreeSet<>();
-    LocationTable locations = worker.getLocations(members.getFirst().getJob());
+    SimulatedLocations locations = worker.getLocations(members.getFirst().getJob());
     for (int index = fetchedMaps.nextClearBit(0);
         index < job.mapCount;
         index = fetchedMaps.nextClearBit(index + 1)) {
-      LocationTable.Location location = locations.findLocation(index);
+      SimulatedLocations.Location location = locations.findLocation(index);
       if (location == null) {
         continue;
       }

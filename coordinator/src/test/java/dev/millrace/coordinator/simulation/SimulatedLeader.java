@@ -41,7 +41,7 @@ final class SimulatedLeader {
   private final StorageOperationRunner operations;
   private final long clockOffsetMillis;
   private final long nonce;
-  private final Map<Long, Connection> connections = new LinkedHashMap<>();
+  private final Map<Long, SimulatedConnection> connections = new LinkedHashMap<>();
   private final Map<Long, Consumer<Command>> replyHandlers = new HashMap<>();
   private final List<LogRecord> records = new ArrayList<>();
   private int confirmedCount;
@@ -91,10 +91,10 @@ final class SimulatedLeader {
 
   void stop() {
     stopped = true;
-    connections.values().forEach(Connection::closeFromLeader);
+    connections.values().forEach(SimulatedConnection::closeFromLeader);
   }
 
-  long addConnection(Connection connection) {
+  long addConnection(SimulatedConnection connection) {
     connections.put(++lastId, connection);
     return lastId;
   }
@@ -193,7 +193,7 @@ final class SimulatedLeader {
             .ifPresent(connection -> connection.sendToWorker(message));
       }
       case Command.Disconnect(long id) ->
-          Optional.ofNullable(connections.get(id)).ifPresent(Connection::closeFromLeader);
+          Optional.ofNullable(connections.get(id)).ifPresent(SimulatedConnection::closeFromLeader);
       case Command.Reply reply -> replyHandlers.remove(reply.requestId()).accept(reply);
       case Command.Reject reject -> replyHandlers.remove(reject.requestId()).accept(reject);
       case Command.RunStorageOperation(long id, _, StorageOperation operation) ->

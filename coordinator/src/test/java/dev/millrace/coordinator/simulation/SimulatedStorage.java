@@ -27,7 +27,7 @@ final class SimulatedStorage implements Storage {
 
   private final EventLoop loop;
   private final MemoryFileSystem files;
-  private final FaultInjector faults;
+  private final SimulatedFaults faults;
   private final SimulatedProcess process;
 
   SimulatedStorage(Simulation simulation, SimulatedProcess process) {

@@ -56,9 +56,9 @@ final class SimulatedWorker {
   private final EventLoop loop;
   private final String host;
   private final Map<AttemptId, SimulatedAssignment> assignmentsByAttempt = new LinkedHashMap<>();
-  private final Map<JobKey, LocationTable> locations = new HashMap<>();
+  private final Map<JobKey, SimulatedLocations> locations = new HashMap<>();
   private final Map<AttemptId, CopyOutput> copies = new HashMap<>();
-  private Connection connection;
+  private SimulatedConnection connection;
   private long incarnation;
   private long startedAttemptCount;
   private long lastMessageMillis;
@@ -122,8 +122,8 @@ final class SimulatedWorker {
     return ended.getResult().getMap();
   }
 
-  LocationTable getLocations(JobKey job) {
-    return locations.computeIfAbsent(job, _ -> new LocationTable());
+  SimulatedLocations getLocations(JobKey job) {
+    return locations.computeIfAbsent(job, _ -> new SimulatedLocations());
   }
 
   void sendMessage(WorkerMessage.Builder message) {
@@ -141,13 +141,13 @@ final class SimulatedWorker {
     startQueuedAttempts();
   }
 
-  void onConnectionClosed(Connection closed) {
+  void onConnectionClosed(SimulatedConnection closed) {
     if (closed.equals(connection)) {
       disconnect();
     }
   }
 
-  void receiveMessage(Connection sender, CoordinatorMessage message) {
+  void receiveMessage(SimulatedConnection sender, CoordinatorMessage message) {
     if (!sender.equals(connection)) {
       return;
     }
@@ -301,7 +301,7 @@ final class SimulatedWorker {
   private void connect() {
     SimulatedLeader leader = simulation.drawLeader();
     if (leader != null) {
-      connection = new Connection(simulation, this, leader);
+      connection = new SimulatedConnection(simulation, this, leader);
       List<AttemptGroup> groups =
           listAssignments().stream()
               .filter(assignment -> assignment.members.size() > 1)

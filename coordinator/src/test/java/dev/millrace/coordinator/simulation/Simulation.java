@@ -20,7 +20,7 @@ final class Simulation {
   final EventLoop loop;
   final MemoryFileSystem files = new MemoryFileSystem(this::onPathCreated);
   final LogChecker logChecker = new LogChecker();
-  final FaultInjector faults;
+  final SimulatedFaults faults;
   final List<SimulatedCoordinator> coordinators = new ArrayList<>();
   final List<SimulatedWorker> workers = new ArrayList<>();
 
@@ -38,7 +38,7 @@ final class Simulation {
   Simulation(Scenario scenario, Consumer<String> traceSink) {
     livenessTimeoutMillis = LIVENESS_TIMEOUT_MILLIS * scenario.getMapFactor();
     loop = new EventLoop(scenario.seed(), traceSink);
-    faults = new FaultInjector(this, scenario);
+    faults = new SimulatedFaults(this, scenario);
     files.createUserFile(SimulatedJob.OUTPUT_PARENT, null);
     int coordinatorCount = scenario.randomFaults() ? 1 + loop.random.nextInt(3) : 2;
     for (int index = 0; index < coordinatorCount; index++) {

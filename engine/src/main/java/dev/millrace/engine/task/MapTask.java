@@ -25,7 +25,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Maps one split into a map output file or, in a map-only job, into a staged file of rows. */
-public final class MapTask implements Task {
+public final class MapTask implements TaskAttempt {
   private final TaskDefinition definition;
   private final TaskResources resources;
   private final long splitBytes;

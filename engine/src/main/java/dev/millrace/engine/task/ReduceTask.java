@@ -10,7 +10,7 @@ import java.util.Locale;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Reduces one partition. {@link #compute} waits until its store has every map's segments. */
-public final class ReduceTask implements Task {
+public final class ReduceTask implements TaskAttempt {
 
   private final TaskDefinition definition;
 

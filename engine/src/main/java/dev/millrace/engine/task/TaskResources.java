@@ -7,7 +7,7 @@ import java.nio.file.Path;
 /**
  * What one attempt may use.
  *
- * @param memory the slot's memory, which no other attempt may use until {@link Task#compute} has
+ * @param memory the slot's memory, which no other attempt may use until {@link TaskAttempt#compute} has
  *     ended
  * @param scratchDirectory private to the attempt, which creates it only if it needs it; the caller
  *     deletes it

@@ -14,7 +14,7 @@ import dev.millrace.engine.segment.PartitionRange;
 import dev.millrace.engine.segment.SegmentEncoding;
 import dev.millrace.engine.task.MapTask;
 import dev.millrace.engine.task.ReduceTask;
-import dev.millrace.engine.task.Task;
+import dev.millrace.engine.task.TaskAttempt;
 import dev.millrace.engine.task.TaskDefinition;
 import dev.millrace.engine.task.TaskResources;
 import dev.millrace.storage.InputFile;
@@ -53,7 +53,7 @@ public final class WarmUp {
   private final Path directory;
   private final SegmentEncoding encoding;
   private final BooleanSupplier isSlotIdle;
-  private volatile @Nullable Task currentTask;
+  private volatile @Nullable TaskAttempt currentTask;
   private int finishedStepCount;
 
   /** Has files in {@code temporaryDirectory} only during {@link #runWhileIdle}. */
@@ -87,7 +87,7 @@ public final class WarmUp {
 
   /** Makes {@link #runWhileIdle} return soon. Call it after {@code isSlotIdle} has become false. */
   public void cancelTask() {
-    Task task = currentTask;
+    TaskAttempt task = currentTask;
     if (task != null) {
       task.cancel();
     }
@@ -168,7 +168,7 @@ public final class WarmUp {
     Files.delete(getMapOutputPath());
   }
 
-  private void runTask(Task task) {
+  private void runTask(TaskAttempt task) {
     currentTask = task;
     if (!isSlotIdle.getAsBoolean()) {
       task.cancel();

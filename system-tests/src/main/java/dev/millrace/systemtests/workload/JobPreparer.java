@@ -14,7 +14,7 @@ import java.util.List;
 final class JobPreparer {
   private final SharedStorage storage;
   private final Path programDirectory;
-  private final List<Dataset> writtenDatasets = new ArrayList<>();
+  private final List<SeededInput> writtenDatasets = new ArrayList<>();
   private int preparedCount;
 
   JobPreparer(SharedStorage storage, Path programDirectory) {
@@ -37,7 +37,7 @@ final class JobPreparer {
             .collect(toMap(counter -> counter, _ -> template.dataset().getLineCount())));
   }
 
-  private String writeDatasetIfAbsent(Dataset dataset) throws IOException {
+  private String writeDatasetIfAbsent(SeededInput dataset) throws IOException {
     if (!writtenDatasets.contains(dataset)) {
       dataset.writeFiles(storage, "input/" + writtenDatasets.size());
       writtenDatasets.add(dataset);

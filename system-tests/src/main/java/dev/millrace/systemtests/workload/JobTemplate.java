@@ -5,13 +5,13 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /** Everything that determines a job's output. Jobs of one template share one sequential run. */
-public record JobTemplate(JobKind kind, Dataset dataset, long splitBytes, int reducerCount) {
+public record JobTemplate(JobKind kind, SeededInput dataset, long splitBytes, int reducerCount) {
   private static final int LINES_PER_MAP = 1_000;
 
   /** Returns a template with exactly {@code mapCount} small maps. */
   public static JobTemplate of(JobKind kind, int mapCount, int reducerCount) {
-    Dataset dataset = new Dataset(1, 1, mapCount * LINES_PER_MAP, false);
-    return new JobTemplate(kind, dataset, (long) LINES_PER_MAP * Dataset.LINE_BYTES, reducerCount);
+    SeededInput dataset = new SeededInput(1, 1, mapCount * LINES_PER_MAP, false);
+    return new JobTemplate(kind, dataset, (long) LINES_PER_MAP * SeededInput.LINE_BYTES, reducerCount);
   }
 
   /**
@@ -20,17 +20,17 @@ public record JobTemplate(JobKind kind, Dataset dataset, long splitBytes, int re
    */
   public static List<JobTemplate> drawTemplates(long seed, int count, long maxInputBytes) {
     SplittableRandom random = new SplittableRandom(seed);
-    List<Dataset> datasets = new ArrayList<>();
+    List<SeededInput> datasets = new ArrayList<>();
     for (int i = 0; i < 3; i++) {
       int fileCount = random.nextInt(5, 12);
-      int linesPerFile = (int) (maxInputBytes / (1 + 2 * i) / fileCount / Dataset.LINE_BYTES);
-      datasets.add(new Dataset(random.nextLong(), fileCount, linesPerFile, i == 2));
+      int linesPerFile = (int) (maxInputBytes / (1 + 2 * i) / fileCount / SeededInput.LINE_BYTES);
+      datasets.add(new SeededInput(random.nextLong(), fileCount, linesPerFile, i == 2));
     }
     List<JobKind> kinds = List.of(JobKind.values());
     List<JobTemplate> templates = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       JobKind kind = kinds.get(i % kinds.size());
-      Dataset dataset = datasets.get(i % datasets.size());
+      SeededInput dataset = datasets.get(i % datasets.size());
       int taskCountFactor = i % 5 == 3 ? 4 : 1;
       long splitBytes =
           (long) (dataset.getFileBytes() * random.nextDouble(0.15, 0.7) / taskCountFactor);

@@ -20,7 +20,7 @@ final class AttemptQueue implements Slot.Listener {
   private final JobTable jobs;
   private final SlotPool pool;
   private final List<Slot> slots;
-  private final TransferMeter transfers;
+  private final HeartbeatTransfers transfers;
   private final Deque<LocalGroup> queuedGroups = new ArrayDeque<>();
 
   AttemptQueue(
@@ -28,7 +28,7 @@ final class AttemptQueue implements Slot.Listener {
       Environment environment,
       LeaderLink link,
       JobTable jobs,
-      TransferMeter transfers) {
+      HeartbeatTransfers transfers) {
     this.jobs = jobs;
     this.transfers = transfers;
     pool =

@@ -21,11 +21,11 @@ final class CopyTable {
   private final Environment environment;
   private final JobTable jobs;
   private final LeaderLink link;
-  private final TransferMeter transfers;
+  private final HeartbeatTransfers transfers;
   private final Set<Copy> downloadingCopies = new LinkedHashSet<>();
   private long downloadCount;
 
-  CopyTable(Environment environment, JobTable jobs, LeaderLink link, TransferMeter transfers) {
+  CopyTable(Environment environment, JobTable jobs, LeaderLink link, HeartbeatTransfers transfers) {
     this.environment = environment;
     this.jobs = jobs;
     this.link = link;

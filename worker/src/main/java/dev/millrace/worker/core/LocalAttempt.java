@@ -15,7 +15,7 @@ final class LocalAttempt {
   GroupMember definition;
   AttemptProgress progress;
 
-  /** The totals, without fetches, that the {@link TransferMeter} has counted. */
+  /** The totals, without fetches, that the {@link HeartbeatTransfers} has counted. */
   List<TransferTotal> measuredTransfers = List.of();
 
   /** When it became the current member of a group with a slot. */

@@ -28,7 +28,7 @@ final class LocalGroup {
   /** The member whose user code started last. It may have ended. */
   LocalAttempt current;
 
-  /** The totals of the shared fetch, and those that the {@link TransferMeter} has counted. */
+  /** The totals of the shared fetch, and those that the {@link HeartbeatTransfers} has counted. */
   List<TransferTotal> fetchTransfers = List.of();
 
   List<TransferTotal> measuredFetchTransfers = List.of();
@@ -103,7 +103,7 @@ final class LocalGroup {
   }
 
   /** Adds what {@code member} and the fetch have transferred since the previous call. */
-  void measureTransfers(LocalAttempt member, TransferMeter meter) {
+  void measureTransfers(LocalAttempt member, HeartbeatTransfers meter) {
     meter.addGrowth(member.measuredTransfers, member.progress.getTransfersList());
     member.measuredTransfers = member.progress.getTransfersList();
     if (!fetchTransfers.equals(measuredFetchTransfers)) {

@@ -35,7 +35,7 @@ public final class WorkerCore {
   private final Register identity;
   private final Installer installer;
   private final Shuffle shuffle;
-  private final TransferMeter transfers = new TransferMeter();
+  private final HeartbeatTransfers transfers = new HeartbeatTransfers();
   private final LeaderLink link;
   private final JobTable jobs;
   private final AttemptQueue attempts;

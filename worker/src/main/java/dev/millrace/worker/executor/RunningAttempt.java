@@ -2,7 +2,7 @@ package dev.millrace.worker.executor;
 
 import com.google.protobuf.ByteString;
 import dev.millrace.engine.task.PendingResult;
-import dev.millrace.engine.task.Task;
+import dev.millrace.engine.task.TaskAttempt;
 import dev.millrace.engine.task.TaskProgress;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.AttemptPhase;
@@ -45,7 +45,7 @@ final class RunningAttempt {
   final CompletableFuture<Boolean> end = new CompletableFuture<>();
   private final MessageSender<ExecutorReport> reports;
   private final BoundedOutput taskOutput;
-  private volatile @Nullable Task task;
+  private volatile @Nullable TaskAttempt task;
 
   /** Set if this member has waited for the group's fetch, and therefore reports it. */
   private volatile @Nullable PartitionFetcher fetcher;
@@ -92,7 +92,7 @@ final class RunningAttempt {
   }
 
   /** Runs {@code created} on the calling thread. */
-  PendingResult computeResult(Task created) {
+  PendingResult computeResult(TaskAttempt created) {
     task = created;
     if (cancelled) {
       created.cancel();
@@ -117,7 +117,7 @@ final class RunningAttempt {
 
   void cancel() {
     cancelled = true;
-    Task current = task;
+    TaskAttempt current = task;
     if (current != null) {
       current.cancel();
     }
@@ -126,13 +126,13 @@ final class RunningAttempt {
 
   /** Returns null while the program is being loaded. */
   @Nullable TaskProgress getTaskProgress() {
-    Task current = task;
+    TaskAttempt current = task;
     return current == null ? null : current.getProgress();
   }
 
-  /** See {@link Task#describeData}. */
+  /** See {@link TaskAttempt#describeData}. */
   String describeData() {
-    Task current = task;
+    TaskAttempt current = task;
     return current == null ? "" : current.describeData();
   }
 

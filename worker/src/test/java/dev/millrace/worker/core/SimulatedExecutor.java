@@ -1,6 +1,6 @@
 package dev.millrace.worker.core;
 
-import static dev.millrace.worker.core.Invariant.EXECUTOR_IS_PREPARED;
+import static dev.millrace.worker.core.WorkerInvariant.EXECUTOR_IS_PREPARED;
 
 import com.google.protobuf.ByteString;
 import dev.millrace.protocol.message.AttemptId;
@@ -31,7 +31,7 @@ final class SimulatedExecutor implements ExecutorStarter.Handle {
 
   private final EventSchedule schedule;
   private final SimulatedMachine machine;
-  private final SimulatedLeader leader;
+  private final RandomLeader leader;
   private final long heapBytes;
   private final ExecutorStarter.Listener listener;
   private final Set<AttemptId> cancelledMembers = new HashSet<>();
@@ -52,7 +52,7 @@ final class SimulatedExecutor implements ExecutorStarter.Handle {
   SimulatedExecutor(
       EventSchedule schedule,
       SimulatedMachine machine,
-      SimulatedLeader leader,
+      RandomLeader leader,
       long heapBytes,
       ExecutorStarter.Listener listener) {
     this.schedule = schedule;
@@ -158,7 +158,7 @@ final class SimulatedExecutor implements ExecutorStarter.Handle {
     EXECUTOR_IS_PREPARED.check(running == null && entryCounts.containsKey(id.getJob()), attempt);
     EXECUTOR_IS_PREPARED.check(
         machine.directories.contains(getPaths(attempt).directory()), attempt);
-    EXECUTOR_IS_PREPARED.checkEqual(heapBytes, leader.countSlots(id) * SimulatedLeader.SLOT_BYTES);
+    EXECUTOR_IS_PREPARED.checkEqual(heapBytes, leader.countSlots(id) * RandomLeader.SLOT_BYTES);
     EXECUTOR_IS_PREPARED.checkEqual(user, leader.identity.getIsolatesUsers() ? job.getUser() : "");
     EXECUTOR_IS_PREPARED.checkEqual(attempt.getStorageTokens().toStringUtf8(), user);
     running = attempt;

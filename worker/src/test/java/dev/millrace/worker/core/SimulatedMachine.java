@@ -201,14 +201,14 @@ final class SimulatedMachine implements Disks, Installer, Shuffle {
             callback.accept(
                 schedule.drawFault(3)
                     ? LocationDelta.getDefaultInstance()
-                    : SimulatedLeader.createDelta(
+                    : RandomLeader.createDelta(
                         hint.getJob(),
                         query.getRequest().getFirstEntryIndex(),
                         query.getEntryCount())));
   }
 
   void checkServed(JobKey job) {
-    Invariant.DEFINED_JOB_IS_SERVED.check(servedJobs.containsKey(job), job);
+    WorkerInvariant.DEFINED_JOB_IS_SERVED.check(servedJobs.containsKey(job), job);
   }
 
   private boolean executeAction(DiskAction action) {

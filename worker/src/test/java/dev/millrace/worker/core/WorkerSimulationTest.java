@@ -1,8 +1,8 @@
 package dev.millrace.worker.core;
 
-import static dev.millrace.worker.core.Invariant.INVENTORY_MATCHES_FILES;
-import static dev.millrace.worker.core.Invariant.NOTHING_LEAKS;
-import static dev.millrace.worker.core.Invariant.REGISTRATION_MATCHES_REPORTS;
+import static dev.millrace.worker.core.WorkerInvariant.INVENTORY_MATCHES_FILES;
+import static dev.millrace.worker.core.WorkerInvariant.NOTHING_LEAKS;
+import static dev.millrace.worker.core.WorkerInvariant.REGISTRATION_MATCHES_REPORTS;
 import static java.util.stream.Collectors.toSet;
 
 import dev.millrace.protocol.message.AttemptEnded;
@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs a {@link WorkerCore} in seeded interleavings of commands, reconnections, executor faults and
- * delayed disk actions, and checks each {@link Invariant}. The properties {@code worker.firstSeed}
+ * delayed disk actions, and checks each {@link WorkerInvariant}. The properties {@code worker.firstSeed}
  * and {@code worker.seedCount} select the seeds.
  */
 final class WorkerSimulationTest {
@@ -45,19 +45,19 @@ final class WorkerSimulationTest {
     private final EventSchedule schedule;
     private final SimulatedMachine machine;
     private final WorkerCore core;
-    private final SimulatedLeader leader;
+    private final RandomLeader leader;
 
     Simulation(int seed, boolean failedDiskHangs) {
       schedule = new EventSchedule(seed);
       Register identity =
           Register.newBuilder()
               .setSlotCount(schedule.random.nextInt(1, 5))
-              .setTaskMemoryBytes(SimulatedLeader.SLOT_BYTES)
+              .setTaskMemoryBytes(RandomLeader.SLOT_BYTES)
               .setIsolatesUsers(schedule.random.nextBoolean())
               .build();
       machine = new SimulatedMachine(schedule, identity.getIsolatesUsers(), failedDiskHangs);
       core = new WorkerCore(identity, new Environment(time, machine, this, machine, machine));
-      leader = new SimulatedLeader(schedule, identity, core, executors);
+      leader = new RandomLeader(schedule, identity, core, executors);
     }
 
     @Override
@@ -138,9 +138,9 @@ final class WorkerSimulationTest {
           break;
         }
       }
-      Invariant.ENDED_EXACTLY_ONCE.checkEqual(leader.runningAttempts, Set.of());
-      Invariant.ENDED_EXACTLY_ONCE.checkEqual(leader.requestedCopies, Set.of());
-      Invariant.DEFINED_JOB_IS_SERVED.checkEqual(
+      WorkerInvariant.ENDED_EXACTLY_ONCE.checkEqual(leader.runningAttempts, Set.of());
+      WorkerInvariant.ENDED_EXACTLY_ONCE.checkEqual(leader.requestedCopies, Set.of());
+      WorkerInvariant.DEFINED_JOB_IS_SERVED.checkEqual(
           Set.copyOf(leader.requestRegistration().getJobsList()), leader.activeJobs);
       INVENTORY_MATCHES_FILES.checkEqual(
           machine.servedOutputs.keySet(),

@@ -36,14 +36,14 @@ public class MapSideBenchmark extends EngineBenchmark {
   @Param("false")
   public boolean crossesNetwork;
 
-  private Slot slot;
+  private BenchmarkSlot slot;
   private List<RecordBatch> batches;
   private RecordCollector collector;
   private SortedRecords records;
 
   @Setup
   public void generateRecords() throws IOException {
-    slot = new Slot(partitionCount, crossesNetwork);
+    slot = new BenchmarkSlot(partitionCount, crossesNetwork);
     batches = shape.generateBatches(1, recordCount, partitionCount, 1);
   }
 

@@ -53,12 +53,12 @@ public class ReduceSideBenchmark extends EngineBenchmark {
 
   private final List<byte[]> segments = new ArrayList<>();
 
-  private Slot slot;
+  private BenchmarkSlot slot;
   private SegmentStore store;
 
   @Setup
   public void generateSegments() throws IOException {
-    slot = new Slot(1, crossesNetwork);
+    slot = new BenchmarkSlot(1, crossesNetwork);
     int recordCount = JOB_RECORD_COUNT / layout.mapCount / layout.partitionCount;
     for (int mapIndex = 0; mapIndex < layout.mapCount; mapIndex++) {
       List<RecordBatch> batches =
@@ -87,7 +87,7 @@ public class ReduceSideBenchmark extends EngineBenchmark {
       case RECEIVE -> receiveSegments();
       case MERGE -> {
         try (RunStore runs = store.takePartition(0)) {
-          yield Slot.consumeRecords(runs.mergeAll());
+          yield BenchmarkSlot.consumeRecords(runs.mergeAll());
         }
       }
     };

@@ -3,7 +3,7 @@ package dev.millrace.coordinator.core.view;
 import java.util.List;
 
 /**
- * A job's elapsed time in six parts. See {@code docs/scheduling.md}.
+ * A job's elapsed time in six parts. See {@code docs/status.md}.
  *
  * @param workers the lost or slow workers that cost the most, in descending order
  */

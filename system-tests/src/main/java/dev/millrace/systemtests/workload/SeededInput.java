@@ -16,7 +16,7 @@ import java.util.zip.GZIPOutputStream;
  * has {@link #LINE_BYTES} bytes: a key, the line's number, an amount and padding, separated by
  * tabs.
  */
-public record Dataset(long seed, int fileCount, int linesPerFile, boolean gzip) {
+public record SeededInput(long seed, int fileCount, int linesPerFile, boolean gzip) {
   public static final int LINE_BYTES = 100;
   private static final double SKEWED_KEY_COUNT = 20_000;
 

@@ -8,7 +8,7 @@ import java.util.List;
 import picocli.CommandLine;
 
 /** An example job, its input, and the peers' fastest equivalents. */
-enum Workload {
+enum ExampleWorkload {
   ROLLUP("BillingRollup.java", InputKind.TSV),
   PLAIN("BillingRollupPlain.java", InputKind.TSV),
   STRINGS("BillingRollupStrings.java", InputKind.TSV),
@@ -30,7 +30,7 @@ enum Workload {
   final String example;
   final InputKind inputKind;
 
-  Workload(String example, InputKind inputKind) {
+  ExampleWorkload(String example, InputKind inputKind) {
     this.example = example;
     this.inputKind = inputKind;
   }

@@ -25,7 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** One worker copies another's map output. */
 @Timeout(120)
-final class OutputCopyTest {
+final class OutputTransferTest {
   private TestWorker source;
   private TestWorker mirror;
   private DefineJob job;

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 
 /** A worker's copy of one job's location list. */
-final class LocationTable {
+final class SimulatedLocations {
   record Location(AttemptId attempt, String workerId) {}
 
   private final List<ShuffleSource> sources = new ArrayList<>();

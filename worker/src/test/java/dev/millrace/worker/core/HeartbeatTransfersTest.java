@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class TransferMeterTest {
-  private final TransferMeter meter = new TransferMeter();
+class HeartbeatTransfersTest {
+  private final HeartbeatTransfers meter = new HeartbeatTransfers();
 
   @Test
   void sumsTheGrowthOfSeveralAttemptsAndOmitsIdlePeers() {

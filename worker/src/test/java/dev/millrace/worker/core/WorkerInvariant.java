@@ -1,7 +1,7 @@
 package dev.millrace.worker.core;
 
 /** What the worker's state machine guarantees in every order of events. */
-enum Invariant {
+enum WorkerInvariant {
   /** Each started attempt, and each copy that is not cancelled, is reported ended exactly once. */
   ENDED_EXACTLY_ONCE,
 

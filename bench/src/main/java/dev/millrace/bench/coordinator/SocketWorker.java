@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * A single-slot worker that speaks the control protocol and moves no data. It assumes that a
  * location hint's peer would have answered.
  */
-final class SimulatedWorker {
+final class SocketWorker {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(10);
   private static final long RECONNECT_DELAY_MILLIS = 250;
 
@@ -52,7 +52,7 @@ final class SimulatedWorker {
   private @Nullable Long idleNanos;
   private int heartbeatIntervalMillis = 1_000;
 
-  SimulatedWorker(String id, SimulatedFleet fleet) {
+  SocketWorker(String id, SimulatedFleet fleet) {
     this.id = id;
     this.fleet = fleet;
   }

@@ -8,7 +8,7 @@ import dev.millrace.protocol.message.WorkerMessage;
  * A control connection. Messages are delayed and repeated, and either direction can silently lose
  * everything from some point on.
  */
-final class Connection {
+final class SimulatedConnection {
   /** One direction, which preserves order. */
   private final class Direction {
     private final SimulatedProcess receiver;
@@ -37,7 +37,7 @@ final class Connection {
   private final Direction toWorker;
   private final long id;
 
-  Connection(Simulation simulation, SimulatedWorker worker, SimulatedLeader leader) {
+  SimulatedConnection(Simulation simulation, SimulatedWorker worker, SimulatedLeader leader) {
     this.simulation = simulation;
     this.worker = worker;
     this.leader = leader;

@@ -1,7 +1,7 @@
 package dev.millrace.cli.generate;
 
 /** The numbers drawn for one event. The generator reuses one instance for all events of a file. */
-final class Event {
+final class AdEvent {
   static final int WORD_COUNT = 16;
   static final int COUNTRY_COUNT = 16;
   static final int DEVICE_COUNT = 7;

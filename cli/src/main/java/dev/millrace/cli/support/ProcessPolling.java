@@ -4,11 +4,11 @@ import java.time.Duration;
 import java.util.function.BooleanSupplier;
 
 /** Waits for a condition of another process. */
-public final class Polling {
+public final class ProcessPolling {
   private static final long MIN_INTERVAL_MILLIS = 5;
   private static final long MAX_INTERVAL_MILLIS = 250;
 
-  private Polling() {}
+  private ProcessPolling() {}
 
   /** Returns whether {@code condition} became true within {@code timeout}. */
   public static boolean waitUntil(Duration timeout, BooleanSupplier condition) {

@@ -20,7 +20,7 @@ import java.nio.file.Path;
 import java.util.List;
 
 /** The memory and the scratch directory of one task slot, and the data path's steps on them. */
-final class Slot implements AutoCloseable {
+final class BenchmarkSlot implements AutoCloseable {
   private static final long MEMORY_BYTES = 256 << 20;
 
   private final TaskMemory memory = new TaskMemory(MEMORY_BYTES);
@@ -29,7 +29,7 @@ final class Slot implements AutoCloseable {
   private final SegmentEncoding encoding;
   private final Path outputFile;
 
-  Slot(int partitionCount, boolean crossesNetwork) throws IOException {
+  BenchmarkSlot(int partitionCount, boolean crossesNetwork) throws IOException {
     context = new TaskContext(0, partitionCount, Files.createTempDirectory("millrace-micro"));
     scratch = new ScratchSpace(context, Long.MAX_VALUE);
     encoding = crossesNetwork ? SegmentEncoding.forNetwork(new byte[32]) : SegmentEncoding.LOOPBACK;

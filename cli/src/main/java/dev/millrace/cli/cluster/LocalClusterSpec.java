@@ -18,7 +18,7 @@ import java.util.TreeMap;
  * @param nameNodePort 0 for a cluster without HDFS
  * @param settings configuration keys for every coordinator and worker
  */
-record ClusterSpec(
+record LocalClusterSpec(
     int formatVersion,
     List<CoordinatorPorts> coordinators,
     int workerCount,
@@ -27,10 +27,10 @@ record ClusterSpec(
     Map<String, String> settings) {
   static final int FORMAT_VERSION = 1;
   static final String HOST = "127.0.0.1";
-  static final ClusterSpec EMPTY =
-      new ClusterSpec(FORMAT_VERSION, List.of(), 0, 0, List.of(), Map.of());
+  static final LocalClusterSpec EMPTY =
+      new LocalClusterSpec(FORMAT_VERSION, List.of(), 0, 0, List.of(), Map.of());
 
-  ClusterSpec {
+  LocalClusterSpec {
     // A damaged file then fails while it is parsed.
     Objects.requireNonNull(coordinators);
     Objects.requireNonNull(dataNodePorts);
@@ -42,7 +42,7 @@ record ClusterSpec(
   /**
    * Returns a specification with the given node counts, in which existing nodes keep their ports.
    */
-  ClusterSpec resizeCluster(
+  LocalClusterSpec resizeCluster(
       int coordinatorCount, int newWorkerCount, int dataNodeCount, Map<String, String> newSettings)
       throws IOException {
     LoopbackPorts.reservePorts(listPorts());
@@ -57,7 +57,7 @@ record ClusterSpec(
     }
     Map<String, String> mergedSettings = new TreeMap<>(settings);
     mergedSettings.putAll(newSettings);
-    return new ClusterSpec(
+    return new LocalClusterSpec(
         FORMAT_VERSION,
         newCoordinators.subList(0, coordinatorCount),
         newWorkerCount,

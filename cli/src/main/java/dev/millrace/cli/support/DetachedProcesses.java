@@ -13,7 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 
 /** Detaches, identifies and stops processes that need not be children of this one. */
-public final class Processes {
+public final class DetachedProcesses {
   private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
   private static final boolean HAS_PROC_FILE_SYSTEM = Files.exists(Path.of("/proc/self/stat"));
   // Indexes into the fields that follow the command name in /proc/PID/stat; see proc_pid_stat(5).
@@ -22,7 +22,7 @@ public final class Processes {
   private static final int START_TICKS_INDEX = 19;
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
 
-  private Processes() {}
+  private DetachedProcesses() {}
 
   /** Changes {@code builder} so that neither Ctrl-C nor a closed terminal reaches its process. */
   public static ProcessBuilder detachCommand(ProcessBuilder builder) {
@@ -81,7 +81,7 @@ public final class Processes {
   }
 
   private static boolean waitForExit(List<ProcessHandle> processes) {
-    return Polling.waitUntil(
+    return ProcessPolling.waitUntil(
         STOP_TIMEOUT,
         () ->
             processes.stream()

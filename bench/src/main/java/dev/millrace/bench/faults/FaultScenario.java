@@ -1,7 +1,7 @@
 package dev.millrace.bench.faults;
 
 /** The faults and the backup setting of a run. */
-enum Scenario {
+enum FaultScenario {
   HEALTHY(false, false, true),
   HEALTHY_NO_BACKUPS(false, false, false),
   SLOW(true, false, true),
@@ -13,7 +13,7 @@ enum Scenario {
   final boolean hasKills;
   final boolean hasBackups;
 
-  Scenario(boolean hasSlowdowns, boolean hasKills, boolean hasBackups) {
+  FaultScenario(boolean hasSlowdowns, boolean hasKills, boolean hasBackups) {
     this.hasSlowdowns = hasSlowdowns;
     this.hasKills = hasKills;
     this.hasBackups = hasBackups;

@@ -22,7 +22,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "cluster",
     description = "Time a job on a running cluster, beside Spark standalone.")
-public final class ClusterCommand implements Callable<Integer> {
+public final class RemoteClusterCommand implements Callable<Integer> {
   enum EngineKind {
     MILLRACE,
     NO_BACKUPS,
@@ -30,7 +30,7 @@ public final class ClusterCommand implements Callable<Integer> {
   }
 
   @Parameters(paramLabel = "WORKLOAD", description = "rollup, plain, strings, regroup or parquet.")
-  private Workload workload = Workload.ROLLUP;
+  private ExampleWorkload workload = ExampleWorkload.ROLLUP;
 
   @Option(
       names = "--input",
@@ -123,7 +123,7 @@ public final class ClusterCommand implements Callable<Integer> {
     return new MillraceEngine(
         connection.createClient(ConnectionOptions.JOB_RETRY_TIMEOUT),
         List.of(),
-        Workload.prepareProgram(
+        ExampleWorkload.prepareProgram(
             programArguments == null ? workload.getProgramArguments() : programArguments,
             directory),
         input,

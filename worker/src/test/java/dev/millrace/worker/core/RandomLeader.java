@@ -1,6 +1,6 @@
 package dev.millrace.worker.core;
 
-import static dev.millrace.worker.core.Invariant.ENDED_EXACTLY_ONCE;
+import static dev.millrace.worker.core.WorkerInvariant.ENDED_EXACTLY_ONCE;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -35,7 +35,7 @@ import java.util.stream.Collectors;
  * Sends random commands to a worker, and derives from the worker's messages what it must hold. It
  * reads those on a connection that never becomes the leader's, so that it misses none.
  */
-final class SimulatedLeader {
+final class RandomLeader {
   static final long SLOT_BYTES = 100;
 
   final Register identity;
@@ -89,7 +89,7 @@ final class SimulatedLeader {
     }
   }
 
-  SimulatedLeader(
+  RandomLeader(
       EventSchedule schedule,
       Register identity,
       WorkerCore core,
@@ -150,7 +150,7 @@ final class SimulatedLeader {
   }
 
   void checkNotCancelled(AttemptId attempt) {
-    Invariant.CANCELLATION_IS_FINAL.check(!cancelledAttempts.contains(attempt), attempt);
+    WorkerInvariant.CANCELLATION_IS_FINAL.check(!cancelledAttempts.contains(attempt), attempt);
   }
 
   /** Returns the registration that a new leader would get now. */
@@ -169,12 +169,12 @@ final class SimulatedLeader {
     core.addConnection(connection, "");
     epoch += schedule.random.nextInt(2);
     Registered.Builder registered = Registered.newBuilder().setEpoch(epoch);
-    Invariant.ONE_LEADER.check(core.handleRegistered(connection, registered.build()), epoch);
+    WorkerInvariant.ONE_LEADER.check(core.handleRegistered(connection, registered.build()), epoch);
     core.addConnection(new FakeConnection(this::handleMessage), "");
 
     FakeConnection stale = new FakeConnection(_ -> {});
     core.addConnection(stale, "");
-    Invariant.ONE_LEADER.check(
+    WorkerInvariant.ONE_LEADER.check(
         !core.handleRegistered(stale, registered.setEpoch(epoch - 1).build())
             && !core.handleMessage(previous, CoordinatorMessage.getDefaultInstance()),
         epoch);
@@ -263,7 +263,7 @@ final class SimulatedLeader {
     finishedAttempts.remove(attempt);
     requestedCopies.remove(attempt);
     sendCommand(command -> command.getCancelAttemptBuilder().setAttempt(attempt));
-    Invariant.CANCELLATION_IS_FINAL.check(!runningAttempts.contains(attempt), attempt);
+    WorkerInvariant.CANCELLATION_IS_FINAL.check(!runningAttempts.contains(attempt), attempt);
   }
 
   private void requestCopy(AttemptId attempt) {
@@ -288,7 +288,7 @@ final class SimulatedLeader {
   private void sendCommand(Consumer<CoordinatorMessage.Builder> initializer) {
     CoordinatorMessage.Builder command = CoordinatorMessage.newBuilder();
     initializer.accept(command);
-    Invariant.ONE_LEADER.check(core.handleMessage(connection, command.build()), command);
+    WorkerInvariant.ONE_LEADER.check(core.handleMessage(connection, command.build()), command);
   }
 
   private void handleMessage(WorkerMessage message) {
@@ -298,9 +298,9 @@ final class SimulatedLeader {
         ENDED_EXACTLY_ONCE.check(runningAttempts.remove(attempt), message);
         switch (message.getAttemptEnded().getFailure().getCause()) {
           case EXECUTOR_EXIT, EXECUTOR_KILLED, NO_PROGRESS ->
-              Invariant.ONLY_THE_CAUSE_IS_CHARGED.check(exitCauses.contains(attempt), message);
+              WorkerInvariant.ONLY_THE_CAUSE_IS_CHARGED.check(exitCauses.contains(attempt), message);
           case MEMORY_LIMIT ->
-              Invariant.ONLY_THE_CAUSE_IS_CHARGED.check(soleExitCauses.contains(attempt), message);
+              WorkerInvariant.ONLY_THE_CAUSE_IS_CHARGED.check(soleExitCauses.contains(attempt), message);
           default -> {}
         }
         if (message.getAttemptEnded().hasResult()) {
@@ -348,7 +348,7 @@ final class SimulatedLeader {
     long idleCount =
         identity.getSlotCount()
             - assigned.stream().mapToLong(group -> countSlots(group.getFirst())).sum();
-    Invariant.MEMORY_IS_BOUNDED.check(idleCount >= 0 || assigned.size() == 1, heartbeat);
+    WorkerInvariant.MEMORY_IS_BOUNDED.check(idleCount >= 0 || assigned.size() == 1, heartbeat);
     List<List<AttemptId>> queued = new ArrayList<>(listGroups(runningAttempts));
     queued.removeAll(assigned);
     // The worker starts at most one temporary executor for each slot.
@@ -361,7 +361,7 @@ final class SimulatedLeader {
           executors.stream()
               .mapToLong(executor -> executor.countWithheldSlots(first.getJob()))
               .sum();
-      Invariant.NO_IDLE_SLOT.check(
+      WorkerInvariant.NO_IDLE_SLOT.check(
           idleCount < identity.getSlotCount() && countSlots(first) > idleCount, queued);
     }
   }

@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /** Draws each run's kinds and rates of faults, and injects them until {@link #stopFaults}. */
-final class FaultInjector {
+final class SimulatedFaults {
   private final Simulation simulation;
   private final EventLoop loop;
   private final Scenario scenario;
@@ -26,7 +26,7 @@ final class FaultInjector {
   private int storageStepCount;
   private long outageEndMillis;
 
-  FaultInjector(Simulation simulation, Scenario scenario) {
+  SimulatedFaults(Simulation simulation, Scenario scenario) {
     this.simulation = simulation;
     this.scenario = scenario;
     loop = simulation.loop;

@@ -3,7 +3,7 @@ package dev.millrace.engine.task;
 import dev.millrace.engine.program.TaskFailure;
 
 /** One attempt of a map or reduce task. */
-public sealed interface Task permits MapTask, ReduceTask {
+public sealed interface TaskAttempt permits MapTask, ReduceTask {
   /**
    * Runs the attempt, once, on the calling thread, up to the sync of its last files.
    *

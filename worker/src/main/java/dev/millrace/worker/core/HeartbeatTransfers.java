@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /** Sums what a worker's attempts and copies transfer between two heartbeats, for each peer. */
-final class TransferMeter {
+final class HeartbeatTransfers {
   /** Bounds a heartbeat. The peers with the shortest waits are reported as one, without a name. */
   private static final int MAX_NAMED_PEERS = 64;
 
