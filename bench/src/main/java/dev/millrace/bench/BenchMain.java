@@ -1,8 +1,8 @@
 package dev.millrace.bench;
 
 import dev.millrace.bench.compare.BacklogCommand;
-import dev.millrace.bench.compare.RemoteClusterCommand;
 import dev.millrace.bench.compare.CompareCommand;
+import dev.millrace.bench.compare.RemoteClusterCommand;
 import dev.millrace.bench.coordinator.FailoverCommand;
 import dev.millrace.bench.coordinator.SchedulerCommand;
 import dev.millrace.bench.faults.FaultScheduleCommand;

@@ -311,7 +311,8 @@ public final class BacklogCommand implements Callable<Integer> {
       Path source =
           Files.writeString(
               jobDirectory.resolve(className + ".java"), query.formatJavaSource(className));
-      PreparedProgram program = ExampleWorkload.prepareProgram(List.of(source.toString()), jobDirectory);
+      PreparedProgram program =
+          ExampleWorkload.prepareProgram(List.of(source.toString()), jobDirectory);
       boolean isParquet = query.style() == Query.Style.PARQUET;
       var engine =
           new MillraceEngine(
@@ -386,7 +387,11 @@ public final class BacklogCommand implements Callable<Integer> {
   }
 
   private MillraceEngine prepareExample(
-      ExampleWorkload workload, StoragePath input, int partitionCount, ApiClient client, Path directory)
+      ExampleWorkload workload,
+      StoragePath input,
+      int partitionCount,
+      ApiClient client,
+      Path directory)
       throws Exception {
     return new MillraceEngine(
         client,

@@ -193,7 +193,11 @@ public final class CompareCommand implements Callable<Integer> {
   }
 
   private List<String> runWorkload(
-      ExampleWorkload workload, Path parent, Storage storage, StoragePath input, RowSummary expected)
+      ExampleWorkload workload,
+      Path parent,
+      Storage storage,
+      StoragePath input,
+      RowSummary expected)
       throws Exception {
     Path directory = Files.createTempDirectory(parent, workload.name());
     Path clusterDirectory = directory.resolve("cluster");

@@ -191,7 +191,9 @@ public final class FaultsCommand implements Callable<Integer> {
       throws Exception {
     TestCluster cluster = testbed.getCluster();
     long windowMillis =
-        trials.isEmpty() ? 0 : (long) (computeMedian(FaultScenario.HEALTHY, Trial::getSeconds) * 1e3);
+        trials.isEmpty()
+            ? 0
+            : (long) (computeMedian(FaultScenario.HEALTHY, Trial::getSeconds) * 1e3);
     FaultSchedule schedule = FaultSchedule.draw(scenario, workerCount, windowMillis, seed);
     double startCpuSeconds = readCpuSeconds(cluster);
     List<SubmittedJob> jobs = new ArrayList<>();

@@ -88,7 +88,8 @@ final class ClusterStartCommand implements Callable<Integer> {
     directory.createDirectory();
     try (var _ = directory.acquireLock()) {
       boolean wasStarted = directory.isStarted();
-      LocalClusterSpec previous = directory.exists() ? directory.readSpec() : LocalClusterSpec.EMPTY;
+      LocalClusterSpec previous =
+          directory.exists() ? directory.readSpec() : LocalClusterSpec.EMPTY;
       LocalClusterSpec spec = resolveSpec(previous, wasStarted);
       LocalCluster.stopNodes(
           directory.listNodes(previous, NodeRole.WORKER).stream()
@@ -145,7 +146,8 @@ final class ClusterStartCommand implements Callable<Integer> {
     }
   }
 
-  private LocalClusterSpec resolveSpec(LocalClusterSpec previous, boolean wasStarted) throws IOException {
+  private LocalClusterSpec resolveSpec(LocalClusterSpec previous, boolean wasStarted)
+      throws IOException {
     boolean isNew = previous.coordinators().isEmpty();
     boolean hadHdfs = previous.findHdfsUri().isPresent();
     boolean hasHdfs = storageKind == null ? hadHdfs : storageKind == StorageKind.HDFS;

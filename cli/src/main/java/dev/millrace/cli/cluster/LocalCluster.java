@@ -3,9 +3,9 @@ package dev.millrace.cli.cluster;
 import dev.millrace.cli.client.ApiClient;
 import dev.millrace.cli.client.RequestRefusedException;
 import dev.millrace.cli.support.CommandException;
+import dev.millrace.cli.support.DetachedProcesses;
 import dev.millrace.cli.support.ExitCode;
 import dev.millrace.cli.support.ProcessPolling;
-import dev.millrace.cli.support.DetachedProcesses;
 import dev.millrace.coordinator.core.view.JobSummary;
 import dev.millrace.coordinator.core.view.WorkerView;
 import dev.millrace.coordinator.http.AccessTokens;
@@ -181,7 +181,8 @@ final class LocalCluster {
           startedProcesses.forEach(LocalCluster::requireAlive);
           return condition.getAsBoolean();
         };
-    if (!ProcessPolling.waitUntil(START_TIMEOUT.plusSeconds(spec.workerCount()), checkedCondition)) {
+    if (!ProcessPolling.waitUntil(
+        START_TIMEOUT.plusSeconds(spec.workerCount()), checkedCondition)) {
       throw new CommandException(
           ExitCode.FAILED,
           "timed out waiting for "

@@ -35,7 +35,8 @@ record LocalNode(NodeRole role, int index, String id, Path directory) {
             .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()))
             .start();
     Files.writeString(getPidFile(), process.pid() + "\n");
-    Files.writeString(getIdentityFile(), DetachedProcesses.findIdentity(process.toHandle()).orElse(""));
+    Files.writeString(
+        getIdentityFile(), DetachedProcesses.findIdentity(process.toHandle()).orElse(""));
     return process;
   }
 
@@ -49,7 +50,8 @@ record LocalNode(NodeRole role, int index, String id, Path directory) {
     return findRecordedPid()
         .flatMap(ProcessHandle::of)
         .filter(
-            process -> identity.isPresent() && DetachedProcesses.findIdentity(process).equals(identity));
+            process ->
+                identity.isPresent() && DetachedProcesses.findIdentity(process).equals(identity));
   }
 
   void forgetProcess() throws IOException {

@@ -34,7 +34,8 @@ public final class TemporaryCluster implements AutoCloseable {
   private TemporaryCluster(int workerCount, Map<String, String> settings) throws IOException {
     directory = new ClusterDirectory(Files.createTempDirectory("millrace-cluster-"));
     cluster =
-        new LocalCluster(directory, LocalClusterSpec.EMPTY.resizeCluster(1, workerCount, 0, settings));
+        new LocalCluster(
+            directory, LocalClusterSpec.EMPTY.resizeCluster(1, workerCount, 0, settings));
     ProcessBuilder launcher =
         Distribution.createLauncherBuilder(List.of(directory.path().toString()));
     launcher.environment().put("MILLRACE_AOT", "off");

@@ -12,6 +12,7 @@ import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.protocol.message.TaskKind;
 import java.util.List;
+import java.util.function.ToIntFunction;
 import org.junit.jupiter.api.Test;
 
 /** Preemption reaches its victims, and discards a bounded amount of work. */
@@ -87,6 +88,34 @@ class PreemptionTest {
         .filteredOn(attempt -> attempt.reason() == AttemptReason.RERUN)
         .extracting(AttemptView::workerId)
         .containsExactly(workerIds.getFirst());
+  }
+
+  @Test
+  void theExampleInTheManualHolds() {
+    ModelCluster cluster = ModelCluster.withWorkers(100);
+    ModelJob small = new ModelJob("small", 2, 0);
+    small.request.setUser("carol");
+    List<ModelJob> alice = List.of(createLongJob("a", "alice", 4), createLongJob("b", "alice", 4));
+    ModelJob bob = createLongJob("bob", "bob", 4);
+    ModelJob billing = createLongJob("billing", "finance", 8);
+    ToIntFunction<ModelJob> countSlots = job -> cluster.getStatus(job).summary().maps().running();
+    alice.forEach(job -> cluster.postRequest(cluster.buildSubmission(job)));
+    cluster.runFor(500);
+    assertThat(alice).extracting(countSlots::applyAsInt).containsExactly(50, 50);
+
+    cluster.submitJob(bob);
+    cluster.runFor(4_500);
+    assertThat(countSlots.applyAsInt(bob)).isZero();
+    cluster.runFor(1_000);
+    assertThat(countSlots.applyAsInt(bob)).isEqualTo(33);
+
+    cluster.submitJob(billing);
+    cluster.runFor(100);
+    assertThat(countSlots.applyAsInt(billing)).isEqualTo(100);
+
+    cluster.submitJob(small);
+    cluster.runFor(100);
+    assertThat(countSlots.applyAsInt(small)).isEqualTo(2);
   }
 
   private static ModelJob createLongJob(String id, String user, int priority) {

@@ -7,8 +7,8 @@ import java.nio.file.Path;
 /**
  * What one attempt may use.
  *
- * @param memory the slot's memory, which no other attempt may use until {@link TaskAttempt#compute} has
- *     ended
+ * @param memory the slot's memory, which no other attempt may use until {@link TaskAttempt#compute}
+ *     has ended
  * @param scratchDirectory private to the attempt, which creates it only if it needs it; the caller
  *     deletes it
  * @param scratchLimitBytes the limit on spills and map output that exist at the same time

@@ -11,7 +11,8 @@ public record JobTemplate(JobKind kind, SeededInput dataset, long splitBytes, in
   /** Returns a template with exactly {@code mapCount} small maps. */
   public static JobTemplate of(JobKind kind, int mapCount, int reducerCount) {
     SeededInput dataset = new SeededInput(1, 1, mapCount * LINES_PER_MAP, false);
-    return new JobTemplate(kind, dataset, (long) LINES_PER_MAP * SeededInput.LINE_BYTES, reducerCount);
+    return new JobTemplate(
+        kind, dataset, (long) LINES_PER_MAP * SeededInput.LINE_BYTES, reducerCount);
   }
 
   /**

@@ -298,9 +298,11 @@ final class RandomLeader {
         ENDED_EXACTLY_ONCE.check(runningAttempts.remove(attempt), message);
         switch (message.getAttemptEnded().getFailure().getCause()) {
           case EXECUTOR_EXIT, EXECUTOR_KILLED, NO_PROGRESS ->
-              WorkerInvariant.ONLY_THE_CAUSE_IS_CHARGED.check(exitCauses.contains(attempt), message);
+              WorkerInvariant.ONLY_THE_CAUSE_IS_CHARGED.check(
+                  exitCauses.contains(attempt), message);
           case MEMORY_LIMIT ->
-              WorkerInvariant.ONLY_THE_CAUSE_IS_CHARGED.check(soleExitCauses.contains(attempt), message);
+              WorkerInvariant.ONLY_THE_CAUSE_IS_CHARGED.check(
+                  soleExitCauses.contains(attempt), message);
           default -> {}
         }
         if (message.getAttemptEnded().hasResult()) {

@@ -19,8 +19,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs a {@link WorkerCore} in seeded interleavings of commands, reconnections, executor faults and
- * delayed disk actions, and checks each {@link WorkerInvariant}. The properties {@code worker.firstSeed}
- * and {@code worker.seedCount} select the seeds.
+ * delayed disk actions, and checks each {@link WorkerInvariant}. The properties {@code
+ * worker.firstSeed} and {@code worker.seedCount} select the seeds.
  */
 final class WorkerSimulationTest {
   @ParameterizedTest
