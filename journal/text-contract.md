@@ -151,14 +151,14 @@ A name that all files lack maps no record. `StorageChangesIT` shows both cases, 
 
 | Lines | 0.2.0 | Before | Now |
 |---|---|---|---|
-| `format.text` with `TextLayout` and `Syntax`; in 0.2.0 `layout`, `line` and the text classes of `input` | 4,069 | 4,767 | 4,184 |
-| With the CSV parser of `api`, and `TextFormats` | 4,493 | 5,071 | 4,488 |
+| `format.text` with `TextLayout` and `Syntax`; in 0.2.0 `layout`, `line` and the text classes of `input` | 4,069 | 4,767 | 4,210 |
+| With the CSV parser of `api`, and `TextFormats` | 4,493 | 5,071 | 4,514 |
 
 Typed rows now read the block that `Line` reads, one function decides the quoting, and one class wraps the decoding streams. The separate index for jobs that read no field is gone; its cost was not measured.
 
 ### Speed and variants
 
-On a VM of 8 cores, with the readers of dad9ce38. `bench/run program --passes 9` over 1.15 million events, four processes at a time, median CPU milliseconds of three alternating runs:
+On a VM of 8 cores, with these readers but the checksum of later headers. `bench/run program --passes 9` over 1.15 million events, four processes at a time, median CPU milliseconds of three alternating runs:
 
 | Job | 0.2.0 | a377bf8d | Now |
 |---|---|---|---|
@@ -171,4 +171,16 @@ On a VM of 8 cores, with the readers of dad9ce38. `bench/run program --passes 9`
 No difference between the last two columns exceeds the noise. `bench/run compare csv json --cores 8 --size 2g --files 16`, medians of two alternating series: CSV took 0.75 and 0.84 s
 against 1.04 and 0.82 s in 0.2.0, and JSON 1.39 and 1.18 s against 1.40 and 1.24 s. JSON is the slowest format; its profile is led by `parseCompactMembers`, `SeparatorIndex.build` and the matching of names.
 
-Of 246 generated variants of four inputs, 174 gave the clean result, 62 were refused, 7 had no rows and 3 had a refused reference file. None gave a wrong result.
+Holding the rows of CSV with a header took a sequential copy of 400 MB of events from 3.0, 4.1 and 4.9 s to 3.6, 5.0 and 5.8 s, on a heavily loaded machine.
+There the first map of a job also had a tenth to a third more JIT time than before these readers; the cause was not found.
+
+Of 489 generated variants, in eight pairs of an input and a job, 332 gave the clean result, 138 were refused, 13 had no rows and 6 had a refused reference file. None gave a wrong result.
+Most refusals are of a changed value, such as `N/A` as a cost. A job that maps lines without `--header` also gets titles and lines of spaces, and the rollup refuses them.
+
+### Comparison with the earlier readers
+
+20,000 seeded files with mixed dialects, titles, blank rows and later headers went through five jobs, before and after this pass. Three results differed. In two, `--repeated-header keep` now still skips
+a repeated title. The third was a bug: a reordered header that equalled a title was skipped, so the header is tested first again.
+
+Of 70 CSV files that 0.2.0 wrote from the round trip's rows, 31 were read equal and 12 were refused with an option's name. In the other 27, the differences that were inspected come from that writer:
+it wrote a null in a file's only column as `""`, and did not quote a row that starts with a byte order mark or Control-Z. Both look like other data, so no reader can restore them.

@@ -141,26 +141,20 @@ public final class RecordFilter {
       }
       return SkipReason.DIRECTIVE;
     }
-    if (HeaderPattern.isAnyLine(header.repeatedTitles(), bytes, start, end)) {
-      return SkipReason.TITLE;
-    }
-    return header.repetition() != RepeatedHeader.KEEP && isRepetition(header, chunk, start, end)
-        ? SkipReason.REPEATED_HEADER
-        : null;
-  }
-
-  private boolean isRepetition(Header header, InputChunk chunk, int start, int end) {
-    byte[] bytes = chunk.bytes();
+    boolean mayBeHeader = header.repetition() != RepeatedHeader.KEEP;
     boolean mayBeRecord = header.isValidRecord() && header.repetition() != RepeatedHeader.SKIP;
-    if (requireNonNull(headerPattern).matchesAnyOrder(bytes, start, end)) {
+    if (mayBeHeader && requireNonNull(headerPattern).matchesAnyOrder(bytes, start, end)) {
       boolean isEqual = headerPattern.matchesInOrder(bytes, start, end);
       if (!isEqual || mayBeRecord) {
         throw createFailure(chunk, start, isEqual ? HEADER_OR_RECORD : OTHER_HEADER);
       }
-      return true;
+      return SkipReason.REPEATED_HEADER;
     }
-    if (numericColumnIndex < 0 || hasNumber(bytes, start, end)) {
-      return false;
+    if (HeaderPattern.isAnyLine(header.repeatedTitles(), bytes, start, end)) {
+      return SkipReason.TITLE;
+    }
+    if (!mayBeHeader || numericColumnIndex < 0 || hasNumber(bytes, start, end)) {
+      return null;
     }
     SampleRow row = SampleRow.parseRow(bytes, start, end, layout.createCsvParser(delimiter));
     List<String> names = SampleRow.normalizeNames(header.names());
@@ -168,7 +162,7 @@ public final class RecordFilter {
     if (!hasNames && row.isOtherHeader(names)) {
       throw createFailure(chunk, start, OTHER_HEADER);
     }
-    return hasNames && !mayBeRecord;
+    return hasNames && !mayBeRecord ? SkipReason.REPEATED_HEADER : null;
   }
 
   /** Returns whether a field begins with a digit, after a quote or a sign. */

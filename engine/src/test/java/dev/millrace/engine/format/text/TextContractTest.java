@@ -92,6 +92,15 @@ class TextContractTest {
   }
 
   @Test
+  void reorderedHeaderFailsEvenIfItEqualsATitle() {
+    String title = "\"country\",\"query\"\n";
+    JobTester tester =
+        createTester(PrintVisits.class, "a.csv", title + "query,country\na,US\n" + title + "US,US")
+            .setInputOption(InputOption.HEADER_LINE, "2");
+    assertThatThrownBy(tester::runJob).hasMessageContaining("another order");
+  }
+
+  @Test
   void tsvIsQuotedIfItsFirstRowsAre() {
     String content = "query\tcountry\n\"27\"\" screen\"\t\"\"\n\"a\tb\nc\"\t\n";
     assertThat(readRows(PrintSearches.class, "a.tsv", content))
