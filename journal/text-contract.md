@@ -183,4 +183,4 @@ Most refusals are of a changed value, such as `N/A` as a cost. A job that maps l
 a repeated title. The third was a bug: a reordered header that equalled a title was skipped, so the header is tested first again.
 
 Of 70 CSV files that 0.2.0 wrote from the round trip's rows, 31 were read equal and 12 were refused with an option's name. In the other 27, the differences that were inspected come from that writer:
-it wrote a null in a file's only column as `""`, and did not quote a row that starts with a byte order mark or Control-Z. Both look like other data, so no reader can restore them.
+it wrote a null in a file's only column as `""`, and did not quote a row that starts with a byte order mark or Control-Z. Both look like other data, so no reader can restore them. Without those values, 61 of 80 files were read equal and the other 19 were refused.
