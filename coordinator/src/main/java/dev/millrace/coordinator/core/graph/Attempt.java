@@ -24,12 +24,11 @@ public final class Attempt {
   private final AttemptReason reason;
   private JobWorker jobWorker;
   private AttemptState state = AttemptState.RUNNING;
-  private long startMillis;
   private long startEpochMillis;
   private long endEpochMillis;
   private @Nullable String message;
 
-  /** It was found in a registration, so it began before {@link #startMillis}. */
+  /** It was found in a registration, so it began before {@link #startEpochMillis}. */
   private boolean isAdopted;
 
   /** Its executor has not run a task of this stage, so it pays for JIT compilation. */
@@ -78,10 +77,6 @@ public final class Attempt {
 
   public AttemptState getState() {
     return state;
-  }
-
-  public long getStartMillis() {
-    return startMillis;
   }
 
   public long getStartEpochMillis() {
@@ -236,7 +231,6 @@ public final class Attempt {
   void joinAssignment(Assignment joined, long nowMillis) {
     assignment = joined;
     isWaitingInGroup = true;
-    startMillis = nowMillis;
     progress = new ProgressMeter(nowMillis);
   }
 
@@ -264,9 +258,8 @@ public final class Attempt {
 
   /** It has waited at its worker until now. */
   void restartTimers(LogicalClock clock) {
-    startMillis = clock.getActiveMillis();
     startEpochMillis = clock.getEpochMillis();
-    progress = new ProgressMeter(startMillis);
+    progress = new ProgressMeter(clock.getActiveMillis());
   }
 
   void end(AttemptState endState, @Nullable String text, long epochMillis) {

@@ -59,9 +59,6 @@ public final class Job {
   /** The latest failure that spent no attempt, until an attempt succeeds. */
   private @Nullable AttemptFailure infrastructureFailure;
 
-  /** The number of its workers that do not share its paths. */
-  private int excludedWorkerCount;
-
   private boolean isRemoved;
 
   /** The slots of its running attempts. */
@@ -146,8 +143,10 @@ public final class Job {
         && infrastructureFailure.getCause() == FailureCause.STORAGE_UNAVAILABLE;
   }
 
-  public int getExcludedWorkerCount() {
-    return excludedWorkerCount;
+  /** Returns false for a cluster without workers. */
+  public boolean excludesAllWorkers(Cluster cluster) {
+    return jobWorkers.size() >= Math.max(1, cluster.getWorkerCount())
+        && jobWorkers.values().stream().allMatch(JobWorker::isExcluded);
   }
 
   public boolean isRemoved() {
@@ -285,11 +284,6 @@ public final class Job {
 
   void removeJobWorker(JobWorker jobWorker) {
     jobWorkers.remove(jobWorker.getWorker());
-    excludedWorkerCount -= jobWorker.isExcluded() ? 1 : 0;
-  }
-
-  void countExcludedWorker() {
-    excludedWorkerCount++;
   }
 
   /** Returns whether that is a change. */

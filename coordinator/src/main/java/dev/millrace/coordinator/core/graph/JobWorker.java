@@ -70,10 +70,7 @@ public final class JobWorker {
   }
 
   public void exclude() {
-    if (!isExcluded) {
-      isExcluded = true;
-      job.countExcludedWorker();
-    }
+    isExcluded = true;
   }
 
   void recordSuccess(Stage stage, long nowMillis) {

@@ -150,9 +150,7 @@ public final class RetryPolicy {
         job.getMaps().getWinners().getWinnerCount() == 0
             ? UNSHARED_TIMEOUT_MILLIS
             : UNSHARED_AFTER_PROGRESS_TIMEOUT_MILLIS;
-    if (job.getExcludedWorkerCount() == 0
-        || job.getExcludedWorkerCount() < cluster.getWorkerCount()
-        || job.getLedger().isComplete()) {
+    if (!job.excludesAllWorkers(cluster) || job.getLedger().isComplete()) {
       failures.unsharedSinceMillis = -1;
     } else if (failures.unsharedSinceMillis < 0) {
       failures.unsharedSinceMillis = clock.getActiveMillis();

@@ -10,11 +10,13 @@ import dev.millrace.coordinator.core.status.EndEstimate;
 import dev.millrace.coordinator.core.status.EndEstimator;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -130,6 +132,7 @@ final class JobQueue implements GraphListener {
   private final Cluster cluster;
   private final Map<Job, Entry> entries = new HashMap<>();
   private final Map<Job, QueuedJob> states = new LinkedHashMap<>();
+  private final Set<Job> urgentJobs = new HashSet<>();
   private final Map<ShareKey, Share> shares = new LinkedHashMap<>();
   private final SequencedSet<Job> changedJobs = new LinkedHashSet<>();
   private final NavigableSet<Entry> holders =
@@ -151,6 +154,7 @@ final class JobQueue implements GraphListener {
 
   void removeJob(Job job) {
     states.remove(job);
+    urgentJobs.remove(job);
     changedJobs.remove(job);
     removeEntry(job);
   }
@@ -159,7 +163,7 @@ final class JobQueue implements GraphListener {
   void refreshTimedRanks() {
     states.forEach(
         (job, state) -> {
-          if (state.hasWaitingReducers() || (job.isSmall() && job.getHeldSlotCount() > 0)) {
+          if (state.reducerWait().isRunning() || (job.isSmall() && job.getHeldSlotCount() > 0)) {
             onJobChanged(job);
           }
         });
@@ -167,15 +171,13 @@ final class JobQueue implements GraphListener {
 
   /** A job that was at risk stays ahead until its deadline, or it would soon be at risk again. */
   void checkDeadline(Job job, EndEstimator ends) {
-    QueuedJob state = getState(job);
     long deadlineMillis = job.getLedger().getRequest().getDeadlineEpochMillis();
     boolean isUrgent = deadlineMillis > clock.getEpochMillis();
-    if (isUrgent && !state.isUrgent()) {
+    if (isUrgent && !urgentJobs.contains(job)) {
       EndEstimate end = ends.estimateEnd(job);
       isUrgent = end != null && end.expectedEpochMillis() > deadlineMillis;
     }
-    if (isUrgent != state.isUrgent()) {
-      state.setUrgent(isUrgent);
+    if (isUrgent ? urgentJobs.add(job) : urgentJobs.remove(job)) {
       onJobChanged(job);
     }
   }
@@ -189,7 +191,7 @@ final class JobQueue implements GraphListener {
   }
 
   private int computeRank(Job job) {
-    return 4 * (job.getLedger().getPriority() + 1) + (getState(job).isUrgent() ? 2 : 0);
+    return 4 * (job.getLedger().getPriority() + 1) + (urgentJobs.contains(job) ? 2 : 0);
   }
 
   @Nullable Entry findEntry(Job job) {
@@ -197,7 +199,7 @@ final class JobQueue implements GraphListener {
   }
 
   QueuedJob getState(Job job) {
-    return states.computeIfAbsent(job, _ -> new QueuedJob());
+    return states.computeIfAbsent(job, _ -> new QueuedJob(clock));
   }
 
   void updateEntries() {
@@ -254,22 +256,22 @@ final class JobQueue implements GraphListener {
   private void updateEntry(Job job) {
     Entry previous = removeEntry(job);
     QueuedJob state = getState(job);
-    long nowMillis = clock.getActiveMillis();
     if (previous == null || previous.demandRank() == NO_DEMAND) {
-      state.restartBlockedTimer(nowMillis);
-      state.endLocalityWait();
+      state.slotWait().restart();
+      state.localityWait().setRunning(false);
     }
     JobLedger ledger = job.getLedger();
     Stage stage = job.findRunnableStage();
     int rank = computeRank(job);
     boolean wouldWait = job.getReduces().equals(stage) && job.isOutputMissing();
     int waitingCount = job.isOutputMissing() ? job.getFetchingReducers().size() : 0;
-    long waitedMillis = state.updateReducerWait(wouldWait || waitingCount > 0, nowMillis);
+    state.reducerWait().setRunning(wouldWait || waitingCount > 0);
+    long waitedMillis = state.reducerWait().getElapsedMillis();
     // A short wait for a lost output must not cost reducers what they have fetched.
     int shortWaitRank = job.getMaps().getWinners().isComplete() ? rank : rank - 1;
     int waitingRank = waitedMillis < WAITING_REDUCER_RANK_MILLIS ? shortWaitRank : LOWEST_RANK;
     int stageRank = wouldWait ? waitingRank : rank;
-    long ageMillis = state.updateAge(job.getHeldSlotCount() > 0, nowMillis);
+    state.age().setRunning(state.age().isRunning() || job.getHeldSlotCount() > 0);
     Share share =
         shares.computeIfAbsent(new ShareKey(rank, ledger.getRequest().getUser()), Share::new);
     Entry entry =
@@ -277,7 +279,7 @@ final class JobQueue implements GraphListener {
             job,
             state,
             share,
-            job.isSmall() && ageMillis < SMALL_JOB_QUOTA_MILLIS,
+            job.isSmall() && state.age().getElapsedMillis() < SMALL_JOB_QUOTA_MILLIS,
             job.getHeldSlotCount(),
             stage == null ? NO_DEMAND : stageRank,
             waitingCount,

@@ -217,7 +217,7 @@ final class Preemptor {
 
   private boolean isStarved(JobQueue.Entry entry) {
     return entry.isRunnable()
-        && entry.state().getBlockedMillis(clock.getActiveMillis())
+        && entry.state().slotWait().getElapsedMillis()
             >= (entry.job().isSmall() ? SMALL_JOB_TIMEOUT_MILLIS : FAIR_SHARE_TIMEOUT_MILLIS);
   }
 

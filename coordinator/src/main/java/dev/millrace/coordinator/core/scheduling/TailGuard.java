@@ -1,9 +1,8 @@
 package dev.millrace.coordinator.core.scheduling;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.Stage;
+import dev.millrace.coordinator.core.state.LogicalClock;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,37 +15,35 @@ final class TailGuard {
   /** Of the time that the job has run, which bounds the slot time that is left unused. */
   private static final double MAX_DURATION_FRACTION = 0.15;
 
+  private final LogicalClock clock;
   private @Nullable Job endingJob;
   private long endMillis;
 
+  TailGuard(LogicalClock clock) {
+    this.clock = clock;
+  }
+
   /** Notes that {@code job}, which has run for {@code ageMillis}, has started an attempt. */
-  void onAttemptStarted(Job job, long ageMillis, long nowMillis) {
-    boolean isOutranked =
-        isActive(nowMillis)
-            && requireNonNull(endingJob).getLedger().getPriority() > job.getLedger().getPriority();
+  void onAttemptStarted(Job job, long ageMillis) {
     if (!job.isSmall()
         && job.findRunnableStage() == null
-        && !isOutranked
+        && !isOutranked(job)
         && job.getInput().isColocatedWithWorkers()) {
       endingJob = job;
       endMillis =
-          nowMillis
+          clock.getActiveMillis()
               + Math.min(MAX_DURATION_MILLIS, (long) (MAX_DURATION_FRACTION * (double) ageMillis));
     }
   }
 
-  boolean blocksStage(Stage stage, long nowMillis) {
-    Job job = stage.getJob();
-    return isActive(nowMillis)
-        && stage.isMap()
-        && !job.isSmall()
-        && job.getLedger().getPriority() < requireNonNull(endingJob).getLedger().getPriority();
+  boolean blocksStage(Stage stage) {
+    return isOutranked(stage.getJob()) && stage.isMap() && !stage.getJob().isSmall();
   }
 
-  private boolean isActive(long nowMillis) {
-    if (endingJob != null && (nowMillis >= endMillis || endingJob.isRemoved())) {
+  private boolean isOutranked(Job job) {
+    if (endingJob != null && (clock.getActiveMillis() >= endMillis || endingJob.isRemoved())) {
       endingJob = null;
     }
-    return endingJob != null;
+    return endingJob != null && job.getLedger().getPriority() < endingJob.getLedger().getPriority();
   }
 }

@@ -44,7 +44,7 @@ final class TaskAssigner {
   private final SharedScans scans;
   private final VerificationSampler sampler;
   private final Preemptor preemptor;
-  private final TailGuard tailGuard = new TailGuard();
+  private final TailGuard tailGuard;
 
   /** Workers that have reported on a map since the previous pass. */
   private final SequencedSet<Worker> sendAheadCandidates = new LinkedHashSet<>();
@@ -65,6 +65,7 @@ final class TaskAssigner {
     this.graph = graph;
     this.queue = queue;
     preemptor = new Preemptor(queue, cluster, graph, clock);
+    tailGuard = new TailGuard(clock);
   }
 
   void onSuccess(Attempt attempt) {
@@ -82,7 +83,7 @@ final class TaskAssigner {
     }
     for (Assignment assignment : graph.listAssignments(worker)) {
       if (assignment.isRunning() && !assignment.getStage().feedsReducers()) {
-        ReplicaAdvisor replicas = queue.getState(assignment.getJob()).getReplicas();
+        ReplicaAdvisor replicas = queue.getState(assignment.getJob()).replicas();
         for (Attempt member : assignment.listRunningMembers()) {
           replicas.replaceUnhealthyHosts(member, graph, cluster, clock.getActiveMillis());
         }
@@ -101,7 +102,7 @@ final class TaskAssigner {
       boolean slotsRemain =
           cluster.getIdleWorkers().getHostCount() > 0 || queue.hasAttemptsBelow(entry.demandRank());
       if (slotsRemain) {
-        entry.state().startLocalityWait(clock.getActiveMillis());
+        entry.state().localityWait().setRunning(true);
       }
       if (!exhaustive && (!slotsRemain || skippedJobs.size() == MAX_SKIPPED_JOBS)) {
         break;
@@ -122,8 +123,8 @@ final class TaskAssigner {
     Stage stage = requireNonNull(job.findRunnableStage());
     if (exceedsWaitingReducerLimit(entry)
         || isFirstWaveFull(job.getMaps())
-        || tailGuard.blocksStage(stage, clock.getActiveMillis())) {
-      entry.state().restartBlockedTimer(clock.getActiveMillis());
+        || tailGuard.blocksStage(stage)) {
+      entry.state().slotWait().restart();
       return false;
     }
     if (scans.isSharing(job)
@@ -152,7 +153,7 @@ final class TaskAssigner {
         isFirstInLine && !scans.isSharing(job) ? findSendAheadMatch(placement) : null;
     if (match != null) {
       startMatch(entry, placement, match);
-      entry.state().restartBlockedTimer(clock.getActiveMillis());
+      entry.state().slotWait().restart();
     }
     return match != null;
   }
@@ -173,21 +174,19 @@ final class TaskAssigner {
     if (maps.getWinners().getWinnerCount() > 0 || 2 * maps.getRunningCount() <= slotCount) {
       return false;
     }
-    Attempt oldest = maps.getRunning().getFirst();
     Job job = maps.getJob();
-    // The oldest map has the largest split.
-    long mapCount =
-        job.getLedger().getPlannedInputBytes() / Math.max(1, oldest.getTask().getInputBytes());
+    Task largest = maps.getRunning().getFirst().getTask();
+    long mapCount = job.getLedger().getPlannedInputBytes() / Math.max(1, largest.getInputBytes());
     return mapCount > slotCount
         && 2 * mapCount <= 3L * slotCount
-        && job.getInput().getBlocks(oldest.getTask()).size() > 1
+        && job.getInput().getBlocks(largest).size() > 1
         && (cluster.areDisksSaturated()
-            || clock.getActiveMillis() - oldest.getStartMillis() < DISK_LOAD_DELAY_MILLIS)
+            || queue.getState(job).age().getElapsedMillis() < DISK_LOAD_DELAY_MILLIS)
         && graph.listJobs().size() == 1;
   }
 
   private Placement createPlacement(Stage stage, boolean isRelaxed) {
-    long waitMillis = queue.getState(stage.getJob()).getLocalityWaitMillis(clock.getActiveMillis());
+    long waitMillis = queue.getState(stage.getJob()).localityWait().getElapsedMillis();
     return new Placement(
         stage, createFilter(stage, isRelaxed), scans, cluster, estimator, waitMillis);
   }
@@ -208,8 +207,8 @@ final class TaskAssigner {
     Task task = scans.findCachedMap(worker, map -> mayTakeSlot(map, entry, worker));
     if (task != null) {
       startAssignment(List.of(task), worker);
-      entry.state().restartBlockedTimer(clock.getActiveMillis());
-      queue.getState(task.getJob()).restartBlockedTimer(clock.getActiveMillis());
+      entry.state().slotWait().restart();
+      queue.getState(task.getJob()).slotWait().restart();
     }
     return task;
   }
@@ -258,7 +257,7 @@ final class TaskAssigner {
     if (match.worker().isHealthy()
         && !placement.getFilter().isColdStart(match.worker())
         && (preempted == null || hasLowerRank)) {
-      entry.state().restartBlockedTimer(clock.getActiveMillis());
+      entry.state().slotWait().restart();
     }
     return true;
   }
@@ -275,23 +274,20 @@ final class TaskAssigner {
         worker);
 
     if (cluster.hasComparableHosts()) {
-      tailGuard.onAttemptStarted(
-          entry.job(),
-          entry.state().getAgeMillis(clock.getActiveMillis()),
-          clock.getActiveMillis());
+      tailGuard.onAttemptStarted(entry.job(), entry.state().age().getElapsedMillis());
     }
     if (entry.job().getColocation().appliesTo(task, clock.getActiveMillis())) {
       entry.job().getColocation().setWorker(worker);
     }
     // In the last wave, one map's local start says nothing about the wait of the others.
     if (hasBacklog && task.getLocalHosts().contains(worker.getHost())) {
-      entry.state().endLocalityWait();
+      entry.state().localityWait().setRunning(false);
     }
   }
 
   private void startAssignment(List<Task> tasks, Worker worker) {
     Task first = tasks.getFirst();
-    ReplicaAdvisor replicas = queue.getState(first.getJob()).getReplicas();
+    ReplicaAdvisor replicas = queue.getState(first.getJob()).replicas();
     graph.startAssignment(
         tasks,
         worker,
@@ -332,7 +328,7 @@ final class TaskAssigner {
     int capacity = worker.getSlotCount();
     for (Attempt attempt : graph.listAttempts(worker)) {
       if (attempt.isRunning() && !attempt.isQueued() && attempt.getStage().equals(stage)) {
-        long ageMillis = clock.getActiveMillis() - attempt.getStartMillis();
+        long ageMillis = attempt.getProgress().getStepMillis(clock.getActiveMillis());
         double remainingMillis =
             (1 - attempt.getProgress().getFraction()) * (double) Math.max(typicalMillis, ageMillis);
         capacity +=

@@ -45,7 +45,7 @@ final class WorkerFilter {
     this.nowMillis = nowMillis;
     this.isRelaxed = isRelaxed;
     job = stage.getJob();
-    blockedMillis = queued.getBlockedMillis(nowMillis);
+    blockedMillis = queued.slotWait().getElapsedMillis();
     long typicalMillis = stage.getDurations().getTypicalMillis();
     preferenceMillis =
         PREFERENCE_WAIT_TASK_DURATIONS

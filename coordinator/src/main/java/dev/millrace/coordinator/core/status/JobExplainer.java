@@ -40,7 +40,6 @@ public final class JobExplainer {
   }
 
   public JobActivity describeJob(Job job) {
-    long nowMillis = clock.getActiveMillis();
     double mapWeight = job.getMaps().feedsReducers() ? MAP_PROGRESS_WEIGHT : 1;
     double progress =
         mapWeight * computeFinishedFraction(job.getMaps())
@@ -51,7 +50,7 @@ public final class JobExplainer {
         progress,
         isBlocked(job) ? null : ends.estimateEnd(job),
         isStalled(job),
-        explainWait(job, nowMillis),
+        explainWait(job),
         job.getTally().toView(),
         job.getTimeline().listRecentFailures());
   }
@@ -101,7 +100,7 @@ public final class JobExplainer {
         .sum();
   }
 
-  private String explainWait(Job job, long nowMillis) {
+  private String explainWait(Job job) {
     if (cluster.getWorkerCount() == 0) {
       return "workers: none is connected";
     }
@@ -114,7 +113,7 @@ public final class JobExplainer {
               : "a retry after a worker fault: ")
           + job.getInfrastructureFailure().getMessage().lines().findFirst().orElse("");
     }
-    if (job.getExcludedWorkerCount() == cluster.getWorkerCount()) {
+    if (job.excludesAllWorkers(cluster)) {
       return "a worker that has the job's file: paths and its user's account";
     }
     Stage runnable = job.findRunnableStage();
@@ -138,7 +137,7 @@ public final class JobExplainer {
         ? "the output to be published"
         : stage.getRunningCount()
             + " running attempt(s); "
-            + describeAttempt(stage.getRunning().getFirst(), nowMillis);
+            + describeAttempt(stage.getRunning().getFirst());
   }
 
   private String explainIdleJob(Stage runnable) {
@@ -182,14 +181,14 @@ public final class JobExplainer {
         .orElse("");
   }
 
-  private String describeAttempt(Attempt attempt, long nowMillis) {
+  private String describeAttempt(Attempt attempt) {
     String description =
         "the oldest is "
             + attempt.getTask().toString().toLowerCase(Locale.ROOT)
             + " on worker "
             + attempt.getWorker().getId()
             + " ("
-            + (nowMillis - attempt.getStartMillis()) / 1000
+            + (clock.getEpochMillis() - attempt.getStartEpochMillis()) / 1000
             + " s)";
     if (attempt.getWorker().isSilent()) {
       return description + ", whose heartbeats have stopped";
