@@ -78,5 +78,12 @@ Each checksum error was reported at once, so a reader with faulty memory could m
 The independent check damaged DataNodes' files, and a job committed 9111 for 1111 although an intact replica existed. We had assumed that `setVerifyChecksum(true)` always verifies.
 A DataNode whose `.meta` file is missing, or names the type NULL, serves the block without checksums, and both Hadoop's reader and our local one accepted that.
 
-Such a replica now counts as corrupt. Hadoop's own stream, our last resort, cannot be subclassed, so each replica that it has used is probed before its bytes are returned. That stream does not name the
-DataNodes of an erasure-coded file, so those remain unprotected. The NameNode does not record a file's checksum type, so a file that was written without checksums needs the same setting in its readers.
+Such a replica now counts as corrupt. Hadoop's own stream, which serves as the last resort and reads erasure-coded files, artifacts and the log, needs the same check.
+
+| Option | Result |
+|---|---|
+| Probe each replica that the stream has used, over a second connection | Built first. The stream of an erasure-coded file does not name its DataNodes, plain reads had no probe, and a probe cannot make the stream choose another replica |
+| Give the stream a reader that fails its checksum | Rejected: Hadoop reports every such block of an erasure-coded file, so a file that was written without checksums would be marked corrupt |
+| **Override `getBlockReader` of both streams** | Chosen. A rejected replica looks like an unreachable one, so Hadoop uses another, or parity. We had believed that the streams cannot be subclassed; it takes one class in Hadoop's package |
+
+The NameNode does not record a file's checksum type, so a file that was written without checksums needs the same setting in its readers.

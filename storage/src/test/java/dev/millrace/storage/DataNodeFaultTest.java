@@ -32,6 +32,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Runs every private call of Hadoop against four DataNodes that demand block tokens and encrypted
@@ -154,34 +155,57 @@ class DataNodeFaultTest {
     assertStoresReplicas(3);
   }
 
-  @Test
-  void readsTheOnlyReplicaThatHasChecksums() throws Exception {
-    InputFile input = writeFileWithoutChecksums(2);
-    // Each reader starts on a random replica.
+  /** How a replica loses its checksums. */
+  enum ChecksumLoss {
+    DELETED_FILE,
+    EMPTY_FILE,
+    NULL_TYPE
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void readsTheOnlyReplicaThatHasChecksums(ChecksumLoss loss) throws Exception {
+    InputFile input = writeFileWithoutChecksums(2, loss);
+    // Each reader starts on a random replica. Plain reads come first, because they report none.
+    for (int run = 0; run < 10; run++) {
+      assertThat(storage.readFile(file)).isEqualTo(Arrays.copyOf(CONTENT, 1_000));
+    }
     for (int run = 0; run < 10; run++) {
       assertThat(readInput(input)).isEqualTo(Arrays.copyOf(CONTENT, 1_000));
     }
   }
 
-  @Test
-  void failsPermanentlyIfNoReplicaHasChecksums() throws Exception {
-    InputFile input = writeFileWithoutChecksums(3);
+  /** A DataNode itself refuses a replica with an empty checksum file, as if it were unavailable. */
+  @ParameterizedTest
+  @EnumSource(names = {"DELETED_FILE", "NULL_TYPE"})
+  void failsPermanentlyIfNoReplicaHasChecksums(ChecksumLoss loss) throws Exception {
+    InputFile input = writeFileWithoutChecksums(3, loss);
     assertThatThrownBy(() -> readInput(input))
         .isExactlyInstanceOf(StorageException.class)
         .hasMessageContaining("has no checksums");
+    assertThatThrownBy(() -> storage.readFile(file))
+        .isExactlyInstanceOf(StorageException.class)
+        .hasMessageContainingAll(file.toString(), "has no checksums");
   }
 
-  /** Changes the data of {@code replicaCount} replicas, and sets their checksum type to NULL. */
-  private InputFile writeFileWithoutChecksums(int replicaCount) throws Exception {
+  /** Changes the data of {@code replicaCount} replicas, and removes their checksums. */
+  private InputFile writeFileWithoutChecksums(int replicaCount, ChecksumLoss loss)
+      throws Exception {
     InputFile input = writeCorruptFile(0);
     LocatedBlock block = listBlocks().getFirst();
     for (Path blockFile : findBlockFiles(block, FINALIZED).subList(0, replicaCount)) {
       Files.write(blockFile, new byte[1_000]);
       Path checksumFile =
           Path.of(blockFile + "_" + block.getBlock().getGenerationStamp() + ".meta");
-      byte[] checksums = Files.readAllBytes(checksumFile);
-      checksums[Short.BYTES] = 0; // The type follows the version.
-      Files.write(checksumFile, checksums);
+      switch (loss) {
+        case DELETED_FILE -> Files.delete(checksumFile);
+        case EMPTY_FILE -> Files.write(checksumFile, new byte[0]);
+        case NULL_TYPE -> {
+          byte[] checksums = Files.readAllBytes(checksumFile);
+          checksums[Short.BYTES] = 0; // The type follows the version.
+          Files.write(checksumFile, checksums);
+        }
+      }
     }
     return input;
   }

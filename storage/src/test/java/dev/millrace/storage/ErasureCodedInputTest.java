@@ -1,17 +1,21 @@
 package dev.millrace.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.storage.routing.RoutingStorage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
@@ -42,7 +46,55 @@ class ErasureCodedInputTest {
       assertThat(readFromStartOffset(storage, pinned)).isEqualTo(expected);
       hdfs.killDaemon("datanode0");
       assertThat(readFromStartOffset(storage, pinned)).isEqualTo(expected);
+      hdfs.killDaemon("datanode1");
+      hdfs.killDaemon("datanode2");
+      assertThatThrownBy(() -> storage.readFile(file))
+          .isInstanceOf(StorageUnavailableException.class)
+          .hasMessageContaining("too few blocks");
     }
+  }
+
+  @Test
+  void decodesABlockWithoutChecksumsFromParityOrFails(@TempDir Path directory) throws Exception {
+    byte[] content = new byte[2 << 20]; // One group of two data blocks and a parity block.
+    new Random(1).nextBytes(content);
+    byte[] expected = Arrays.copyOfRange(content, START_OFFSET, content.length);
+    try (var hdfs = new HdfsProcesses(directory, List.of(), Map.of());
+        Storage storage = new RoutingStorage(Map.of())) {
+      hdfs.startDaemons("namenode", "datanode0", "datanode1", "datanode2");
+      HdfsProcesses.awaitWritable(storage, hdfs.getRoot());
+      StoragePath file = hdfs.getRoot().resolve("striped");
+      writeStripedFile(file, content);
+      InputFile pinned = InputManifest.pinInputs(storage, List.of(file)).files().getFirst();
+      List<Path> checksumFiles = listStripedChecksumFiles(directory);
+      assertThat(checksumFiles).hasSize(3);
+
+      damageBlock(checksumFiles.get(0));
+      assertThat(Arrays.mismatch(readFromStartOffset(storage, pinned), expected)).isNegative();
+      assertThat(Arrays.mismatch(storage.readFile(file), content)).isNegative();
+
+      damageBlock(checksumFiles.get(1));
+      assertThatThrownBy(() -> readFromStartOffset(storage, pinned))
+          .isExactlyInstanceOf(StorageException.class)
+          .hasMessageContainingAll(file.toString(), "has no checksums");
+    }
+  }
+
+  /** Returns them by index in the group: the IDs of striped blocks are negative, and ascend. */
+  private static List<Path> listStripedChecksumFiles(Path directory) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      return paths
+          .filter(path -> path.getFileName().toString().matches("blk_-.*\\.meta"))
+          .sorted(Comparator.comparing(Path::getFileName).reversed())
+          .toList();
+    }
+  }
+
+  /** Deletes {@code checksumFile}, and fills its block with zeros. */
+  private static void damageBlock(Path checksumFile) throws IOException {
+    Path blockFile = Path.of(checksumFile.toString().replaceFirst("_[0-9]+\\.meta$", ""));
+    Files.write(blockFile, new byte[(int) Files.size(blockFile)]);
+    Files.delete(checksumFile);
   }
 
   private static void writeStripedFile(StoragePath file, byte[] content) throws Exception {

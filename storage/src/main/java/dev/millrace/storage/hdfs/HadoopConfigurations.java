@@ -80,6 +80,7 @@ final class HadoopConfigurations {
     DEFAULTS.forEach(configuration::set);
     readerDefaults.forEach(configuration::set);
     site.forEach(setting -> configuration.set(setting.getKey(), setting.getValue()));
+    configuration.setBoolean("dfs.client.read.shortcircuit.skip.checksum", false);
     return configuration;
   }
 

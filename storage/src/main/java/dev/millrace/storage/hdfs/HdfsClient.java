@@ -1,10 +1,8 @@
 package dev.millrace.storage.hdfs;
 
-import dev.millrace.storage.BulkInputStream;
 import dev.millrace.storage.FileRange;
 import dev.millrace.storage.replica.ReplicaChannel;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.security.GeneralSecurityException;
 import java.util.EnumSet;
@@ -24,12 +22,13 @@ import org.apache.hadoop.fs.StorageType;
 import org.apache.hadoop.fs.XAttrSetFlag;
 import org.apache.hadoop.fs.permission.FsCreateModes;
 import org.apache.hadoop.fs.permission.FsPermission;
-import org.apache.hadoop.hdfs.BlockMissingException;
 import org.apache.hadoop.hdfs.BlockReader;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.DFSInputStream;
 import org.apache.hadoop.hdfs.DFSUtilClient;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.ReplicaCheckingStreams;
+import org.apache.hadoop.hdfs.ReplicaCheckingStreams.ReplicaCheck;
 import org.apache.hadoop.hdfs.client.impl.BlockReaderFactory;
 import org.apache.hadoop.hdfs.net.Peer;
 import org.apache.hadoop.hdfs.protocol.BlockLocalPathInfo;
@@ -55,8 +54,8 @@ import org.apache.hadoop.util.DataChecksum;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The operations that Hadoop's public file system lacks. This is the only user of its private
- * {@code DFSClient}. Thread-safe.
+ * The operations that Hadoop's public file system lacks. Only this class and {@link
+ * ReplicaCheckingStreams} use its private {@code DFSClient}. Thread-safe.
  */
 final class HdfsClient implements AutoCloseable {
   /**
@@ -112,49 +111,30 @@ final class HdfsClient implements AutoCloseable {
     return client.getLocatedBlocks(path, range.offset(), range.length());
   }
 
-  /** Opens Hadoop's own stream, which does not decrypt, at {@code offset}. */
-  InputStream openStoredBytes(String path, long offset) throws IOException {
-    DFSInputStream stream = client.open(path);
-    stream.seek(offset);
-    return new BulkInputStream() {
-      private List<Object> checkedReplica = List.of();
-
-      @Override
-      public int read(byte[] bytes, int start, int length) throws IOException {
-        int count = stream.read(bytes, start, length);
-        // One read uses one replica. The stream of an erasure-coded file does not name it.
-        DatanodeInfo node = stream.getCurrentDatanode();
-        if (count > 0
-            && node != null
-            && !checkedReplica.equals(List.of(stream.getCurrentBlock(), node))) {
-          probeReplica(path, stream.getPos() - 1, node);
-          checkedReplica = List.of(stream.getCurrentBlock(), node);
-        }
-        return count;
-      }
-
-      @Override
-      public void close() throws IOException {
-        stream.close();
-      }
-    };
+  /** Returns as many blocks as Hadoop's own stream prefetches. */
+  LocatedBlocks locateFirstBlocks(String path) throws IOException {
+    return client.getLocatedBlocks(path, 0);
   }
 
-  /** Throws unless {@code node} has checksums for the block that contains {@code offset}. */
-  private void probeReplica(String path, long offset, DatanodeInfo node) throws IOException {
-    for (LocatedBlock block : locateBlocks(path, new FileRange(offset, 1)).getLocatedBlocks()) {
-      for (DatanodeInfoWithStorage location : block.getLocations()) {
-        if (location.equals(node)) {
-          try {
-            openReplica(block, location, new FileRange(0, 1)).close();
-            return;
-          } catch (ChecksumException e) {
-            throw new BlockMissingException(path, e.getMessage(), offset); // Another may be intact.
-          }
-        }
-      }
+  DFSInputStream openStream(String path, LocatedBlocks blocks, ReplicaCheck check)
+      throws IOException {
+    return ReplicaCheckingStreams.openStream(client, path, blocks, check);
+  }
+
+  /** Closes {@code reader} and throws if its replica should have checksums, but has none. */
+  void checkHasChecksums(BlockReader reader, DatanodeInfo node, StorageType storageType)
+      throws IOException {
+    DataChecksum checksum = reader.getDataChecksum();
+    if ((checksum == null || checksum.getChecksumSize() == 0)
+        && requiresChecksums()
+        && !storageType.isTransient()) {
+      reader.close();
+      throw new ChecksumException(
+          "the replica on "
+              + node.getXferAddr()
+              + " has no checksums, but dfs.checksum.type is not NULL",
+          0);
     }
-    throw new BlockMissingException(path, node + " no longer has the replica", offset);
   }
 
   /**
@@ -240,17 +220,7 @@ final class HdfsClient implements AutoCloseable {
             .setVerifyChecksum(true)
             .setAllowShortCircuitLocalReads(!opensBlockFilesByPath())
             .build();
-    DataChecksum checksum = reader.getDataChecksum();
-    if ((checksum == null || checksum.getChecksumSize() == 0)
-        && requiresChecksums()
-        && !node.getStorageType().isTransient()) {
-      reader.close();
-      throw new ChecksumException(
-          "the replica on "
-              + node.getXferAddr()
-              + " has no checksums, but dfs.checksum.type is not NULL",
-          range.offset());
-    }
+    checkHasChecksums(reader, node, node.getStorageType());
     return reader;
   }
 

@@ -1,32 +1,108 @@
 package dev.millrace.storage.hdfs;
 
+import static dev.millrace.storage.hdfs.HdfsErrors.callHadoop;
+import static dev.millrace.storage.hdfs.HdfsErrors.runHadoop;
+
 import dev.millrace.storage.BulkInputStream;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.apache.hadoop.fs.ChecksumException;
+import org.apache.hadoop.fs.FileEncryptionInfo;
+import org.apache.hadoop.fs.StorageType;
+import org.apache.hadoop.hdfs.BlockReader;
+import org.apache.hadoop.hdfs.DFSInputStream;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.protocol.ErasureCodingPolicy;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
+import org.jspecify.annotations.Nullable;
 
-/** Reads an HDFS file and classifies its failures. */
+/**
+ * Reads a file's stored bytes through Hadoop's own stream, which renews tokens and locations and
+ * decodes erasure-coded blocks. It uses only replicas that have checksums. Not thread-safe.
+ */
 final class HdfsInput extends BulkInputStream {
+  private final HdfsClient client;
   private final StoragePath path;
-  private final InputStream stream;
+  private final @Nullable ErasureCodingPolicy erasureCoding;
+  private final DFSInputStream stream;
+  private final Map<Long, Set<DatanodeInfo>> rejectedNodesByBlockOffset = new HashMap<>();
 
-  HdfsInput(StoragePath path, InputStream stream) {
+  /** The rejection that left a block with too few replicas, which no retry changes. */
+  private @Nullable ChecksumException fatalRejection;
+
+  HdfsInput(HdfsClient client, StoragePath path, long offset) throws IOException {
+    this.client = client;
     this.path = path;
-    this.stream = stream;
+    LocatedBlocks blocks = client.locateFirstBlocks(path.path());
+    erasureCoding = blocks.getErasureCodingPolicy();
+    stream = client.openStream(path.path(), blocks, this::checkReplica);
+    stream.seek(Math.min(offset, stream.getFileLength()));
+  }
+
+  /** Returns a stream of the file's content, which is this one outside an encryption zone. */
+  InputStream decryptContent() throws IOException {
+    FileEncryptionInfo encryption = stream.getFileEncryptionInfo();
+    return encryption == null
+        ? this
+        : client.decryptKey(encryption).decryptInput(this, stream.getPos());
   }
 
   @Override
   public int read(byte[] bytes, int offset, int length) throws StorageException {
-    return HdfsErrors.callHadoop(path, () -> stream.read(bytes, offset, length));
+    try {
+      return callHadoop(path, () -> readStream(bytes, offset, length));
+    } catch (StorageException e) {
+      throw fatalRejection == null
+          ? e
+          : new StorageException(
+              "Cannot read %s: too few replicas of a block can be verified (%s)"
+                  .formatted(path, fatalRejection.getMessage()),
+              e);
+    }
   }
 
   @Override
   public void close() throws StorageException {
+    runHadoop(path, stream::close);
+  }
+
+  private int readStream(byte[] bytes, int offset, int length) throws IOException {
     try {
-      stream.close();
-    } catch (IOException e) {
-      throw HdfsErrors.translateException(path, e);
+      return stream.read(bytes, offset, length);
+    } catch (NullPointerException e) {
+      // Hadoop 3.5 closes a striped stream that lacks too many blocks, and then retries the read.
+      if (erasureCoding == null) {
+        throw e;
+      }
+      throw new IOException("too few blocks of an erasure-coded group are readable", e);
+    }
+  }
+
+  private void checkReplica(
+      BlockReader reader, LocatedBlock block, DatanodeInfo node, StorageType storageType)
+      throws IOException {
+    try {
+      client.checkHasChecksums(reader, node, storageType);
+    } catch (ChecksumException e) {
+      // The blocks of an erasure-coded group all have the group's offset.
+      Set<DatanodeInfo> rejectedNodes =
+          rejectedNodesByBlockOffset.computeIfAbsent(block.getStartOffset(), _ -> new HashSet<>());
+      rejectedNodes.add(node);
+      int redundantCount =
+          erasureCoding == null
+              ? block.getLocations().length - 1
+              : erasureCoding.getNumParityUnits();
+      if (rejectedNodes.size() > redundantCount) {
+        fatalRejection = e;
+      }
+      throw e;
     }
   }
 }

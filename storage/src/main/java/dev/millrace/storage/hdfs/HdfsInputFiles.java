@@ -139,10 +139,8 @@ final class HdfsInputFiles implements AutoCloseable {
     return extents;
   }
 
-  /** Hadoop's own stream renews tokens and locations, and decodes erasure-coded blocks. */
   private InputStream openFallback(StoragePath path, FileRange range) throws StorageException {
-    return new HdfsInput(
-        path, callHadoop(path, () -> client.openStoredBytes(path.path(), range.offset())));
+    return callHadoop(path, () -> new HdfsInput(client, path, range.offset()));
   }
 
   private static Replica decryptReplica(Replica stored, FileCipher cipher) {

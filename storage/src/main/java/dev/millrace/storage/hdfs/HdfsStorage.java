@@ -40,7 +40,6 @@ import org.apache.hadoop.fs.permission.AclStatus;
 import org.apache.hadoop.fs.permission.AclUtil;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
-import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.HdfsLocatedFileStatus;
@@ -152,13 +151,8 @@ public final class HdfsStorage implements Storage {
 
   @Override
   public InputStream openFile(StoragePath file, long offset) throws StorageException {
-    return callHadoop(
-        file,
-        () -> {
-          var stream = (HdfsDataInputStream) fileSystem.open(toHadoopPath(file));
-          stream.seek(Math.min(offset, stream.getVisibleLength()));
-          return new HdfsInput(file, stream);
-        });
+    validatePath(file);
+    return callHadoop(file, () -> new HdfsInput(client, file, offset).decryptContent());
   }
 
   @Override

@@ -13,16 +13,16 @@ import org.junit.jupiter.api.Test;
 /** {@code DataNodeFaultTest} runs the private calls against real daemons. */
 class HdfsClientTest {
   @Test
-  void isTheOnlyUserOfHadoopsPrivateClient() throws Exception {
+  void onlyItAndItsStreamFactoryUseHadoopsPrivateClient() throws Exception {
     List<String> users = new ArrayList<>();
     try (var paths = Files.walk(Path.of("target/classes"))) {
       for (Path file : paths.filter(Files::isRegularFile).toList()) {
         if (Files.readString(file, ISO_8859_1).contains("org/apache/hadoop/hdfs/DFSClient")) {
-          users.add(file.getFileName().toString());
+          users.add(file.getFileName().toString().replaceFirst("[$.].*", ""));
         }
       }
     }
-    assertThat(users).containsExactly("HdfsClient.class");
+    assertThat(users).containsOnly("HdfsClient", "ReplicaCheckingStreams");
   }
 
   @Test

@@ -1,0 +1,68 @@
+package org.apache.hadoop.hdfs;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import org.apache.hadoop.fs.StorageType;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.protocol.ErasureCodingPolicy;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
+import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
+import org.jspecify.annotations.NullMarked;
+
+/**
+ * Creates Hadoop's streams with a check of each replica that they open. This class belongs to
+ * Millrace. It is in Hadoop's package because the streams' constructors are package-private.
+ */
+@NullMarked
+public final class ReplicaCheckingStreams {
+  /** Runs before any byte of a replica, or of one block of an erasure-coded group, is read. */
+  @FunctionalInterface
+  public interface ReplicaCheck {
+    /** Closes {@code reader} and throws to make the stream use another replica, or parity. */
+    void checkReplica(
+        BlockReader reader, LocatedBlock block, DatanodeInfo node, StorageType storageType)
+        throws IOException;
+  }
+
+  private ReplicaCheckingStreams() {}
+
+  /** Returns a stream that does not decrypt, over the file that starts with {@code blocks}. */
+  public static DFSInputStream openStream(
+      DFSClient client, String path, LocatedBlocks blocks, ReplicaCheck check) throws IOException {
+    ErasureCodingPolicy policy = blocks.getErasureCodingPolicy();
+    if (policy == null) {
+      return new DFSInputStream(client, path, /* verifyChecksum= */ true, blocks) {
+        @Override
+        protected BlockReader getBlockReader(
+            LocatedBlock block,
+            long offset,
+            long length,
+            InetSocketAddress address,
+            StorageType storageType,
+            DatanodeInfo node)
+            throws IOException {
+          BlockReader reader =
+              super.getBlockReader(block, offset, length, address, storageType, node);
+          check.checkReplica(reader, block, node, storageType);
+          return reader;
+        }
+      };
+    }
+    return new DFSStripedInputStream(client, path, /* verifyChecksum= */ true, policy, blocks) {
+      @Override
+      protected BlockReader getBlockReader(
+          LocatedBlock block,
+          long offset,
+          long length,
+          InetSocketAddress address,
+          StorageType storageType,
+          DatanodeInfo node)
+          throws IOException {
+        BlockReader reader =
+            super.getBlockReader(block, offset, length, address, storageType, node);
+        check.checkReplica(reader, block, node, storageType);
+        return reader;
+      }
+    };
+  }
+}
