@@ -32,3 +32,11 @@ One more attempt doubles a stage of exactly one wave, and 16 reducers on 16 slot
 Only the last was built. It misses what differs between JVMs but not within one, and randomness that only later records cause. It cannot fail a job wrongly, because a difference only leads to a whole second attempt.
 Without the spare attempts for a sample, the model's rollup with 16 blocks went from 24.9 to 24.5 s. The simulation checks that each stage of a published job had a task that finished twice; a
 planted bug, in which any winner verified its stage, failed 85 of 300 seeds.
+
+## Agreement by chance
+
+A job that writes one random bit for each key still committed on some runs, for two reasons. A prefix of a reducer can hold a single key, on which two runs agree half of the time.
+And the first attempt whose prefix agreed verified the whole stage, and released the tasks whose prefixes had differed, because a result could only say "verified" or nothing.
+
+A result now also says "different", and such a task counts only once two whole attempts agree. A reducer repeats its prefix until 32 rows have matched. A limit of 50 ms ends that, because a
+limit in bytes would cost a slow reducer seconds. Treating a prefix of few rows as inconclusive was rejected: it doubles a stage of one wave whenever its keys are large.

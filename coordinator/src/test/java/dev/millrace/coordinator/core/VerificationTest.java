@@ -139,6 +139,28 @@ class VerificationTest {
     assertThat(cluster.awaitEnd(job).summary().failure()).startsWith("Map 7 is nondeterministic");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 7})
+  void aDifferentPrefixOutweighsThoseThatAgree(int mapIndex) {
+    cluster.addWorkers(2, 4);
+    ModelJob job = createJob(8, 1, VerifyMode.VERIFY_SAMPLE);
+    job.splitBytes = 64 << 20;
+    job.outcomeEditor =
+        (_, ended) -> {
+          if (ended.getResult().hasMap() && ended.getAttempt().getTaskIndex() == mapIndex) {
+            ended
+                .getResultBuilder()
+                .setIsPrefixVerified(false)
+                .setIsPrefixDifferent(true)
+                .getMapBuilder()
+                .setDigest(cluster.getNowMillis());
+          }
+        };
+    cluster.submitJob(job);
+    assertThat(cluster.awaitEnd(job).summary().failure())
+        .startsWith("Map " + mapIndex + " is nondeterministic");
+  }
+
   @Test
   void aRerunWithAnotherDigestFailsTheJob() {
     cluster.addWorkers(4, 1);

@@ -176,6 +176,6 @@ public final class MapTask implements TaskAttempt {
             segments.length(),
             skipped,
             input.getTally());
-    return new PendingResult(summary, rows, context, timer, verifier.isVerified());
+    return new PendingResult(summary, rows, context, timer, verifier.getComparison());
   }
 }

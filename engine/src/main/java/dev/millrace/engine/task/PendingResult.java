@@ -19,7 +19,7 @@ public final class PendingResult {
   private final @Nullable RowShape rowShape;
   private final Map<String, Long> counters;
   private final PhaseTimer timer;
-  private final boolean isPrefixVerified;
+  private final PrefixComparison prefixComparison;
 
   /** {@code output} has all its rows, and is null for a map with reducers. */
   PendingResult(
@@ -27,8 +27,8 @@ public final class PendingResult {
       @Nullable TaskOutput output,
       TaskContext context,
       PhaseTimer timer,
-      boolean isPrefixVerified) {
-    this.isPrefixVerified = isPrefixVerified;
+      PrefixComparison prefixComparison) {
+    this.prefixComparison = prefixComparison;
     this.summary = summary;
     this.output = output;
     this.timer = timer;
@@ -56,6 +56,6 @@ public final class PendingResult {
       timer.endPhase("sync");
     }
     return new TaskResult(
-        summary, files, rowShape, counters, timer.getPhaseNanos(), isPrefixVerified);
+        summary, files, rowShape, counters, timer.getPhaseNanos(), prefixComparison);
   }
 }

@@ -24,27 +24,31 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs a program twice over a short prefix of a task's input, and compares the two outputs. That
+ * Runs a program repeatedly over a short prefix of a task's input, and compares the outputs. That
  * saves the second attempt of a large task. It never fails a job: without a positive result, the
  * coordinator repeats a whole task. See {@code journal/verification.md}.
  */
 final class PrefixVerifier {
+  /** A prefix may hold a single key, on which two runs of a random reducer often agree. */
+  private static final int MIN_COMPARED_ROW_COUNT = 32;
+
+  static final long MAX_REPETITION_NANOS = 50_000_000;
+
   private final TaskDefinition definition;
   private final TaskContext taskContext;
 
   /** The context of the current run, whose counters and skipped records are discarded. */
   private volatile @Nullable TaskContext trialContext;
 
-  private boolean isVerified;
+  private PrefixComparison comparison = PrefixComparison.INCONCLUSIVE;
 
   PrefixVerifier(TaskDefinition definition, TaskContext taskContext) {
     this.definition = definition;
     this.taskContext = taskContext;
   }
 
-  /** Returns whether both runs had the same output, and that was not empty. */
-  boolean isVerified() {
-    return isVerified;
+  PrefixComparison getComparison() {
+    return comparison;
   }
 
   /** Any thread may call this. */
@@ -64,6 +68,7 @@ final class PrefixVerifier {
   void verifyMap(Supplier<SplitInput> inputFactory, TaskResources resources) {
     compareRuns(
         definition.partitionCount() == 0 ? 0 : definition.program().getAggregates().getLaneCount(),
+        /* minRecordCount= */ 1,
         (context, digest) -> {
           try (SplitInput input = inputFactory.get()) {
             if (definition.partitionCount() == 0) {
@@ -94,6 +99,7 @@ final class PrefixVerifier {
     ToIntFunction<byte[]> groupLength = program.findGroupLengthFunction().orElse(key -> key.length);
     compareRuns(
         0,
+        MIN_COMPARED_ROW_COUNT,
         (context, digest) -> {
           Runnable progressListener =
               () -> {
@@ -107,15 +113,26 @@ final class PrefixVerifier {
         });
   }
 
-  private void compareRuns(int laneCount, BiConsumer<TaskContext, OutputDigest> trial) {
+  /** Repeats the trial until {@code minRecordCount} records have matched, or time has run out. */
+  private void compareRuns(
+      int laneCount, int minRecordCount, BiConsumer<TaskContext, OutputDigest> trial) {
     var first = new OutputDigest(laneCount);
-    var second = new OutputDigest(laneCount);
     try {
       trial.accept(createTrialContext("first-trial"), first);
       if (first.recordCount > 0) {
         LockSupport.parkNanos(1_000_000); // Output that depends on the millisecond must differ.
-        trial.accept(createTrialContext("second-trial"), second);
-        isVerified = first.matches(second);
+        long startNanos = System.nanoTime();
+        int repetitionCount = 0;
+        boolean isEqual;
+        do {
+          var repeated = new OutputDigest(laneCount);
+          repetitionCount++;
+          trial.accept(createTrialContext("trial-" + repetitionCount), repeated);
+          isEqual = first.matches(repeated);
+        } while (isEqual
+            && repetitionCount * first.recordCount < minRecordCount
+            && System.nanoTime() - startNanos < MAX_REPETITION_NANOS);
+        comparison = isEqual ? PrefixComparison.EQUAL : PrefixComparison.DIFFERENT;
       }
     } catch (TaskFailure e) {
       // The real run reports the program's errors, unless only the missing input caused them.

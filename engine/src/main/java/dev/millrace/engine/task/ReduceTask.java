@@ -107,7 +107,7 @@ public final class ReduceTask implements TaskAttempt {
     checkAllConsumed(consumedRecordCount.get());
     output.writeRemainingRows();
     timer.endPhase("reduce");
-    return new PendingResult(summary, output, context, timer, verifier.isVerified());
+    return new PendingResult(summary, output, context, timer, verifier.getComparison());
   }
 
   private void checkAllConsumed(long consumedCount) {

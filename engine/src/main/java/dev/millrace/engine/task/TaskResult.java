@@ -18,7 +18,7 @@ public record TaskResult(
     @Nullable RowShape rowShape,
     Map<String, Long> counters,
     Map<String, Long> phaseNanos,
-    boolean isPrefixVerified) {
+    PrefixComparison prefixComparison) {
   /** The part of a result that depends on the kind of task. */
   public sealed interface Summary {}
 

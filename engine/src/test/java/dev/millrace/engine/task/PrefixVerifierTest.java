@@ -1,6 +1,7 @@
 package dev.millrace.engine.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.millrace.engine.program.InputSource;
 import dev.millrace.engine.program.RecordBatch;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,9 +31,14 @@ class PrefixVerifierTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"10, none, true", "0, none, false", "10, map, false", "10, combine, false"})
+  @CsvSource({
+    "10, none, EQUAL",
+    "0, none, INCONCLUSIVE",
+    "10, map, DIFFERENT",
+    "10, combine, DIFFERENT"
+  })
   void aMapIsVerifiedOnlyByEqualOutputThatIsNotEmpty(
-      int recordCount, String varyingFunction, boolean isVerified) {
+      int recordCount, String varyingFunction, PrefixComparison expected) {
     var program =
         new ScriptedProgram(
             List.of(createRecords(recordCount, 1)), 0, varyingFunction.equals("combine")) {
@@ -53,23 +60,23 @@ class PrefixVerifierTest {
             fixture
                 .createMap(program, 0, fixture.directory.resolve("map"))
                 .run()
-                .isPrefixVerified())
-        .isEqualTo(isVerified);
+                .prefixComparison())
+        .isEqualTo(expected);
     assertThat(fixture.memory.getReservedBytes()).isZero();
   }
 
   @ParameterizedTest
   @CsvSource({
-    "10000, 1, true, true",
-    "10000, 7, true, true",
-    "10000, 1000, true, true",
-    "10000, 7, false, false",
-    "10000, 10000, true, false",
-    "1, 1, true, false",
-    "0, 1, true, false"
+    "10000, 1, true, EQUAL",
+    "10000, 7, true, EQUAL",
+    "10000, 1000, true, EQUAL",
+    "10000, 7, false, DIFFERENT",
+    "10000, 10000, true, INCONCLUSIVE",
+    "1, 1, true, INCONCLUSIVE",
+    "0, 1, true, INCONCLUSIVE"
   })
   void aReducerSeesWholeKeysInTheTrialsAndThenAllRecords(
-      int recordCount, int valuesPerKey, boolean isDeterministic, boolean isVerified)
+      int recordCount, int valuesPerKey, boolean isDeterministic, PrefixComparison expected)
       throws IOException {
     List<Emitted> records = createRecords(recordCount, valuesPerKey);
     List<List<Emitted>> runs = new ArrayList<>();
@@ -92,7 +99,7 @@ class PrefixVerifierTest {
     TaskFixture.SingleReduce reduce = fixture.createReduce(program, 0, 1);
     TaskFixture.deliverSegment(reduce, 0, segment);
 
-    assertThat(reduce.run().isPrefixVerified()).isEqualTo(isVerified);
+    assertThat(reduce.run().prefixComparison()).isEqualTo(expected);
     assertThat(runs.removeLast()).isEqualTo(records);
     for (List<Emitted> trial : runs) {
       assertThat(trial)
@@ -100,6 +107,32 @@ class PrefixVerifierTest {
           .isEqualTo(records.subList(0, trial.size()));
       assertThat(trial.size() % valuesPerKey).isZero();
     }
+  }
+
+  @Test
+  void oneRowThatAgreesByChanceDoesNotVerifyAReducer() throws IOException {
+    List<Long> runEndNanos = new ArrayList<>();
+    var program =
+        new ScriptedProgram(List.of(createRecords(1_000, 100))) {
+          @Override
+          public void reduce(TaskContext context, SortedRecords input, RowSink output) {
+            super.reduce(context, input, output);
+            byte[] row = toBytes(runEndNanos.size() < 2 ? "same\n" : "other\n");
+            output.writeRows(row, 0, row.length, 1);
+            runEndNanos.add(System.nanoTime());
+          }
+        };
+    byte[] segment = fixture.runMap(program, 0).readSegment(0);
+    fixture.verifiesPrefix = true;
+    TaskFixture.SingleReduce reduce = fixture.createReduce(program, 0, 1);
+    TaskFixture.deliverSegment(reduce, 0, segment);
+
+    PrefixComparison comparison = reduce.run().prefixComparison();
+
+    assumeTrue(
+        runEndNanos.get(2) - runEndNanos.get(0) < PrefixVerifier.MAX_REPETITION_NANOS,
+        "a pause used up the time for repetitions");
+    assertThat(comparison).isEqualTo(PrefixComparison.DIFFERENT);
   }
 
   private static void writeTimeIf(boolean condition, RecordSink output) {

@@ -3,6 +3,7 @@ package dev.millrace.worker.executor;
 import com.google.protobuf.ByteString;
 import dev.millrace.engine.program.RowShape;
 import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.engine.task.PrefixComparison;
 import dev.millrace.engine.task.TaskResult;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.AttemptResult;
@@ -103,7 +104,8 @@ final class TaskMessages {
   static AttemptResult.Builder toResult(TaskResult result) {
     AttemptResult.Builder message =
         AttemptResult.newBuilder()
-            .setIsPrefixVerified(result.isPrefixVerified())
+            .setIsPrefixVerified(result.prefixComparison() == PrefixComparison.EQUAL)
+            .setIsPrefixDifferent(result.prefixComparison() == PrefixComparison.DIFFERENT)
             .putAllCounters(result.counters())
             .putAllPhaseNanos(result.phaseNanos());
     result.outputs().forEach(file -> message.addOutputs(toStagedFile(file)));

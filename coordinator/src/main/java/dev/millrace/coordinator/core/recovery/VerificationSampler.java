@@ -16,7 +16,8 @@ import java.util.Set;
 
 /**
  * Implements {@code --verify sample}: a stage with records cannot finish until it is verified, by
- * two whole attempts of one task or by two runs over a prefix of a task's input.
+ * two whole attempts of one task or by two runs over a prefix of a task's input. A task whose runs
+ * over a prefix differed needs two whole attempts in any case.
  */
 public final class VerificationSampler {
   // From these sizes, two runs over a prefix cost much less than another attempt.
@@ -63,15 +64,27 @@ public final class VerificationSampler {
 
   /** Must precede the decision about a result of a task that has no winner. */
   void onResult(Task task, AttemptResult result) {
-    // A sample whose first result is outstanding may turn out to be empty, which verifies nothing.
-    if (isUnverified(task.getStage())
+    if (result.getIsPrefixDifferent()) {
+      // Another task's agreement may be chance, so it must not release this one.
+      sampledTasksByStage
+          .computeIfAbsent(task.getStage(), _ -> new ArrayList<>())
+          .removeIf(task::equals);
+      graph.setSampled(task, true);
+    } else if (isUnverified(task.getStage())
         && hasRecords(result)
         && !result.getIsPrefixVerified()
-        && listSamples(task.getStage()).stream()
-            .map(Task::getUnconfirmedResult)
-            .noneMatch(earlier -> earlier != null && hasRecords(earlier.result()))) {
+        && !hasSampleWithRecords(task.getStage())) {
       addSample(task);
     }
+  }
+
+  /**
+   * A sample whose first result is outstanding may turn out to be empty, which verifies nothing.
+   */
+  private boolean hasSampleWithRecords(Stage stage) {
+    return listSamples(stage).stream()
+        .map(Task::getUnconfirmedResult)
+        .anyMatch(earlier -> earlier != null && hasRecords(earlier.result()));
   }
 
   /** Returns the sampled tasks that need no confirmation any more, now that {@code result} won. */
