@@ -16,6 +16,7 @@ import dev.millrace.coordinator.core.model.ModelWorker;
 import dev.millrace.coordinator.core.view.JobState;
 import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.coordinator.core.view.JobSummary;
+import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.OverwriteMode;
 import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.storage.ListingScope;
@@ -267,6 +268,51 @@ class CommitTest {
     cluster.logStalled = false;
 
     assertThat(cluster.awaitEnd(job).summary().state()).isEqualTo(JobState.UNKNOWN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void cancelsARecoveredJobOnlyOnceStorageShowsThatItHasNotCommitted(boolean hasCommitted) {
+    cluster.submitJob(job);
+    cluster.storageOverride = _ -> new StorageResult.Unavailable("safe mode");
+    cluster.restartCoordinator();
+    cluster.runFor(100);
+
+    assertThat(cluster.expectRejection(new Request.CancelJob(ADMINISTRATOR, "job")))
+        .isEqualTo(RejectionReason.CONFLICT);
+    assertThat(cluster.getStatus(job).summary().waitingFor()).contains("safe mode");
+    assertThat(listOperations(StorageOperation.DeleteStaging.class)).isEmpty();
+    cluster.storageOverride =
+        operation ->
+            hasCommitted && operation instanceof StorageOperation.VerifyStaging
+                ? new StorageResult.Published()
+                : null;
+
+    JobSummary summary = cluster.awaitEnd(job).summary();
+    assertThat(summary.state() == JobState.COMMITTED).isEqualTo(hasCommitted);
+    assertThat(summary.cancelled()).isEqualTo(!hasCommitted);
+  }
+
+  @Test
+  void fullStorageDoesNotFailARecoveredJobThatMayHaveCommitted() {
+    job.outcomeEditor =
+        (_, ended) ->
+            ended
+                .getFailureBuilder()
+                .setCause(FailureCause.STORAGE_UNAVAILABLE)
+                .setOverflowingStagedBytes(900);
+    cluster.submitJob(job);
+    cluster.storageOverride = _ -> new StorageResult.Unavailable("quota");
+    cluster.restartCoordinator();
+    cluster.runFor(60_000);
+    assertThat(listOperations(StorageOperation.DeleteAttemptFiles.class)).isNotEmpty();
+    cluster.storageOverride =
+        operation ->
+            operation instanceof StorageOperation.VerifyStaging
+                ? new StorageResult.Published()
+                : null;
+
+    assertThat(cluster.awaitEnd(job).summary().state()).isEqualTo(JobState.COMMITTED);
   }
 
   @Test

@@ -1,7 +1,7 @@
 package dev.millrace.coordinator.core.job;
 
-import dev.millrace.coordinator.core.event.RejectionReason;
-import dev.millrace.coordinator.core.event.RequestRejectedException;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.millrace.coordinator.core.event.StorageOperation;
 import dev.millrace.coordinator.core.event.StorageResult;
 import dev.millrace.coordinator.core.graph.JobListener;
@@ -83,6 +83,7 @@ final class JobDriver implements JobListener {
    */
   private boolean mayHaveCommitted;
 
+  private @Nullable String recoveryOutage;
   private @Nullable String deferredFailure;
   private @Nullable String commitWarning;
   private @Nullable JobPlan plannedStage;
@@ -107,11 +108,11 @@ final class JobDriver implements JobListener {
   }
 
   void startJob(boolean recovered) {
+    mayHaveCommitted = recovered && !ledger.isCommitDecided();
     scheduler.addJob(ledger, this, recovered);
     if (!recovered) {
       onMilestone(STARTED);
-    } else if (!ledger.isCommitDecided()) {
-      mayHaveCommitted = true;
+    } else {
       verifyStaging();
     }
     if (ledger.isCommitDecided()) {
@@ -128,7 +129,6 @@ final class JobDriver implements JobListener {
     } else {
       mayHaveCommitted = true;
       onFailure(message);
-      verifyStaging();
     }
   }
 
@@ -141,12 +141,7 @@ final class JobDriver implements JobListener {
   @Override
   public void onFailure(String cause) {
     String stageName = pipeline.findStageName();
-    String message = stageName == null ? cause : "Stage " + stageName + ": " + cause;
-    if (!mayHaveCommitted) {
-      failJob(message);
-    } else if (deferredFailure == null) {
-      deferredFailure = message;
-    }
+    failJob(stageName == null ? cause : "Stage " + stageName + ": " + cause);
   }
 
   /**
@@ -160,10 +155,6 @@ final class JobDriver implements JobListener {
         tombstoneOutput(message);
       }
     }
-    if (mayHaveCommitted && verifyingStaging) {
-      throw new RequestRejectedException(
-          RejectionReason.UNAVAILABLE, "The coordinator is still recovering job " + ledger.getId());
-    }
     failJob(message);
   }
 
@@ -174,8 +165,12 @@ final class JobDriver implements JobListener {
     failJob(message);
   }
 
+  /** Every failure before the decision passes here, and waits while the job may have committed. */
   private void failJob(String message) {
-    if (!ledger.isCommitDecided()) {
+    if (mayHaveCommitted) {
+      deferredFailure = requireNonNullElse(deferredFailure, message);
+      verifyStaging();
+    } else if (!ledger.isCommitDecided()) {
       endJob(message);
     }
   }
@@ -198,6 +193,9 @@ final class JobDriver implements JobListener {
   }
 
   void onInternalError(RuntimeException cause) {
+    if (deferredFailure != null) {
+      return; // The cause can repeat in each scheduling pass until the job ends.
+    }
     outbox.logWarning(
         "Job "
             + ledger.getId()
@@ -226,21 +224,25 @@ final class JobDriver implements JobListener {
   private void verifyStaging() {
     if (!verifyingStaging && !ended && !ledger.isCommitDecided()) {
       verifyingStaging = true;
-      storage.runQuery(
-          new StorageOperation.VerifyStaging(
-              ledger.getKey(), ledger.getPlan(), ledger.getOutputIdentity()),
-          this::onStagingVerified);
+      queryStaging();
     }
   }
 
+  private void queryStaging() {
+    storage.runQuery(
+        new StorageOperation.VerifyStaging(
+            ledger.getKey(), ledger.getPlan(), ledger.getOutputIdentity()),
+        this::onStagingVerified);
+  }
+
   private void onStagingVerified(StorageResult result) {
-    verifyingStaging = false;
-    if (result instanceof StorageResult.Unavailable) {
-      if (mayHaveCommitted) {
-        clock.scheduleTimer(VERIFY_RETRY_DELAY_MILLIS, this::verifyStaging);
-      }
+    if (mayHaveCommitted && result instanceof StorageResult.Unavailable(String message)) {
+      recoveryOutage = message;
+      clock.scheduleTimer(VERIFY_RETRY_DELAY_MILLIS, this::queryStaging);
       return;
     }
+    verifyingStaging = false;
+    recoveryOutage = null;
     boolean isRecovering = mayHaveCommitted;
     mayHaveCommitted = false;
     if (ended || ledger.isCommitDecided()) {
@@ -334,6 +336,9 @@ final class JobDriver implements JobListener {
 
   /** Returns the storage error that the job is waiting on. */
   @Nullable String getStorageOutage() {
+    if (recoveryOutage != null) {
+      return recoveryOutage;
+    }
     return tombstoneFailure != null ? tombstoneFailure : storage.getOutage();
   }
 

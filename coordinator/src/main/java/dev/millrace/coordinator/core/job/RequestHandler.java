@@ -133,7 +133,8 @@ public final class RequestHandler {
       requireNonNull(registry.findDriver(jobId))
           .cancelJob(JobSummary.CANCELLATION_PREFIX + caller.user());
     }
-    // After the commit decision, storage decides whether the publication or the cancellation wins.
+    // After the commit decision or a failover, storage decides whether the publication or the
+    // cancellation wins.
     registry.awaitEnd(
         jobId,
         state.findActiveJob(jobId) == null ? 0 : LATE_CANCEL_TIMEOUT_MILLIS,
@@ -146,12 +147,20 @@ public final class RequestHandler {
       queries.sendStatusWhenDurable(requestId, jobId);
       return;
     }
-    String cause =
-        ended == null
-            ? " is publishing its output, and storage has not confirmed a cancellation yet"
-            : " has already committed";
-    queries.sendRejection(
-        new Command.Reject(requestId, RejectionReason.CONFLICT, "Job " + jobId + cause));
+    JobDriver driver = registry.findDriver(jobId);
+    RejectionReason reason = RejectionReason.CONFLICT;
+    String cause;
+    if (ended != null || driver == null) {
+      cause = " has already committed";
+    } else if (driver.ledger.isCommitDecided()) {
+      cause = " is publishing its output, and storage has not confirmed a cancellation yet";
+    } else {
+      cause =
+          " was recovered from the log, and is cancelled once storage shows that it has not committed";
+      // Without an outage the check is about to end, so the client repeats its request.
+      reason = driver.getStorageOutage() == null ? RejectionReason.UNAVAILABLE : reason;
+    }
+    queries.sendRejection(new Command.Reject(requestId, reason, "Job " + jobId + cause));
   }
 
   private void setPriority(Caller caller, String jobId, int priority) {
