@@ -1,0 +1,264 @@
+package dev.millrace.coordinator.core.job;
+
+import dev.millrace.coordinator.core.event.StorageOperation;
+import dev.millrace.coordinator.core.event.StorageResult;
+import dev.millrace.coordinator.core.state.JobLedger;
+import dev.millrace.coordinator.core.state.LogicalClock;
+import dev.millrace.coordinator.core.state.Outbox;
+import dev.millrace.coordinator.core.view.JobStatus;
+import dev.millrace.coordinator.core.view.JobSummary;
+import dev.millrace.protocol.log.CommitDecided;
+import dev.millrace.protocol.log.JobTotals;
+import dev.millrace.protocol.log.LogRecord;
+import dev.millrace.protocol.log.WinnerChosen;
+import dev.millrace.protocol.log.WinnersRevoked;
+import dev.millrace.protocol.message.OverwriteMode;
+import dev.millrace.protocol.message.StagedFile;
+import dev.millrace.protocol.message.TaskKind;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes the winners of one job through the storage steps of its commit.
+ *
+ * <pre>
+ * assemble -> log decision -> publish -> committed
+ *                               |           ^
+ *                           tombstone ------+
+ *                               |
+ *                             failed
+ * </pre>
+ *
+ * After the decision, only this sequence can end the job.
+ */
+final class CommitSequence {
+  /** The job whose output is committed. */
+  interface Listener {
+    JobTotals buildTotals();
+
+    void onMilestone(String name);
+
+    /** {@code failure} is null for a committed job. */
+    void endJob(@Nullable String failure);
+  }
+
+  private static final long TOMBSTONE_RETRY_DELAY_MILLIS = 5_000;
+  private static final String STALE_LOG_WARNING =
+      "The job's output was found committed or committing, but the log is older than that commit, so its totals, counters and report may lack tasks.";
+
+  private final JobLedger ledger;
+  private final StorageSequence storage;
+  private final Outbox outbox;
+  private final LogicalClock clock;
+  private final Listener listener;
+  private final boolean wasDecidedByPredecessor;
+  private boolean isAborting;
+  private boolean isCancelled;
+  private @Nullable String tombstoneFailure;
+  private @Nullable String warning;
+
+  CommitSequence(
+      JobLedger ledger,
+      StorageSequence storage,
+      Outbox outbox,
+      LogicalClock clock,
+      Listener listener) {
+    this.ledger = ledger;
+    this.storage = storage;
+    this.outbox = outbox;
+    this.clock = clock;
+    this.listener = listener;
+    wasDecidedByPredecessor = ledger.isCommitDecided();
+  }
+
+  /** Returns what the report of a committed job must say about its commit. */
+  @Nullable String getWarning() {
+    return warning;
+  }
+
+  /** Returns the storage error for which the current step is being repeated. */
+  @Nullable String getOutage() {
+    return tombstoneFailure != null ? tombstoneFailure : storage.getOutage();
+  }
+
+  void assembleOutput(Consumer<StorageResult> callback) {
+    List<StorageOperation.WinnerFile> parts =
+        ledger
+            .streamParts()
+            .flatMap(
+                part ->
+                    part.summary().getOutputsList().stream()
+                        .map(
+                            file ->
+                                new StorageOperation.WinnerFile(
+                                    part.summary().getIndex(), file, part.commitRound())))
+            .toList();
+    List<StorageOperation.WinnerFile> badRecordFiles =
+        ledger.getBadRecordCount() == 0
+            ? List.of()
+            : ledger
+                .getWinners(TaskKind.MAP)
+                .streamWinners()
+                .filter(winner -> winner.getResult().getMap().hasBadRecords())
+                .map(winner -> toWinnerFile(winner, winner.getResult().getMap().getBadRecords()))
+                .toList();
+    storage.runOperation(
+        new StorageOperation.AssembleOutput(
+            ledger.getKey(),
+            ledger.getRequest().getOutputUri(),
+            ledger.getPlan(),
+            ledger.getCommitRound(),
+            parts,
+            badRecordFiles),
+        callback);
+  }
+
+  void decideCommit(String outputIdentity, String outputDigest) {
+    outbox.appendRecord(
+        LogRecord.newBuilder()
+            .setCommitDecided(
+                CommitDecided.newBuilder()
+                    .setJob(ledger.getKey())
+                    .setOutputIdentity(outputIdentity)
+                    .setOutputDigest(outputDigest)));
+    publishOutput();
+  }
+
+  void publishOutput() {
+    storage.runOperation(
+        new StorageOperation.PublishOutput(
+            ledger.getKey(),
+            ledger.getPlan(),
+            ledger.getCommitRound(),
+            ledger.getOutputIdentity(),
+            ledger.getOutputDigest(),
+            listener.buildTotals().getOutputFileCount(),
+            ledger.getRequest().getUmask()),
+        result -> {
+          if (!tryEndAsCommitted(result)) {
+            tombstoneOutput("Cannot publish the output: " + describeFailure(result));
+          }
+        });
+  }
+
+  /** Starts to abort a decided commit if storage delays it. Storage then decides which one wins. */
+  void cancelIfDelayed(String message) {
+    if (ledger.isCommitDecided() && getOutage() != null) {
+      isCancelled = true;
+      if (!isAborting) {
+        tombstoneOutput(message);
+      }
+    }
+  }
+
+  /**
+   * Ends an undecided job, or resumes its commit, if storage shows that no task can continue it.
+   * Returns whether it did.
+   *
+   * @param isRecovering whether the job's log may be older than its commit
+   */
+  boolean tryResolveFromStaging(StorageResult result, boolean isRecovering) {
+    if (result instanceof StorageResult.Published) {
+      warning = STALE_LOG_WARNING;
+      listener.endJob(null);
+    } else if (isRecovering && result instanceof StorageResult.CommitStarted(int round)) {
+      resumeUnloggedCommit(round);
+    } else if (result instanceof StorageResult.StagingMissing) {
+      listener.endJob(isRecovering ? describeUnknownOutcome() : describeFailure(result));
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  /**
+   * Logs a decision that a restored log lacks. Failing the job instead would delete the replaced
+   * output with the staging directory. The record also stops a deposed leader that has merely seen
+   * its successor's commit.
+   */
+  private void resumeUnloggedCommit(int round) {
+    warning = STALE_LOG_WARNING;
+    outbox.appendRecord(
+        LogRecord.newBuilder()
+            .setWinnersRevoked(
+                WinnersRevoked.newBuilder().setJob(ledger.getKey()).setCommitRound(round)));
+    decideCommit(ledger.getOutputIdentity(), "");
+  }
+
+  /** Reports {@code failure} only once no paused predecessor can publish the output any more. */
+  private void tombstoneOutput(String failure) {
+    isAborting = true;
+    storage.runOperation(
+        new StorageOperation.TombstoneOutput(
+            ledger.getKey(), ledger.getPlan(), ledger.getCommitRound(), ledger.getOutputIdentity()),
+        result -> {
+          if (tryEndAsCommitted(result)) {
+            return;
+          }
+          if (result instanceof StorageResult.Tombstoned) {
+            listener.endJob(failure);
+          } else if (result instanceof StorageResult.StagingMissing) {
+            listener.endJob(wasDecidedByPredecessor ? describeUnknownOutcome() : failure);
+          } else if (result instanceof StorageResult.OldOutputDisplaced) {
+            listener.endJob(
+                failure
+                    + ". The previous output is now in "
+                    + ledger.getPlan().getDisplacedOutputUri());
+          } else {
+            tombstoneFailure = describeFailure(result);
+            clock.scheduleTimer(TOMBSTONE_RETRY_DELAY_MILLIS, () -> retryCommit(failure));
+          }
+        });
+  }
+
+  private void retryCommit(String failure) {
+    if (isCancelled) {
+      tombstoneOutput(failure);
+    } else {
+      isAborting = false;
+      publishOutput();
+    }
+  }
+
+  private boolean tryEndAsCommitted(StorageResult result) {
+    if (result instanceof StorageResult.PublishedAndRemoved) {
+      warning =
+          JobStatus.OUTPUT_REMOVED_WARNING
+              + (ledger.getPlan().getOverwrite() == OverwriteMode.OVERWRITE_NONE
+                  ? ""
+                  : " Any output that it replaced is in "
+                      + ledger.getPlan().getDisplacedOutputUri()
+                      + ".");
+    } else if (!(result instanceof StorageResult.Published)) {
+      return false;
+    }
+    listener.onMilestone("published");
+    listener.endJob(null);
+    return true;
+  }
+
+  private String describeUnknownOutcome() {
+    return "%s after the copy of the state directory was made, if that was restored. Its staging directory was deleted, and %s is not the directory that the log identifies"
+        .formatted(JobSummary.UNKNOWN_OUTCOME_PREFIX, ledger.getPlan().getOutputUri());
+  }
+
+  String describeFailure(StorageResult result) {
+    return switch (result) {
+      case StorageResult.Failed(String message) -> message;
+      case StorageResult.StagingMissing() ->
+          "The job's staging directory was deleted: " + ledger.getPlan().getStagingUri();
+      case StorageResult.OutputExists() ->
+          ledger.getPlan().getOutputUri() + " already exists; it was created while the job ran";
+      case StorageResult.Tombstoned(), StorageResult.OldOutputDisplaced() ->
+          "it was deleted, or a previous coordinator could not rename it to "
+              + ledger.getPlan().getOutputUri();
+      default -> throw new IllegalStateException("Unexpected storage result " + result);
+    };
+  }
+
+  private static StorageOperation.WinnerFile toWinnerFile(WinnerChosen winner, StagedFile file) {
+    return new StorageOperation.WinnerFile(
+        winner.getAttempt().getTaskIndex(), file, winner.getCommitRound());
+  }
+}

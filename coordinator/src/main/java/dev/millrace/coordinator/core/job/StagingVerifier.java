@@ -1,0 +1,81 @@
+package dev.millrace.coordinator.core.job;
+
+import dev.millrace.coordinator.core.event.StorageOperation;
+import dev.millrace.coordinator.core.event.StorageResult;
+import dev.millrace.coordinator.core.state.JobLedger;
+import dev.millrace.coordinator.core.state.LogicalClock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks storage for the state of one job's staging directory and output. For a recovered job it
+ * repeats the query until storage answers, because the log may have been restored from a copy that
+ * was made before the commit.
+ */
+final class StagingVerifier {
+  /** Receives storage's answers. */
+  @FunctionalInterface
+  interface Listener {
+    /** {@code isRecovering} is true for the first answer about a recovered job. */
+    void onStagingVerified(StorageResult result, boolean isRecovering);
+  }
+
+  private static final long RETRY_DELAY_MILLIS = 1_000;
+
+  private final JobLedger ledger;
+  private final StorageSequence storage;
+  private final LogicalClock clock;
+  private final Listener listener;
+  private boolean isVerifying;
+  private boolean mayHaveCommitted;
+  private @Nullable String outage;
+
+  StagingVerifier(
+      JobLedger ledger, StorageSequence storage, LogicalClock clock, Listener listener) {
+    this.ledger = ledger;
+    this.storage = storage;
+    this.clock = clock;
+    this.listener = listener;
+  }
+
+  void markRecovered() {
+    mayHaveCommitted = !ledger.isCommitDecided();
+  }
+
+  /** Returns whether storage has yet to show that a recovered job has not committed. */
+  boolean mayHaveCommitted() {
+    return mayHaveCommitted;
+  }
+
+  /** Returns the storage error for which the query is being repeated. */
+  @Nullable String getOutage() {
+    return outage;
+  }
+
+  /** Starts a query, unless one is in progress. */
+  void verifyStaging() {
+    if (!isVerifying) {
+      isVerifying = true;
+      runQuery();
+    }
+  }
+
+  private void runQuery() {
+    storage.runQuery(
+        new StorageOperation.VerifyStaging(
+            ledger.getKey(), ledger.getPlan(), ledger.getOutputIdentity()),
+        this::onResult);
+  }
+
+  private void onResult(StorageResult result) {
+    if (mayHaveCommitted && result instanceof StorageResult.Unavailable(String message)) {
+      outage = message;
+      clock.scheduleTimer(RETRY_DELAY_MILLIS, this::runQuery);
+      return;
+    }
+    boolean isRecovering = mayHaveCommitted;
+    mayHaveCommitted = false;
+    isVerifying = false;
+    outage = null;
+    listener.onStagingVerified(result, isRecovering);
+  }
+}
