@@ -42,7 +42,7 @@ class LineScannerTest {
         content.append(line);
         offset += line.getBytes(UTF_8).length;
       }
-      byte[] bytes = content.repeat("\n\t,\"é", random.nextInt(11, 20)).toString().getBytes(UTF_8);
+      byte[] bytes = content.repeat("\n\t,\"é", random.nextInt(20)).toString().getBytes(UTF_8);
       chunks.add(
           new InputChunk(
               bytes,
