@@ -380,6 +380,63 @@ The check's own errors and limits:
 - Its first HDFS runs looked for block files in a wrong directory, so they checked no replica. The first replacement loop reused a reader's output path and
   expected a wrong version of a pipeline's first stage, and is not counted. Nor is a first upgrade whose held jobs took all slots.
 
+## Ninth pass: network and disk faults, commits a377bf8 to 4ef758a
+
+The eighth pass's clients, options and checks, on a new cluster. Each host is a network namespace with a worker and a DataNode, and each disk is
+ext4 on a loop device. Half of the workers have two disks. The cluster uses TLS and two isolated users. On HDFS an encryption zone for the input, the
+output or both is a further option, which gives 478 pairs, and the stored bytes of such an output must differ from its content. `dfs.datanode.synconclose`
+is off, so only Millrace's own syncs protect its output. At the end the workers' disks are erased, HDFS loses power, and every output is read again.
+
+| Schedule | Faults, of 1 to 14 s. Most wait up to 6 s for a commit, a growing replica or a half-finished partition group |
+|---|---|
+| Network | Packets dropped in one or both directions, between a host and all others, the coordinators, the workers, one peer, the NameNode or the client; links of 0.3 to 20 Mbit/s |
+| Disks and restarts | A worker's or DataNode's disk full, frozen, limited to 1 MiB/s or returning EIO; the NameNode's frozen. Kills of each role. Power losses, which drop unsynced writes, of a host, all DataNodes, the NameNode or everything |
+| Processes and files | Pauses; killed executors; workers' files, and one DataNode's block and checksum files, flipped, truncated or deleted |
+
+| Commit | Storage, seed | Option pairs | Commands | Faults | Outputs compared | Violations |
+|---|---|---|---|---|---|---|
+| a377bf8 | `file:`, 1 | 362 of 362 | 143 | 65 | 75 | 0 |
+| a377bf8 | HDFS, 2 | 376 of 478 | 55 | 41 | 27 | 1 (finding 24) |
+| e2402c0 | HDFS, 3 | 442 of 478 | 85 | 54 | 45 | 3 (see below) |
+| 4ef758a | `file:`, 11 | 362 of 362 | 171 | 62 | 80 | 0 |
+| 4ef758a | HDFS, 11 | 376 of 478 | 66 | 62 | 33 | 3 (see below) |
+
+In each run with three violations, one job failed and one output differed in one byte, which two checks reported. The failure at 4ef758a is finding 24, by the
+record of damaged files. The one at e2402c0 has that finding's symptom, but was not traced to a block. The check read both outputs with Hadoop's client while a
+DataNode served a changed replica without checksums. It now selects another replica.
+
+At 4ef758a, 62 of the 63 known cases pass. The case that kills a sequential overwrite ends without a verdict: it takes an existing output for a missed signal, also if the watchdog has restored it.
+
+| Path | Times taken at 4ef758a |
+|---|---|
+| Half-finished groups; those whose rest was divided | 179; 19 |
+| Input; output in an encryption zone | 15; 16 |
+| Overwrites; backfills; repeated IDs | 20; 12; 35 |
+| Parquet with declared aggregates | 6 |
+| A job of another program and user joined a scan | 2 |
+| Faults of a DataNode with a growing replica; of the NameNode or everything during a commit | 5; 4 |
+| Inline batches in the log at the end | 55 |
+| The other user's input refused | 22 |
+
+A differential check generates a schema of up to 70 columns, a job and its input from each seed, and compares the rows with plain Python. The jobs declare
+aggregates, keep the order of values or only map; some retain their input records, emit twice or throw after they emit. pyarrow, DuckDB and Polars write the Parquet
+files with random encodings, codecs and page sizes. The others are TSV, CSV and JSON lines, also with bad records. It found no difference in 173 jobs at a377bf8, 896 at e2402c0 and 260 at 4ef758a, with 24 million rows in all.
+
+| Changed test | Verdict |
+|---|---|
+| `validRecordIsARecordWhateverItResembles` | Looser. Below the header `query,country`, the rows `QUERY,COUNTRY` and `"country",query` were records, and now fail the job with a message that names `--repeated-header`. The design allows that only for a line that equals the header |
+| `TextFormatsTest`, `RoundTripTest`, `LineScannerTest`, `SplitReaderTest`, `CompressedInputTest` | As strict |
+| `AggregateModelTest` | Stricter: segments arrive in reverse order and twice, and memory and totals are checked |
+| `ScenarioIT`, the worker with 40 maps | Restored to the default `--verify`, with the same assertions |
+| The three tests that [the design review](design-review.md) found looser: a slow disk, a first run's estimates, the sample's delay | Still looser, as it describes. They bound times and estimates, not results |
+
+The check's own errors and limits:
+
+- It ran on one loaded machine. It has no Kerberos, KMS server, NameNode failover, random packet loss, streaming job under faults, or upgrade. No fault lasts as long as the 60 s timeouts.
+- The first HDFS run is not counted. One of its schedules stopped on a driver error. It also took a reduce for committed that a leader without storage had only shown, and
+  required every replica to be whole after a power loss, where two are promised. A success now counts once the same leader has logged a later request.
+- A pair counts when a case has it; a fault need not have hit that case. Groups are inferred from consecutive partitions on one worker, since the API does not show them.
+
 ## Findings
 
 Of 1 to 7, all but 5 and 6 came from the scenarios, and each fix was checked again at c8b926b. 8 and 9 needed a real power loss.
@@ -410,5 +467,6 @@ Of 1 to 7, all but 5 and 6 came from the scenarios, and each fix was checked aga
 | 21 | A repeated job ID exits with 0 after an edit of the output that keeps its length | Narrowed in 82ab006 to edits within 5 s of the commit. That remains, and is documented; `millrace verify` finds it |
 | 22 | Beside a job of two slots with `--verify all`, a job of three slots had its groups assigned and preempted at once: 3,306 preemptions for 148 tasks. Its output was not affected | Fixed in 1ffef28: 29 preemptions |
 | 23 | After a worker had replaced a damaged jar, executors that had been idle still loaded classes from the old file. Truncation spent an attempt, and one changed byte in an uncompressed jar committed 9111 for 1111, also in 0.2.0 | Fixed in 5dcb881; both reproductions pass at 16e7f31 |
+| 24 | A DataNode serves a replica without checksums if its `.meta` file is missing or names the checksum type NULL, and tasks accept it. With one changed byte in that replica, a job committed 9111 for 1111 beside an intact replica. Hadoop's own client reads it too | Fixed in 9857dfa, with tests of its own. This check has not run on that commit |
 
 The fixes of 1 and 7 covered only some types. [Fresh static state for each task](state-between-tasks.md) later replaced both.
