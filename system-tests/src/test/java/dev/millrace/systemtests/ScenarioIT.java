@@ -239,6 +239,8 @@ class ScenarioIT extends OwnClusterTestBase {
         cluster.getWorkers().stream().filter(worker -> !worker.equals(target)).toList()) {
       other.kill();
     }
+    // The sampled map runs twice. The nondeterministic kind runs with --verify off.
+    int attemptCount = FINISHED_MAP_COUNT + (kind == JobKind.STAMP_ATTEMPT ? 0 : 1);
     AtomicInteger endedMapCount = new AtomicInteger();
     Gate<Execution> fortiethMap =
         workload
@@ -247,11 +249,8 @@ class ScenarioIT extends OwnClusterTestBase {
                 1,
                 task ->
                     task.isAt(Point.MAP_END)
-                        && endedMapCount.incrementAndGet() == FINISHED_MAP_COUNT);
-    // A sample would be a 41st map. The nondeterministic kind always runs without one.
-    List<String> verifyOptions =
-        kind == JobKind.STAMP_ATTEMPT ? List.of() : List.of("--verify", "off");
-    JobRun run = startJob(kind, FINISHED_MAP_COUNT, 6, "--backups", "off", verifyOptions);
+                        && endedMapCount.incrementAndGet() == attemptCount);
+    JobRun run = startJob(kind, FINISHED_MAP_COUNT, 6, "--backups", "off");
     fortiethMap.awaitFirstArrival();
     cluster.startStoppedNodes();
     fortiethMap.open();
@@ -264,7 +263,7 @@ class ScenarioIT extends OwnClusterTestBase {
                             attempt.workerId().equals(target.getId())
                                 && attempt.state() != AttemptState.RUNNING)
                     .count()
-                >= FINISHED_MAP_COUNT);
+                >= attemptCount);
     return run;
   }
 
