@@ -63,6 +63,22 @@ class EndEstimateTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"slow warm-up", "short maps"})
+  void everyEstimateOfAFirstRunIsCloseToItsEnd(String shape) {
+    List<JobSummary> samples = sampleUntilEnd(createJob("job", shape));
+
+    JobSummary ended = samples.removeLast();
+    assertThat(samples)
+        .filteredOn(sample -> sample.estimatedEndEpochMillis() != null)
+        .isNotEmpty()
+        .allSatisfy(
+            sample ->
+                assertThat(sample.estimatedEndEpochMillis())
+                    .isCloseTo(
+                        ended.endEpochMillis(), within(computeToleranceMillis(sample, ended))));
+  }
+
   @Test
   void anEarlierRunSurvivesAFailoverAndIsScaledByInputSize() {
     ModelJob earlier = new ModelJob("earlier", 120, 12);

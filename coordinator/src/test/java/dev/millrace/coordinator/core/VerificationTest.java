@@ -82,6 +82,20 @@ class VerificationTest {
         .startsWith("Reduce 0 is nondeterministic");
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 1", "7, 8", "796, 8"})
+  void theSampleDelaysNothingWithSmallPartitions(int mapCount, int reducerCount) {
+    cluster.addWorkers(2, 4);
+    ModelJob unverified = new ModelJob("unverified", mapCount, reducerCount);
+    long unverifiedMillis = cluster.runJob(unverified).summary().elapsedMillis();
+
+    JobStatus status = cluster.runJob(createJob(mapCount, reducerCount, VerifyMode.VERIFY_SAMPLE));
+
+    assertThat(status.summary().elapsedMillis()).isLessThanOrEqualTo(unverifiedMillis * 102 / 100);
+    assertThat(status.attempts().verifications()).isLessThanOrEqualTo(2L + mapCount / 100);
+    assertThat(status.attempts().backups()).isZero();
+  }
+
   /** Small tasks in an idle slot, full waves of large tasks, and a long stage. */
   @ParameterizedTest
   @CsvSource({
