@@ -99,7 +99,9 @@ class ScenarioIT extends OwnClusterTestBase {
         workload
             .getTaskGates()
             .holdAll(task -> task.isAt(Point.REDUCE_START) && task.taskIndex() >= 20);
-    JobRun run = startJob(kind, 300, 128);
+    // A worker abandons a merge once half of the partitions have its inputs. Four slots fetch at
+    // most 256 partitions before the gate opens, so even a slow merge completes.
+    JobRun run = startJob(kind, 300, 520);
     laterReducers.awaitArrivals(2);
     Polling.waitUntil(
         "the worker has merged outputs",
