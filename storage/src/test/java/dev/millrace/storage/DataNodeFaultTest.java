@@ -153,6 +153,13 @@ class DataNodeFaultTest {
       assertThat(Arrays.mismatch(readInput(client, input), CONTENT)).isNegative();
     }
     assertStoresReplicas(3);
+    // This client has the default checksum settings.
+    InputFile input = InputManifest.pinInputs(storage, List.of(file)).files().getFirst();
+    if (type.equals("NULL")) {
+      assertThatThrownBy(() -> readInput(input)).hasMessageContaining("has no checksums");
+    } else {
+      assertThat(Arrays.mismatch(readInput(input), CONTENT)).isNegative();
+    }
   }
 
   /** How a replica loses its checksums. */

@@ -250,8 +250,7 @@ class ScenarioIT extends OwnClusterTestBase {
             .holdFirst(
                 1,
                 task ->
-                    task.isAt(Point.MAP_END)
-                        && endedMapCount.incrementAndGet() == attemptCount);
+                    task.isAt(Point.MAP_END) && endedMapCount.incrementAndGet() == attemptCount);
     JobRun run = startJob(kind, FINISHED_MAP_COUNT, 6, "--backups", "off");
     fortiethMap.awaitFirstArrival();
     cluster.startStoppedNodes();
