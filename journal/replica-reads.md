@@ -86,4 +86,5 @@ Such a replica now counts as corrupt. Hadoop's own stream, which serves as the l
 | Give the stream a reader that fails its checksum | Rejected: Hadoop reports every such block of an erasure-coded file, so a file that was written without checksums would be marked corrupt |
 | **Override `getBlockReader` of both streams** | Chosen. A rejected replica looks like an unreachable one, so Hadoop uses another, or parity. We had believed that the streams cannot be subclassed; it takes one class in Hadoop's package |
 
+A DataNode refuses a replica whose `.meta` file is empty or has an invalid header. That looked like an outage, so a job waited without end if it hit every replica; the refusal's text now marks it as corruption.
 The NameNode does not record a file's checksum type, so a file that was written without checksums needs the same setting in its readers.

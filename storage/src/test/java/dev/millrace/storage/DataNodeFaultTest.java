@@ -182,9 +182,8 @@ class DataNodeFaultTest {
     }
   }
 
-  /** A DataNode itself refuses a replica with an empty checksum file, as if it were unavailable. */
   @ParameterizedTest
-  @EnumSource(names = {"DELETED_FILE", "NULL_TYPE"})
+  @EnumSource
   void failsPermanentlyIfNoReplicaHasChecksums(ChecksumLoss loss) throws Exception {
     InputFile input = writeFileWithoutChecksums(3, loss);
     assertThatThrownBy(() -> readInput(input))

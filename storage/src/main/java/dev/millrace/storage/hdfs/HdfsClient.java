@@ -29,6 +29,7 @@ import org.apache.hadoop.hdfs.DFSUtilClient;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.ReplicaCheckingStreams;
 import org.apache.hadoop.hdfs.ReplicaCheckingStreams.ReplicaCheck;
+import org.apache.hadoop.hdfs.ReplicaCheckingStreams.ReplicaOpener;
 import org.apache.hadoop.hdfs.client.impl.BlockReaderFactory;
 import org.apache.hadoop.hdfs.net.Peer;
 import org.apache.hadoop.hdfs.protocol.BlockLocalPathInfo;
@@ -43,6 +44,7 @@ import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
 import org.apache.hadoop.hdfs.protocol.datatransfer.InvalidEncryptionKeyException;
 import org.apache.hadoop.hdfs.security.token.block.BlockTokenIdentifier;
+import org.apache.hadoop.hdfs.server.datanode.CorruptMetaHeaderException;
 import org.apache.hadoop.io.EnumSetWritable;
 import org.apache.hadoop.ipc.RPC;
 import org.apache.hadoop.ipc.RemoteException;
@@ -121,20 +123,29 @@ final class HdfsClient implements AutoCloseable {
     return ReplicaCheckingStreams.openStream(client, path, blocks, check);
   }
 
-  /** Closes {@code reader} and throws if its replica should have checksums, but has none. */
-  void checkHasChecksums(BlockReader reader, DatanodeInfo node, StorageType storageType)
+  /** Throws a {@link ChecksumException} if the replica should have checksums, but has none. */
+  BlockReader openCheckedReader(ReplicaOpener opener, DatanodeInfo node, StorageType storageType)
       throws IOException {
+    String replica = "the replica on " + node.getXferAddr();
+    BlockReader reader;
+    try {
+      reader = opener.openReader();
+    } catch (IOException e) {
+      // The protocol has no status for this refusal, only the text of the DataNode's exception.
+      throw String.valueOf(e.getMessage()).contains(CorruptMetaHeaderException.class.getName())
+          ? new ChecksumException(
+              replica + " has no checksums, because its .meta file is damaged", 0)
+          : e;
+    }
     DataChecksum checksum = reader.getDataChecksum();
     if ((checksum == null || checksum.getChecksumSize() == 0)
         && requiresChecksums()
         && !storageType.isTransient()) {
       reader.close();
       throw new ChecksumException(
-          "the replica on "
-              + node.getXferAddr()
-              + " has no checksums, but dfs.checksum.type is not NULL",
-          0);
+          replica + " has no checksums, but dfs.checksum.type is not NULL", 0);
     }
+    return reader;
   }
 
   /**
@@ -201,7 +212,7 @@ final class HdfsClient implements AutoCloseable {
   /** Opens {@code range}, relative to the block's start, on one DataNode. It verifies checksums. */
   BlockReader openReplica(LocatedBlock block, DatanodeInfoWithStorage node, FileRange range)
       throws IOException {
-    BlockReader reader =
+    BlockReaderFactory factory =
         new BlockReaderFactory(client.getConf())
             .setConfiguration(configuration)
             .setUserGroupInformation(user)
@@ -218,10 +229,8 @@ final class HdfsClient implements AutoCloseable {
             .setStartOffset(range.offset())
             .setLength(range.length())
             .setVerifyChecksum(true)
-            .setAllowShortCircuitLocalReads(!opensBlockFilesByPath())
-            .build();
-    checkHasChecksums(reader, node, node.getStorageType());
-    return reader;
+            .setAllowShortCircuitLocalReads(!opensBlockFilesByPath());
+    return openCheckedReader(factory::build, node, node.getStorageType());
   }
 
   void reportCorruptReplica(ExtendedBlock block, DatanodeInfo node) throws IOException {

@@ -17,6 +17,7 @@ import org.apache.hadoop.fs.FileEncryptionInfo;
 import org.apache.hadoop.fs.StorageType;
 import org.apache.hadoop.hdfs.BlockReader;
 import org.apache.hadoop.hdfs.DFSInputStream;
+import org.apache.hadoop.hdfs.ReplicaCheckingStreams.ReplicaOpener;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.ErasureCodingPolicy;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
@@ -42,7 +43,7 @@ final class HdfsInput extends BulkInputStream {
     this.path = path;
     LocatedBlocks blocks = client.locateFirstBlocks(path.path());
     erasureCoding = blocks.getErasureCodingPolicy();
-    stream = client.openStream(path.path(), blocks, this::checkReplica);
+    stream = client.openStream(path.path(), blocks, this::openCheckedReader);
     stream.seek(Math.min(offset, stream.getFileLength()));
   }
 
@@ -85,11 +86,11 @@ final class HdfsInput extends BulkInputStream {
     }
   }
 
-  private void checkReplica(
-      BlockReader reader, LocatedBlock block, DatanodeInfo node, StorageType storageType)
+  private BlockReader openCheckedReader(
+      ReplicaOpener opener, LocatedBlock block, DatanodeInfo node, StorageType storageType)
       throws IOException {
     try {
-      client.checkHasChecksums(reader, node, storageType);
+      return client.openCheckedReader(opener, node, storageType);
     } catch (ChecksumException e) {
       // The blocks of an erasure-coded group all have the group's offset.
       Set<DatanodeInfo> rejectedNodes =

@@ -15,12 +15,18 @@ import org.jspecify.annotations.NullMarked;
  */
 @NullMarked
 public final class ReplicaCheckingStreams {
-  /** Runs before any byte of a replica, or of one block of an erasure-coded group, is read. */
+  /** Connects to one replica, or to one block of an erasure-coded group. */
+  @FunctionalInterface
+  public interface ReplicaOpener {
+    BlockReader openReader() throws IOException;
+  }
+
+  /** Surrounds each call of a {@link ReplicaOpener}. */
   @FunctionalInterface
   public interface ReplicaCheck {
-    /** Closes {@code reader} and throws to make the stream use another replica, or parity. */
-    void checkReplica(
-        BlockReader reader, LocatedBlock block, DatanodeInfo node, StorageType storageType)
+    /** Throws to make the stream use another replica, or parity. */
+    BlockReader openCheckedReader(
+        ReplicaOpener opener, LocatedBlock block, DatanodeInfo node, StorageType storageType)
         throws IOException;
   }
 
@@ -41,10 +47,11 @@ public final class ReplicaCheckingStreams {
             StorageType storageType,
             DatanodeInfo node)
             throws IOException {
-          BlockReader reader =
-              super.getBlockReader(block, offset, length, address, storageType, node);
-          check.checkReplica(reader, block, node, storageType);
-          return reader;
+          return check.openCheckedReader(
+              () -> super.getBlockReader(block, offset, length, address, storageType, node),
+              block,
+              node,
+              storageType);
         }
       };
     }
@@ -58,10 +65,11 @@ public final class ReplicaCheckingStreams {
           StorageType storageType,
           DatanodeInfo node)
           throws IOException {
-        BlockReader reader =
-            super.getBlockReader(block, offset, length, address, storageType, node);
-        check.checkReplica(reader, block, node, storageType);
-        return reader;
+        return check.openCheckedReader(
+            () -> super.getBlockReader(block, offset, length, address, storageType, node),
+            block,
+            node,
+            storageType);
       }
     };
   }
