@@ -41,3 +41,16 @@ depend on processes, sockets or timing also have one on real processes (the `*IT
 | 33 | A pipe's failure is ignored | `CommandRunnerTest.nonZeroExitAfterHalfTheOutputFails`, `CommandRunnerTest.inputFailureIsNotAnEndOfInput` |
 | 34 | Pipes hang | `CommandRunnerTest.drainsAFloodOnStderrWhileBothOtherPipesAreFull`, `CommandRunnerTest.grandchildThatHoldsStdoutFailsTheTaskAndIsKilled` |
 | 35 | Jobs leak threads | `ExecutorIsolationTest.replacesAnExecutorInWhichAJobLeftAThread`, `ExecutorIsolationTest.threadsOfThreeHundredLeakingJobsDoNotAccumulate`; `bench/run soak --jobs 300 --leak-threads` |
+
+## No executor can start
+
+A trailing space in `worker.executor-options` became an empty argument, which the JVM took for its main class. The job counted that as a worker fault, and would have failed only after 30 minutes.
+
+| Evidence that the cause is permanent | Verdict |
+|---|---|
+| A trial JVM when the worker starts | Rejected: an option may record a cache or open a debugger's port |
+| The JVM's message | Rejected: an invalid option and a lack of memory share some messages |
+| Ten failures in a row in one slot | Rejected: a machine that is short of memory for 10 s would fail a job, against P5 |
+| **The worker has never started an executor, and the JVM has exited with code 1 in ten different seconds** | Chosen. The job excludes that worker, as one that lacks its paths |
+
+Options that conflict only with one job's `--task-memory` still take the 30 minutes, with the JVM's message in the status.

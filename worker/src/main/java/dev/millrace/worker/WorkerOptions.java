@@ -57,7 +57,8 @@ public record WorkerOptions(
         config.find(ConfigKeys.WORKER_ADVERTISED_PORT).orElse(0),
         config
             .find(ConfigKeys.WORKER_EXECUTOR_OPTIONS)
-            .map(text -> List.of(text.split("\\s+", -1)))
+            .filter(text -> !text.isBlank())
+            .map(text -> List.of(text.strip().split("\\s+", -1)))
             .orElse(List.of()),
         config.find(ConfigKeys.WORKER_WARM_UP),
         config.get(ConfigKeys.ISOLATE_USERS),

@@ -89,6 +89,7 @@ class RetryTest {
         "STORAGE_UNAVAILABLE",
         "WORKER_FAULT",
         "PATH_NOT_SHARED",
+        "NO_EXECUTOR",
         "INPUT_CHANGED"
       })
   void oneBrokenWorkerDoesNotFailTheJob(FailureCause cause) {

@@ -57,6 +57,29 @@ class LocalClusterIT {
   }
 
   @Test
+  void failsAJobIfNoWorkerCanStartAnExecutor() throws Exception {
+    CommandResult result = runWithExecutorOptions("-XX:+NoSuchOption");
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.stderr())
+        .contains("No worker can run the job", "worker.executor-options", "NoSuchOption");
+  }
+
+  @Test
+  void ignoresSpacesAroundExecutorOptions() throws Exception {
+    runWithExecutorOptions(" -Dfirst=1  -Dsecond=2 ").requireSuccess();
+  }
+
+  private CommandResult runWithExecutorOptions(String options) throws Exception {
+    try (var cluster = new StartedCluster(directory.resolve("cluster"))) {
+      cluster.startNodes("--workers", 2, "--set", "worker.executor-options=" + options);
+      Path input = Files.writeString(directory.resolve("input"), "a\n");
+      return cluster.runCommand(
+          "run", "--mapper", "cat", "--input", input, "--output", directory.resolve("output"));
+    }
+  }
+
+  @Test
   void refusesAnInvalidOutputPathWhateverTheUsersLanguage() throws Exception {
     Path file = Files.writeString(directory.resolve("file"), "a\n");
     ProcessBuilder builder =

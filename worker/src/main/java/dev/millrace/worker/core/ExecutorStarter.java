@@ -47,4 +47,9 @@ public interface ExecutorStarter {
   }
 
   Handle startExecutor(long heapBytes, Listener listener);
+
+  /** Returns whether no executor has ever started, and enough have failed that none will. */
+  default boolean isPermanentlyFailing() {
+    return false;
+  }
 }

@@ -63,6 +63,17 @@ public final class Failures {
         : create(failure.getCause(), failure.getMessage() + ". " + description);
   }
 
+  /** The message is one line, because a job's status shows no more. */
+  static AttemptFailure describeFailedStart(int exitCode, String output, boolean isPermanent) {
+    return create(
+        isPermanent ? FailureCause.NO_EXECUTOR : FailureCause.WORKER_FAULT,
+        "cannot start an executor (exit code %d)%s: %s"
+            .formatted(
+                exitCode,
+                isPermanent ? ", and none has ever started; check worker.executor-options" : "",
+                output.strip().replaceAll("\\s*\\R\\s*", " ")));
+  }
+
   /** Explains an exit, during an attempt, that the worker did not cause. */
   static AttemptFailure describeExit(int exitCode, String output, long taskMemoryBytes) {
     Matcher outOfMemory = OUT_OF_MEMORY.matcher(output);

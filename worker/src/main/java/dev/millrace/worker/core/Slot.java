@@ -389,8 +389,8 @@ final class Slot implements ExecutorStarter.Listener {
                 Objects.requireNonNullElseGet(
                     cause.pendingFailure, () -> Failures.describeExit(exitCode, output, heapBytes)),
                 cause.progress.getDataDescription())
-            : Failures.create(
-                FailureCause.WORKER_FAULT, "cannot start an executor: " + output.strip());
+            : Failures.describeFailedStart(
+                exitCode, output, environment.executors().isPermanentlyFailing());
     boolean isRepeated =
         (isCausedByGroup(current, failure)
                 || (failure.getCause() == FailureCause.MEMORY_LIMIT && hasRunOtherJobs))

@@ -14,6 +14,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.StandardCopyOption;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,9 +26,21 @@ import org.slf4j.LoggerFactory;
 final class ExecutorDriver implements ExecutorStarter {
   private static final Logger LOG = LoggerFactory.getLogger(ExecutorDriver.class);
 
+  /** The exit code of a JVM that cannot initialize, for example because of an invalid option. */
+  private static final int FAILED_START_EXIT_CODE = 1;
+
+  /** A slot tries about once a second, and a damaged start-up cache fails only its first try. */
+  private static final int MAX_FAILED_START_SECONDS = 10;
+
   private final EventDispatcher events;
   private final ExecutorLauncher launcher;
   private final DataDirectories disks;
+  private volatile boolean hasStartedExecutor;
+
+  /**
+   * The distinct seconds in which a start has failed, which a pause of the worker does not add to.
+   */
+  private final Set<Long> failedStartSeconds = ConcurrentHashMap.newKeySet();
 
   ExecutorDriver(EventDispatcher events, ExecutorLauncher launcher, DataDirectories disks) {
     this.events = events;
@@ -43,6 +58,7 @@ final class ExecutorDriver implements ExecutorStarter {
 
           @Override
           public void onReport(ExecutorReport report) {
+            hasStartedExecutor = true;
             if (!report.getReplacementReason().isEmpty()) {
               LOG.info("Replacing an executor: {}", report.getReplacementReason());
             }
@@ -64,6 +80,10 @@ final class ExecutorDriver implements ExecutorStarter {
           @Override
           public void onExit(int exitCode) {
             hasExited = true;
+            if (exitCode == FAILED_START_EXIT_CODE
+                && failedStartSeconds.size() < MAX_FAILED_START_SECONDS) {
+              failedStartSeconds.add(TimeUnit.NANOSECONDS.toSeconds(System.nanoTime()));
+            }
             if (events.callEvent(listener::isRunningAttempt)) {
               disks.refreshHealth();
             }
@@ -76,6 +96,11 @@ final class ExecutorDriver implements ExecutorStarter {
           }
         });
     return process;
+  }
+
+  @Override
+  public boolean isPermanentlyFailing() {
+    return !hasStartedExecutor && failedStartSeconds.size() >= MAX_FAILED_START_SECONDS;
   }
 
   /** Returns {@code report}, or a failure if its output file cannot be moved. */

@@ -21,7 +21,7 @@ public final class JobWorker {
 
   private long backoffUntilMillis;
 
-  /** The worker does not share the job's paths. */
+  /** The worker does not share the job's paths, or cannot start any executor. */
   private boolean isExcluded;
 
   JobWorker(Job job, Worker worker) {

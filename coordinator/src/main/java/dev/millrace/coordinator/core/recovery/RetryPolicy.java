@@ -135,12 +135,16 @@ public final class RetryPolicy {
         cluster.reportFault(attempt.getWorker(), Worker.Fault.LOCAL_FAILURE);
         countWorkerFault(attempt, message);
       }
+      case NO_EXECUTOR -> {
+        job.recordInfrastructureFailure(failure);
+        excludeWorker(attempt, message);
+      }
       case CANCELLED -> {} // The worker is shutting down.
       case GROUP_ABORTED -> {}
     }
   }
 
-  /** Fails a job whose paths no connected worker has shared for some time. */
+  /** Fails a job that has excluded every connected worker for some time. */
   public void checkPathsShared(Job job) {
     JobFailures failures = failuresByJob.get(job);
     if (failures == null) {
