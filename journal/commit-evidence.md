@@ -36,6 +36,9 @@ Reading the code showed a worse case. If the copy predates the decision and the 
 staging directory, and any failure of the resumed job deleted it. Recovery now looks for a started commit, logs the decision, and takes the
 ordinary path of publishing or restoring. It logs first because a deposed leader sees the same thing during its successor's commit.
 
+A real coordinator was killed as soon as the output path was empty, and restarted on a copy of the log from the map or the reduce stage. Three kills left the old output in `swap/` and two in
+`sealed/`; it was back at its path each time. The sixth came after the publication, and the job was found committed. The failure wrongly said that files had been changed, and now names the restored log.
+
 A cancellation, full storage and an internal error at first bypassed that check while storage was unreachable, so a committed job could end as cancelled. All failures now wait for it in one place.
 Ending such a job as `UNKNOWN` at once was rejected: its staging directory would be deleted when storage returns, possibly with the replaced output. The price is that a recovered job
 whose storage never answers again stays active, as a decided one does.

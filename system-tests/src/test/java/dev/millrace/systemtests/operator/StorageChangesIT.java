@@ -14,6 +14,8 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes or fills the storage that the coordinator relies on. */
 class StorageChangesIT {
@@ -48,6 +50,44 @@ class StorageChangesIT {
       var result = cluster.runCommand("wait", "job");
       assertThat(result.exitCode()).isEqualTo(3);
       assertThat(result.stderr()).contains("unknown outcome");
+    }
+  }
+
+  /** Moves the directories of a committed job back to where a crash inside the swap leaves them. */
+  @ParameterizedTest
+  @ValueSource(strings = {"swap", "sealed"})
+  void undoesASwapThatARestoredLogDoesNotHave(String swapName) throws Exception {
+    var job = new GatedJob(directory, "job");
+    Path output = Files.createDirectories(job.getOutputDirectory());
+    Files.writeString(output.resolve("part-00000"), "old\t1\n");
+    try (var cluster = new StartedCluster(directory.resolve("cluster"))) {
+      cluster.startNodes("--workers", 1);
+      cluster.runCommand(job.createArguments(), "--overwrite", "--detach").requireSuccess();
+      job.waitUntilStarted();
+      Path state = cluster.directory().resolve("state");
+      FileTrees.copyFiles(state, directory.resolve("backup"));
+      FileTrees.copyFiles(output, directory.resolve("old"));
+      Path round;
+      try (var paths = Files.find(output.getParent(), 4, (path, _) -> path.endsWith("swap"))) {
+        round = paths.findAny().orElseThrow().getParent();
+      }
+      job.openGate();
+      cluster.runCommand("wait", "job").requireSuccess();
+      cluster.runClusterCommand("stop");
+      Files.createDirectories(round.getParent().resolveSibling("attempts"));
+      Path swap = Files.createDirectories(round.resolve(swapName));
+      Files.move(output, round.resolve("output"));
+      Files.move(directory.resolve("old"), swap.resolve("old"));
+      FileTrees.deleteContents(state);
+      FileTrees.copyFiles(directory.resolve("backup"), state);
+
+      cluster.startNodes();
+      CommandResult result = cluster.runCommand("wait", "job");
+
+      assertThat(result.exitCode()).isEqualTo(1);
+      assertThat(result.stderr()).contains("has been undone");
+      assertThat(SharedCluster.readRows(output)).containsExactly("old\t1");
+      assertThat(output.getParent().toFile().list()).containsExactly("output");
     }
   }
 

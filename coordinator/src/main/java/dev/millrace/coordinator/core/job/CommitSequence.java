@@ -46,6 +46,8 @@ final class CommitSequence {
   private static final long TOMBSTONE_RETRY_DELAY_MILLIS = 5_000;
   private static final String STALE_LOG_WARNING =
       "The job's output was found committed or committing, but the log is older than that commit, so its totals, counters and report may lack tasks.";
+  private static final String STALE_LOG_FAILURE =
+      "The job's commit was interrupted, and has been undone, because the restored log lacks the results to verify it; submit the job again";
 
   private final JobLedger ledger;
   private final StorageSequence storage;
@@ -53,6 +55,7 @@ final class CommitSequence {
   private final LogicalClock clock;
   private final Listener listener;
   private final boolean wasDecidedByPredecessor;
+  private boolean isUnlogged;
   private boolean isAborting;
   private boolean isCancelled;
   private @Nullable String tombstoneFailure;
@@ -137,7 +140,10 @@ final class CommitSequence {
             ledger.getRequest().getUmask()),
         result -> {
           if (!tryEndAsCommitted(result)) {
-            tombstoneOutput("Cannot publish the output: " + describeFailure(result));
+            tombstoneOutput(
+                isUnlogged && !ledger.isComplete()
+                    ? STALE_LOG_FAILURE
+                    : "Cannot publish the output: " + describeFailure(result));
           }
         });
   }
@@ -178,6 +184,7 @@ final class CommitSequence {
    * its successor's commit.
    */
   private void resumeUnloggedCommit(int round) {
+    isUnlogged = true;
     warning = STALE_LOG_WARNING;
     outbox.appendRecord(
         LogRecord.newBuilder()
