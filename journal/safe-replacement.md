@@ -71,3 +71,16 @@ The coordinator has no row types, so it only refuses a submission whose output n
 
 A copy of the log that predates a later round lacks that round's identity, and the staging directory is gone after the commit. A marker in the output would break
 "part files and nothing else", and could not follow a moved output. Taking any directory at the path as the commit could report a false success. The job fails, and says that it may have committed.
+
+## What a replacement does not keep
+
+| | Why it is not carried over |
+|---|---|
+| Skipped records of earlier backfills | They describe rows that are being replaced, and the new job saves its own. Inside the new output they would break "part files and nothing else"; beside it they would lose the protection of its directories' modes |
+| HDFS quotas | They limit neither access nor durability. Only a superuser can set one, so most jobs could only be refused |
+| Storage policies | The new blocks are already placed by the parent's policy, and a copied policy would move none |
+
+## A killed sequential swap
+
+Five runs were killed while the output path was empty, and the watchdog had the old output back after 0.2 to 0.3 s. An outside check that looks only 2 s later cannot tell that from a signal that
+missed the swap. Leaving the old output in the hidden directory for longer would satisfy it, but readers would find no table meanwhile, so the watchdog stays.

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Backfills and the checks before a commit, on a cluster and in a sequential run. */
@@ -44,6 +45,19 @@ class CommitIT {
               output.write(row);
             }
           }
+        }
+        static class DamageResult extends Count {
+          public void setUp(JobContext context) throws Exception {
+            Path file;
+            try (var paths = Files.walk(Path.of("DIRECTORY"))) {
+              file = paths.filter(path -> path.toString().matches(".*/(stage-0|daily)/(.*/)?records/part-00000")).findAny().orElse(null);
+            }
+            if (file != null && context.getParameter("damage", "").equals("delete")) Files.deleteIfExists(file);
+            else if (file != null) Files.write(file, new byte[0]);
+          }
+        }
+        static class LookUp extends Count {
+          public void setUp(JobContext context) throws Exception { context.loadLookup("daily", Key.class, Long.class); }
         }
         static class Damage extends Tiers {
           public void setUp(JobContext context) throws Exception {
@@ -113,6 +127,25 @@ class CommitIT {
 
     assertThat(runJob(sequential, List.of(job), "d1\tUS\t1\n", "table").stderr())
         .contains("A file of stage daily was changed");
+    assertThat(directory.resolve("table")).doesNotExist();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"delete, false", "delete, true", "truncate, false", "truncate, true"})
+  void aPipelineFailsIfTheResultOfAFinishedStageIsLost(String damage, boolean isLookup)
+      throws IOException {
+    Path job =
+        writeJob(
+            "graph.addStage(\"damage\", DamageResult.class, graph.getInput()).publish();"
+                + (isLookup
+                    ? "graph.addStage(\"last\", LookUp.class, graph.getInput()).addLookup(daily).publish();"
+                    : TIERS));
+
+    CommandResult result =
+        runJob(false, List.of(job, "--param", "damage=" + damage), "d1\tUS\t1\n", "table");
+
+    assertThat(result.exitCode()).isEqualTo(1);
+    assertThat(result.stderr()).contains("/records");
     assertThat(directory.resolve("table")).doesNotExist();
   }
 
