@@ -5,10 +5,10 @@ import static java.util.stream.Collectors.groupingBy;
 
 import dev.millrace.systemtests.check.Checker;
 import dev.millrace.systemtests.check.Violation;
-import dev.millrace.systemtests.history.Event;
-import dev.millrace.systemtests.history.Event.FaultInjected;
 import dev.millrace.systemtests.history.History;
-import dev.millrace.systemtests.history.JobHistory;
+import dev.millrace.systemtests.history.HistoryEvent;
+import dev.millrace.systemtests.history.HistoryEvent.FaultInjected;
+import dev.millrace.systemtests.history.RecordedJob;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -27,20 +27,20 @@ final class Summary {
                 TreeMap::new,
                 groupingBy(FaultInjected::phase, TreeMap::new, counting())))
         .forEach((fault, countsByPhase) -> lines.add("%-36s%s".formatted(fault, countsByPhase)));
-    List<JobHistory> jobs = history.splitByJob();
+    List<RecordedJob> jobs = history.splitByJob();
     lines.add(
         "%d jobs: %d committed, %d failed or cancelled; %d faults"
             .formatted(
                 jobs.size(),
                 jobs.stream().filter(job -> job.findCommitIndex().isPresent()).count(),
-                jobs.stream().filter(JobHistory::isReportedFailed).count(),
+                jobs.stream().filter(RecordedJob::isReportedFailed).count(),
                 faults.size()));
     lines.add(
         "%d output reads, %d reports from user code, %d reduces seen committed in running jobs"
             .formatted(
-                history.listEvents(Event.OutputObserved.class).size(),
-                history.listEvents(Event.TaskExecuted.class).size(),
-                history.listEvents(Event.ReduceCommitted.class).size()));
+                history.listEvents(HistoryEvent.OutputObserved.class).size(),
+                history.listEvents(HistoryEvent.TaskExecuted.class).size(),
+                history.listEvents(HistoryEvent.ReduceCommitted.class).size()));
     for (Checker checker : Checker.listCheckers()) {
       boolean violated =
           violations.stream()

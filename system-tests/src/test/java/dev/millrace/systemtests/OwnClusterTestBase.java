@@ -9,7 +9,7 @@ import dev.millrace.systemtests.client.ClusterClient;
 import dev.millrace.systemtests.cluster.ClusterSpec;
 import dev.millrace.systemtests.cluster.TestCluster;
 import dev.millrace.systemtests.fault.FinalInspection;
-import dev.millrace.systemtests.history.Event;
+import dev.millrace.systemtests.history.HistoryEvent;
 import dev.millrace.systemtests.probe.Execution;
 import dev.millrace.systemtests.probe.Execution.Point;
 import dev.millrace.systemtests.support.FileTrees;
@@ -63,8 +63,8 @@ abstract class OwnClusterTestBase {
   }
 
   List<Execution> listExecutions(Point point) {
-    return workload.getHistory().listEvents(Event.TaskExecuted.class).stream()
-        .map(Event.TaskExecuted::execution)
+    return workload.getHistory().listEvents(HistoryEvent.TaskExecuted.class).stream()
+        .map(HistoryEvent.TaskExecuted::execution)
         .filter(execution -> execution.isAt(point))
         .toList();
   }

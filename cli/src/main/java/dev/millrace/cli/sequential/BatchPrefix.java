@@ -1,6 +1,6 @@
 package dev.millrace.cli.sequential;
 
-import dev.millrace.engine.table.Column;
+import dev.millrace.engine.table.BatchColumn;
 import dev.millrace.engine.table.RowBatch;
 
 /** The first {@code rowCount} rows of a batch. */
@@ -11,7 +11,7 @@ record BatchPrefix(RowBatch batch, int rowCount) implements RowBatch {
   }
 
   @Override
-  public Column getRecordColumn() {
+  public BatchColumn getRecordColumn() {
     return batch.getRecordColumn();
   }
 

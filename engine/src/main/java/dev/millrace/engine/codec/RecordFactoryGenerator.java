@@ -1,7 +1,8 @@
 package dev.millrace.engine.codec;
 
+import dev.millrace.api.Column;
 import dev.millrace.api.Text;
-import dev.millrace.engine.table.Column;
+import dev.millrace.engine.table.BatchColumn;
 import dev.millrace.engine.table.Field;
 import dev.millrace.engine.table.Field.Nullability;
 import dev.millrace.engine.table.RecordFactory;
@@ -92,9 +93,7 @@ public final class RecordFactoryGenerator extends ClassGenerator {
   }
 
   private static boolean mayBeAbsent(DataType type) {
-    return type.findAnnotation(dev.millrace.api.Column.class)
-        .filter(column -> column.mayBeAbsent())
-        .isPresent();
+    return type.findAnnotation(Column.class).filter(column -> column.mayBeAbsent()).isPresent();
   }
 
   public static RecordFactory generateFactory(DataType type) {
@@ -105,7 +104,7 @@ public final class RecordFactoryGenerator extends ClassGenerator {
   void addMethods(ClassBuilder builder) {
     builder.withMethodBody(
         "createObject",
-        describeMethod(Object.class, Column.class, int.class),
+        describeMethod(Object.class, BatchColumn.class, int.class),
         ClassFile.ACC_PUBLIC,
         code -> {
           readObject(code, rootType, COLUMN_SLOT);
@@ -150,7 +149,7 @@ public final class RecordFactoryGenerator extends ClassGenerator {
         RecordFactory.class,
         "findConstant",
         Object.class,
-        Column.class,
+        BatchColumn.class,
         int.class,
         Map.class);
   }
@@ -172,7 +171,7 @@ public final class RecordFactoryGenerator extends ClassGenerator {
         .invokevirtual(
             describeClass(RecordFactory.class),
             "createList",
-            describeMethod(List.class, Column.class, int.class));
+            describeMethod(List.class, BatchColumn.class, int.class));
   }
 
   private void readRecord(CodeBuilder code, DataType type, int slot) {
@@ -184,7 +183,9 @@ public final class RecordFactoryGenerator extends ClassGenerator {
       code.aload(slot)
           .loadConstant(index)
           .invokevirtual(
-              describeClass(Column.class), "getChild", describeMethod(Column.class, int.class))
+              describeClass(BatchColumn.class),
+              "getChild",
+              describeMethod(BatchColumn.class, int.class))
           .astore(childSlot);
       readObject(code, type.components().get(index), childSlot);
     }
@@ -195,6 +196,6 @@ public final class RecordFactoryGenerator extends ClassGenerator {
       CodeBuilder code, int slot, String name, Class<?> result) {
     return code.aload(slot)
         .iload(ROW_SLOT)
-        .invokevirtual(describeClass(Column.class), name, describeMethod(result, int.class));
+        .invokevirtual(describeClass(BatchColumn.class), name, describeMethod(result, int.class));
   }
 }

@@ -3,8 +3,8 @@ package dev.millrace.engine.format;
 import dev.millrace.engine.program.InputOption;
 import dev.millrace.engine.program.InputTally;
 import dev.millrace.engine.program.JobSettings;
-import dev.millrace.engine.table.Column;
-import dev.millrace.engine.table.Column.Presence;
+import dev.millrace.engine.table.BatchColumn;
+import dev.millrace.engine.table.BatchColumn.Presence;
 import dev.millrace.engine.table.Field;
 import dev.millrace.engine.table.RowBatch;
 import java.util.List;
@@ -18,7 +18,7 @@ final class ColumnEvidence {
   /** Tells apart the columns of a join's two inputs. */
   private final String nameSuffix;
 
-  private @Nullable Column records;
+  private @Nullable BatchColumn records;
 
   ColumnEvidence(List<Field> fields, JobSettings settings, InputTally tally) {
     this.fields = fields;
@@ -33,17 +33,17 @@ final class ColumnEvidence {
    */
   @SuppressWarnings("ReferenceEquality") // A reader keeps one column for all of its batches.
   void startBatch(@Nullable RowBatch batch) {
-    Column next = batch == null || batch.getRowCount() == 0 ? null : batch.getRecordColumn();
+    BatchColumn next = batch == null || batch.getRowCount() == 0 ? null : batch.getRecordColumn();
     if (records != null && records != next) {
       addMembers("", fields, records);
     }
     records = next;
   }
 
-  private void addMembers(String prefix, List<Field> members, Column parent) {
+  private void addMembers(String prefix, List<Field> members, BatchColumn parent) {
     for (int index = 0; index < members.size(); index++) {
       Field field = members.get(index);
-      Column column = parent.getChild(index);
+      BatchColumn column = parent.getChild(index);
       if (field.nullability() != Field.Nullability.MAY_BE_ABSENT
           && column.getPresence() != Presence.UNKNOWN) {
         tally.addColumn(
@@ -53,7 +53,7 @@ final class ColumnEvidence {
     }
   }
 
-  private void addDescendants(String prefix, Field field, Column column) {
+  private void addDescendants(String prefix, Field field, BatchColumn column) {
     if (column.getChildCount() == 0) {
       return;
     }

@@ -13,7 +13,7 @@ import dev.millrace.engine.program.RecordSink;
 import dev.millrace.engine.program.StageSettings;
 import dev.millrace.engine.program.TaskContext;
 import dev.millrace.engine.program.TaskFailure;
-import dev.millrace.engine.table.Column;
+import dev.millrace.engine.table.BatchColumn;
 import dev.millrace.engine.table.Projection;
 import dev.millrace.engine.table.RecordFactory;
 import dev.millrace.engine.table.RowBatch;
@@ -144,7 +144,7 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
 
   /** Maps rows until the batch is full or {@code rows} ends; returns the next row's index. */
   private int fillBatch(RowBatch rows, RecordFactory factory, int row) {
-    Column records = rows.getRecordColumn();
+    BatchColumn records = rows.getRecordColumn();
     for (int rowCount = rows.getRowCount(); row < rowCount && !batch.isFull(); row++) {
       int committedCount = batch.getRecordCount();
       inputRecordCount++;

@@ -10,7 +10,7 @@ import dev.millrace.engine.codec.Decoder;
 import dev.millrace.engine.codec.Encoding;
 import dev.millrace.engine.program.InputSource;
 import dev.millrace.engine.program.ResultBlock;
-import dev.millrace.engine.table.Column;
+import dev.millrace.engine.table.BatchColumn;
 import dev.millrace.engine.table.RecordFactory;
 import dev.millrace.engine.table.RowBatch;
 import org.jspecify.annotations.Nullable;
@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 /** Presents each block of an earlier stage's result as rows, and decodes them for the mapper. */
 final class ResultRows extends RecordFactory implements RowBatch {
   /** Stands in for the columns, because {@link #createObject} reads the block itself. */
-  private static final Column RECORD_COLUMN =
-      new Column("record") {
+  private static final BatchColumn RECORD_COLUMN =
+      new BatchColumn("record") {
         @Override
         public boolean isNull(int row) {
           return false;
@@ -53,7 +53,7 @@ final class ResultRows extends RecordFactory implements RowBatch {
   }
 
   @Override
-  public Object createObject(Column column, int row) {
+  public Object createObject(BatchColumn column, int row) {
     Object value =
         valueCodec.decode(
             decoder.reset(block.bytes(), block.getValueOffset(row), block.getValueLength(row)));
@@ -70,7 +70,7 @@ final class ResultRows extends RecordFactory implements RowBatch {
   }
 
   @Override
-  public Column getRecordColumn() {
+  public BatchColumn getRecordColumn() {
     return RECORD_COLUMN;
   }
 

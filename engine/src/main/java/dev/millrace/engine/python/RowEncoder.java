@@ -1,7 +1,7 @@
 package dev.millrace.engine.python;
 
 import dev.millrace.engine.pipe.ByteBlock;
-import dev.millrace.engine.table.Column;
+import dev.millrace.engine.table.BatchColumn;
 import dev.millrace.engine.table.Field;
 import dev.millrace.engine.table.RowBatch;
 import java.time.DateTimeException;
@@ -54,7 +54,7 @@ final class RowEncoder {
     return pickle.finishList();
   }
 
-  private void writeColumns(Column records, int row) {
+  private void writeColumns(BatchColumn records, int row) {
     records.checkRecord(row);
     pickle.startCollection();
     for (int index = 0; index < fields.size(); index++) {
@@ -64,7 +64,7 @@ final class RowEncoder {
     pickle.finishDict();
   }
 
-  private static @Nullable Object readValue(Field field, Column column, int row) {
+  private static @Nullable Object readValue(Field field, BatchColumn column, int row) {
     if (field.isOptional() && column.isNull(row)) {
       return null;
     }

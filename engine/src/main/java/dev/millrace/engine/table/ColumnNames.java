@@ -23,7 +23,7 @@ public final class ColumnNames {
 
   /** Creates the stored column of a field. */
   public interface ColumnFactory {
-    Column createColumn(Field field, int columnIndex) throws SchemaException;
+    BatchColumn createColumn(Field field, int columnIndex) throws SchemaException;
   }
 
   /**
@@ -68,7 +68,7 @@ public final class ColumnNames {
   }
 
   /** Returns the column that the innermost matching directory above {@code file} supplies. */
-  public static Optional<Column> findDirectoryColumn(StoragePath file, Field field) {
+  public static Optional<BatchColumn> findDirectoryColumn(StoragePath file, Field field) {
     String normalizedName = normalizeName(field.name());
     String[] segments = file.toString().split("/", -1);
     for (int index = segments.length - 2; index >= 0; index--) {
@@ -77,7 +77,7 @@ public final class ColumnNames {
         String value = HiveNames.parseValue(parts[1]);
         return Optional.of(
             new ConstantColumn(
-                field.name(), value == null ? null : Text.of(value), Column.Presence.PRESENT));
+                field.name(), value == null ? null : Text.of(value), BatchColumn.Presence.PRESENT));
       }
     }
     return Optional.empty();
@@ -89,9 +89,9 @@ public final class ColumnNames {
    *
    * @throws SchemaException if a column is missing or ambiguous
    */
-  public List<Column> bindColumns(List<Field> fields, ColumnFactory factory)
+  public List<BatchColumn> bindColumns(List<Field> fields, ColumnFactory factory)
       throws SchemaException {
-    List<Column> columns = new ArrayList<>();
+    List<BatchColumn> columns = new ArrayList<>();
     for (Field field : fields) {
       int index = findIndex(field, fields);
       columns.add(index >= 0 ? factory.createColumn(field, index) : createAbsentColumn(field));
@@ -111,8 +111,8 @@ public final class ColumnNames {
     return matches.isEmpty() ? -1 : matches.getFirst();
   }
 
-  private Column createAbsentColumn(Field field) throws SchemaException {
-    Optional<Column> column = isTopLevel ? findDirectoryColumn(file, field) : Optional.empty();
+  private BatchColumn createAbsentColumn(Field field) throws SchemaException {
+    Optional<BatchColumn> column = isTopLevel ? findDirectoryColumn(file, field) : Optional.empty();
     if (column.isEmpty() && !field.isOptional()) {
       int listedCount = Math.min(names.size(), MAX_LISTED_NAME_COUNT);
       throw new SchemaException(
@@ -123,6 +123,7 @@ public final class ColumnNames {
                   String.join(", ", names.subList(0, listedCount)),
                   listedCount < names.size() ? ", ..." : ""));
     }
-    return column.orElseGet(() -> new ConstantColumn(field.name(), null, Column.Presence.ABSENT));
+    return column.orElseGet(
+        () -> new ConstantColumn(field.name(), null, BatchColumn.Presence.ABSENT));
   }
 }

@@ -15,7 +15,7 @@ import java.util.Locale;
  */
 public record Field(
     String name, Kind kind, Nullability nullability, List<Field> children, List<String> constants) {
-  /** Selects the one getter of {@link Column} that the program calls. */
+  /** Selects the one getter of {@link BatchColumn} that the program calls. */
   public enum Kind {
     TEXT,
     BYTES,
@@ -29,7 +29,7 @@ public record Field(
     DATE,
     RECORD,
     LIST,
-    /** The type that the file gives the value; see {@link Column#getObject}. */
+    /** The type that the file gives the value; see {@link BatchColumn#getObject}. */
     ANY;
 
     public boolean isNumeric() {

@@ -12,10 +12,10 @@ public abstract class RecordFactory {
    *
    * @throws IllegalArgumentException if a value does not fit its type
    */
-  public abstract Object createObject(Column column, int row);
+  public abstract Object createObject(BatchColumn column, int row);
 
   /** Returns the immutable list in {@code row}, whose elements are of this factory's type. */
-  public final List<Object> createList(Column column, int row) {
+  public final List<Object> createList(BatchColumn column, int row) {
     long range = column.getElementRange(row);
     int start = ByteRange.getStart(range);
     var elements = new Object[ByteRange.getEnd(range) - start];
@@ -26,7 +26,8 @@ public abstract class RecordFactory {
   }
 
   /** Returns the enum constant that the text in {@code row} names. */
-  public static Object findConstant(Column column, int row, Map<Text, Object> constantsByName) {
+  public static Object findConstant(
+      BatchColumn column, int row, Map<Text, Object> constantsByName) {
     Text name = column.getText(row);
     Object constant = constantsByName.get(name);
     return constant != null
@@ -36,7 +37,7 @@ public abstract class RecordFactory {
 
   /** Returns the only constant that matches {@code name} regardless of case. */
   private static Object matchConstant(
-      Column column, String name, Map<Text, Object> constantsByName) {
+      BatchColumn column, String name, Map<Text, Object> constantsByName) {
     Object match = null;
     int matchCount = 0;
     for (Object constant : constantsByName.values()) {

@@ -5,7 +5,7 @@ public interface RowBatch {
   int getRowCount();
 
   /** Returns the column of the records, whose children are the projection's fields. */
-  Column getRecordColumn();
+  BatchColumn getRecordColumn();
 
   String getUri();
 

@@ -11,12 +11,12 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** A column that is stored as text, and parsed as the field's type without surrounding spaces. */
-public abstract class TextColumn extends Column {
+public abstract class TextColumn extends BatchColumn {
   protected TextColumn(String name) {
     super(name);
   }
 
-  protected TextColumn(String name, List<? extends Column> children) {
+  protected TextColumn(String name, List<? extends BatchColumn> children) {
     super(name, children);
   }
 

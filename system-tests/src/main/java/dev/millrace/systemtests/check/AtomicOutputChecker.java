@@ -1,8 +1,8 @@
 package dev.millrace.systemtests.check;
 
-import dev.millrace.systemtests.history.Event.JobSubmitted;
-import dev.millrace.systemtests.history.JobHistory;
+import dev.millrace.systemtests.history.HistoryEvent.JobSubmitted;
 import dev.millrace.systemtests.history.OutputSnapshot;
+import dev.millrace.systemtests.history.RecordedJob;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -18,7 +18,7 @@ final class AtomicOutputChecker implements Checker {
   }
 
   @Override
-  public void checkJob(JobHistory job, Consumer<String> violations) {
+  public void checkJob(RecordedJob job, Consumer<String> violations) {
     List<OutputSnapshot> outputs = job.listVisibleOutputs();
     if (job.isReportedFailed() && job.findCommitIndex().isPresent()) {
       violations.accept("reported both as committed and as failed");

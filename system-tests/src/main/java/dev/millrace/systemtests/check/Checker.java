@@ -1,7 +1,7 @@
 package dev.millrace.systemtests.check;
 
 import dev.millrace.systemtests.history.History;
-import dev.millrace.systemtests.history.JobHistory;
+import dev.millrace.systemtests.history.RecordedJob;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -12,7 +12,7 @@ public interface Checker {
   String getName();
 
   /** Passes a description of each violation in {@code job} to {@code violations}. */
-  void checkJob(JobHistory job, Consumer<String> violations);
+  void checkJob(RecordedJob job, Consumer<String> violations);
 
   static List<Checker> listCheckers() {
     return List.of(
@@ -28,7 +28,7 @@ public interface Checker {
   /** Applies every checker to every job. */
   static List<Violation> checkHistory(History history) {
     List<Violation> violations = new ArrayList<>();
-    for (JobHistory job : history.splitByJob()) {
+    for (RecordedJob job : history.splitByJob()) {
       String jobId = job.getSubmission().jobId();
       for (Checker checker : listCheckers()) {
         checker.checkJob(

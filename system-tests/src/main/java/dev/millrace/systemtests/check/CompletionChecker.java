@@ -1,8 +1,8 @@
 package dev.millrace.systemtests.check;
 
-import dev.millrace.systemtests.history.Event.CancelRequested;
-import dev.millrace.systemtests.history.Event.ClientExited;
-import dev.millrace.systemtests.history.JobHistory;
+import dev.millrace.systemtests.history.HistoryEvent.CancelRequested;
+import dev.millrace.systemtests.history.HistoryEvent.ClientExited;
+import dev.millrace.systemtests.history.RecordedJob;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -14,7 +14,7 @@ final class CompletionChecker implements Checker {
   }
 
   @Override
-  public void checkJob(JobHistory job, Consumer<String> violations) {
+  public void checkJob(RecordedJob job, Consumer<String> violations) {
     if (job.findCommitIndex().isPresent()) {
       return;
     }

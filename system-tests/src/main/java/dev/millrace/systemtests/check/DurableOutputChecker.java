@@ -1,7 +1,7 @@
 package dev.millrace.systemtests.check;
 
-import dev.millrace.systemtests.history.Event.OutputObserved;
-import dev.millrace.systemtests.history.JobHistory;
+import dev.millrace.systemtests.history.HistoryEvent.OutputObserved;
+import dev.millrace.systemtests.history.RecordedJob;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
@@ -17,7 +17,7 @@ final class DurableOutputChecker implements Checker {
   }
 
   @Override
-  public void checkJob(JobHistory job, Consumer<String> violations) {
+  public void checkJob(RecordedJob job, Consumer<String> violations) {
     OptionalInt commitIndex = job.findCommitIndex();
     if (commitIndex.isEmpty()) {
       return;

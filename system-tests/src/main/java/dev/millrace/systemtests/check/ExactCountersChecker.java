@@ -1,7 +1,7 @@
 package dev.millrace.systemtests.check;
 
-import dev.millrace.systemtests.history.Event.OutcomeReported;
-import dev.millrace.systemtests.history.JobHistory;
+import dev.millrace.systemtests.history.HistoryEvent.OutcomeReported;
+import dev.millrace.systemtests.history.RecordedJob;
 import java.util.function.Consumer;
 
 /** S3: a committed job's counters include exactly one attempt of each task. */
@@ -12,7 +12,7 @@ final class ExactCountersChecker implements Checker {
   }
 
   @Override
-  public void checkJob(JobHistory job, Consumer<String> violations) {
+  public void checkJob(RecordedJob job, Consumer<String> violations) {
     for (OutcomeReported outcome : job.listEvents(OutcomeReported.class)) {
       job.getSubmission()
           .expectedCounters()

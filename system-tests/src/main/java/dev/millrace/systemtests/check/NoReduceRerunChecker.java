@@ -1,9 +1,9 @@
 package dev.millrace.systemtests.check;
 
-import dev.millrace.systemtests.history.Event.ReduceCommitted;
-import dev.millrace.systemtests.history.Event.TaskExecuted;
-import dev.millrace.systemtests.history.JobHistory;
+import dev.millrace.systemtests.history.HistoryEvent.ReduceCommitted;
+import dev.millrace.systemtests.history.HistoryEvent.TaskExecuted;
 import dev.millrace.systemtests.history.OutputSnapshot;
+import dev.millrace.systemtests.history.RecordedJob;
 import dev.millrace.systemtests.probe.Execution;
 import java.util.List;
 import java.util.function.Consumer;
@@ -19,7 +19,7 @@ final class NoReduceRerunChecker implements Checker {
   }
 
   @Override
-  public void checkJob(JobHistory job, Consumer<String> violations) {
+  public void checkJob(RecordedJob job, Consumer<String> violations) {
     OutputSnapshot expected = job.getSubmission().expectedOutput();
     if (expected != null && !expected.attemptsByMap().isEmpty()) {
       return; // The rerun of a nondeterministic map must revoke the reduces that consumed it.

@@ -1,7 +1,7 @@
 package dev.millrace.systemtests.check;
 
-import dev.millrace.systemtests.history.JobHistory;
 import dev.millrace.systemtests.history.OutputSnapshot;
+import dev.millrace.systemtests.history.RecordedJob;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -15,7 +15,7 @@ final class SequentialEquivalenceChecker implements Checker {
   }
 
   @Override
-  public void checkJob(JobHistory job, Consumer<String> violations) {
+  public void checkJob(RecordedJob job, Consumer<String> violations) {
     OutputSnapshot expected = job.getSubmission().expectedOutput();
     if (expected == null) {
       if (job.findCommitIndex().isPresent()) {

@@ -1,7 +1,7 @@
 package dev.millrace.systemtests.check;
 
-import dev.millrace.systemtests.history.JobHistory;
 import dev.millrace.systemtests.history.OutputSnapshot;
+import dev.millrace.systemtests.history.RecordedJob;
 import java.util.function.Consumer;
 
 /** S1: across all of a job's files, the values of one map come from one attempt. */
@@ -12,7 +12,7 @@ final class SingleMapAttemptChecker implements Checker {
   }
 
   @Override
-  public void checkJob(JobHistory job, Consumer<String> violations) {
+  public void checkJob(RecordedJob job, Consumer<String> violations) {
     for (OutputSnapshot output : job.listVisibleOutputs()) {
       output
           .attemptsByMap()

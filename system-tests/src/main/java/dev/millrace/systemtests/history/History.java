@@ -19,7 +19,7 @@ public final class History {
   private static final ObjectMapper MAPPER = new ObjectMapper();
 
   /** An event and its position. Checkers use only {@code index}; {@code time} matches node logs. */
-  public record Entry(int index, String time, Event event) {}
+  public record Entry(int index, String time, HistoryEvent event) {}
 
   private final Path file;
   private final List<Entry> entries = new ArrayList<>();
@@ -28,7 +28,7 @@ public final class History {
     this.file = Files.writeString(file, "");
   }
 
-  public synchronized void append(Event event) {
+  public synchronized void append(HistoryEvent event) {
     Entry entry = new Entry(entries.size(), Instant.now().toString(), event);
     entries.add(entry);
     try {
@@ -42,20 +42,22 @@ public final class History {
     return entries.size();
   }
 
-  public synchronized <T extends Event> List<T> listEvents(Class<T> type) {
+  public synchronized <T extends HistoryEvent> List<T> listEvents(Class<T> type) {
     return entries.stream().map(Entry::event).filter(type::isInstance).map(type::cast).toList();
   }
 
   /** Returns the history of each job, in submission order. */
-  public synchronized List<JobHistory> splitByJob() {
+  public synchronized List<RecordedJob> splitByJob() {
     return entries.stream()
-        .filter(entry -> entry.event() instanceof Event.JobEvent)
+        .filter(entry -> entry.event() instanceof HistoryEvent.JobEvent)
         .collect(
             groupingBy(
-                entry -> ((Event.JobEvent) entry.event()).jobId(), LinkedHashMap::new, toList()))
+                entry -> ((HistoryEvent.JobEvent) entry.event()).jobId(),
+                LinkedHashMap::new,
+                toList()))
         .values()
         .stream()
-        .map(JobHistory::new)
+        .map(RecordedJob::new)
         .toList();
   }
 }

@@ -1,7 +1,7 @@
 package dev.millrace.systemtests.workload;
 
-import dev.millrace.systemtests.history.Event.OutputObserved;
 import dev.millrace.systemtests.history.History;
+import dev.millrace.systemtests.history.HistoryEvent.OutputObserved;
 import dev.millrace.systemtests.history.OutputSnapshot;
 import dev.millrace.systemtests.workload.SharedStorage.FileVersion;
 import java.io.IOException;

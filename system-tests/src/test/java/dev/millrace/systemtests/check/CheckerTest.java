@@ -2,13 +2,13 @@ package dev.millrace.systemtests.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.millrace.systemtests.history.Event.CancelRequested;
-import dev.millrace.systemtests.history.Event.JobSubmitted;
-import dev.millrace.systemtests.history.Event.OutcomeReported;
-import dev.millrace.systemtests.history.Event.OutputObserved;
-import dev.millrace.systemtests.history.Event.ReduceCommitted;
-import dev.millrace.systemtests.history.Event.TaskExecuted;
 import dev.millrace.systemtests.history.History;
+import dev.millrace.systemtests.history.HistoryEvent.CancelRequested;
+import dev.millrace.systemtests.history.HistoryEvent.JobSubmitted;
+import dev.millrace.systemtests.history.HistoryEvent.OutcomeReported;
+import dev.millrace.systemtests.history.HistoryEvent.OutputObserved;
+import dev.millrace.systemtests.history.HistoryEvent.ReduceCommitted;
+import dev.millrace.systemtests.history.HistoryEvent.TaskExecuted;
 import dev.millrace.systemtests.history.OutputSnapshot;
 import dev.millrace.systemtests.history.OutputSnapshot.FileSummary;
 import dev.millrace.systemtests.probe.Execution;

@@ -1,7 +1,7 @@
 package dev.millrace.engine.format.parquet;
 
 import dev.millrace.engine.format.parquet.GroupColumn.Shape;
-import dev.millrace.engine.table.Column;
+import dev.millrace.engine.table.BatchColumn;
 import dev.millrace.engine.table.ColumnNames;
 import dev.millrace.engine.table.Field;
 import dev.millrace.engine.table.Field.Kind;
@@ -29,7 +29,7 @@ final class ColumnBinder {
   }
 
   /** Returns the columns of {@code fields}, which name children of {@code group}. */
-  List<Column> bindFields(List<Field> fields, SchemaNode group) throws SchemaException {
+  List<BatchColumn> bindFields(List<Field> fields, SchemaNode group) throws SchemaException {
     List<String> names = group.children.stream().map(SchemaNode::getName).toList();
     return new ColumnNames(path, names, group.path.isEmpty())
         .bindColumns(fields, (field, index) -> bindMember(field, group.children.get(index)));
@@ -44,12 +44,12 @@ final class ColumnBinder {
     return groups;
   }
 
-  private Column bindMember(Field field, SchemaNode node) throws SchemaException {
+  private BatchColumn bindMember(Field field, SchemaNode node) throws SchemaException {
     return node.isRepeated() ? bindList(field, node, node, false) : bindValue(field, node);
   }
 
   /** Binds one occurrence of {@code node}, even if it is repeated. */
-  private Column bindValue(Field field, SchemaNode node) throws SchemaException {
+  private BatchColumn bindValue(Field field, SchemaNode node) throws SchemaException {
     if (node.isLeaf()) {
       return bindLeaf(field, node);
     }
@@ -59,7 +59,7 @@ final class ColumnBinder {
           field, firstChild, node.isMap() ? firstChild : node.getListElement(), node.isMap());
     }
     checkType(node.isPlainGroup(), field, node, node.describeType());
-    List<Column> children = new ArrayList<>();
+    List<BatchColumn> children = new ArrayList<>();
     if (field.kind() == Kind.ANY) {
       for (SchemaNode child : node.children) {
         children.add(bindMember(Field.of(child.getName(), Kind.ANY), child));
@@ -71,11 +71,11 @@ final class ColumnBinder {
     return addGroup(field, Shape.RECORD, children, node);
   }
 
-  private Column bindList(Field field, SchemaNode repeated, SchemaNode element, boolean isMap)
+  private BatchColumn bindList(Field field, SchemaNode repeated, SchemaNode element, boolean isMap)
       throws SchemaException {
     boolean isAny = field.kind() == Kind.ANY;
     checkType(isAny || field.kind() == Kind.LIST, field, repeated, isMap ? "a map" : "a list");
-    Column child = bindValue(isAny ? field : field.children().getFirst(), element);
+    BatchColumn child = bindValue(isAny ? field : field.children().getFirst(), element);
     boolean hasTextKeys =
         isMap
             && isAny
@@ -85,11 +85,11 @@ final class ColumnBinder {
     return addGroup(field, hasTextKeys ? Shape.MAP : Shape.LIST, List.of(child), repeated);
   }
 
-  private Column bindLeaf(Field field, SchemaNode node) throws SchemaException {
+  private BatchColumn bindLeaf(Field field, SchemaNode node) throws SchemaException {
     checkType(
         LeafColumns.isAnnotationSupported(node, field.kind()), field, node, node.describeType());
     LeafReader reader = getReader(node);
-    Column column = LeafColumns.createColumn(field.name(), reader);
+    BatchColumn column = LeafColumns.createColumn(field.name(), reader);
     boolean isAlwaysNull = node.getAnnotation().equals("UNKNOWN");
     checkType(
         isAlwaysNull || LeafColumns.supportsKind(column, field.kind()),
@@ -105,7 +105,8 @@ final class ColumnBinder {
     return column;
   }
 
-  private Column addGroup(Field field, Shape shape, List<Column> children, SchemaNode node) {
+  private BatchColumn addGroup(
+      Field field, Shape shape, List<BatchColumn> children, SchemaNode node) {
     Map.Entry<Integer, LeafReader> bound = readersByLeafIndex.ceilingEntry(node.firstLeafIndex);
     LeafReader reader =
         bound != null && bound.getKey() < node.firstLeafIndex + node.getLeafCount()

@@ -1,7 +1,7 @@
 package dev.millrace.engine.format.parquet;
 
 import dev.millrace.api.internal.ByteRange;
-import dev.millrace.engine.table.Column;
+import dev.millrace.engine.table.BatchColumn;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,7 +9,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A record, list or map. Its structure comes from the levels of one leaf below it. */
-final class GroupColumn extends Column {
+final class GroupColumn extends BatchColumn {
   enum Shape {
     RECORD,
     LIST,
@@ -18,7 +18,7 @@ final class GroupColumn extends Column {
   }
 
   private final Shape shape;
-  private final List<Column> children;
+  private final List<BatchColumn> children;
   private final LeafReader reader;
   private final SchemaNode node;
   private boolean hasNulls;
@@ -30,7 +30,8 @@ final class GroupColumn extends Column {
    *
    * @param node a record's group, or the repeated node of a list or a map
    */
-  GroupColumn(String name, Shape shape, List<Column> children, SchemaNode node, LeafReader reader) {
+  GroupColumn(
+      String name, Shape shape, List<BatchColumn> children, SchemaNode node, LeafReader reader) {
     super(name, children);
     this.shape = shape;
     this.children = children;
@@ -88,7 +89,7 @@ final class GroupColumn extends Column {
       return members;
     }
     List<@Nullable Object> elements = new ArrayList<>();
-    Column element = getChild(0);
+    BatchColumn element = getChild(0);
     for (int index = elementStarts[row]; index < elementStarts[row + 1]; index++) {
       if (shape == Shape.LIST) {
         elements.add(element.getObject(index));

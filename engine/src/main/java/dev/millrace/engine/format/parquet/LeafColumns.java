@@ -1,7 +1,7 @@
 package dev.millrace.engine.format.parquet;
 
 import dev.millrace.engine.format.parquet.TemporalColumn.Unit;
-import dev.millrace.engine.table.Column;
+import dev.millrace.engine.table.BatchColumn;
 import dev.millrace.engine.table.Field.Kind;
 import java.util.Objects;
 import java.util.Set;
@@ -22,7 +22,7 @@ final class LeafColumns {
 
   private LeafColumns() {}
 
-  static Column createColumn(String name, LeafReader reader) {
+  static BatchColumn createColumn(String name, LeafReader reader) {
     SchemaElement element = reader.leaf.element;
     LogicalType logical = Objects.requireNonNullElseGet(element.getLogicalType(), LogicalType::new);
     ConvertedType converted = element.getConverted_type();
@@ -57,7 +57,7 @@ final class LeafColumns {
   }
 
   /** Returns whether some of {@code column}'s values can be read as {@code kind}. */
-  static boolean supportsKind(Column column, Kind kind) {
+  static boolean supportsKind(BatchColumn column, Kind kind) {
     return kind == Kind.TEXT
         || kind == Kind.ANY
         || switch (column) {
@@ -93,7 +93,7 @@ final class LeafColumns {
     };
   }
 
-  private static Column createFromInteger(
+  private static BatchColumn createFromInteger(
       String name, LeafReader reader, LogicalType logical, @Nullable ConvertedType converted) {
     if (logical.isSetTIMESTAMP()) {
       return new TemporalColumn(name, reader, toUnit(logical.getTIMESTAMP().getUnit()));

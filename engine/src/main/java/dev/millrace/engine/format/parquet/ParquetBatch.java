@@ -2,21 +2,21 @@ package dev.millrace.engine.format.parquet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.millrace.engine.table.Column;
+import dev.millrace.engine.table.BatchColumn;
 import dev.millrace.engine.table.RowBatch;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.StringJoiner;
 
 /** The current rows of a {@link ParquetReader}, and the column of their records. */
-final class ParquetBatch extends Column implements RowBatch {
+final class ParquetBatch extends BatchColumn implements RowBatch {
   private final String uri;
-  private final List<Column> columns;
+  private final List<BatchColumn> columns;
   private int rowCount;
   private long firstRowIndex;
   private long rowGroupMidpoint;
 
-  ParquetBatch(String uri, List<Column> columns) {
+  ParquetBatch(String uri, List<BatchColumn> columns) {
     super("input", columns);
     this.uri = uri;
     this.columns = columns;
@@ -39,7 +39,7 @@ final class ParquetBatch extends Column implements RowBatch {
   }
 
   @Override
-  public Column getRecordColumn() {
+  public BatchColumn getRecordColumn() {
     return this;
   }
 
@@ -57,13 +57,13 @@ final class ParquetBatch extends Column implements RowBatch {
   @Override
   public byte[] formatRecord(int row) {
     var record = new StringJoiner(", ", "row " + (firstRowIndex + row) + ": ", "");
-    for (Column column : columns) {
+    for (BatchColumn column : columns) {
       record.add(column.getName() + "=" + formatValue(column, row));
     }
     return record.toString().replaceAll("\\p{Cc}", " ").getBytes(UTF_8);
   }
 
-  private static String formatValue(Column column, int row) {
+  private static String formatValue(BatchColumn column, int row) {
     try {
       Object value = column.getObject(row);
       return value instanceof byte[] bytes

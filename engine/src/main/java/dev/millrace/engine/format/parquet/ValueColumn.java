@@ -1,7 +1,7 @@
 package dev.millrace.engine.format.parquet;
 
 import dev.millrace.api.Text;
-import dev.millrace.engine.table.Column;
+import dev.millrace.engine.table.BatchColumn;
 import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 
@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A leaf that is not stored as text. The getters here convert {@link #readValue} exactly or throw;
  * a subclass overrides the getter of its own type, which needs no conversion.
  */
-abstract class ValueColumn extends Column {
+abstract class ValueColumn extends BatchColumn {
   final LeafReader reader;
 
   ValueColumn(String name, LeafReader reader) {

@@ -3,7 +3,7 @@ package dev.millrace.engine.format.text;
 import dev.millrace.api.Text;
 import dev.millrace.engine.program.TextLayout.DecimalSeparator;
 import dev.millrace.engine.program.TextLayout.Header;
-import dev.millrace.engine.table.Column;
+import dev.millrace.engine.table.BatchColumn;
 import dev.millrace.engine.table.Field;
 import dev.millrace.engine.table.TextColumn;
 import java.util.List;
@@ -27,7 +27,7 @@ final class CellColumn extends TextColumn {
   }
 
   /** A cell holds a list or a record as JSON. */
-  static Column bindField(Field field, TextRows rows, int index, Header header) {
+  static BatchColumn bindField(Field field, TextRows rows, int index, Header header) {
     var cell = new CellColumn(field, rows, index);
     if (field.kind().isNumeric() && header.decimalSeparator() != DecimalSeparator.POINT) {
       return new LocalizedNumberColumn(cell, header.decimalSeparator());

@@ -8,7 +8,7 @@ import dev.millrace.api.internal.ByteRange;
 import dev.millrace.api.internal.Bytes;
 import dev.millrace.api.internal.JsonObject;
 import dev.millrace.api.internal.Utf8;
-import dev.millrace.engine.table.Column;
+import dev.millrace.engine.table.BatchColumn;
 import dev.millrace.engine.table.Field;
 import dev.millrace.engine.table.TextColumn;
 import java.math.BigDecimal;
@@ -28,7 +28,7 @@ final class JsonColumn extends TextColumn {
   private final JsonMembers members;
 
   /** Supplies an absent value: the cell that holds the JSON, or a directory's column. */
-  private final @Nullable Column fallback;
+  private final @Nullable BatchColumn fallback;
 
   private final boolean isTextField;
   private byte[] bytes = {};
@@ -39,14 +39,14 @@ final class JsonColumn extends TextColumn {
   private boolean wasPresent;
   private boolean wasAbsent;
 
-  JsonColumn(Field field, @Nullable Column fallback) {
+  JsonColumn(Field field, @Nullable BatchColumn fallback) {
     this(
         field,
         fallback,
         field.children().stream().map(child -> new JsonColumn(child, null)).toList());
   }
 
-  private JsonColumn(Field field, @Nullable Column fallback, List<JsonColumn> children) {
+  private JsonColumn(Field field, @Nullable BatchColumn fallback, List<JsonColumn> children) {
     super(field.name(), children);
     this.children = children;
     this.members = new JsonMembers(children, Set.of());

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.millrace.engine.input.RangeSource;
 import dev.millrace.engine.program.Syntax;
 import dev.millrace.engine.program.TextLayout;
-import dev.millrace.engine.table.Column;
+import dev.millrace.engine.table.BatchColumn;
 import dev.millrace.engine.table.ColumnNames;
 import dev.millrace.engine.table.Field;
 import dev.millrace.engine.table.Projection;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class TextRows implements RangeSource<RowBatch>, RowBatch {
   private final RangeReader reader;
   private final LineScanner scanner;
-  private final Column records;
+  private final BatchColumn records;
   private @Nullable LineBlock block;
 
   /** Closes {@code reader}, and throws {@link SchemaException}, if its header lacks a column. */
@@ -62,7 +62,7 @@ public final class TextRows implements RangeSource<RowBatch>, RowBatch {
   }
 
   @Override
-  public Column getRecordColumn() {
+  public BatchColumn getRecordColumn() {
     return records;
   }
 
@@ -90,7 +90,7 @@ public final class TextRows implements RangeSource<RowBatch>, RowBatch {
     return requireNonNull(block);
   }
 
-  private Column bindFields(StoragePath file, TextLayout layout, List<Field> fields)
+  private BatchColumn bindFields(StoragePath file, TextLayout layout, List<Field> fields)
       throws SchemaException {
     if (layout.syntax() == Syntax.JSON) {
       List<JsonColumn> columns =
@@ -113,10 +113,10 @@ public final class TextRows implements RangeSource<RowBatch>, RowBatch {
         null);
   }
 
-  private final class RecordColumn extends Column {
+  private final class RecordColumn extends BatchColumn {
     private final @Nullable JsonMembers jsonMembers;
 
-    RecordColumn(List<? extends Column> children, @Nullable JsonMembers jsonMembers) {
+    RecordColumn(List<? extends BatchColumn> children, @Nullable JsonMembers jsonMembers) {
       super("record", children);
       this.jsonMembers = jsonMembers;
     }

@@ -11,7 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.api.Text;
 import dev.millrace.engine.format.parquet.FixtureRows.Row;
-import dev.millrace.engine.table.Column;
+import dev.millrace.engine.table.BatchColumn;
 import dev.millrace.engine.table.Field;
 import dev.millrace.engine.table.Projection;
 import dev.millrace.engine.table.SchemaException;
@@ -281,7 +281,7 @@ final class ParquetReaderTest {
     InputFile file = copyFixture("types");
     var projection = new Projection(List.of(Field.of(name, kind)), false);
     try (var reader = ParquetReader.open(STORAGE, getWholeRange(file), projection)) {
-      Column column = Objects.requireNonNull(reader.readNext()).getRecordColumn().getChild(0);
+      BatchColumn column = Objects.requireNonNull(reader.readNext()).getRecordColumn().getChild(0);
       assertThat(readFirstValue(column, kind)).hasToString(expected);
     } catch (IllegalArgumentException e) {
       assertThat(e).hasMessageStartingWith(expected);
@@ -429,7 +429,7 @@ final class ParquetReaderTest {
     assertThat(refusedCount).isPositive();
   }
 
-  private static Object readFirstValue(Column column, Field.Kind kind) {
+  private static Object readFirstValue(BatchColumn column, Field.Kind kind) {
     return switch (kind) {
       case TEXT -> column.getText(0);
       case BYTES -> HexFormat.of().formatHex(column.getBytes(0));

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Each field has its own call site in generated code. The JIT inlines the getter there, and
  * removes the object that it returns, as long as one class serves the field in a whole job.
  */
-public abstract class Column {
+public abstract class BatchColumn {
   /** Whether the rows so far show that the input has the column, even if only with nulls. */
   public enum Presence {
     PRESENT,
@@ -29,16 +29,16 @@ public abstract class Column {
   }
 
   private final String name;
-  private final Column[] children;
+  private final BatchColumn[] children;
 
-  protected Column(String name) {
+  protected BatchColumn(String name) {
     this(name, List.of());
   }
 
   /** Creates the column of a record or a list, with one child for each of its field's children. */
-  protected Column(String name, List<? extends Column> children) {
+  protected BatchColumn(String name, List<? extends BatchColumn> children) {
     this.name = name;
-    this.children = children.toArray(new Column[0]);
+    this.children = children.toArray(new BatchColumn[0]);
   }
 
   public final String getName() {
@@ -46,7 +46,7 @@ public abstract class Column {
   }
 
   /** Returns a child. A record's children share its row indexes. */
-  public final Column getChild(int index) {
+  public final BatchColumn getChild(int index) {
     return children[index];
   }
 

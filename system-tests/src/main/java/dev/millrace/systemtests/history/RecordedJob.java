@@ -1,19 +1,19 @@
 package dev.millrace.systemtests.history;
 
-import dev.millrace.systemtests.history.Event.JobSubmitted;
-import dev.millrace.systemtests.history.Event.OutcomeReported;
-import dev.millrace.systemtests.history.Event.OutputObserved;
+import dev.millrace.systemtests.history.HistoryEvent.JobSubmitted;
+import dev.millrace.systemtests.history.HistoryEvent.OutcomeReported;
+import dev.millrace.systemtests.history.HistoryEvent.OutputObserved;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.stream.Stream;
 
 /** One job's entries, of which the first is its submission. */
-public record JobHistory(List<History.Entry> entries) {
+public record RecordedJob(List<History.Entry> entries) {
   public JobSubmitted getSubmission() {
     return (JobSubmitted) entries.getFirst().event();
   }
 
-  public <T extends Event> List<T> listEvents(Class<T> type) {
+  public <T extends HistoryEvent> List<T> listEvents(Class<T> type) {
     return entries.stream()
         .map(History.Entry::event)
         .filter(type::isInstance)

@@ -8,9 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Something that a client sent or saw. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "type")
-public sealed interface Event {
+public sealed interface HistoryEvent {
   /** An event of one job. */
-  sealed interface JobEvent extends Event {
+  sealed interface JobEvent extends HistoryEvent {
     String jobId();
   }
 
@@ -59,8 +59,8 @@ public sealed interface Event {
 
   /** A fault began while a job was in {@code phase}, as {@code evidence} shows. */
   record FaultInjected(String fault, String target, String phase, String evidence)
-      implements Event {}
+      implements HistoryEvent {}
 
   /** A fault ended. {@code effectObserved} tells whether it had visibly affected the cluster. */
-  record FaultHealed(String fault, String target, boolean effectObserved) implements Event {}
+  record FaultHealed(String fault, String target, boolean effectObserved) implements HistoryEvent {}
 }
