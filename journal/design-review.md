@@ -204,3 +204,20 @@ All four fail. The figures are in virtual time.
 | `ScenarioIT`, the worker with 40 maps | The workload changed to `--verify off`, so that exactly 40 maps run. Its assertions are the same, but it no longer covers the default |
 | `JobCommandsIT` | Equal: a passed deadline is now `MISSED` |
 | `UpgradeIT`, `WebUiFailoverIT`, `RepeatedJobIdIT`, `TaskOptionsIT`, `ParquetIT`, `IsolationIT`, `CoordinatorServerTest`, `ArtifactStoreTest`, `OpenApiTest`, `RequestFuzzTest` | Every earlier assertion remains |
+
+## The scheduler's size
+
+Release 0.2.0 had 9,361 lines in its scheduler packages, the status code included. At 7e81d7bb `cluster`, `graph`, `shuffle`, `recovery` and `scheduling` had 9,736,
+and `status` 1,323 more. A pass over `graph`, `scheduling` and `status` aimed at 700 fewer and reached 204, after adding [one rule](last-wave.md).
+The guess was that rules without a gain make up much of the code. [Screening](preemption.md#a-third-screening) found only two, and the search for unreferenced members and repeated blocks one unused counter.
+
+| Candidate | Why it stays |
+|---|---|
+| `TaskQueue`, instead of linked hash sets | By arithmetic it saves about 170 bytes for each queued map with three replicas, and four hash insertions at admission |
+| The estimates' share weights | They [halve the misses](end-estimates.md) |
+| `ProgressMeter` beside `ProgressTracker` | One holds an attempt's measurements, and the other feeds them to the stage's and the hosts' estimates. They share no logic |
+| Sending long maps ahead | Without it the model's one-block rollup takes 20.19 s instead of 20.05 s |
+| The name `graph.Job`, beside the API's `Job` | The coordinator does not depend on the API, so no file can see both |
+
+On a machine with a load of 20 to 38, `bench/run scheduler --rates 40000` assigned 14,600 to 18,700 tasks a second before that pass and 11,900 to 17,800 after it (six runs each, the same CPU time).
+The first three pairs favored the old code and the last three neither. In two profiles of each, the scheduling pass took 24% to 26% of the state machine's samples before, and 27% to 28% after.
