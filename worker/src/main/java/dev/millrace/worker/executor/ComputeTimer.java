@@ -1,24 +1,23 @@
 package dev.millrace.worker.executor;
 
 import dev.millrace.storage.TransferMeter;
-import dev.millrace.worker.process.ProcFiles;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 
 /** Measures {@code AttemptProgress.compute_nanos} for the thread that creates it. Thread-safe. */
 final class ComputeTimer {
-  private static final ThreadLocal<String> THREAD_DIRECTORY =
-      ThreadLocal.withInitial(ProcFiles::findThreadDirectory);
+  private static final ThreadLocal<ThreadClock> THREAD_CLOCK =
+      ThreadLocal.withInitial(ThreadClock::new);
 
   private final LongSupplier clock;
   private final long startNanos;
   private OptionalLong endNanos = OptionalLong.empty();
 
   ComputeTimer(boolean usesChildProcess, TransferMeter meter) {
-    String directory = THREAD_DIRECTORY.get();
-    long runnableNanos = usesChildProcess ? 0 : ProcFiles.readRunnableNanos(directory);
+    ThreadClock threadClock = THREAD_CLOCK.get();
+    long runnableNanos = usesChildProcess ? 0 : threadClock.readRunnableNanos();
     if (runnableNanos > 0) {
-      clock = () -> ProcFiles.readRunnableNanos(directory);
+      clock = threadClock::readRunnableNanos;
       startNanos = runnableNanos;
     } else {
       clock = () -> System.nanoTime() - meter.blockedTime.getTotalNanos();

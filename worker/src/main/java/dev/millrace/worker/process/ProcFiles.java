@@ -6,8 +6,6 @@ import java.io.File;
 import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -56,21 +54,6 @@ public final class ProcFiles {
   /** Like {@link #readAnonymousBytes} for this process, without a walk of its page tables. */
   public static long readOwnAnonymousBytes() {
     return sumBytes(RESIDENT_MEMORY, readFile("self/status", 16 * MAX_HEAD_BYTES));
-  }
-
-  /** Returns the calling thread's directory, relative to {@code /proc}. */
-  public static String findThreadDirectory() {
-    try {
-      return Files.readSymbolicLink(Path.of("/proc/thread-self")).toString();
-    } catch (IOException _) {
-      return "thread-self";
-    }
-  }
-
-  /** Returns for how long a thread has run or waited for a processor. */
-  public static long readRunnableNanos(String threadDirectory) {
-    String[] fields = readFile(threadDirectory + "/schedstat", MAX_HEAD_BYTES).split(" ", 3);
-    return fields.length < 3 ? 0 : Long.parseLong(fields[0]) + Long.parseLong(fields[1]);
   }
 
   private static long sumBytes(Pattern kibibyteField, String text) {
