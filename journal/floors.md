@@ -147,3 +147,36 @@ The miss of `many_tasks` on 16 cores did not appear on eight, and is not fixed. 
 | Queueing a batch of disk actions without waiting for each | 0.17 to 0.11 CPU s in the disk threads, of 13 s for the job |
 
 Creating `TextComparisonCheck` takes 60 of the client's 1,617 wall-clock samples, perhaps for work that javac would do later, and running it takes 4.
+
+## The full shuffle and write-behind
+
+Three alternating passes of `bench/run compare rollup many_tasks regroup --peers none` on 16 of 32 cores, with 0.1.0's examples and at most 1 s of steal in each. Each group is one cluster's
+three warm jobs, with the median job's CPU seconds in parentheses.
+
+| Workload | 0.1.0 | 2237c677 | Ratio of the medians of nine |
+|---|---|---|---|
+| `rollup` | 1.05 1.06 0.999 (14.2); 0.944 1.01 0.936 (12.9); 0.978 0.991 0.990 (14.3) | 1.09 1.08 0.982 (14.8); 1.00 1.03 1.01 (14.2); 1.17 1.11 1.02 (16.0) | 1.04 |
+| `many_tasks` | 3.60 3.33 3.47 (46.8); 3.33 3.23 3.27 (43.7); 3.50 3.58 3.50 (46.7) | 3.96 3.78 3.77 (51.3); 4.21 3.68 3.65 (50.6); 3.91 3.64 3.69 (50.8) | 1.09 |
+| `regroup` | 3.14 3.01 2.88 (44.2); 2.86 2.95 3.01 (43.4); 3.61 3.20 3.35 (46.9) | 3.88 3.96 3.48 (56.7); 3.74 3.61 3.92 (53.2); 3.73 3.75 3.30 (55.4) | **1.24** |
+
+Profiles of `regroup` on a shared machine, with both versions running at once, had 12% and 16% more samples than 0.1.0. Sorting, merging and hashing cost about the same. The compilers were 3 to 4 points
+of that, the output writer's thread up to 4, and `WriteBehind` 1.
+
+One idle cluster then changed its variant for each job. These are means over three such clusters, whose own means ranged from 3.5 to 4.0 s. Three others had 77 to 540 s of steal, and are void.
+
+| Variant, each adding to the one above | Jobs | Seconds | CPU seconds |
+|---|---|---|---|
+| Unchanged | 6 | 3.75 | 54.0 |
+| No writer thread | 6 | 3.73 | 53.8 |
+| No `WriteBehind` | 6 | 3.72 | 51.9 |
+| No `RetainingOutput` | 6 | 3.59 | 51.1 |
+
+Without `WriteBehind` alone, three alternating clusters took 3.92, 3.80 and 3.47 s against 3.93, 3.71 and 4.07 s, and wrote 17 to 19 GB to the disk, the input included, against 29 to 35 GB. That machine's background threshold is 12 GB,
+so a shuffle of 8 GB was written from 6 GB on, just before its deletion. The margin is now at most 1 GiB, which changes nothing on machines with up to 20 GB of memory.
+
+| Other change | Share of the profile's samples, before and after | Decision |
+|---|---|---|
+| `schedstat` stays open | `many_tasks`: 1.6% and 0.4%, and an eighth of an executor's C2 time | Kept |
+| Sums encoded without 128-bit arithmetic | `rollup`: 27% and 21% of the write phase, which is under 1% of the job | Dropped |
+
+Two guesses were wrong: that the writer thread, which a moment of low load starts for the rest of a file, caused the slow reduce phases; and that verifying a prefix made executors compile their loops again.

@@ -27,7 +27,7 @@ A real shuffle on 20 machines showed the same before `WriteBehind`: where the ke
 | Start the write-back of every map output at once | Not kept. A shuffle that fits in the page cache is now deleted without being written |
 | Keep every queue short, whatever the priority | Kept: syncs every 8 MiB ([replica-writes.md](replica-writes.md)), and `WriteBehind` |
 
-`WriteBehind` starts at half of the kernel's background threshold or expiry time, and has one step of 8 MiB in flight. The kernel still takes over if maps write faster than the disk for long.
+`WriteBehind` starts at half of the kernel's background threshold or expiry time, but at most 1 GiB below the threshold ([floors.md](floors.md#the-full-shuffle-and-write-behind)), and has one step of 8 MiB in flight. The kernel still takes over if maps write faster than the disk for long.
 It reads the host's counters, so it does not see a cgroup's own threshold.
 
 Its gain in a real job has not been measured. Tasks that run at the same time still share disks and links equally.

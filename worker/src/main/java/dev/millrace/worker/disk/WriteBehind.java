@@ -27,6 +27,9 @@ final class WriteBehind {
   /** 256 MiB in pages of 4 KiB. Fewer dirty pages cannot form a long queue. */
   private static final int MIN_DIRTY_PAGE_COUNT = 65_536;
 
+  /** 1 GiB. The margin absorbs bursts of writes, which do not grow with the machine's memory. */
+  private static final int MAX_MARGIN_PAGE_COUNT = 262_144;
+
   private static final int SYNC_FILE_RANGE_WRITE_AND_WAIT = 7;
 
   private record StoredFile(File file, long length, long modificationMillis) {}
@@ -54,15 +57,17 @@ final class WriteBehind {
   }
 
   /**
-   * Selects files halfway to the kernel's limits on the amount and the age of dirty pages. Until
-   * then, outputs may be deleted without ever being written.
+   * Selects files halfway to the kernel's limits on the amount and the age of dirty pages, but at
+   * most 1 GiB below the former. Until then, outputs may be deleted without ever being written.
    */
   static long computeCutoffMillis(List<String> vmstatLines, long expiryMillis, long nowMillis) {
     long dirtyPageCount = parseCounter(vmstatLines, "nr_dirty ");
     if (dirtyPageCount <= MIN_DIRTY_PAGE_COUNT) {
       return Long.MIN_VALUE;
     }
-    return dirtyPageCount > parseCounter(vmstatLines, "nr_dirty_background_threshold ") / 2
+    long thresholdPageCount = parseCounter(vmstatLines, "nr_dirty_background_threshold ");
+    long marginPageCount = Math.min(thresholdPageCount / 2, MAX_MARGIN_PAGE_COUNT);
+    return dirtyPageCount > thresholdPageCount - marginPageCount
         ? Long.MAX_VALUE
         : nowMillis - expiryMillis / 2;
   }

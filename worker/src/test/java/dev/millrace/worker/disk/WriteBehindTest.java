@@ -38,6 +38,12 @@ class WriteBehindTest {
     assertThat(computeCutoffMillis(200_001, 400_000)).isEqualTo(Long.MAX_VALUE);
   }
 
+  @Test
+  void startsOneGibibyteBelowALargeThreshold() {
+    assertThat(computeCutoffMillis(3_000_000 - 262_144, 3_000_000)).isEqualTo(85_000);
+    assertThat(computeCutoffMillis(3_000_000 - 262_143, 3_000_000)).isEqualTo(Long.MAX_VALUE);
+  }
+
   private static long computeCutoffMillis(int dirtyPageCount, int thresholdPageCount) {
     List<String> lines =
         List.of(
