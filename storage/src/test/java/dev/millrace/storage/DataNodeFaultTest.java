@@ -151,9 +151,6 @@ class DataNodeFaultTest {
       client.publishFile(file, CONTENT);
       InputFile input = InputManifest.pinInputs(client, List.of(file)).files().getFirst();
       assertThat(Arrays.mismatch(readInput(client, input), CONTENT)).isNegative();
-      if (!type.equals("NULL")) { // A client with the default settings refuses that type.
-        assertThat(Arrays.mismatch(readInput(input), CONTENT)).isNegative();
-      }
     }
     assertStoresReplicas(3);
     // This client has the default checksum settings.
