@@ -87,4 +87,5 @@ Such a replica now counts as corrupt. Hadoop's own stream, which serves as the l
 | **Override `getBlockReader` of both streams** | Chosen. A rejected replica looks like an unreachable one, so Hadoop uses another, or parity. We had believed that the streams cannot be subclassed; it takes one class in Hadoop's package |
 
 A DataNode refuses a replica whose `.meta` file is empty or has an invalid header. That looked like an outage, so a job waited without end if it hit every replica; the refusal's text now marks it as corruption.
+So did an erasure-coded group with more checksum mismatches than parity blocks, and a plain read of a block without an intact replica. The stream's readers now record each mismatch, and those reads fail permanently.
 The NameNode does not record a file's checksum type, so a file that was written without checksums needs the same setting in its readers.

@@ -231,6 +231,9 @@ class DataNodeFaultTest {
     assertThatThrownBy(() -> readInput(input))
         .isExactlyInstanceOf(StorageException.class)
         .hasMessageContaining("every replica fails its checksum");
+    assertThatThrownBy(() -> storage.readFile(file))
+        .isExactlyInstanceOf(StorageException.class)
+        .hasMessageContaining("too few replicas of a block can be verified");
     assertThat(listBlocks().getFirst().isCorrupt()).isFalse();
     assertThat(listBlocks().getFirst().getLocations()).hasSize(3);
   }

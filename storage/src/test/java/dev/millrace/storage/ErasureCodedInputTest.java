@@ -22,6 +22,8 @@ import org.apache.hadoop.hdfs.protocol.HdfsConstants.DatanodeReportType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A DataNode holds only stripes of an erasure-coded block, so it cannot be read as a replica. */
 @Timeout(180)
@@ -32,11 +34,13 @@ class ErasureCodedInputTest {
   @Test
   void readsARangeAcrossBlockGroupsAlsoWithoutOneDataNode(@TempDir Path directory)
       throws Exception {
+    // A direct read of a block file would still succeed after its DataNode was killed.
+    HdfsProcesses.writeSiteFile(directory, Map.of("dfs.client.read.shortcircuit", "false"));
     byte[] content = new byte[5 << 20];
     new Random(1).nextBytes(content);
     byte[] expected = Arrays.copyOfRange(content, START_OFFSET, content.length);
     try (var hdfs = new HdfsProcesses(directory, List.of(), Map.of());
-        Storage storage = new RoutingStorage(Map.of())) {
+        Storage storage = new RoutingStorage(Map.of("HADOOP_CONF_DIR", directory.toString()))) {
       hdfs.startDaemons("namenode", "datanode0", "datanode1", "datanode2");
       HdfsProcesses.awaitWritable(storage, hdfs.getRoot());
       StoragePath file = hdfs.getRoot().resolve("striped");
@@ -54,8 +58,10 @@ class ErasureCodedInputTest {
     }
   }
 
-  @Test
-  void decodesABlockWithoutChecksumsFromParityOrFails(@TempDir Path directory) throws Exception {
+  @ParameterizedTest
+  @CsvSource({"true, has no checksums", "false, too few replicas of a block can be verified"})
+  void decodesADamagedBlockFromParityOrFails(
+      boolean losesChecksums, String expectedMessage, @TempDir Path directory) throws Exception {
     byte[] content = new byte[2 << 20]; // One group of two data blocks and a parity block.
     new Random(1).nextBytes(content);
     byte[] expected = Arrays.copyOfRange(content, START_OFFSET, content.length);
@@ -69,14 +75,14 @@ class ErasureCodedInputTest {
       List<Path> checksumFiles = listStripedChecksumFiles(directory);
       assertThat(checksumFiles).hasSize(3);
 
-      damageBlock(checksumFiles.get(0));
+      damageBlock(checksumFiles.get(0), losesChecksums);
       assertThat(Arrays.mismatch(readFromStartOffset(storage, pinned), expected)).isNegative();
       assertThat(Arrays.mismatch(storage.readFile(file), content)).isNegative();
 
-      damageBlock(checksumFiles.get(1));
+      damageBlock(checksumFiles.get(1), losesChecksums);
       assertThatThrownBy(() -> readFromStartOffset(storage, pinned))
           .isExactlyInstanceOf(StorageException.class)
-          .hasMessageContainingAll(file.toString(), "has no checksums");
+          .hasMessageContainingAll(file.toString(), expectedMessage);
     }
   }
 
@@ -90,11 +96,13 @@ class ErasureCodedInputTest {
     }
   }
 
-  /** Deletes {@code checksumFile}, and fills its block with zeros. */
-  private static void damageBlock(Path checksumFile) throws IOException {
+  /** Fills the block of {@code checksumFile} with zeros. */
+  private static void damageBlock(Path checksumFile, boolean losesChecksums) throws IOException {
     Path blockFile = Path.of(checksumFile.toString().replaceFirst("_[0-9]+\\.meta$", ""));
     Files.write(blockFile, new byte[(int) Files.size(blockFile)]);
-    Files.delete(checksumFile);
+    if (losesChecksums) {
+      Files.delete(checksumFile);
+    }
   }
 
   private static void writeStripedFile(StoragePath file, byte[] content) throws Exception {

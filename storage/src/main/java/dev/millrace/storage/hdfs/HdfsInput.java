@@ -4,10 +4,14 @@ import static dev.millrace.storage.hdfs.HdfsErrors.callHadoop;
 import static dev.millrace.storage.hdfs.HdfsErrors.runHadoop;
 
 import dev.millrace.storage.BulkInputStream;
+import dev.millrace.storage.FileRange;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -33,10 +37,10 @@ final class HdfsInput extends BulkInputStream {
   private final StoragePath path;
   private final @Nullable ErasureCodingPolicy erasureCoding;
   private final DFSInputStream stream;
-  private final Map<Long, Set<DatanodeInfo>> rejectedNodesByBlockOffset = new HashMap<>();
+  private final Map<Long, Set<DatanodeInfo>> corruptNodesByBlockOffset = new HashMap<>();
 
-  /** The rejection that left a block with too few replicas, which no retry changes. */
-  private @Nullable ChecksumException fatalRejection;
+  /** The corruption that left a block with too few replicas, which no retry changes. */
+  private volatile @Nullable ChecksumException fatalCorruption;
 
   HdfsInput(HdfsClient client, StoragePath path, long offset) throws IOException {
     this.client = client;
@@ -60,18 +64,34 @@ final class HdfsInput extends BulkInputStream {
     try {
       return callHadoop(path, () -> readStream(bytes, offset, length));
     } catch (StorageException e) {
-      throw fatalRejection == null
-          ? e
-          : new StorageException(
-              "Cannot read %s: too few replicas of a block can be verified (%s)"
-                  .formatted(path, fatalRejection.getMessage()),
-              e);
+      ChecksumException corruption = fatalCorruption;
+      if (corruption == null && !isGroupMarkedCorrupt()) {
+        throw e;
+      }
+      throw new StorageException(
+          "Cannot read %s: too few replicas of a block can be verified (%s)"
+              .formatted(
+                  path,
+                  corruption == null
+                      ? "the NameNode has marked it corrupt"
+                      : corruption.getMessage()),
+          e);
     }
   }
 
   @Override
   public void close() throws StorageException {
     runHadoop(path, stream::close);
+  }
+
+  /** The NameNode omits a group's corrupt blocks from its locations until too few others remain. */
+  private boolean isGroupMarkedCorrupt() throws StorageException {
+    return erasureCoding != null
+        && callHadoop(
+                path, () -> client.locateBlocks(path.path(), new FileRange(stream.getPos(), 1)))
+            .getLocatedBlocks()
+            .stream()
+            .anyMatch(LocatedBlock::isCorrupt);
   }
 
   private int readStream(byte[] bytes, int offset, int length) throws IOException {
@@ -89,21 +109,40 @@ final class HdfsInput extends BulkInputStream {
   private BlockReader openCheckedReader(
       ReplicaOpener opener, LocatedBlock block, DatanodeInfo node, StorageType storageType)
       throws IOException {
+    BlockReader reader;
     try {
-      return client.openCheckedReader(opener, node, storageType);
+      reader = client.openCheckedReader(opener, node, storageType);
     } catch (ChecksumException e) {
-      // The blocks of an erasure-coded group all have the group's offset.
-      Set<DatanodeInfo> rejectedNodes =
-          rejectedNodesByBlockOffset.computeIfAbsent(block.getStartOffset(), _ -> new HashSet<>());
-      rejectedNodes.add(node);
-      int redundantCount =
-          erasureCoding == null
-              ? block.getLocations().length - 1
-              : erasureCoding.getNumParityUnits();
-      if (rejectedNodes.size() > redundantCount) {
-        fatalRejection = e;
-      }
-      throw e;
+      throw recordCorruption(block, node, e);
     }
+    // Hadoop's final exception does not tell a corrupt replica from an unreachable one.
+    InvocationHandler recorder =
+        (_, method, arguments) -> {
+          try {
+            return method.invoke(reader, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getTargetException() instanceof ChecksumException mismatch
+                ? recordCorruption(block, node, mismatch)
+                : e.getTargetException();
+          }
+        };
+    return (BlockReader)
+        Proxy.newProxyInstance(
+            BlockReader.class.getClassLoader(), new Class<?>[] {BlockReader.class}, recorder);
+  }
+
+  /** The threads that read the blocks of an erasure-coded group call this too. */
+  private synchronized ChecksumException recordCorruption(
+      LocatedBlock block, DatanodeInfo node, ChecksumException corruption) {
+    // Those blocks all have the group's offset.
+    Set<DatanodeInfo> corruptNodes =
+        corruptNodesByBlockOffset.computeIfAbsent(block.getStartOffset(), _ -> new HashSet<>());
+    corruptNodes.add(node);
+    int redundantCount =
+        erasureCoding == null ? block.getLocations().length - 1 : erasureCoding.getNumParityUnits();
+    if (corruptNodes.size() > redundantCount) {
+      fatalCorruption = corruption;
+    }
+    return corruption;
   }
 }
