@@ -114,7 +114,11 @@ public final class ArtifactStore {
           ? status
           : Optional.empty();
     } catch (IOException e) {
-      throw StorageException.wrap(status.get().path(), e);
+      if (StorageException.wrap(status.get().path(), e)
+          instanceof StorageUnavailableException outage) {
+        throw outage;
+      }
+      return Optional.empty(); // Storage's own checksums have found the damage.
     }
   }
 

@@ -10,6 +10,7 @@ import dev.millrace.storage.FileStatus;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.StorageUnavailableException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -160,7 +161,9 @@ final class TaskLogArchive {
       return file.getName().startsWith(".")
           ? TaskLogFile.getDefaultInstance()
           : TaskLogFile.parseFrom(storage.readFile(file));
-    } catch (InvalidProtocolBufferException e) {
+    } catch (StorageUnavailableException e) {
+      throw e;
+    } catch (InvalidProtocolBufferException | StorageException _) {
       return TaskLogFile.getDefaultInstance();
     }
   }

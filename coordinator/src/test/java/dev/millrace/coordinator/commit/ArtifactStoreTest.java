@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.millrace.protocol.log.LogPosition;
+import dev.millrace.storage.Storage;
+import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.StorageUnavailableException;
 import dev.millrace.storage.file.FileStorage;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -69,6 +72,21 @@ class ArtifactStoreTest {
   }
 
   @Test
+  void anArtifactThatCannotBeReadIsLostUnlessStorageIsUnavailable() throws IOException {
+    uploadText(openStore(1), "abc");
+    ArtifactStore unavailable =
+        openStore(
+            2, UnreadableStorage.createStorage(new StorageUnavailableException("safe mode", null)));
+    assertThatThrownBy(() -> unavailable.findIntactArtifact(SHA256_OF_ABC))
+        .isInstanceOf(StorageUnavailableException.class);
+
+    ArtifactStore corrupt =
+        openStore(3, UnreadableStorage.createStorage(new StorageException("corrupt")));
+    assertThat(corrupt.findArtifact(SHA256_OF_ABC)).isPresent();
+    assertThat(corrupt.findIntactArtifact(SHA256_OF_ABC)).isEmpty();
+  }
+
+  @Test
   void aUserCanNameOnlyWhatThatUserHasUploaded() throws IOException {
     uploadText(openStore(1), "abc");
     ArtifactStore successor = openStore(2);
@@ -85,10 +103,12 @@ class ArtifactStoreTest {
   }
 
   private ArtifactStore openStore(int logIndex) {
+    return openStore(logIndex, new FileStorage());
+  }
+
+  private ArtifactStore openStore(int logIndex, Storage storage) {
     return new ArtifactStore(
-        new FileStorage(),
-        StoragePath.of(root),
-        LogPosition.newBuilder().setIndex(logIndex).build());
+        storage, StoragePath.of(root), LogPosition.newBuilder().setIndex(logIndex).build());
   }
 
   private long countFiles() throws IOException {

@@ -3,9 +3,12 @@ package dev.millrace.coordinator.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import dev.millrace.coordinator.commit.UnreadableStorage;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.TaskLog;
+import dev.millrace.storage.Storage;
+import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.file.FileStorage;
 import java.io.IOException;
@@ -60,6 +63,16 @@ class TaskLogStoreTest {
     assertThat(directory.toFile().list()).hasSize(1);
     successor.deleteLogs(createKey(1));
     successorArchive.saveChangedJobs();
+    assertThat(directory).isEmptyDirectory();
+  }
+
+  @Test
+  void aCorruptFileDoesNotBlockTheArchive(@TempDir Path directory) throws Exception {
+    Files.writeString(directory.resolve("corrupt"), "a");
+    Storage storage = UnreadableStorage.createStorage(new StorageException("corrupt"));
+
+    new TaskLogArchive(storage, StoragePath.of(directory), store).loadFiles();
+
     assertThat(directory).isEmptyDirectory();
   }
 
