@@ -12,6 +12,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -46,6 +47,9 @@ final class SharedScans {
     /** The scans that have a file in common with this one. */
     private final Set<Scan> peers = new LinkedHashSet<>();
 
+    /** The hosts on which it has started or followed a read. */
+    private final Set<Host> hosts = new HashSet<>();
+
     private final Map<Task, Read> readsByFollower = new HashMap<>();
     private final Map<String, MapRange> mapsByFile = new HashMap<>();
 
@@ -71,6 +75,7 @@ final class SharedScans {
         for (Task map : listMaps(range)) {
           if (map.isPending() && readsByFollower.putIfAbsent(map, read) == null) {
             read.followers().add(map);
+            hosts.add(read.reader().getWorker().getHost());
           }
         }
       }
@@ -123,10 +128,13 @@ final class SharedScans {
     if (scan != null) {
       scan.peers.forEach(peer -> peer.peers.remove(scan));
       scan.readsByFollower.forEach((map, read) -> read.followers().remove(map));
-      for (Deque<Read> window : windows.values()) {
+      for (Host host : scan.hosts) {
+        Deque<Read> window = windows.getOrDefault(host, new ArrayDeque<>(0));
         window.removeIf(read -> read.reader().getJob().isRemoved() && read.followers().isEmpty());
+        if (window.isEmpty()) {
+          windows.remove(host);
+        }
       }
-      windows.values().removeIf(Deque::isEmpty);
     }
   }
 
@@ -186,6 +194,7 @@ final class SharedScans {
         return;
       }
     }
+    scan.hosts.add(host);
     Read read = new Read(attempt, new ArrayList<>());
     scan.peers.forEach(peer -> peer.followRead(read));
     Deque<Read> window = windows.computeIfAbsent(host, _ -> new ArrayDeque<>());
