@@ -221,3 +221,5 @@ The guess was that rules without a gain make up much of the code. [Screening](pr
 
 On a machine with a load of 20 to 38, `bench/run scheduler --rates 40000` assigned 14,600 to 18,700 tasks a second before that pass and 11,900 to 17,800 after it (six runs each, the same CPU time).
 The first three pairs favored the old code and the last three neither. In two profiles of each, the scheduling pass took 24% to 26% of the state machine's samples before, and 27% to 28% after.
+A job's end then stopped visiting the shared scans' windows of all hosts, which took that step from 3% to 6% of the samples to 1.4% (one profile).
+One further run never submitted a job: the coordinator timed out one connection after 30 s, and the benchmark kept waiting until it was stopped after 130 s. The cause was not found.
