@@ -92,3 +92,12 @@ Everything together, on four cores of a quiet machine after ten idle seconds; th
 
 Polluted profiles were expected to slow shared code. After five other job classes the typed rollup used 7.5 CPU s, against 8.5 and 9.5 before them (loaded), so no cost was found.
 A job that changes static state is still loaded and compiled again for each split.
+
+## Dropped: restoring static state instead of reloading
+
+A rollup with a static `HashMap` as a cache uses three times the CPU time of one without. A prototype saved small static state after initialization and wrote it back before each split, if an analysis of the bytecode
+found no other state and no initializer that depends on when it runs. Keeping the classes gave a ratio of 0.43 (0.42 to 0.44) on a shared machine, in a build that did not yet write the values back; that step was not timed.
+
+It was dropped because a gap in that analysis would let one split's state reach the next, and silently change a result. Reloading is right by construction.
+
+With a new class in each of eleven rounds, making the task wait for the compiler (`BackgroundCompilation,false` for `map`, `emit` and the codecs) gave 0.90 (0.83 to 1.05) of the executors' CPU time. Its wall time was not measured, so it is not adopted.

@@ -129,3 +129,21 @@ With few keys, on four loaded cores and before the string changes: `Text` column
 
 On 20 machines with cold disks at 7bf7734 (600 million events, 240 maps, 80 slots), the first job took 4.15 s and a warm one 3.1 s. In a warm job, the median map of the third wave ended at 1.81 s and the last
 at 2.29 s; the reducers ended at 2.96 s. The first job's first wave had a median of 1.14 s against 0.68 s, and its later waves equalled the warm job's. Smaller splits might shorten that tail, and were not tried.
+
+## Dropped: faster strings and decimals with few keys
+
+With few `String` keys, `emit` was 44% of the samples, because each key became a new, unpadded array. A prototype copied an ASCII string's private array through reflection, cached strings and binary decimals by
+dictionary index instead of by a hash of their range, and unpacked four indexes with one load. Clusters of dad9ce38 and of the prototype ran each job at the same time on a shared machine, on 7 million events.
+Figures are ratios of the executors' CPU time in four warm runs. The changes were not timed one by one, nor on an idle machine.
+
+| Job | Median | Range |
+|---|---|---|
+| Few `Text` keys, which only the unpacking affects | 0.98 | 0.95 to 0.99 |
+| Few `String` keys | 0.72 | 0.66 to 0.76 |
+| Few nullable `String` keys, `DECIMAL(18,6)` | 0.94 | 0.91 to 1.05 |
+| Few keys, nullable `DECIMAL(38,18)` | 0.92 | 0.89 to 0.94 |
+| The rollup | 1.02 | 0.94 to 1.08 |
+| The rollup with `String` columns | 1.03 | 0.97 to 1.04 |
+
+**The rollup gained nothing**, and only one shape gained much. For that, every `String` key of every job would depend on the JDK's private layout, and each value on a second array that must stay aligned with its slot.
+The first version failed on lists with over 1,024 strings in a batch.
