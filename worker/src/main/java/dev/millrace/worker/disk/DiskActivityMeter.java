@@ -8,26 +8,38 @@ import java.util.function.ToLongFunction;
 /** Measures the mean activity of the devices of a worker's data directories. Not thread-safe. */
 public final class DiskActivityMeter {
   private final List<DeviceActivity> devices;
+  private final IoPressure pressure;
   private List<DiskActivity> previousTotals;
+  private long previousStallMillis;
   private long previousNanos = System.nanoTime();
 
   public DiskActivityMeter(DataDirectories directories) {
-    devices = directories.listAll().stream().map(directory -> directory.device).distinct().toList();
+    this(
+        directories.listAll().stream().map(directory -> directory.device).distinct().toList(),
+        IoPressure.OF_HOST);
+  }
+
+  DiskActivityMeter(List<DeviceActivity> devices, IoPressure pressure) {
+    this.devices = devices;
+    this.pressure = pressure;
+    previousStallMillis = pressure.readStallMillis();
     previousTotals = devices.stream().map(DeviceActivity::readTotals).toList();
   }
 
   /** Returns the activity since the previous call. */
   public DiskActivity takeActivity() {
     List<DiskActivity> totals = devices.stream().map(DeviceActivity::readTotals).toList();
+    long stallMillis = pressure.readStallMillis();
     long nowNanos = System.nanoTime();
     DiskActivity activity =
         DiskActivity.newBuilder()
             .setElapsedMillis(TimeUnit.NANOSECONDS.toMillis(nowNanos - previousNanos))
-            .setBusyMillis(computeMeanGrowth(totals, DiskActivity::getBusyMillis))
+            .setBusyMillis(Math.max(computeMeanGrowth(totals, DiskActivity::getBusyMillis), stallMillis - previousStallMillis))
             .setByteCount(computeMeanGrowth(totals, DiskActivity::getByteCount))
             .setRequestCount(computeMeanGrowth(totals, DiskActivity::getRequestCount))
             .build();
     previousTotals = totals;
+    previousStallMillis = stallMillis;
     previousNanos = nowNanos;
     return activity;
   }
