@@ -99,6 +99,14 @@ class OutputCopyTest {
   }
 
   @Test
+  void outputsOfAFastFirstWaveAreCopiedOnceMapsTakeLonger() {
+    job.mapCpuMillis = 50;
+    cluster.scheduleAction(60, () -> job.mapCpuMillis = 1_250);
+
+    assertThat(countCopiesAfterMaps()).isEqualTo(100);
+  }
+
+  @Test
   void largeOutputsAreNotCopied() {
     job.segmentBytes = 1 << 20;
 

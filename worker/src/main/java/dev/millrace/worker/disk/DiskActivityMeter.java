@@ -34,7 +34,10 @@ public final class DiskActivityMeter {
     DiskActivity activity =
         DiskActivity.newBuilder()
             .setElapsedMillis(TimeUnit.NANOSECONDS.toMillis(nowNanos - previousNanos))
-            .setBusyMillis(Math.max(computeMeanGrowth(totals, DiskActivity::getBusyMillis), stallMillis - previousStallMillis))
+            .setBusyMillis(
+                Math.max(
+                    computeMeanGrowth(totals, DiskActivity::getBusyMillis),
+                    stallMillis - previousStallMillis))
             .setByteCount(computeMeanGrowth(totals, DiskActivity::getByteCount))
             .setRequestCount(computeMeanGrowth(totals, DiskActivity::getRequestCount))
             .build();

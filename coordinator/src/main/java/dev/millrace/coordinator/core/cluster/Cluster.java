@@ -28,8 +28,6 @@ public final class Cluster {
   /** HDFS gives up on a silent DataNode after 10.5 minutes by default. */
   private static final long LOST_HOST_MILLIS = 660_000;
 
-  private static final long FAULT_DURATION_MILLIS = 60_000;
-
   /** Limits the failing workers and the slow hosts: a common problem is not their own. */
   static final double MAX_AVOIDED_FRACTION = 0.15;
 
@@ -49,8 +47,7 @@ public final class Cluster {
   private final Set<Worker> healthyWorkers = new HashSet<>();
   private final Set<Worker> suspectWorkers = new LinkedHashSet<>();
 
-  /** Ordered by expiry. */
-  private final SequencedSet<Worker> faultyWorkers = new LinkedHashSet<>();
+  private final Set<Worker> faultyWorkers = new LinkedHashSet<>();
 
   private final IdleWorkers idleWorkers = new IdleWorkers();
   private int slotCount;
@@ -218,8 +215,8 @@ public final class Cluster {
             >= MAX_AVOIDED_FRACTION * getWorkerCount()) {
       return false;
     }
-    worker.setFault(fault, clock.getActiveMillis() + FAULT_DURATION_MILLIS);
-    faultyWorkers.addLast(worker);
+    worker.setFault(fault, clock.getActiveMillis() + fault.durationMillis);
+    faultyWorkers.add(worker);
     reindexWorker(worker);
     if (isNew) {
       logProblem(worker);
@@ -238,10 +235,10 @@ public final class Cluster {
 
   public void expireFaultsAndLosses() {
     long nowMillis = clock.getActiveMillis();
-    while (!faultyWorkers.isEmpty()
-        && faultyWorkers.getFirst().getFaultExpiryMillis() <= nowMillis) {
-      clearFault(faultyWorkers.getFirst(), requireNonNull(faultyWorkers.getFirst().getFault()));
-    }
+    faultyWorkers.stream()
+        .filter(worker -> worker.getFaultExpiryMillis() <= nowMillis)
+        .toList()
+        .forEach(worker -> clearFault(worker, requireNonNull(worker.getFault())));
     while (!lostHosts.isEmpty()
         && lostHosts.firstEntry().getValue() + LOST_HOST_MILLIS <= nowMillis) {
       Host host = lostHosts.pollFirstEntry().getKey();

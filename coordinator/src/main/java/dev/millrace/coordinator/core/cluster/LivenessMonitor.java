@@ -1,5 +1,7 @@
 package dev.millrace.coordinator.core.cluster;
 
+import static dev.millrace.coordinator.core.cluster.Worker.Fault.INTERMITTENT;
+
 import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import java.util.LinkedHashSet;
@@ -61,11 +63,20 @@ public final class LivenessMonitor {
     responsive.addLast(worker);
     if (worker.isSilent()) {
       silent.remove(worker);
+      boolean isRepeated =
+          worker.getResumeMillis() > 0
+              && nowMillis - worker.getResumeMillis() < INTERMITTENT.durationMillis;
       cluster.setSilent(worker, false);
       if (recoveredWorkers.addReport(worker, nowMillis)
           >= Math.max(
               MIN_MASS_SILENCE_COUNT, OVERLOAD_RECOVERED_FRACTION * cluster.getWorkerCount())) {
         overloadUntilMillis = nowMillis + OVERLOAD_MILLIS;
+      }
+      // Heartbeats queue behind data on a slow link, often before any transfer shows the cause.
+      if (isRepeated
+          && !isOverloaded()
+          && (worker.getFault() == null || worker.getFault() == INTERMITTENT)) {
+        cluster.reportFault(worker, INTERMITTENT);
       }
     }
   }
@@ -94,11 +105,11 @@ public final class LivenessMonitor {
   }
 
   /**
-   * Returns whether a worker is silent, and its peers do not explain that. Overload explains up to
-   * half of the timeout, and a silent majority explains any silence.
+   * Returns whether a worker is silent now or intermittently, and its peers do not explain that.
+   * Overload explains up to half of the timeout, and a silent majority explains any silence.
    */
-  public boolean isProbablyDead(Worker worker) {
-    return worker.isSilent()
+  public boolean isUnresponsive(Worker worker) {
+    return (worker.isSilent() || worker.getFault() == INTERMITTENT)
         && !isMajoritySilent()
         && (!isOverloaded() || getSilenceMillis(worker) > config.workerTimeoutMillis() / 2);
   }

@@ -14,13 +14,16 @@ import org.jspecify.annotations.Nullable;
 public final class Worker {
   /** A failure, as opposed to slowness, for which a connected worker is avoided. */
   public enum Fault {
-    UNREACHABLE("reducers cannot fetch from it"),
-    CANNOT_FETCH("its reducers cannot fetch map output"),
-    LOCAL_FAILURE("its disk, executor or access to storage failed");
+    UNREACHABLE(60_000, "reducers cannot fetch from it"),
+    CANNOT_FETCH(60_000, "its reducers cannot fetch map output"),
+    LOCAL_FAILURE(60_000, "its disk, executor or access to storage failed"),
+    INTERMITTENT(15_000, "its heartbeats have stopped repeatedly");
 
+    final long durationMillis;
     private final String description;
 
-    Fault(String description) {
+    Fault(long durationMillis, String description) {
+      this.durationMillis = durationMillis;
       this.description = description;
     }
   }
@@ -209,7 +212,7 @@ public final class Worker {
 
   /** Returns the relative speed at which it serves map output, or 0 if it may not serve any. */
   public double getServingSpeed() {
-    return isSilent || fault == Fault.UNREACHABLE
+    return isSilent || fault == Fault.UNREACHABLE || fault == Fault.INTERMITTENT
         ? 0
         : Math.min(
             getSpeed(Resource.CPU),

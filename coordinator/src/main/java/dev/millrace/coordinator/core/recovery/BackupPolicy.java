@@ -44,7 +44,7 @@ public final class BackupPolicy {
 
   public void checkSilentWorkers() {
     for (Worker worker : List.copyOf(cluster.getSuspectWorkers())) {
-      if (liveness.isProbablyDead(worker)) {
+      if (liveness.isUnresponsive(worker)) {
         checkAttempts(worker, _ -> true);
       }
     }
@@ -60,8 +60,9 @@ public final class BackupPolicy {
     checkAttempts(
         worker,
         attempt ->
-            (attempt.isQueued() ? longestMillis : attempt.getProgress().getSilentMillis())
-                >= FROZEN_EXECUTOR_MILLIS);
+            liveness.isUnresponsive(worker)
+                || (attempt.isQueued() ? longestMillis : attempt.getProgress().getSilentMillis())
+                    >= FROZEN_EXECUTOR_MILLIS);
   }
 
   private void checkAttempts(Worker worker, Predicate<Attempt> isSilent) {

@@ -19,6 +19,7 @@ import java.util.Set;
 /**
  * Replaces the map outputs of a slow, silent or unreachable worker by their copies, and asks the
  * {@link ExtraWorkGate} for reruns if reducers would get the rest sooner. Fetches go on meanwhile.
+ * A worker that is merely backlogged is relieved by its copies alone.
  */
 public final class SlowSourcePolicy {
   private final Cluster cluster;
@@ -46,14 +47,28 @@ public final class SlowSourcePolicy {
     return jobsWithSlowSource.contains(job);
   }
 
-  public void checkSources() {
+  public void checkSources(List<Worker> backloggedSources) {
     jobsWithSlowSource.clear();
+    for (Worker worker : backloggedSources) {
+      for (OutputHolder holder : catalog.listHolders(worker)) {
+        holder.getJob().runIsolated(() -> relieveHolder(holder));
+      }
+    }
     for (Worker worker : List.copyOf(cluster.getSuspectWorkers())) {
       if (worker.getServingSpeed() < 1) {
         for (OutputHolder holder : catalog.listHolders(worker)) {
           holder.getJob().runIsolated(() -> checkHolder(holder));
         }
       }
+    }
+  }
+
+  private void relieveHolder(OutputHolder holder) {
+    if (!holder.getJob().getFetchingReducers().isEmpty()) {
+      holder.markBacklogged();
+      holder
+          .listOutputs()
+          .forEach(output -> catalog.trySwitchToCopy(output, "Many fetches wait for the worker"));
     }
   }
 
@@ -78,7 +93,7 @@ public final class SlowSourcePolicy {
   private void requestReruns(OutputHolder holder) {
     Worker worker = holder.getWorker();
     boolean isDown =
-        liveness.isProbablyDead(worker) || fetchFailures.getUnreachableMillis(worker) > 0;
+        liveness.isUnresponsive(worker) || fetchFailures.getUnreachableMillis(worker) > 0;
     // A rerun gains nothing if it would have to read its input through a slow link too.
     List<Task> maps =
         holder.listOutputs().stream()

@@ -305,7 +305,7 @@ public final class Scheduler {
     grace.releaseJobs();
     gate.reviewWork();
     backups.checkSilentWorkers();
-    slowSources.checkSources();
+    slowSources.checkSources(estimator.getBackloggedSources());
     queue.refreshTimedRanks();
     ends.sampleSharesIfDue();
     for (Job job : graph.listJobs()) {

@@ -170,7 +170,7 @@ public final class MapOutputTracker implements GraphListener {
    */
   public boolean trySwitchToCopy(MapOutputReplica output, String cause) {
     MapOutputReplica copy = findCopy(output);
-    if (copy == null || !servesBetter(copy.getWorker(), output.getWorker())) {
+    if (copy == null || !servesBetter(copy.holder(), output.holder())) {
       return false;
     }
     switchToCopy(output, copy, cause);
@@ -208,9 +208,10 @@ public final class MapOutputTracker implements GraphListener {
     completedJobs.clear();
   }
 
-  private static boolean servesBetter(Worker mirror, Worker source) {
-    return mirror.getServingSpeed() == 1
-        || (mirror.getServingSpeed() > 0 && source.getServingSpeed() == 0);
+  private static boolean servesBetter(OutputHolder mirror, OutputHolder source) {
+    double mirrorSpeed = mirror.getWorker().getServingSpeed();
+    double sourceSpeed = source.getWorker().getServingSpeed();
+    return sourceSpeed == 0 ? mirrorSpeed > 0 : mirrorSpeed == 1 && !mirror.wasBacklogged();
   }
 
   private @Nullable MapOutputReplica findCopy(MapOutputReplica output) {

@@ -43,7 +43,9 @@ final class OutputCopier {
   private static final long MIRROR_BYTES_PER_REDUCER = 32 << 10;
 
   private static final class Source {
+    /** The refused ones are last. They stay, because a job's first maps can be its fastest. */
     private final SequencedSet<MapOutputReplica> queuedOutputs = new LinkedHashSet<>();
+
     private final Set<MapOutputReplica> sentOutputs = new HashSet<>();
     private @Nullable OutputHolder mirror;
 
@@ -99,20 +101,10 @@ final class OutputCopier {
         : new MapOutputReplica(output.id(), output.task(), mirror, output.byteCount());
   }
 
-  /** Has a published output copied, if that is cheap enough. */
+  /** Has a published output copied, as soon as that is cheap enough and admitted. */
   void requestCopy(MapOutputReplica output) {
-    // Waits for a busy disk lengthen a map, but must not justify more copies.
-    Stage maps = job.getMaps();
-    double rerunMillis =
-        Math.min(
-            (double) maps.getDurations().getTypicalMillis(),
-            (double) maps.getComputeDurations().getTypicalMillis()
-                + (double) output.task().getInputBytes() / TRANSFER_BYTES_PER_MILLI);
-    if (job.hasBackupsEnabled()
-        && TRANSFER_OVERHEAD_MILLIS + (double) output.byteCount() / TRANSFER_BYTES_PER_MILLI
-            <= LOSS_PROBABILITY * rerunMillis
-        && gate.tryAdmitCopy(output.task(), output.byteCount())) {
-      getSource(output).queuedOutputs.add(output);
+    if (job.hasBackupsEnabled()) {
+      getSource(output).queuedOutputs.addFirst(output);
       startTransfers(getSource(output));
     }
   }
@@ -158,6 +150,10 @@ final class OutputCopier {
   private void startTransfers(Source source) {
     while (!source.queuedOutputs.isEmpty() && job.needsMapOutput()) {
       MapOutputReplica output = source.queuedOutputs.getFirst();
+      if (!isCheaperThanRerun(output) || !gate.tryAdmitCopy(output.task(), output.byteCount())) {
+        source.queuedOutputs.addLast(output);
+        return;
+      }
       OutputHolder mirror =
           source.sentOutputs.size() > output.getWorker().getSlotCount()
               ? null
@@ -172,6 +168,18 @@ final class OutputCopier {
           mirror.getWorker().getConnectionId(),
           CoordinatorMessage.newBuilder().setCopyOutput(buildCommand(output)));
     }
+  }
+
+  private boolean isCheaperThanRerun(MapOutputReplica output) {
+    // Waits for a busy disk lengthen a map, but must not justify more copies.
+    Stage maps = job.getMaps();
+    double rerunMillis =
+        Math.min(
+            (double) maps.getDurations().getTypicalMillis(),
+            (double) maps.getComputeDurations().getTypicalMillis()
+                + (double) output.task().getInputBytes() / TRANSFER_BYTES_PER_MILLI);
+    return TRANSFER_OVERHEAD_MILLIS + (double) output.byteCount() / TRANSFER_BYTES_PER_MILLI
+        <= LOSS_PROBABILITY * rerunMillis;
   }
 
   private static CopyOutput.Builder buildCommand(MapOutputReplica output) {

@@ -15,6 +15,9 @@ public final class OutputHolder {
   /** The total length of the outputs. */
   private long storedBytes;
 
+  /** Is never cleared, so that outputs cannot move back and forth between two busy workers. */
+  private boolean wasBacklogged;
+
   OutputHolder(JobShuffleState jobOutputs, Worker worker) {
     this.jobOutputs = jobOutputs;
     this.worker = worker;
@@ -43,6 +46,14 @@ public final class OutputHolder {
 
   public int getOutputCount() {
     return outputs.size();
+  }
+
+  boolean wasBacklogged() {
+    return wasBacklogged;
+  }
+
+  public void markBacklogged() {
+    wasBacklogged = true;
   }
 
   void addOutput(MapOutputReplica output) {

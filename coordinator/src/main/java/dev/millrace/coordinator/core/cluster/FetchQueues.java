@@ -1,0 +1,41 @@
+package dev.millrace.coordinator.core.cluster;
+
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Finds the sources for which far more fetches wait than for their peers. The cause can be a fault
+ * or mere load, so this justifies only a reaction that adds no work.
+ */
+final class FetchQueues {
+  /** A queue is long at this many times the median, and at least this many fetches. */
+  private static final double LONG_QUEUE_FACTOR = 8;
+
+  private final Map<Worker, Double> waitMillisBySource = new LinkedHashMap<>();
+  private Set<Worker> longQueueSources = Set.of();
+  private List<Worker> backloggedSources = List.of();
+
+  void addWait(Worker source, double waitMillis) {
+    waitMillisBySource.merge(source, waitMillis, Double::sum);
+  }
+
+  /** Returns the sources whose queues were long in both of the last two windows. */
+  List<Worker> getBackloggedSources() {
+    return backloggedSources;
+  }
+
+  void endWindow(double windowMillis, Collection<Worker> workers) {
+    double medianMillis =
+        PeerComparator.computeMedian(
+            workers.stream().mapToDouble(worker -> waitMillisBySource.getOrDefault(worker, 0.0)));
+    double minWaitMillis = LONG_QUEUE_FACTOR * Math.max(windowMillis, medianMillis);
+    waitMillisBySource.values().removeIf(waitMillis -> waitMillis < minWaitMillis);
+    backloggedSources =
+        waitMillisBySource.keySet().stream().filter(longQueueSources::contains).toList();
+    longQueueSources = Set.copyOf(waitMillisBySource.keySet());
+    waitMillisBySource.clear();
+  }
+}

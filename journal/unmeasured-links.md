@@ -1,0 +1,36 @@
+# Faults that no rate shows
+
+**Problem.** A link at 120 Mbit/s with 2% loss cost the `String` rollup 1.3x to 1.4x and a full shuffle up to 1.9x, although the estimator finds such a link in the model.
+The method is in [docs/performance.md](../docs/performance.md). Times are in seconds, every output was verified, and the page cache was limited to 640 MiB.
+
+## What a trace of the coordinator's windows showed
+
+- **The link was never judged slow during the rollup.** Fetches waited 32 s in each window for its host and 1 s for the median host, for five seconds. But the slow host's own reducers
+  drew 2 MB/s from every sender, which lowered the median rate below the slow link's 14 MB/s.
+- **Outputs of a job's first two seconds had no copies.** Those maps hit the page cache and took 0.3 s, so a copy seemed too dear. Each lost machine then needed about ten reruns, which preempted up to 33 reducers.
+- **The slow link's heartbeats stop for 0.2 to 3 s at a time.** Backups started at each silence and were withdrawn at its end. Healthy workers were silent five times in 25 minutes of these jobs, none twice within 15 s.
+- **The kernel never showed a saturated disk.** These machines throttle above the device, which is busy for a tenth of the time and mostly has no request. So the veto of
+  [host-estimator.md](host-estimator.md) cannot have acted on them, and the gain that [saturated-cluster.md](saturated-cluster.md) lists beside it probably came from that commit's other changes.
+
+## Changes
+
+The healthy rollup took 19.0 to 19.8, and the healthy shuffle of 12.6 GB 19.7 to 20.1. Each figure is one run.
+
+| Change | Work | Before | After |
+|---|---|---|---|
+| A refused copy is considered again | Rollup in the model, with a fast first wave | 80 of 100 outputs copied | All. On machines, reruns remained only for outputs whose mirror had failed too, or that were under 2 s old |
+| Reducers switch to the copies of a source with a long queue | Rollup in the model, a slow link, four seeds | 21.7 to 23.3 | 21.1 to 21.6 |
+| | On machines, a slow disk and two late cuts | 23.2, 23.3 | 21.3, 21.7 |
+| | On machines, a slow link | 24.4 | 25.5 and 19.1. Most reducers ended 3 s sooner, but those on the slow host got no backup |
+| A second silence within 15 s is a fault | Shuffle, a slow link from 10 s | 26.7 | 23.1 |
+| | From 5 s; from the start | 22.8; 26.2 | 23.4; 25.7. The rule did not act: the host was silent only once in 15 s |
+| Stalls in `/proc/pressure/io` count as busy time | Shuffle of 53.6 GB at 200 IOPS | 136.5: 120 preemptions, 95 backups, 4 false verdicts | 136.2 and 129.3: no preemption, 35 and 22 backups, 1 and 2 false verdicts |
+
+## Not kept
+
+| Option | Why |
+|---|---|
+| Compare links by their peak rates | Not built. A fetch counts for the source's disk while that serves from disk, so the verdict would still come 1.3 s after the queue shows |
+| Treat a long queue as a verdict | Not built. A job with three sources and 80 reducers would find all three slow |
+| Keep a link's verdict while its host runs attempts | It ran in the "Before" shuffles. The slow runs had no verdict to keep |
+| Count only idle time toward `FetchFailurePolicy`'s short timeouts | It changed nothing in the model. The policy's exception for saturated disks was what had failed |
