@@ -177,6 +177,10 @@ so a shuffle of 8 GB was written from 6 GB on, just before its deletion. The mar
 | Other change | Share of the profile's samples, before and after | Decision |
 |---|---|---|
 | `schedstat` stays open | `many_tasks`: 1.6% and 0.4%, and an eighth of an executor's C2 time | Kept |
+| The daemon's I/O code stays in C1 | The daemon's compilers in the third to fifth job: 1,017 and 670 samples of 58,645 in `regroup`, 4,402 and 3,437 of 60,925 in `many_tasks`; its other samples 5,086 and 4,933, and 17,939 and 18,165 | Kept |
 | Sums encoded without 128-bit arithmetic | `rollup`: 27% and 21% of the write phase, which is under 1% of the job | Dropped |
+
+With the margin and both kept changes, `regroup` took 5.15 4.13 3.89; 3.87 3.50 3.53; 3.67 3.50 3.44 s on another VM, in turn with 0.1.0's 3.63 3.59 3.56; 3.53 3.33 3.55; 3.47 3.38 3.24 s. The ratio of the medians is 1.04.
+The changes measured by themselves explain only about a fifth of the fall from 1.24. 0.1.0 was 17% slower on this VM, and here `regroup` did not follow other workloads.
 
 Two guesses were wrong: that the writer thread, which a moment of low load starts for the rest of a file, caused the slow reduce phases; and that verifying a prefix made executors compile their loops again.
