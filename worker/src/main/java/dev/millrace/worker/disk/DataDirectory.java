@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
  * <pre>
  * millrace-worker.lock   locked while a worker runs; marks the directory as a worker's
  * cluster-id             the format version, and the cluster that the directory belongs to
+ * cluster-id-copy        tells a damaged cluster-id from that of another cluster
  * artifacts/             see ArtifactCache
  * jobs/UUID/             see JobPaths
  * executor-tmp/N/        java.io.tmpdir of one executor
@@ -97,7 +98,9 @@ public final class DataDirectory implements AutoCloseable {
     if (clusterId.isEmpty()) {
       clusterId = expectedId;
       try {
-        Files.writeString(getClusterIdFile(), FORMAT_PREFIX + expectedId + "\n");
+        for (Path file : List.of(getClusterIdFile(), getClusterIdCopyFile())) {
+          Files.writeString(file, FORMAT_PREFIX + expectedId + "\n");
+        }
       } catch (IOException e) {
         // Job keys are never reused, so results do not depend on this file.
         LOG.warn("Cannot write {}: {}", getClusterIdFile(), e.toString());
@@ -207,11 +210,20 @@ public final class DataDirectory implements AutoCloseable {
     return root.resolve("cluster-id");
   }
 
+  private Path getClusterIdCopyFile() {
+    return root.resolve("cluster-id-copy");
+  }
+
   private void readClusterId() throws IOException {
     Path file = getClusterIdFile();
     String text = Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8) : "";
     if (!text.endsWith("\n")) {
       return; // Absent, or cut short by a crash.
+    }
+    Path copy = getClusterIdCopyFile();
+    if (Files.exists(copy) && Files.mismatch(file, copy) >= 0) {
+      LOG.warn("{} differs from {}, so both will be written again", file, copy);
+      return;
     }
     if (!text.startsWith(FORMAT_PREFIX)) {
       throw new IOException(

@@ -49,6 +49,33 @@ final class DataDirectoryTest {
   }
 
   @Test
+  void rejoinsItsClusterAfterDamageToAnyByteOfTheClusterId() throws IOException {
+    Path file = root.resolve("cluster-id");
+    try (DataDirectory disk = DataDirectory.open(root)) {
+      disk.joinCluster("first");
+    }
+    for (int index = 0; index < Files.size(file); index++) {
+      byte[] bytes = Files.readAllBytes(file);
+      bytes[index] ^= 1;
+      Files.write(file, bytes);
+      try (DataDirectory disk = DataDirectory.open(root)) {
+        disk.joinCluster("first");
+      }
+      assertRefusesSecondCluster();
+    }
+
+    Files.delete(root.resolve("cluster-id-copy")); // Releases up to 0.2.0 wrote none.
+    assertRefusesSecondCluster();
+  }
+
+  private void assertRefusesSecondCluster() throws IOException {
+    try (DataDirectory disk = DataDirectory.open(root)) {
+      assertThatThrownBy(() -> disk.joinCluster("second"))
+          .hasMessageContaining("belongs to cluster first,");
+    }
+  }
+
+  @Test
   void damagedInventoryYieldsOnlyRecordsThatWereWritten() throws IOException {
     Random random = new Random(4);
     try (DataDirectory disk = DataDirectory.open(root)) {
