@@ -64,3 +64,6 @@ and displaced 185, with no violation.
 The sample is mapped by the client, as Hadoop's `InputSampler` does, and the boundaries travel as a setting. A sampling stage
 on the cluster would spare the client access to the input, but needs a third kind of task, and the same logic again in the
 sequential runner. Boundaries are cut to the group's prefix, so that a secondary sort's group stays in one partition.
+
+A review found one more path by reading. A copy of the log that has a staging path, but not yet its submission, made the sweep delete that directory, and with it a
+replaced output if the old leader had died in mid-swap. No deletion now touches a round that holds both versions. That costs two listings and one lookup for each job.

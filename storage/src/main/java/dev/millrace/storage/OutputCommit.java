@@ -81,6 +81,14 @@ public record OutputCommit(
         || !storage.exists(workDirectory.resolve(OUTPUT_NAME));
   }
 
+  /** Returns the old output if it has left its path, and the new one has not taken it. */
+  public static Optional<StoragePath> findOutputInSwap(Storage storage, StoragePath workDirectory)
+      throws StorageException {
+    return storage.exists(workDirectory.resolve(OUTPUT_NAME))
+        ? findMovedOutput(storage, workDirectory)
+        : Optional.empty();
+  }
+
   /** Returns the old output if it is in {@code workDirectory}. */
   static Optional<StoragePath> findMovedOutput(Storage storage, StoragePath workDirectory)
       throws StorageException {

@@ -9,6 +9,7 @@ import dev.millrace.storage.FileStatus;
 import dev.millrace.storage.OutputCommit;
 import dev.millrace.storage.PathExistsException;
 import dev.millrace.storage.PathNotFoundException;
+import dev.millrace.storage.StagingLayout;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
@@ -68,6 +69,27 @@ final class StagingDirectory {
     return getOutputIdentity(round);
   }
 
+  /**
+   * Deletes a staging directory, unless it holds the only copy of a replaced output. A log that was
+   * restored from before the job's submission knows the directory, but not its unfinished swap.
+   */
+  static void deleteRoot(Storage storage, StoragePath root) throws StorageException {
+    try {
+      for (int number : listRoundNumbers(storage, root)) {
+        for (FileStatus round : storage.listDirectory(root.resolve("round-" + number))) {
+          Optional<StoragePath> old = OutputCommit.findOutputInSwap(storage, round.path());
+          if (old.isPresent()) {
+            throw new StorageException(
+                "An overwrite was interrupted. Move the previous output back from " + old.get());
+          }
+        }
+      }
+    } catch (PathNotFoundException _) {
+      // An earlier deletion has renamed it, and may have been interrupted.
+    }
+    StagingLayout.deleteRoot(storage, root);
+  }
+
   String getOutputIdentity(Round round) throws StorageException {
     return storage.findIdentity(round.getOutput()).orElseThrow(this::createDeletedError);
   }
@@ -88,7 +110,7 @@ final class StagingDirectory {
     if (!exists) {
       return new StorageResult.StagingMissing();
     }
-    for (int number : listRoundNumbers()) {
+    for (int number : listRoundNumbers(storage, root)) {
       Optional<Round> round = findRound(number);
       if (round.isPresent() && OutputCommit.hasStarted(storage, round.get().directory())) {
         return new StorageResult.CommitStarted(number);
@@ -130,10 +152,10 @@ final class StagingDirectory {
   }
 
   boolean hasRoundAfter(int number) throws StorageException {
-    return listRoundNumbers().stream().anyMatch(other -> other > number);
+    return listRoundNumbers(storage, root).stream().anyMatch(other -> other > number);
   }
 
-  private List<Integer> listRoundNumbers() throws StorageException {
+  private static List<Integer> listRoundNumbers(Storage storage, StoragePath root) throws StorageException {
     return storage.listDirectory(root).stream()
         .map(entry -> ROUND_NAME.matcher(entry.path().getName()))
         .filter(Matcher::matches)

@@ -73,7 +73,7 @@ public final class StorageOperationRunner {
                     storage, tombstone.plan(), tombstone.round(), tombstone.outputIdentity())
                 .tombstoneOutput();
         case StorageOperation.DeleteStaging delete -> {
-          StagingLayout.deleteRoot(storage, StoragePath.parse(delete.stagingUri()));
+          StagingDirectory.deleteRoot(storage, StoragePath.parse(delete.stagingUri()));
           yield new StorageResult.Done();
         }
       };

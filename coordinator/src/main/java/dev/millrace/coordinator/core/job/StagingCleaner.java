@@ -140,7 +140,10 @@ final class StagingCleaner {
     new StorageSequence(staging.getUser(), dispatcher, outbox, clock)
         .runOperation(
             new StorageOperation.DeleteStaging(staging.getJob(), staging.getUri()),
-            _ -> {
+            result -> {
+              if (result instanceof StorageResult.Failed(String message)) {
+                outbox.logWarning("Cannot delete " + staging.getUri() + " yet: " + message);
+              }
               if (intervalMillis > MAX_INTERVAL_MILLIS
                   || state.getUnownedStaging().size() > MAX_TRACKED_PATHS) {
                 outbox.appendRecord(LogRecord.newBuilder().setStagingUntracked(staging));
