@@ -22,6 +22,7 @@ The healthy rollup took 19.0 to 19.8, and the healthy shuffle of 12.6 GB 19.7 to
 | Reducers switch to the copies of a source with a long queue | Rollup in the model, a slow link, four seeds | 21.7 to 23.3 | 21.1 to 21.6 |
 | | On machines, a slow disk and two late cuts | 23.2, 23.3 | 21.3, 21.7 |
 | | On machines, a slow link | 24.4 | 25.5 and 19.1. Most reducers ended 3 s sooner, but those on the slow host got no backup |
+| Such a source's own reducers get backups once half of the stage has ended | On machines, a slow link, alternating, mostly in the night | 24.2, 22.3, 23.2 | 22.0, 22.1, 21.3. Without the condition that they still fetch, it added backups after mere pauses in the model |
 | A second silence within 15 s is a fault | Shuffle, a slow link from 10 s | 26.7 | 23.1 |
 | | From 5 s; from the start | 22.8; 26.2 | 23.4; 25.7. The rule did not act: the host was silent only once in 15 s |
 | Stalls in `/proc/pressure/io` count as busy time | Shuffle of 53.6 GB at 200 IOPS | 136.5: 120 preemptions, 95 backups, 4 false verdicts | 136.2 and 129.3: no preemption, 35 and 22 backups, 1 and 2 false verdicts |

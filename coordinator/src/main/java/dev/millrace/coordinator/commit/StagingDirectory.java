@@ -155,7 +155,8 @@ final class StagingDirectory {
     return listRoundNumbers(storage, root).stream().anyMatch(other -> other > number);
   }
 
-  private static List<Integer> listRoundNumbers(Storage storage, StoragePath root) throws StorageException {
+  private static List<Integer> listRoundNumbers(Storage storage, StoragePath root)
+      throws StorageException {
     return storage.listDirectory(root).stream()
         .map(entry -> ROUND_NAME.matcher(entry.path().getName()))
         .filter(Matcher::matches)

@@ -6,7 +6,6 @@ import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.storage.ListingScope;
 import dev.millrace.storage.OutputPathChecker;
 import dev.millrace.storage.OutputPermissions;
-import dev.millrace.storage.StagingLayout;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;

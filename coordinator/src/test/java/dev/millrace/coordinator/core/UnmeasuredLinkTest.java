@@ -7,6 +7,7 @@ import dev.millrace.coordinator.core.model.ModelCluster;
 import dev.millrace.coordinator.core.model.ModelJob;
 import dev.millrace.coordinator.core.model.ModelWorker;
 import dev.millrace.coordinator.core.view.AttemptView;
+import dev.millrace.coordinator.core.view.JobStatus;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -20,7 +21,7 @@ class UnmeasuredLinkTest {
   void reducersLeaveABackloggedSourceBeforeItIsFoundSlow() {
     victim.outboundSlowdown = 10;
 
-    assertThat(runRollup(model)).isLessThan(1.05 * runRollup(new DiskBoundCluster(1)));
+    assertThat(timeRollup(model)).isLessThan(1.05 * timeRollup(new DiskBoundCluster(1)));
     assertThat(cluster.listAvoidances()).isEmpty();
   }
 
@@ -28,7 +29,15 @@ class UnmeasuredLinkTest {
   void aLinkThatIsSlowInBothDirectionsCostsTheRollupUnderATenth() {
     victim.linkSlowdown = 10;
 
-    assertThat(runRollup(model)).isLessThan(1.1 * runRollup(new DiskBoundCluster(1)));
+    assertThat(timeRollup(model)).isLessThan(1.1 * timeRollup(new DiskBoundCluster(1)));
+  }
+
+  @Test
+  void backupsOfABackloggedWorkersReducersStartInTimeToWin() {
+    victim.outboundSlowdown = 10;
+    victim.inboundSlowdown = 4;
+
+    assertThat(runRollup(model).attempts().backupsWon()).isEqualTo(4);
   }
 
   @Test
@@ -44,12 +53,16 @@ class UnmeasuredLinkTest {
     assertThat(listWorkersOfNewJob("third")).contains(victim.id);
   }
 
-  /** Returns the milliseconds of a rollup whose maps leave 1 MB each. */
-  private static double runRollup(DiskBoundCluster model) {
+  private static double timeRollup(DiskBoundCluster model) {
+    return (double) runRollup(model).summary().elapsedMillis();
+  }
+
+  /** Runs a rollup whose maps leave 1 MB each. */
+  private static JobStatus runRollup(DiskBoundCluster model) {
     ModelJob job = model.createRollup("job", 1);
     job.copiesSucceed = true;
     job.segmentBytes = 24_000;
-    return (double) model.cluster.runJob(job).summary().elapsedMillis();
+    return model.cluster.runJob(job);
   }
 
   private List<String> listWorkersOfNewJob(String id) {

@@ -12,6 +12,8 @@ import dev.millrace.coordinator.core.graph.ProgressMeter;
 import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
+import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
+import dev.millrace.coordinator.core.shuffle.OutputHolder;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.protocol.message.AttemptProgress;
 import dev.millrace.protocol.message.Heartbeat;
@@ -27,6 +29,7 @@ public final class BackupPolicy {
   private final Cluster cluster;
   private final LivenessMonitor liveness;
   private final TaskGraph graph;
+  private final MapOutputTracker catalog;
   private final ExtraWorkGate gate;
 
   public BackupPolicy(
@@ -34,11 +37,13 @@ public final class BackupPolicy {
       Cluster cluster,
       LivenessMonitor liveness,
       TaskGraph graph,
+      MapOutputTracker catalog,
       ExtraWorkGate gate) {
     this.clock = clock;
     this.cluster = cluster;
     this.liveness = liveness;
     this.graph = graph;
+    this.catalog = catalog;
     this.gate = gate;
   }
 
@@ -74,7 +79,8 @@ public final class BackupPolicy {
   }
 
   private void checkAttempt(Attempt attempt, boolean isSilent) {
-    updateStraggler(attempt, isSilent, isBackupFaster(attempt));
+    updateStraggler(
+        attempt, isSilent, isBackupFaster(attempt) || isLastOnBackloggedWorker(attempt));
     if (attempt.getAssignment().getInitialMemberCount() == 1) {
       return;
     }
@@ -108,6 +114,21 @@ public final class BackupPolicy {
     Attempt backup = attempt.getTask().getRunning().getLast();
     return !backup.equals(attempt)
         && (!wasSilent || backup.getProgress().isAheadOf(attempt.getProgress()));
+  }
+
+  /**
+   * A bad link delays all reducers through their fetches from its host, which inflates the price of
+   * a backup for the reducers on that host. So those are raced once they outlast their peers.
+   */
+  private boolean isLastOnBackloggedWorker(Attempt attempt) {
+    if (!attempt.isFetching() || !attempt.getStage().isInTail()) {
+      return false;
+    }
+    OutputHolder holder = catalog.findHolder(attempt.getJob(), attempt.getWorker());
+    return holder != null
+        && holder.wasBacklogged()
+        && attempt.getProgress().getStepMillis(clock.getActiveMillis())
+            > attempt.getStepDurations().estimateMedianMillis(attempt.getSizeBytes());
   }
 
   /** Returns false if nothing shows that the attempt is slow. */

@@ -105,7 +105,7 @@ public final class Scheduler {
     winners = new WinnerSelector(outbox, graph, catalog, retries, sampler);
     inventories = new InventoryAdopter(outbox, graph, catalog, winners);
     fetchFailures = new FetchFailurePolicy(clock, cluster, graph, catalog, gate);
-    backups = new BackupPolicy(clock, cluster, liveness, graph, gate);
+    backups = new BackupPolicy(clock, cluster, liveness, graph, catalog, gate);
     slowSources = new SlowSourcePolicy(cluster, liveness, fetchFailures, catalog, gate);
     grace = new FailoverGrace(config, clock, graph);
     queue = new JobQueue(clock, cluster);

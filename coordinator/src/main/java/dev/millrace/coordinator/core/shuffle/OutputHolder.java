@@ -48,7 +48,7 @@ public final class OutputHolder {
     return outputs.size();
   }
 
-  boolean wasBacklogged() {
+  public boolean wasBacklogged() {
     return wasBacklogged;
   }
 
