@@ -47,7 +47,7 @@ public final class Cluster {
   private final Set<Worker> healthyWorkers = new HashSet<>();
   private final Set<Worker> suspectWorkers = new LinkedHashSet<>();
 
-  private final Set<Worker> faultyWorkers = new LinkedHashSet<>();
+  private final Map<Worker, Long> faultExpiryMillis = new LinkedHashMap<>();
 
   private final IdleWorkers idleWorkers = new IdleWorkers();
   private int slotCount;
@@ -127,11 +127,6 @@ public final class Cluster {
     return hostCount >= MIN_COMPARABLE_HOSTS;
   }
 
-  /** Returns the workers in the failure domain of {@code worker}, itself included. */
-  public List<Worker> getFailureDomain(Worker worker) {
-    return hasComparableHosts() ? worker.getHost().getWorkers() : List.of(worker);
-  }
-
   /** Says why no connected worker can hold a task of {@code job}, or returns null. */
   public @Nullable String findMemoryRefusal(JobRequest job) {
     if (workersById.isEmpty()
@@ -165,7 +160,7 @@ public final class Cluster {
 
   public Worker addWorker(long connectionId, Register register, boolean isDraining) {
     Host host = hostsByAlias.computeIfAbsent(register.getHost(), Host::new);
-    Worker worker = new Worker(connectionId, register, host, clock.getActiveMillis());
+    Worker worker = new Worker(outbox, connectionId, register, host, clock.getActiveMillis());
     hostCount += host.getWorkers().isEmpty() ? 1 : 0;
     host.addWorker(worker, clock.getActiveMillis());
     lostHosts.remove(host);
@@ -181,7 +176,7 @@ public final class Cluster {
     worker.markDisconnected();
     workersByConnection.remove(worker.getConnectionId());
     workersById.remove(worker.getId());
-    faultyWorkers.remove(worker);
+    faultExpiryMillis.remove(worker);
     slotCount -= worker.getSlotCount();
     Host host = worker.getHost();
     host.removeWorker(worker);
@@ -208,15 +203,15 @@ public final class Cluster {
    */
   public boolean reportFault(Worker worker, Worker.Fault fault) {
     boolean isNew = worker.getFault() == null;
+    List<Worker> domain = hasComparableHosts() ? worker.getHost().getWorkers() : List.of(worker);
     // Only other hosts' workers count, so the limit is exceeded by one host at most.
     if (isNew
-        && faultyWorkers.size()
-                - getFailureDomain(worker).stream().filter(faultyWorkers::contains).count()
+        && faultExpiryMillis.size() - domain.stream().filter(faultExpiryMillis::containsKey).count()
             >= MAX_AVOIDED_FRACTION * getWorkerCount()) {
       return false;
     }
-    worker.setFault(fault, clock.getActiveMillis() + fault.durationMillis);
-    faultyWorkers.add(worker);
+    worker.setFault(fault);
+    faultExpiryMillis.put(worker, clock.getActiveMillis() + fault.durationMillis);
     reindexWorker(worker);
     if (isNew) {
       logProblem(worker);
@@ -227,22 +222,23 @@ public final class Cluster {
   /** Clears {@code fault} if it is the one that the worker has. */
   public void clearFault(Worker worker, Worker.Fault fault) {
     if (worker.getFault() == fault) {
-      worker.setFault(null, 0);
-      faultyWorkers.remove(worker);
+      worker.setFault(null);
+      faultExpiryMillis.remove(worker);
       reindexWorker(worker);
     }
   }
 
   public void expireFaultsAndLosses() {
     long nowMillis = clock.getActiveMillis();
-    faultyWorkers.stream()
-        .filter(worker -> worker.getFaultExpiryMillis() <= nowMillis)
-        .toList()
-        .forEach(worker -> clearFault(worker, requireNonNull(worker.getFault())));
+    for (Worker worker : List.copyOf(faultExpiryMillis.keySet())) {
+      if (requireNonNull(faultExpiryMillis.get(worker)) <= nowMillis) {
+        clearFault(worker, requireNonNull(worker.getFault()));
+      }
+    }
     while (!lostHosts.isEmpty()
         && lostHosts.firstEntry().getValue() + LOST_HOST_MILLIS <= nowMillis) {
       Host host = lostHosts.pollFirstEntry().getKey();
-      host.forgetLoss();
+      host.clearLoss();
       if (!host.isStorage()) {
         hostsByAlias.remove(host.getName());
       }

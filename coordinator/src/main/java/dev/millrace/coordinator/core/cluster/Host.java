@@ -111,7 +111,7 @@ public final class Host {
     healthyWorkerCount += count;
   }
 
-  void forgetLoss() {
+  void clearLoss() {
     isLost = false;
   }
 }

@@ -37,6 +37,10 @@ public final class ReportWindow {
     return lastReportMillis.lastEntry().getValue();
   }
 
+  public boolean isEmpty() {
+    return lastReportMillis.isEmpty();
+  }
+
   public void clear() {
     lastReportMillis.clear();
   }

@@ -1,7 +1,10 @@
 package dev.millrace.coordinator.core.cluster;
 
 import dev.millrace.coordinator.core.state.LogicalClock;
+import dev.millrace.coordinator.core.state.Outbox;
+import dev.millrace.coordinator.core.view.WorkerView;
 import dev.millrace.protocol.TaskSlots;
+import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.protocol.message.Register;
 import dev.millrace.protocol.message.ShuffleSource;
@@ -11,7 +14,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One registration of a worker process. A worker that reconnects gets a new instance. */
-public final class Worker {
+public final class Worker extends Attachable {
   /** A failure, as opposed to slowness, for which a connected worker is avoided. */
   public enum Fault {
     UNREACHABLE(60_000, "reducers cannot fetch from it"),
@@ -30,6 +33,7 @@ public final class Worker {
 
   private static final long SHUFFLE_READ_TIMEOUT_MILLIS = 1_000;
 
+  private final Outbox outbox;
   private final long connectionId;
   private final String id;
   private final long incarnation;
@@ -53,7 +57,6 @@ public final class Worker {
   private @Nullable Resource slowResource;
 
   private @Nullable Fault fault;
-  private long faultExpiryMillis;
 
   /** The slots of its running and queued attempts, which can exceed {@link #slotCount}. */
   private int assignedSlotCount;
@@ -73,7 +76,8 @@ public final class Worker {
   private long succeededCount;
   private long failedCount;
 
-  Worker(long connectionId, Register register, Host host, long nowMillis) {
+  Worker(Outbox outbox, long connectionId, Register register, Host host, long nowMillis) {
+    this.outbox = outbox;
     this.connectionId = connectionId;
     this.host = host;
     id = register.getWorkerId();
@@ -144,10 +148,6 @@ public final class Worker {
     return fault;
   }
 
-  long getFaultExpiryMillis() {
-    return faultExpiryMillis;
-  }
-
   public int getAssignedSlotCount() {
     return assignedSlotCount;
   }
@@ -156,24 +156,12 @@ public final class Worker {
     return lastHeardMillis;
   }
 
-  public long getLastHeardEpochMillis() {
+  long getLastHeardEpochMillis() {
     return lastHeardEpochMillis;
   }
 
   public long getResumeMillis() {
     return resumeMillis;
-  }
-
-  public long getFreeDiskBytes() {
-    return freeDiskBytes;
-  }
-
-  public long getSucceededCount() {
-    return succeededCount;
-  }
-
-  public long getFailedCount() {
-    return failedCount;
   }
 
   /** Returns whether it may be given attempts at all. */
@@ -248,6 +236,36 @@ public final class Worker {
     return slowResource == null ? null : slowResource.slownessDescription;
   }
 
+  /** Describes a worker that serves {@code outputCount} map outputs. */
+  public WorkerView toView(int outputCount, @Nullable String problem) {
+    WorkerView.State state = isSuspect() ? WorkerView.State.SUSPECT : WorkerView.State.HEALTHY;
+    if (!isConnected) {
+      state = WorkerView.State.LOST;
+    } else if (isDraining) {
+      boolean isDrained = assignedSlotCount == 0 && outputCount == 0;
+      state = isDrained ? WorkerView.State.DRAINED : WorkerView.State.DRAINING;
+    }
+    return new WorkerView(
+        id,
+        source.getHost(),
+        source.getPort(),
+        state,
+        slotCount,
+        isConnected ? Math.min(assignedSlotCount, slotCount) : 0,
+        outputCount,
+        taskMemoryBytes,
+        freeDiskBytes,
+        lastHeardEpochMillis,
+        succeededCount,
+        failedCount,
+        Arrays.stream(Resource.values()).mapToDouble(this::getSpeed).reduce(1, Math::min),
+        problem);
+  }
+
+  public void sendMessage(CoordinatorMessage.Builder message) {
+    outbox.sendMessage(connectionId, message);
+  }
+
   public void recordFreeDisk(long byteCount) {
     freeDiskBytes = byteCount;
   }
@@ -294,9 +312,8 @@ public final class Worker {
     resumeMillis = silent ? resumeMillis : lastHeardMillis;
   }
 
-  void setFault(@Nullable Fault newFault, long expiryMillis) {
+  void setFault(@Nullable Fault newFault) {
     fault = newFault;
-    faultExpiryMillis = expiryMillis;
   }
 
   void addAssignedSlots(int count) {

@@ -2,6 +2,7 @@ package dev.millrace.coordinator.core.graph;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.millrace.coordinator.core.cluster.Attachable;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.state.LogicalClock;
@@ -70,10 +71,11 @@ public final class ExtraWorkGate {
     private final Set<Refusal> refusals = new HashSet<>();
   }
 
+  private static final Attachable.Key<StageRecord> RECORD = new Attachable.Key<>(StageRecord::new);
+
   private final LogicalClock clock;
   private final Cluster cluster;
   private final TaskGraph graph;
-  private final Map<Stage, StageRecord> records = new HashMap<>();
   private final Map<Integer, Load> loadsByPriority = new HashMap<>();
 
   // The admitted work, with the conditions that keep it needed.
@@ -115,12 +117,10 @@ public final class ExtraWorkGate {
     if (tryAdmit(map, source)) {
       rerunCauses.put(map, cause);
       map.avoidWorker(source);
-      graph.setOutputState(
-          map,
-          Task.OutputState.REPLACING,
-          source.getFault() == Worker.Fault.UNREACHABLE
-              ? AttemptReason.RERUN
-              : AttemptReason.SLOW_SOURCE);
+      graph.setOutputState(map, Task.OutputState.REPLACING);
+      if (source.getFault() != Worker.Fault.UNREACHABLE) {
+        map.setNextReason(AttemptReason.SLOW_SOURCE);
+      }
     }
   }
 
@@ -146,7 +146,7 @@ public final class ExtraWorkGate {
     for (Attempt attempt : List.copyOf(backupCauses.keySet())) {
       if (!attempt.isRunning()) {
         backupCauses.remove(attempt);
-        if (attempt.getState() == AttemptState.CANCELLED && !attempt.getJob().isRemoved()) {
+        if (attempt.getState() == AttemptState.CANCELLED) {
           getRecord(attempt.getTask())
               .admissionMillis
               .remove(attempt.getTask()); // The backup has won.
@@ -165,15 +165,10 @@ public final class ExtraWorkGate {
         rerunCauses.remove(map);
       } else if (!requireNonNull(rerunCauses.get(map)).getAsBoolean()) {
         rerunCauses.remove(map);
-        graph.setOutputState(map, Task.OutputState.AVAILABLE, AttemptReason.RERUN);
+        graph.setOutputState(map, Task.OutputState.AVAILABLE);
         graph.cancelAttempts(map.getRunning(), "The worker that has the output has recovered");
       }
     }
-  }
-
-  public void removeJob(Job job) {
-    records.remove(job.getMaps());
-    records.remove(job.getReduces());
   }
 
   private boolean tryAdmit(Task task, Worker replaced) {
@@ -279,7 +274,7 @@ public final class ExtraWorkGate {
     return false;
   }
 
-  private StageRecord getRecord(Task task) {
-    return records.computeIfAbsent(task.getStage(), _ -> new StageRecord());
+  private static StageRecord getRecord(Task task) {
+    return task.getStage().getAttachment(RECORD);
   }
 }

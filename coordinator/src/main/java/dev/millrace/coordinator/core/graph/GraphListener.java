@@ -11,6 +11,6 @@ public interface GraphListener {
   /** The job has been defined on a worker. */
   default void onWorkerJoined(JobWorker jobWorker) {}
 
-  /** The worker's first reducer of the job has started to fetch, or its last one has stopped. */
-  default void onFetchingChanged(JobWorker jobWorker, boolean isFetching) {}
+  /** The reducer has started or stopped fetching. */
+  default void onFetchingChanged(Attempt reducer, boolean isFetching) {}
 }

@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core.graph;
 
+import dev.millrace.coordinator.core.cluster.Attachable;
 import dev.millrace.coordinator.core.cluster.BoundedScan;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.Worker;
@@ -19,7 +20,7 @@ import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /** An active job. */
-public final class Job {
+public final class Job extends Attachable {
   /** Which of a recovered job's tasks must not start until the workers have registered. */
   public enum Hold {
     ALL_TASKS,

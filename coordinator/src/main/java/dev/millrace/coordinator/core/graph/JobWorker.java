@@ -12,7 +12,6 @@ public final class JobWorker {
   private final Worker worker;
   private int mapAssignmentCount;
   private int reduceAssignmentCount;
-  private int fetchingReducerCount;
   private int finishedMapCount;
   private int finishedReduceCount;
 
@@ -89,11 +88,5 @@ public final class JobWorker {
     reduceAssignmentCount += stage.isMap() ? 0 : count;
     stage.addAssignments(count);
     job.addHeldSlots(count * getSlotsPerAttempt());
-  }
-
-  /** Returns the new number. */
-  int addFetchingReducers(int count) {
-    fetchingReducerCount += count;
-    return fetchingReducerCount;
   }
 }

@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core.graph;
 
+import dev.millrace.coordinator.core.cluster.Attachable;
 import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.coordinator.core.state.WinnerTable;
@@ -11,7 +12,7 @@ import java.util.SequencedSet;
 import java.util.stream.IntStream;
 
 /** A job's maps, or its reduces. */
-public final class Stage {
+public final class Stage extends Attachable {
 
   private final Job job;
   private final TaskKind kind;

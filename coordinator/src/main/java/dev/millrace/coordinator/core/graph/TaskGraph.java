@@ -2,6 +2,7 @@ package dev.millrace.coordinator.core.graph;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.millrace.coordinator.core.cluster.Attachable;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.Host;
 import dev.millrace.coordinator.core.cluster.Worker;
@@ -21,7 +22,6 @@ import dev.millrace.protocol.message.StartAttempt;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -40,12 +40,13 @@ public final class TaskGraph {
     private final Set<JobWorker> jobWorkers = new LinkedHashSet<>();
   }
 
+  private static final Attachable.Key<WorkerLoad> LOAD = new Attachable.Key<>(WorkerLoad::new);
+
   private final int epoch;
   private final Outbox outbox;
   private final LogicalClock clock;
   private final Cluster cluster;
   private final Map<JobKey, Job> jobs = new LinkedHashMap<>();
-  private final Map<Worker, WorkerLoad> loads = new HashMap<>();
   private final List<GraphListener> listeners = new ArrayList<>();
 
   /** Of all jobs. */
@@ -90,23 +91,26 @@ public final class TaskGraph {
 
   /** Lists what holds the worker's slots and then what awaits them, cancelled work included. */
   public List<Assignment> listAssignments(Worker worker) {
-    return List.copyOf(getLoad(worker).assignments);
+    return List.copyOf(worker.getAttachment(LOAD).assignments);
   }
 
   /** Lists the members of {@link #listAssignments}, except those that wait in a group. */
   public List<Attempt> listAttempts(Worker worker) {
     List<Attempt> attempts = new ArrayList<>();
-    getLoad(worker).assignments.forEach(assignment -> attempts.addAll(assignment.getMembers()));
+    worker
+        .getAttachment(LOAD)
+        .assignments
+        .forEach(assignment -> attempts.addAll(assignment.getMembers()));
     attempts.removeIf(Attempt::isWaitingInGroup);
     return attempts;
   }
 
   public List<JobWorker> listJobWorkers(Worker worker) {
-    return List.copyOf(getLoad(worker).jobWorkers);
+    return List.copyOf(worker.getAttachment(LOAD).jobWorkers);
   }
 
   public @Nullable Attempt findAttempt(Worker worker, AttemptId id) {
-    for (Assignment assignment : getLoad(worker).assignments) {
+    for (Assignment assignment : worker.getAttachment(LOAD).assignments) {
       for (Attempt attempt : assignment.getMembers()) {
         if (attempt.getTask().getIndex() == id.getTaskIndex() && attempt.getId().equals(id)) {
           return attempt;
@@ -139,7 +143,8 @@ public final class TaskGraph {
     cancelAllAttempts(job, "The job ended");
     job.getTimeline().releaseAttempts(clock);
     job.getJobWorkers()
-        .forEach(jobWorker -> getLoad(jobWorker.getWorker()).jobWorkers.remove(jobWorker));
+        .forEach(
+            jobWorker -> jobWorker.getWorker().getAttachment(LOAD).jobWorkers.remove(jobWorker));
     outbox.broadcastMessage(
         job.getJobWorkers().stream()
             .map(jobWorker -> jobWorker.getWorker().getConnectionId())
@@ -166,25 +171,25 @@ public final class TaskGraph {
     }
     JobWorker jobWorker = new JobWorker(job, worker);
     job.addJobWorker(jobWorker);
-    getLoad(worker).jobWorkers.add(jobWorker);
+    worker.getAttachment(LOAD).jobWorkers.add(jobWorker);
     DefineJob.Builder definition = CoordinatorMessages.buildDefinition(job.getLedger());
     job.getArtifactTree().addWorker(worker).ifPresent(definition::setArtifactPeer);
-    outbox.sendMessage(
-        worker.getConnectionId(), CoordinatorMessage.newBuilder().setDefineJob(definition));
+    worker.sendMessage(CoordinatorMessage.newBuilder().setDefineJob(definition));
     listeners.forEach(listener -> listener.onWorkerJoined(jobWorker));
     return jobWorker;
   }
 
   /** Marks the attempts of a disconnected worker as lost. */
   public void removeWorker(Worker worker, String message) {
-    WorkerLoad load = getLoad(worker);
+    WorkerLoad load = worker.getAttachment(LOAD);
     for (Assignment assignment : load.assignments) {
       for (Attempt attempt : assignment.listRunningMembers().reversed()) {
         endAttempt(attempt, AttemptState.LOST, message);
       }
     }
     load.jobWorkers.forEach(jobWorker -> jobWorker.getJob().removeJobWorker(jobWorker));
-    loads.remove(worker);
+    load.assignments.clear();
+    load.jobWorkers.clear();
   }
 
   /**
@@ -207,7 +212,7 @@ public final class TaskGraph {
       members.getLast().setOutputHosts(hosts);
     }
     addAssignment(members);
-    outbox.sendMessage(worker.getConnectionId(), CoordinatorMessages.buildStart(members, hints));
+    worker.sendMessage(CoordinatorMessages.buildStart(members, hints));
   }
 
   /** Tracks attempts of {@code job} that a registration lists, as one running assignment. */
@@ -287,8 +292,7 @@ public final class TaskGraph {
   /** Tells a worker to stop an attempt, or to discard a finished one. */
   public void sendCancel(Worker worker, AttemptId id) {
     if (worker.isConnected()) {
-      outbox.sendMessage(
-          worker.getConnectionId(),
+      worker.sendMessage(
           CoordinatorMessage.newBuilder()
               .setCancelAttempt(CancelAttempt.newBuilder().setAttempt(id)));
     }
@@ -303,7 +307,7 @@ public final class TaskGraph {
     attempt.leaveAssignment();
     assignment.getMembers().remove(attempt);
     if (assignment.getMembers().isEmpty()) {
-      getLoad(attempt.getWorker()).assignments.remove(assignment);
+      attempt.getWorker().getAttachment(LOAD).assignments.remove(assignment);
       cluster.addAssignedSlots(attempt.getWorker(), -assignment.getSlotCount());
       dequeueAssignments(attempt.getWorker());
     }
@@ -344,16 +348,11 @@ public final class TaskGraph {
   /** Tells a running attempt to write its further output to other hosts. */
   public void changeOutputHosts(Attempt attempt, List<Host> hosts) {
     attempt.setOutputHosts(hosts);
-    outbox.sendMessage(
-        attempt.getWorker().getConnectionId(),
-        CoordinatorMessage.newBuilder()
-            .setChangeReplicaHosts(CoordinatorMessages.buildMember(attempt)));
-  }
-
-  /** Queues a finished task again, whose winner has been revoked. */
-  public void requestRerun(Task task) {
-    task.setNextReason(AttemptReason.RERUN);
-    refreshTask(task);
+    attempt
+        .getWorker()
+        .sendMessage(
+            CoordinatorMessage.newBuilder()
+                .setChangeReplicaHosts(CoordinatorMessages.buildMember(attempt)));
   }
 
   /** Ends a successful attempt without a winner, and keeps its result for the comparison. */
@@ -371,10 +370,10 @@ public final class TaskGraph {
     task.setUnconfirmedResult(null);
   }
 
-  /** Sets whether a map's output is available. {@code reason} applies if the map must run again. */
-  public void setOutputState(Task task, Task.OutputState state, AttemptReason reason) {
+  /** Sets whether a finished task's output is available. If it is not, the task runs again. */
+  public void setOutputState(Task task, Task.OutputState state) {
     task.setOutputState(state);
-    task.setNextReason(reason);
+    task.setNextReason(AttemptReason.RERUN);
     refreshTask(task);
   }
 
@@ -386,10 +385,7 @@ public final class TaskGraph {
 
   void setFetching(Attempt attempt, boolean isFetching) {
     if (!attempt.getStage().isMap() && attempt.getJob().setFetching(attempt, isFetching)) {
-      JobWorker jobWorker = attempt.getJobWorker();
-      if (jobWorker.addFetchingReducers(isFetching ? 1 : -1) == (isFetching ? 1 : 0)) {
-        listeners.forEach(listener -> listener.onFetchingChanged(jobWorker, isFetching));
-      }
+      listeners.forEach(listener -> listener.onFetchingChanged(attempt, isFetching));
       notifyJobChanged(attempt.getJob());
     }
   }
@@ -417,7 +413,7 @@ public final class TaskGraph {
     first.markCurrent();
     first.getStage().addRunning(first);
     first.getJobWorker().addAssignments(first.getStage(), 1);
-    getLoad(worker).assignments.add(assignment);
+    worker.getAttachment(LOAD).assignments.add(assignment);
     cluster.addAssignedSlots(worker, assignment.getSlotCount());
     if (worker.getAssignedSlotCount() <= worker.getSlotCount()) {
       assignment.markDequeued();
@@ -427,7 +423,7 @@ public final class TaskGraph {
 
   private void dequeueAssignments(Worker worker) {
     int freeCount = worker.getSlotCount();
-    for (Assignment assignment : getLoad(worker).assignments) {
+    for (Assignment assignment : worker.getAttachment(LOAD).assignments) {
       freeCount -= assignment.getSlotCount();
       if (freeCount >= 0 && assignment.isQueued()) {
         assignment.markDequeued();
@@ -459,9 +455,5 @@ public final class TaskGraph {
     if (!job.isRemoved()) {
       listeners.forEach(listener -> listener.onJobChanged(job));
     }
-  }
-
-  private WorkerLoad getLoad(Worker worker) {
-    return loads.computeIfAbsent(worker, _ -> new WorkerLoad());
   }
 }

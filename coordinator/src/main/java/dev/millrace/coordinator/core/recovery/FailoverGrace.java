@@ -6,7 +6,7 @@ import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -24,7 +24,6 @@ public final class FailoverGrace {
   private final CoreConfig config;
   private final LogicalClock clock;
   private final TaskGraph graph;
-  private final Set<Job> heldJobs = new LinkedHashSet<>();
   private final Set<String> absentWorkerIds = new HashSet<>();
   private int returnedWorkerCount;
   private long startMillis = Long.MAX_VALUE;
@@ -38,14 +37,9 @@ public final class FailoverGrace {
 
   /** Requires a job that was added with {@link Job.Hold#ALL_TASKS}. */
   public void addJob(Job job) {
-    heldJobs.add(job);
     Stream.of(job.getMaps(), job.getReduces())
         .flatMap(stage -> stage.getWinners().streamWinners())
         .forEach(winner -> absentWorkerIds.add(winner.getWorkerId()));
-  }
-
-  public void removeJob(Job job) {
-    heldJobs.remove(job);
   }
 
   public void onRegistration(Worker worker) {
@@ -55,6 +49,8 @@ public final class FailoverGrace {
 
   public void releaseJobs() {
     startMillis = Math.min(startMillis, clock.getActiveMillis());
+    List<Job> heldJobs =
+        graph.listJobs().stream().filter(job -> job.getHold() != Job.Hold.NONE).toList();
     if (heldJobs.isEmpty() || lastRegistrationMillis < 0) {
       return;
     }
@@ -63,7 +59,6 @@ public final class FailoverGrace {
     if ((settled && (absentWorkerIds.isEmpty() || quietMillis >= ABSENT_WORKER_QUIET_MILLIS))
         || clock.getActiveMillis() - startMillis >= config.workerTimeoutMillis()) {
       heldJobs.forEach(job -> graph.setHold(job, Job.Hold.NONE));
-      heldJobs.clear();
       absentWorkerIds.clear();
     } else if (settled) {
       heldJobs.forEach(job -> graph.setHold(job, Job.Hold.FINISHED_MAPS));

@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core.recovery;
 
+import dev.millrace.coordinator.core.cluster.Attachable;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.ReportWindow;
 import dev.millrace.coordinator.core.cluster.Worker;
@@ -14,7 +15,6 @@ import dev.millrace.coordinator.core.shuffle.MapOutputReplica;
 import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
 import dev.millrace.coordinator.core.shuffle.OutputHolder;
 import dev.millrace.coordinator.core.state.LogicalClock;
-import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.coordinator.core.view.AttemptState;
 import dev.millrace.protocol.message.FetchFailed;
 import java.util.HashMap;
@@ -45,7 +45,7 @@ public final class FetchFailurePolicy {
   private static final int MAX_RERUNS_BEFORE_COLOCATION = 2;
 
   /** A reducer that fails on more sources than this, and on most workers, is not counted. */
-  private static final int MAX_CREDIBLE_SOURCES = 2;
+  private static final int MAX_FAILING_SOURCES = 2;
 
   private static final class JobFailures {
     /** For each fetching reducer, its reports by the ID of the source. */
@@ -64,13 +64,18 @@ public final class FetchFailurePolicy {
     }
   }
 
+  private static final Attachable.Key<JobFailures> FAILURES =
+      new Attachable.Key<>(JobFailures::new);
+
+  /** For a source, the workers that cannot fetch from it. */
+  private static final Attachable.Key<ReportWindow> REPORTERS =
+      new Attachable.Key<>(() -> new ReportWindow(REPORT_WINDOW_MILLIS));
+
   private final LogicalClock clock;
   private final Cluster cluster;
   private final TaskGraph graph;
   private final MapOutputTracker catalog;
   private final ExtraWorkGate gate;
-  private final Map<Job, JobFailures> failuresByJob = new HashMap<>();
-  private final Map<Worker, ReportWindow> reportersBySource = new HashMap<>();
   private long reportCount;
 
   public FetchFailurePolicy(
@@ -90,42 +95,31 @@ public final class FetchFailurePolicy {
     return reportCount;
   }
 
-  public void removeJob(Job job) {
-    failuresByJob.remove(job);
-  }
-
-  public void removeWorker(Worker worker) {
-    reportersBySource.remove(worker);
-  }
-
   public void removeAttempt(Attempt attempt) {
-    JobFailures failures = failuresByJob.get(attempt.getJob());
-    if (failures != null) {
-      failures.reportsByReducer.remove(attempt);
-    }
+    attempt.getJob().getAttachment(FAILURES).reportsByReducer.remove(attempt);
   }
 
   /** Returns the IDs of the workers from which a fetching reducer has failed to fetch. */
   public Set<String> getFailingSources(Attempt reducer) {
-    JobFailures failures = failuresByJob.get(reducer.getJob());
-    return failures == null || !reducer.isFetching()
-        ? Set.of()
-        : failures.reportsByReducer.getOrDefault(reducer, Map.of()).keySet();
+    JobFailures failures = reducer.getJob().getAttachment(FAILURES);
+    return reducer.isFetching()
+        ? failures.reportsByReducer.getOrDefault(reducer, Map.of()).keySet()
+        : Set.of();
   }
 
   /** Returns for how long a source has been known to be unreachable, or 0. */
   long getUnreachableMillis(Worker source) {
-    ReportWindow reporters = reportersBySource.get(source);
-    return reporters != null && source.getFault() == Worker.Fault.UNREACHABLE
+    ReportWindow reporters = source.getAttachment(REPORTERS);
+    return !reporters.isEmpty() && source.getFault() == Worker.Fault.UNREACHABLE
         ? MIN_FAILURE_MILLIS + reporters.getDurationMillis(clock.getActiveMillis())
         : 0;
   }
 
   /** Clears the fault of an unreachable source that has served since its failures stopped. */
   public void onHeartbeat(Worker source) {
-    ReportWindow reporters = reportersBySource.get(source);
-    if (reporters != null && source.hasDeliveredSince(reporters.getLastReportMillis() + 1)) {
-      reportersBySource.remove(source);
+    ReportWindow reporters = source.getAttachment(REPORTERS);
+    if (!reporters.isEmpty() && source.hasDeliveredSince(reporters.getLastReportMillis() + 1)) {
+      reporters.clear();
       cluster.clearFault(source, Worker.Fault.UNREACHABLE);
     }
   }
@@ -144,7 +138,7 @@ public final class FetchFailurePolicy {
       return;
     }
     long nowMillis = clock.getActiveMillis();
-    JobFailures failures = getFailures(job);
+    JobFailures failures = job.getAttachment(FAILURES);
     ReportWindow ownReports =
         failures
             .reportsByReducer
@@ -179,7 +173,7 @@ public final class FetchFailurePolicy {
     boolean countsTowardQuorum =
         reducer.getWorker().getFault() != Worker.Fault.CANNOT_FETCH
             && getFailingSources(reducer).size()
-                <= Math.max(MAX_CREDIBLE_SOURCES, cluster.getWorkerCount() / 2);
+                <= Math.max(MAX_FAILING_SOURCES, cluster.getWorkerCount() / 2);
     int quorum =
         Math.clamp(
             Math.min(catalog.countFetchingWorkers(job), cluster.getWorkerCount() - 1),
@@ -187,15 +181,13 @@ public final class FetchFailurePolicy {
             QUORUM);
     return countsTowardQuorum
         && !source.equals(job.getColocation().getWorker())
-        && reportersBySource
-                .computeIfAbsent(source, _ -> new ReportWindow(REPORT_WINDOW_MILLIS))
-                .addReport(reducer.getWorker(), clock.getActiveMillis())
+        && source.getAttachment(REPORTERS).addReport(reducer.getWorker(), clock.getActiveMillis())
             >= quorum
         && cluster.reportFault(source, Worker.Fault.UNREACHABLE);
   }
 
   private void escalateStuckFetch(Attempt reducer, OutputHolder holder, String message) {
-    JobFailures failures = getFailures(reducer.getJob());
+    JobFailures failures = reducer.getJob().getAttachment(FAILURES);
     Colocation colocation = reducer.getJob().getColocation();
     Worker common = colocation.getWorker();
     Task task = reducer.getTask();
@@ -212,7 +204,7 @@ public final class FetchFailurePolicy {
         && failures.getEscalationCount(task)
             < Math.min(MAX_REDUCER_MOVES, cluster.getWorkerCount() - 1)) {
       task.avoidWorker(reducer.getWorker());
-      if (getFailingSources(reducer).size() > MAX_CREDIBLE_SOURCES) {
+      if (getFailingSources(reducer).size() > MAX_FAILING_SOURCES) {
         failures.countEscalation(task);
         cluster.reportFault(reducer.getWorker(), Worker.Fault.CANNOT_FETCH);
       } else {
@@ -235,7 +227,7 @@ public final class FetchFailurePolicy {
 
   private void replaceOutputs(OutputHolder holder, boolean colocates, String message) {
     Job job = holder.getJob();
-    JobFailures failures = getFailures(job);
+    JobFailures failures = job.getAttachment(FAILURES);
     cluster.reportFault(holder.getWorker(), Worker.Fault.UNREACHABLE);
 
     for (MapOutputReplica output : holder.listOutputs()) {
@@ -248,12 +240,8 @@ public final class FetchFailurePolicy {
       if (job.getLedger().hasNondeterministicMaps()) {
         catalog.loseOutput(output, message); // A different version is accepted only for a lost one.
       } else if (!catalog.trySwitchToCopy(output, message)) {
-        graph.setOutputState(map, Task.OutputState.REPLACING, AttemptReason.RERUN);
+        graph.setOutputState(map, Task.OutputState.REPLACING);
       }
     }
-  }
-
-  private JobFailures getFailures(Job job) {
-    return failuresByJob.computeIfAbsent(job, _ -> new JobFailures());
   }
 }

@@ -6,9 +6,7 @@ import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
-import dev.millrace.coordinator.core.shuffle.MapOutputReplica;
 import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
-import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.coordinator.core.view.AttemptState;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptId;
@@ -25,14 +23,11 @@ import java.util.Set;
 
 /** Adopts the attempts and outputs that a registration lists, as far as they are still of use. */
 public final class InventoryAdopter {
-  private final Outbox outbox;
   private final TaskGraph graph;
   private final MapOutputTracker catalog;
   private final WinnerSelector winners;
 
-  public InventoryAdopter(
-      Outbox outbox, TaskGraph graph, MapOutputTracker catalog, WinnerSelector winners) {
-    this.outbox = outbox;
+  public InventoryAdopter(TaskGraph graph, MapOutputTracker catalog, WinnerSelector winners) {
     this.graph = graph;
     this.catalog = catalog;
     this.winners = winners;
@@ -42,8 +37,7 @@ public final class InventoryAdopter {
     for (JobKey key : register.getJobsList()) {
       Job job = graph.findJob(key);
       if (job == null) {
-        outbox.sendMessage(
-            worker.getConnectionId(),
+        worker.sendMessage(
             CoordinatorMessage.newBuilder().setRemoveJob(RemoveJob.newBuilder().setJob(key)));
       } else {
         graph.joinJob(job, worker);
@@ -112,8 +106,7 @@ public final class InventoryAdopter {
   }
 
   private boolean isFinished(Task task, AttemptId id) {
-    MapOutputReplica output = catalog.findOutput(task);
-    return (output != null && output.id().equals(id))
+    return catalog.findOutput(id) != null
         || (task.hasWinner() && task.getWinner().getAttempt().equals(id));
   }
 

@@ -1,6 +1,8 @@
 package dev.millrace.coordinator.core.recovery;
 
+import dev.millrace.coordinator.core.cluster.Attachable;
 import dev.millrace.coordinator.core.cluster.Cluster;
+import dev.millrace.coordinator.core.cluster.Stopwatch;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.graph.Job;
@@ -46,22 +48,22 @@ public final class RetryPolicy {
     private long firstWorkerFaultMillis;
   }
 
-  private static final class JobFailures {
+  private final class JobFailures {
     private final Map<Task, TaskFailures> failuresByTask = new HashMap<>();
     private String unsharedMessage = "";
 
-    /** Since when every worker is known to lack the job's paths, or -1. */
-    private long unsharedSinceMillis = -1;
+    /** Runs while every worker is known to lack the job's paths. */
+    private final Stopwatch unsharedWait = new Stopwatch(clock);
+
+    /** Runs while no worker has been seen to hold the job's task memory. */
+    private final Stopwatch oversizedWait = new Stopwatch(clock);
   }
 
   private final Outbox outbox;
   private final LogicalClock clock;
   private final Cluster cluster;
   private final TaskGraph graph;
-  private final Map<Job, JobFailures> failuresByJob = new HashMap<>();
-
-  /** The jobs whose task memory is unchecked, and since when too small workers are connected. */
-  private final Map<Job, Long> oversizedSinceMillisByJob = new HashMap<>();
+  private final Attachable.Key<JobFailures> failuresKey = new Attachable.Key<>(JobFailures::new);
 
   public RetryPolicy(Outbox outbox, LogicalClock clock, Cluster cluster, TaskGraph graph) {
     this.outbox = outbox;
@@ -71,14 +73,7 @@ public final class RetryPolicy {
   }
 
   public void addSubmittedJob(Job job) {
-    if (cluster.getWorkerCount() == 0) {
-      oversizedSinceMillisByJob.put(job, clock.getActiveMillis());
-    }
-  }
-
-  public void removeJob(Job job) {
-    oversizedSinceMillisByJob.remove(job);
-    failuresByJob.remove(job);
+    job.getAttachment(failuresKey).oversizedWait.setRunning(cluster.getWorkerCount() == 0);
   }
 
   /** Ends a running attempt that reported {@code failure}. This may end the job. */
@@ -97,13 +92,7 @@ public final class RetryPolicy {
         if (++getTaskFailures(attempt).memoryCount < MAX_MEMORY_FAILURES) {
           spendAttempt(attempt, message);
         } else {
-          job.getListener()
-              .onFailure(
-                  attempt.getTask()
-                      + " ran out of memory twice, last on worker "
-                      + attempt.getWorker().getId()
-                      + ": "
-                      + message);
+          failJob(attempt, "ran out of memory twice, last", message);
         }
       }
       case USER_CODE, EXECUTOR_EXIT, SCRATCH_LIMIT, NO_PROGRESS, UNRECOGNIZED ->
@@ -146,35 +135,30 @@ public final class RetryPolicy {
 
   /** Fails a job that has excluded every connected worker for some time. */
   public void checkPathsShared(Job job) {
-    JobFailures failures = failuresByJob.get(job);
-    if (failures == null) {
-      return;
-    }
+    JobFailures failures = job.getAttachment(failuresKey);
     long timeoutMillis =
         job.getMaps().getWinners().getWinnerCount() == 0
             ? UNSHARED_TIMEOUT_MILLIS
             : UNSHARED_AFTER_PROGRESS_TIMEOUT_MILLIS;
-    if (!job.excludesAllWorkers(cluster) || job.getLedger().isComplete()) {
-      failures.unsharedSinceMillis = -1;
-    } else if (failures.unsharedSinceMillis < 0) {
-      failures.unsharedSinceMillis = clock.getActiveMillis();
-    } else if (clock.getActiveMillis() - failures.unsharedSinceMillis > timeoutMillis) {
+    failures.unsharedWait.setRunning(
+        job.excludesAllWorkers(cluster) && !job.getLedger().isComplete());
+    if (failures.unsharedWait.getElapsedMillis() > timeoutMillis) {
       job.getListener().onFailure("No worker can run the job. " + failures.unsharedMessage);
     }
   }
 
   /** Fails a job that was admitted before any worker had registered, if none can hold a task. */
   public void checkTaskMemory(Job job) {
-    Long sinceMillis = oversizedSinceMillisByJob.get(job);
-    if (sinceMillis == null) {
+    Stopwatch wait = job.getAttachment(failuresKey).oversizedWait;
+    if (!wait.isRunning()) {
       return;
     }
     String refusal = cluster.findMemoryRefusal(job.getLedger().getRequest());
     if (cluster.getWorkerCount() == 0) {
-      oversizedSinceMillisByJob.put(job, clock.getActiveMillis());
+      wait.restart();
     } else if (refusal == null) {
-      oversizedSinceMillisByJob.remove(job);
-    } else if (clock.getActiveMillis() - sinceMillis > OVERSIZED_TIMEOUT_MILLIS) {
+      wait.setRunning(false);
+    } else if (wait.getElapsedMillis() > OVERSIZED_TIMEOUT_MILLIS) {
       job.getListener().onFailure(refusal);
     }
   }
@@ -185,17 +169,8 @@ public final class RetryPolicy {
     AttemptSpent previous = task.getStage().getWinners().getSpentAttempts(task.getIndex());
     int spentCount = previous.getSpentCount() + 1;
     if (spentCount >= attempt.getJob().getLedger().getRequest().getMaxAttempts()) {
-      attempt
-          .getJob()
-          .getListener()
-          .onFailure(
-              task
-                  + " failed "
-                  + (spentCount == 1 ? "on" : spentCount + " times, last on")
-                  + " worker "
-                  + attempt.getWorker().getId()
-                  + ": "
-                  + message);
+      failJob(
+          attempt, spentCount == 1 ? "failed" : "failed " + spentCount + " times, last", message);
       return;
     }
     task.avoidWorker(attempt.getWorker());
@@ -241,17 +216,17 @@ public final class RetryPolicy {
 
   private void excludeWorker(Attempt attempt, String message) {
     attempt.getJobWorker().exclude();
-    getJobFailures(attempt).unsharedMessage =
+    attempt.getJob().getAttachment(failuresKey).unsharedMessage =
         "Worker " + attempt.getWorker().getId() + " reported: " + message;
   }
 
-  private JobFailures getJobFailures(Attempt attempt) {
-    return failuresByJob.computeIfAbsent(attempt.getJob(), _ -> new JobFailures());
+  private TaskFailures getTaskFailures(Attempt attempt) {
+    JobFailures failures = attempt.getJob().getAttachment(failuresKey);
+    return failures.failuresByTask.computeIfAbsent(attempt.getTask(), _ -> new TaskFailures());
   }
 
-  private TaskFailures getTaskFailures(Attempt attempt) {
-    return getJobFailures(attempt)
-        .failuresByTask
-        .computeIfAbsent(attempt.getTask(), _ -> new TaskFailures());
+  private static void failJob(Attempt attempt, String event, String message) {
+    String prefix = attempt.getTask() + " " + event + " on worker " + attempt.getWorker().getId();
+    attempt.getJob().getListener().onFailure(prefix + ": " + message);
   }
 }

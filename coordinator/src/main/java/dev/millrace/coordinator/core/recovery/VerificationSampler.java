@@ -1,18 +1,14 @@
 package dev.millrace.coordinator.core.recovery;
 
+import dev.millrace.coordinator.core.cluster.Attachable;
 import dev.millrace.coordinator.core.cluster.Cluster;
-import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.protocol.message.AttemptResult;
 import dev.millrace.protocol.message.VerifyMode;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 
 /**
  * Implements {@code --verify sample}: a stage with records cannot finish until it is verified, by
@@ -27,21 +23,20 @@ public final class VerificationSampler {
   /** With this many tasks for each slot, one more hardly lengthens a stage. */
   private static final int LONG_STAGE_WAVES = 16;
 
+  private static final class Samples {
+    private final List<Task> tasks = new ArrayList<>();
+    private boolean hasStarted;
+    private boolean isVerified;
+  }
+
+  private static final Attachable.Key<Samples> SAMPLES = new Attachable.Key<>(Samples::new);
+
   private final Cluster cluster;
   private final TaskGraph graph;
-  private final Set<Stage> verifiedStages = new HashSet<>();
-  private final Map<Stage, List<Task>> sampledTasksByStage = new HashMap<>();
 
   public VerificationSampler(Cluster cluster, TaskGraph graph) {
     this.cluster = cluster;
     this.graph = graph;
-  }
-
-  void removeJob(Job job) {
-    for (Stage stage : List.of(job.getMaps(), job.getReduces())) {
-      verifiedStages.remove(stage);
-      sampledTasksByStage.remove(stage);
-    }
   }
 
   /** Returns whether the next attempt of {@code task} should verify a prefix of its input. */
@@ -56,7 +51,7 @@ public final class VerificationSampler {
     Stage stage = task.getStage();
     if (stage.getTaskCount() < cluster.getHealthySlotCount()
         && isUnverified(stage)
-        && !sampledTasksByStage.containsKey(stage)
+        && !stage.getAttachment(SAMPLES).hasStarted
         && !isLarge(task)) {
       addSample(task);
     }
@@ -65,11 +60,9 @@ public final class VerificationSampler {
   /** Must precede the decision about a result of a task that has no winner. */
   void onResult(Task task, AttemptResult result) {
     if (result.getIsPrefixDifferent()) {
+      addSample(task);
       // Another task's agreement may be chance, so it must not release this one.
-      sampledTasksByStage
-          .computeIfAbsent(task.getStage(), _ -> new ArrayList<>())
-          .removeIf(task::equals);
-      graph.setSampled(task, true);
+      task.getStage().getAttachment(SAMPLES).tasks.removeIf(task::equals);
     } else if (isUnverified(task.getStage())
         && hasRecords(result)
         && !result.getIsPrefixVerified()
@@ -82,7 +75,7 @@ public final class VerificationSampler {
    * A sample whose first result is outstanding may turn out to be empty, which verifies nothing.
    */
   private boolean hasSampleWithRecords(Stage stage) {
-    return listSamples(stage).stream()
+    return stage.getAttachment(SAMPLES).tasks.stream()
         .map(Task::getUnconfirmedResult)
         .anyMatch(earlier -> earlier != null && hasRecords(earlier.result()));
   }
@@ -94,23 +87,22 @@ public final class VerificationSampler {
         || !(isConfirmed || result.getIsPrefixVerified())) {
       return List.of();
     }
-    verifiedStages.add(stage);
-    listSamples(stage).forEach(task -> graph.setSampled(task, false));
-    return listSamples(stage);
+    Samples samples = stage.getAttachment(SAMPLES);
+    samples.isVerified = true;
+    samples.tasks.forEach(task -> graph.setSampled(task, false));
+    return samples.tasks;
   }
 
   private void addSample(Task task) {
-    sampledTasksByStage.computeIfAbsent(task.getStage(), _ -> new ArrayList<>()).add(task);
+    Samples samples = task.getStage().getAttachment(SAMPLES);
+    samples.hasStarted = true;
+    samples.tasks.add(task);
     graph.setSampled(task, true);
-  }
-
-  private List<Task> listSamples(Stage stage) {
-    return sampledTasksByStage.getOrDefault(stage, List.of());
   }
 
   private boolean isUnverified(Stage stage) {
     return stage.getJob().getVerifyMode() == VerifyMode.VERIFY_SAMPLE
-        && !verifiedStages.contains(stage);
+        && !stage.getAttachment(SAMPLES).isVerified;
   }
 
   private static boolean isLarge(Task task) {

@@ -8,7 +8,6 @@ import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
 import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.Outbox;
-import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.coordinator.core.view.AttemptState;
 import dev.millrace.protocol.MapFingerprint;
 import dev.millrace.protocol.log.LogRecord;
@@ -37,10 +36,6 @@ public final class WinnerSelector {
     this.graph = graph;
     this.catalog = catalog;
     this.retries = retries;
-  }
-
-  public void removeJob(Job job) {
-    sampler.removeJob(job);
   }
 
   /** Ends a running attempt that reported {@code result}. This may end the job. */
@@ -112,7 +107,7 @@ public final class WinnerSelector {
                     .addAllTaskIndexes(taskIndexes)
                     .setCommitRound(round)));
     stage.updateDurableCount(outbox);
-    tasks.forEach(graph::requestRerun);
+    tasks.forEach(task -> graph.setOutputState(task, Task.OutputState.MISSING));
   }
 
   private static boolean contradictsEarlierResult(Task task, AttemptResult result) {
@@ -180,7 +175,7 @@ public final class WinnerSelector {
     String message =
         task + " is nondeterministic: its output was lost, and the rerun produced different output";
     if (task.getOutputState() == Task.OutputState.REPLACING) {
-      graph.setOutputState(task, Task.OutputState.AVAILABLE, AttemptReason.RERUN);
+      graph.setOutputState(task, Task.OutputState.AVAILABLE);
       graph.cancelAttempts(
           task.getRunning(), "The output differs from the version that reducers use");
     } else if (replaceMapVersion(attempt, result, message)) {

@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core.scheduling;
 
+import dev.millrace.coordinator.core.cluster.Stopwatch;
 import dev.millrace.coordinator.core.state.LogicalClock;
 
 /**

@@ -1,7 +1,5 @@
 package dev.millrace.coordinator.core.scheduling;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.HostEstimator;
 import dev.millrace.coordinator.core.cluster.LivenessMonitor;
@@ -11,7 +9,6 @@ import dev.millrace.coordinator.core.graph.ExtraWorkGate;
 import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.JobListener;
 import dev.millrace.coordinator.core.graph.ProgressTracker;
-import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.graph.Timeline;
 import dev.millrace.coordinator.core.recovery.BackupPolicy;
@@ -40,12 +37,9 @@ import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptPhase;
 import dev.millrace.protocol.message.AttemptProgress;
 import dev.millrace.protocol.message.CoordinatorMessage;
-import dev.millrace.protocol.message.CopyEnded;
 import dev.millrace.protocol.message.Heartbeat;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.JobRequest;
-import dev.millrace.protocol.message.LocationRequest;
-import dev.millrace.protocol.message.OutputLost;
 import dev.millrace.protocol.message.Ping;
 import dev.millrace.protocol.message.WorkerMessage;
 import java.util.List;
@@ -61,7 +55,6 @@ public final class Scheduler {
   private static final long SWEEP_INTERVAL_MILLIS = 60;
 
   private final DurableState state;
-  private final Outbox outbox;
   private final LogicalClock clock;
   private final Cluster cluster;
   private final LivenessMonitor liveness;
@@ -91,7 +84,6 @@ public final class Scheduler {
 
   public Scheduler(CoreConfig config, DurableState state, Outbox outbox, LogicalClock clock) {
     this.state = state;
-    this.outbox = outbox;
     this.clock = clock;
     cluster = new Cluster(outbox, clock);
     liveness = new LivenessMonitor(config, clock, cluster);
@@ -99,19 +91,18 @@ public final class Scheduler {
     graph = new TaskGraph(state.getLeader().getEpoch(), outbox, clock, cluster);
     progress = new ProgressTracker(clock, cluster, estimator, graph);
     gate = new ExtraWorkGate(clock, cluster, graph);
-    catalog = new MapOutputTracker(outbox, clock, cluster, gate, graph);
+    catalog = new MapOutputTracker(clock, cluster, gate, graph);
     retries = new RetryPolicy(outbox, clock, cluster, graph);
     var sampler = new VerificationSampler(cluster, graph);
     winners = new WinnerSelector(outbox, graph, catalog, retries, sampler);
-    inventories = new InventoryAdopter(outbox, graph, catalog, winners);
+    inventories = new InventoryAdopter(graph, catalog, winners);
     fetchFailures = new FetchFailurePolicy(clock, cluster, graph, catalog, gate);
     backups = new BackupPolicy(clock, cluster, liveness, graph, catalog, gate);
     slowSources = new SlowSourcePolicy(cluster, liveness, fetchFailures, catalog, gate);
     grace = new FailoverGrace(config, clock, graph);
     queue = new JobQueue(clock, cluster);
     assigner = new TaskAssigner(clock, cluster, estimator, graph, queue, scans, sampler);
-    membership =
-        new WorkerMembership(state, outbox, cluster, liveness, graph, catalog, fetchFailures);
+    membership = new WorkerMembership(state, outbox, cluster, liveness, graph, catalog);
     times = new TimeRecorder(outbox, clock, cluster);
     ends =
         new EndEstimator(state.getHistory(), clock, cluster, graph, queue::getEffectiveRank, times);
@@ -142,22 +133,16 @@ public final class Scheduler {
     }
     graph.removeJob(job);
     catalog.removeJob(job);
-    retries.removeJob(job);
-    winners.removeJob(job);
-    fetchFailures.removeJob(job);
-    gate.removeJob(job);
-    grace.removeJob(job);
     queue.removeJob(job);
     scans.removeJob(job);
     times.removeJob(job);
-    ends.removeJob(job);
     passDue = true;
     return new RemovedJob(explainer.describeJob(job), job.getTimeline());
   }
 
   /** Revokes the winners whose files storage has lost. */
   public void rerunOutputTasks(JobKey key, List<Integer> taskIndexes) {
-    winners.revokeWinners(getJob(key), taskIndexes, "Storage lost the output file");
+    winners.revokeWinners(findJob(key).orElseThrow(), taskIndexes, "Storage lost the output file");
     passDue = true;
   }
 
@@ -195,9 +180,9 @@ public final class Scheduler {
       case HEARTBEAT -> onHeartbeat(worker, message.getHeartbeat());
       case ATTEMPT_ENDED -> onAttemptEnded(worker, message.getAttemptEnded());
       case FETCH_FAILED -> fetchFailures.onFetchFailed(worker, message.getFetchFailed());
-      case OUTPUT_LOST -> onOutputLost(worker, message.getOutputLost());
-      case COPY_ENDED -> onCopyEnded(worker, message.getCopyEnded());
-      case LOCATION_REQUEST -> onLocationRequest(worker, message.getLocationRequest());
+      case OUTPUT_LOST -> catalog.onOutputLost(worker, message.getOutputLost());
+      case COPY_ENDED -> catalog.onCopyEnded(worker, message.getCopyEnded());
+      case LOCATION_REQUEST -> catalog.onLocationRequest(worker, message.getLocationRequest());
       // A repeated registration is stale, and the server handles the others.
       case REGISTER,
           INVENTORY_PART,
@@ -297,10 +282,6 @@ public final class Scheduler {
     return Optional.ofNullable(graph.findJob(key));
   }
 
-  private Job getJob(JobKey key) {
-    return requireNonNull(graph.findJob(key));
-  }
-
   private void runSweep() {
     grace.releaseJobs();
     gate.reviewWork();
@@ -322,8 +303,7 @@ public final class Scheduler {
 
   private void onHeartbeat(Worker worker, Heartbeat heartbeat) {
     worker.recordFreeDisk(heartbeat.getFreeDiskBytes());
-    outbox.sendMessage(
-        worker.getConnectionId(),
+    worker.sendMessage(
         CoordinatorMessage.newBuilder()
             .setPing(
                 Ping.newBuilder()
@@ -371,27 +351,6 @@ public final class Scheduler {
       winners.onSuccess(attempt, ended.getResult());
     } else {
       retries.onFailure(attempt, ended.getFailure());
-    }
-  }
-
-  private void onOutputLost(Worker worker, OutputLost lost) {
-    Task task = graph.findTask(lost.getAttempt());
-    if (task != null && catalog.onOutputLost(task, worker, lost)) {
-      cluster.reportFault(worker, Worker.Fault.LOCAL_FAILURE);
-    }
-  }
-
-  private void onCopyEnded(Worker worker, CopyEnded ended) {
-    Task task = graph.findTask(ended.getAttempt());
-    if (task != null) {
-      catalog.onCopyEnded(task, worker, ended);
-    }
-  }
-
-  private void onLocationRequest(Worker worker, LocationRequest request) {
-    Job job = graph.findJob(request.getJob());
-    if (job != null) {
-      catalog.onLocationRequest(job, worker, request);
     }
   }
 }

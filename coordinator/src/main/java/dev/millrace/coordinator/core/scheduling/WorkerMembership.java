@@ -2,11 +2,9 @@ package dev.millrace.coordinator.core.scheduling;
 
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.LivenessMonitor;
-import dev.millrace.coordinator.core.cluster.Resource;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.event.Command;
 import dev.millrace.coordinator.core.graph.TaskGraph;
-import dev.millrace.coordinator.core.recovery.FetchFailurePolicy;
 import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
 import dev.millrace.coordinator.core.shuffle.OutputHolder;
 import dev.millrace.coordinator.core.state.DurableState;
@@ -16,7 +14,6 @@ import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.Refused;
 import dev.millrace.protocol.message.Register;
 import dev.millrace.protocol.message.Registered;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,7 +32,6 @@ final class WorkerMembership {
   private final LivenessMonitor liveness;
   private final TaskGraph graph;
   private final MapOutputTracker catalog;
-  private final FetchFailurePolicy fetchFailures;
 
   /** The last views of workers that were lost and have not returned. */
   private final SequencedMap<String, WorkerView> lostWorkers = new LinkedHashMap<>();
@@ -48,15 +44,13 @@ final class WorkerMembership {
       Cluster cluster,
       LivenessMonitor liveness,
       TaskGraph graph,
-      MapOutputTracker catalog,
-      FetchFailurePolicy fetchFailures) {
+      MapOutputTracker catalog) {
     this.state = state;
     this.outbox = outbox;
     this.cluster = cluster;
     this.liveness = liveness;
     this.graph = graph;
     this.catalog = catalog;
-    this.fetchFailures = fetchFailures;
   }
 
   long getLostCount() {
@@ -81,8 +75,7 @@ final class WorkerMembership {
         cluster.addWorker(connectionId, register, state.isDraining(register.getWorkerId()));
     liveness.onMessage(worker);
     lostWorkers.remove(worker.getId());
-    outbox.sendMessage(
-        connectionId,
+    worker.sendMessage(
         CoordinatorMessage.newBuilder()
             .setRegistered(
                 Registered.newBuilder()
@@ -103,13 +96,12 @@ final class WorkerMembership {
     outbox.logWarning(message);
     cluster.removeWorker(worker);
     liveness.removeWorker(worker);
-    fetchFailures.removeWorker(worker);
     List<OutputHolder> holders = catalog.listHolders(worker);
     graph.removeWorker(worker, message);
     holders.forEach(
         holder -> holder.getJob().runIsolated(() -> catalog.removeHolder(holder, message)));
     lostCount++;
-    lostWorkers.put(worker.getId(), buildView(worker, WorkerView.State.LOST, 0, cause));
+    lostWorkers.put(worker.getId(), worker.toView(0, cause));
     if (lostWorkers.size() > MAX_LOST_WORKER_VIEWS) {
       lostWorkers.pollFirstEntry();
     }
@@ -147,34 +139,6 @@ final class WorkerMembership {
   private WorkerView describeWorker(Worker worker) {
     int outputCount =
         catalog.listHolders(worker).stream().mapToInt(OutputHolder::getOutputCount).sum();
-    WorkerView.State viewState;
-    if (worker.isDraining()) {
-      viewState =
-          worker.getAssignedSlotCount() == 0 && outputCount == 0
-              ? WorkerView.State.DRAINED
-              : WorkerView.State.DRAINING;
-    } else {
-      viewState = worker.isSuspect() ? WorkerView.State.SUSPECT : WorkerView.State.HEALTHY;
-    }
-    return buildView(worker, viewState, outputCount, worker.describeProblem());
-  }
-
-  private static WorkerView buildView(
-      Worker worker, WorkerView.State viewState, int outputCount, @Nullable String problem) {
-    return new WorkerView(
-        worker.getId(),
-        worker.getSource().getHost(),
-        worker.getSource().getPort(),
-        viewState,
-        worker.getSlotCount(),
-        worker.isConnected() ? Math.min(worker.getAssignedSlotCount(), worker.getSlotCount()) : 0,
-        outputCount,
-        worker.getTaskMemoryBytes(),
-        worker.getFreeDiskBytes(),
-        worker.getLastHeardEpochMillis(),
-        worker.getSucceededCount(),
-        worker.getFailedCount(),
-        Arrays.stream(Resource.values()).mapToDouble(worker::getSpeed).reduce(1, Math::min),
-        problem);
+    return worker.toView(outputCount, worker.describeProblem());
   }
 }

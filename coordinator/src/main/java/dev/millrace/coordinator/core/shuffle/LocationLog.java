@@ -1,7 +1,6 @@
 package dev.millrace.coordinator.core.shuffle;
 
 import dev.millrace.coordinator.core.cluster.Worker;
-import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.JobKey;
@@ -39,6 +38,7 @@ final class LocationLog {
   /** A worker's position in the tree, and how much of the list it has been sent. */
   private static final class Subscriber {
     private final Worker worker;
+    private int fetchingReducerCount;
     private int subscriberIndex;
     private int sentSourceCount;
     private int sentEntryCount;
@@ -59,7 +59,6 @@ final class LocationLog {
   private final Map<Worker, Subscriber> subscribersByWorker = new HashMap<>();
 
   private final Map<Worker, Integer> sourceIndexes = new HashMap<>();
-  private final Outbox outbox;
   private final JobKey job;
   private final int maxDirectEntries;
   private final List<ShuffleSource> sources = new ArrayList<>();
@@ -73,11 +72,10 @@ final class LocationLog {
 
   private Position prefixEnd = new Position(0, 0);
   private boolean fetchEagerly;
-  private boolean changed;
+  private boolean hasChanged;
   private long lastBroadcastMillis;
 
-  LocationLog(Outbox outbox, JobKey job, int reducerCount) {
-    this.outbox = outbox;
+  LocationLog(JobKey job, int reducerCount) {
     this.job = job;
     maxDirectEntries =
         Math.max(SHORT_DELTA_ENTRIES, SHORT_DELTA_TOTAL_ENTRIES / Math.max(1, reducerCount));
@@ -87,20 +85,18 @@ final class LocationLog {
     return subscribers.size();
   }
 
-  /** Adds a subscriber, and sends it the list at least as far as its parent has been sent it. */
-  void addSubscriber(Worker worker) {
+  /** Counts a reducer. A new subscriber is sent the list at least as far as its parent was. */
+  void onFetchingChanged(Worker worker, boolean isFetching) {
     Subscriber subscriber = getSubscriber(worker);
-    subscriber.subscriberIndex = subscribers.size();
-    subscribers.add(subscriber);
-    sendChanges(subscriber);
-  }
-
-  void removeSubscriber(Worker worker) {
-    Subscriber subscriber = getSubscriber(worker);
-    Subscriber last = subscribers.removeLast();
-    if (!last.equals(subscriber)) {
-      last.subscriberIndex = subscriber.subscriberIndex;
-      subscribers.set(last.subscriberIndex, last);
+    subscriber.fetchingReducerCount += isFetching ? 1 : -1;
+    if (isFetching && subscriber.fetchingReducerCount == 1) {
+      subscriber.subscriberIndex = subscribers.size();
+      subscribers.add(subscriber);
+      sendChanges(subscriber);
+    } else if (subscriber.fetchingReducerCount == 0) {
+      subscribers.getLast().subscriberIndex = subscriber.subscriberIndex;
+      subscribers.set(subscriber.subscriberIndex, subscribers.getLast());
+      subscribers.removeLast();
     }
   }
 
@@ -126,14 +122,14 @@ final class LocationLog {
     }
   }
 
-  /** Sends changes to all subscribers; unless {@code urgent}, at a bounded message rate. */
-  void broadcastChanges(long nowMillis, boolean urgent) {
-    if (changed
-        && (urgent
+  /** Sends changes to all subscribers; unless {@code isUrgent}, at a bounded message rate. */
+  void broadcastChanges(long nowMillis, boolean isUrgent) {
+    if (hasChanged
+        && (isUrgent
             || nowMillis - lastBroadcastMillis >= subscribers.size() / MAX_MESSAGES_PER_MILLI)) {
-      changed = false;
+      hasChanged = false;
       lastBroadcastMillis = nowMillis;
-      subscribers.forEach(subscriber -> sendChanges(subscriber));
+      subscribers.forEach(this::sendChanges);
     }
   }
 
@@ -151,7 +147,7 @@ final class LocationLog {
   }
 
   private void markChanged() {
-    changed = true;
+    hasChanged = true;
     cachedDeltas.clear();
     if (entries.size() - prefixEnd.entryCount() == MAX_DELTA_ENTRIES) {
       LocationDelta delta = buildDelta(prefixEnd);
@@ -170,8 +166,7 @@ final class LocationLog {
       subscriber.sentSourceCount = parent.sentSourceCount;
       subscriber.sentEntryCount = parent.sentEntryCount;
       subscriber.sentFetchEagerly = parent.sentFetchEagerly;
-      outbox.sendMessage(
-          subscriber.worker.getConnectionId(),
+      subscriber.worker.sendMessage(
           CoordinatorMessage.newBuilder()
               .setLocationHint(
                   LocationHint.newBuilder()
@@ -203,9 +198,7 @@ final class LocationLog {
       if (delta == null) {
         delta = cachedDeltas.computeIfAbsent(position, this::buildDelta);
       }
-      outbox.sendMessage(
-          subscriber.worker.getConnectionId(),
-          CoordinatorMessage.newBuilder().setLocationDelta(delta));
+      subscriber.worker.sendMessage(CoordinatorMessage.newBuilder().setLocationDelta(delta));
       subscriber.sentSourceCount += delta.getSourcesCount();
       subscriber.sentEntryCount += delta.getMapIndexesCount();
       subscriber.sentFetchEagerly = delta.getFetchEagerly();

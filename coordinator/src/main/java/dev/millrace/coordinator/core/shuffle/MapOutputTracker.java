@@ -12,13 +12,12 @@ import dev.millrace.coordinator.core.graph.JobWorker;
 import dev.millrace.coordinator.core.graph.Task;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.state.LogicalClock;
-import dev.millrace.coordinator.core.state.Outbox;
-import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.CopyEnded;
 import dev.millrace.protocol.message.LocationRequest;
 import dev.millrace.protocol.message.OutputLost;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -32,19 +31,33 @@ public final class MapOutputTracker implements GraphListener {
   /** Reducers stop deferring small fetches once at most one map in this many is awaited. */
   private static final int EAGER_FETCH_DIVISOR = 20;
 
-  private final Outbox outbox;
+  private final class JobOutputs {
+    private final LocationLog locations;
+    private final OutputCopier copier;
+    private final Map<Worker, OutputHolder> holders = new HashMap<>();
+    private final Map<Task, Long> lossMillisByMap = new HashMap<>();
+
+    /** The output that reducers fetch, by map index. */
+    private final @Nullable MapOutputReplica[] published;
+
+    private JobOutputs(Job job) {
+      locations = new LocationLog(job.getLedger().getKey(), job.getReduces().getTaskCount());
+      copier = new OutputCopier(job, cluster, gate, graph);
+      published = new MapOutputReplica[job.getMaps().getTaskCount()];
+    }
+  }
+
   private final LogicalClock clock;
   private final Cluster cluster;
   private final ExtraWorkGate gate;
   private final TaskGraph graph;
-  private final Map<Job, JobShuffleState> outputsByJob = new LinkedHashMap<>();
+  private final Map<Job, JobOutputs> outputsByJob = new LinkedHashMap<>();
 
   /** The jobs whose last awaited output has arrived since the previous broadcast. */
-  private final Set<JobShuffleState> completedJobs = new LinkedHashSet<>();
+  private final Set<JobOutputs> completedJobs = new LinkedHashSet<>();
 
   public MapOutputTracker(
-      Outbox outbox, LogicalClock clock, Cluster cluster, ExtraWorkGate gate, TaskGraph graph) {
-    this.outbox = outbox;
+      LogicalClock clock, Cluster cluster, ExtraWorkGate gate, TaskGraph graph) {
     this.clock = clock;
     this.cluster = cluster;
     this.gate = gate;
@@ -52,8 +65,7 @@ public final class MapOutputTracker implements GraphListener {
   }
 
   public void addJob(Job job) {
-    outputsByJob.put(
-        job, new JobShuffleState(job, outbox, new OutputCopier(job, outbox, cluster, gate, graph)));
+    outputsByJob.put(job, new JobOutputs(job));
   }
 
   public void removeJob(Job job) {
@@ -62,21 +74,18 @@ public final class MapOutputTracker implements GraphListener {
 
   @Override
   public void onWorkerJoined(JobWorker jobWorker) {
-    getOutputs(jobWorker.getJob()).addHolder(jobWorker.getWorker());
+    OutputHolder holder = new OutputHolder(jobWorker.getJob(), jobWorker.getWorker());
+    getOutputs(holder.getJob()).holders.put(holder.getWorker(), holder);
+    getOutputs(holder.getJob()).copier.addHolder(holder);
   }
 
   @Override
-  public void onFetchingChanged(JobWorker jobWorker, boolean isFetching) {
-    LocationLog locations = getOutputs(jobWorker.getJob()).getLocations();
-    if (isFetching) {
-      locations.addSubscriber(jobWorker.getWorker());
-    } else {
-      locations.removeSubscriber(jobWorker.getWorker());
-    }
+  public void onFetchingChanged(Attempt reducer, boolean isFetching) {
+    getOutputs(reducer.getJob()).locations.onFetchingChanged(reducer.getWorker(), isFetching);
   }
 
   public @Nullable OutputHolder findHolder(Job job, Worker worker) {
-    return getOutputs(job).findHolder(worker);
+    return getOutputs(job).holders.get(worker);
   }
 
   /** Lists what the worker serves for each of its jobs. */
@@ -86,18 +95,25 @@ public final class MapOutputTracker implements GraphListener {
         .toList();
   }
 
-  public @Nullable MapOutputReplica findOutput(Task task) {
-    return getOutputs(task.getJob()).findOutput(task);
+  private @Nullable MapOutputReplica findOutput(Task task) {
+    return task.getStage().isMap() ? getOutputs(task.getJob()).published[task.getIndex()] : null;
+  }
+
+  /** Returns the output of an attempt, if that is the one that reducers fetch. */
+  public @Nullable MapOutputReplica findOutput(AttemptId id) {
+    Task task = graph.findTask(id);
+    MapOutputReplica output = task == null ? null : findOutput(task);
+    return output != null && output.id().equals(id) ? output : null;
   }
 
   /** Returns when a map's output was last withdrawn without a replacement, or 0. */
   public long getLossMillis(Task map) {
-    return getOutputs(map.getJob()).getLossMillis(map);
+    return getOutputs(map.getJob()).lossMillisByMap.getOrDefault(map, 0L);
   }
 
   /** Returns the number of workers that run a fetching reducer of the job. */
   public int countFetchingWorkers(Job job) {
-    return getOutputs(job).getLocations().getSubscriberCount();
+    return getOutputs(job).locations.getSubscriberCount();
   }
 
   /** Directs reducers to a successful attempt that has the winner's digest, and has it copied. */
@@ -128,41 +144,40 @@ public final class MapOutputTracker implements GraphListener {
     }
   }
 
-  public void onCopyEnded(Task task, Worker worker, CopyEnded ended) {
-    MapOutputReplica output = findOutput(task);
-    if (output != null && output.id().equals(ended.getAttempt())) {
-      getCopier(task).endTransfer(output, worker, ended.getSucceeded());
-      if (task.getOutputState() == Task.OutputState.REPLACING) {
+  public void onCopyEnded(Worker worker, CopyEnded ended) {
+    MapOutputReplica output = findOutput(ended.getAttempt());
+    if (output != null) {
+      getCopier(output.task()).endTransfer(output, worker, ended.getSucceeded());
+      if (output.task().getOutputState() == Task.OutputState.REPLACING) {
         trySwitchToCopy(output, "The worker is slow or unreachable");
       }
     }
   }
 
-  /** Applies a holder's report of a missing or corrupt output. Returns false if it is stale. */
-  public boolean onOutputLost(Task task, Worker worker, OutputLost lost) {
-    MapOutputReplica output = findOutput(task);
-    if (output != null && output.matches(lost.getAttempt(), worker)) {
+  /** Applies a holder's report of a missing or corrupt output, unless it is stale. */
+  public void onOutputLost(Worker worker, OutputLost lost) {
+    MapOutputReplica output = findOutput(lost.getAttempt());
+    if (output != null && output.getWorker().equals(worker)) {
       loseOutput(output, "Worker " + worker.getId() + " lost the output: " + lost.getMessage());
-      return true;
+      cluster.reportFault(worker, Worker.Fault.LOCAL_FAILURE);
+    } else if (output != null && getCopier(output.task()).isMirror(worker, output)) {
+      getCopier(output.task()).discardCopy(output);
     }
-    if (output != null
-        && output.id().equals(lost.getAttempt())
-        && getCopier(task).isMirror(worker, output)) {
-      getCopier(task).discardCopy(output);
-    }
-    return false;
   }
 
-  public void onLocationRequest(Job job, Worker worker, LocationRequest request) {
-    graph.joinJob(job, worker);
-    getOutputs(job).getLocations().answerRequest(worker, request);
+  public void onLocationRequest(Worker worker, LocationRequest request) {
+    Job job = graph.findJob(request.getJob());
+    if (job != null) {
+      graph.joinJob(job, worker);
+      getOutputs(job).locations.answerRequest(worker, request);
+    }
   }
 
   /** Marks the outputs and copies of a disconnected worker as lost. */
   public void removeHolder(OutputHolder holder, String message) {
     holder.listOutputs().forEach(output -> loseOutput(output, message));
-    holder.getJobOutputs().getCopier().removeHolder(holder);
-    holder.getJobOutputs().removeHolder(holder);
+    getOutputs(holder.getJob()).copier.removeHolder(holder);
+    getOutputs(holder.getJob()).holders.remove(holder.getWorker());
   }
 
   /**
@@ -189,22 +204,23 @@ public final class MapOutputTracker implements GraphListener {
       return;
     }
     detachOutput(output, message);
-    output.holder().getJobOutputs().recordLoss(output, clock.getActiveMillis());
-    graph.setOutputState(output.task(), Task.OutputState.MISSING, AttemptReason.RERUN);
+    JobOutputs outputs = getOutputs(output.task().getJob());
+    outputs.locations.appendLoss(output);
+    outputs.lossMillisByMap.put(output.task(), clock.getActiveMillis());
+    graph.setOutputState(output.task(), Task.OutputState.MISSING);
   }
 
   /** Sends each job's new locations, at a bounded rate of messages. */
   public void broadcastLocations() {
-    outputsByJob
-        .values()
-        .forEach(
-            outputs -> outputs.getLocations().broadcastChanges(clock.getActiveMillis(), false));
+    for (JobOutputs outputs : outputsByJob.values()) {
+      outputs.locations.broadcastChanges(clock.getActiveMillis(), false);
+    }
   }
 
   /** Sends each job's last locations without delay, but only once for a batch of events. */
   public void broadcastLastLocations() {
     completedJobs.forEach(
-        outputs -> outputs.getLocations().broadcastChanges(clock.getActiveMillis(), true));
+        outputs -> outputs.locations.broadcastChanges(clock.getActiveMillis(), true));
     completedJobs.clear();
   }
 
@@ -233,24 +249,28 @@ public final class MapOutputTracker implements GraphListener {
 
   /** Replaces the map's current output, if it has one, for {@code cause}. */
   private void attachOutput(MapOutputReplica output, String cause) {
-    JobShuffleState outputs = output.holder().getJobOutputs();
-    MapOutputReplica previous = outputs.findOutput(output.task());
+    Job job = output.task().getJob();
+    JobOutputs outputs = getOutputs(job);
+    MapOutputReplica previous = findOutput(output.task());
     if (previous != null) {
       detachOutput(previous, cause);
     }
-    outputs.addOutput(output);
-    graph.setOutputState(output.task(), Task.OutputState.AVAILABLE, AttemptReason.RERUN);
-    Job job = outputs.getJob();
+    outputs.published[output.task().getIndex()] = output;
+    output.holder().addOutput(output);
+    outputs.locations.appendLocation(output);
+    graph.setOutputState(output.task(), Task.OutputState.AVAILABLE);
     if (job.countAwaitedMaps() <= Math.max(1, job.getMaps().getTaskCount() / EAGER_FETCH_DIVISOR)) {
-      outputs.getLocations().enableEagerFetch();
+      outputs.locations.enableEagerFetch();
     }
     if (job.countAwaitedMaps() == 0) {
       completedJobs.add(outputs);
     }
   }
 
-  private static void detachOutput(MapOutputReplica output, String cause) {
-    output.holder().getJobOutputs().removeOutput(output);
+  private void detachOutput(MapOutputReplica output, String cause) {
+    getCopier(output.task()).discardCopy(output);
+    getOutputs(output.task().getJob()).published[output.task().getIndex()] = null;
+    output.holder().removeOutput(output);
     findProducer(output).ifPresent(attempt -> attempt.markOutputLost(cause));
   }
 
@@ -260,11 +280,11 @@ public final class MapOutputTracker implements GraphListener {
         .filter(attempt -> attempt.getWorker().getId().equals(output.getWorker().getId()));
   }
 
-  private JobShuffleState getOutputs(Job job) {
+  private JobOutputs getOutputs(Job job) {
     return requireNonNull(outputsByJob.get(job));
   }
 
   private OutputCopier getCopier(Task task) {
-    return getOutputs(task.getJob()).getCopier();
+    return getOutputs(task.getJob()).copier;
   }
 }

@@ -1,7 +1,5 @@
 package dev.millrace.coordinator.core.shuffle;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.millrace.coordinator.core.cluster.BoundedScan;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.Worker;
@@ -9,13 +7,10 @@ import dev.millrace.coordinator.core.graph.ExtraWorkGate;
 import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.graph.TaskGraph;
-import dev.millrace.coordinator.core.state.Outbox;
-import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptResult;
 import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.CopyOutput;
 import dev.millrace.protocol.message.MapResult;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -42,7 +37,8 @@ final class OutputCopier {
   /** A worker changes its mirror once that holds this much of its output for each reducer. */
   private static final long MIRROR_BYTES_PER_REDUCER = 32 << 10;
 
-  private static final class Source {
+  /** The transfers of one holder's outputs. */
+  static final class Source {
     /** The refused ones are last. They stay, because a job's first maps can be its fastest. */
     private final SequencedSet<MapOutputReplica> queuedOutputs = new LinkedHashSet<>();
 
@@ -54,11 +50,9 @@ final class OutputCopier {
   }
 
   private final Job job;
-  private final Outbox outbox;
   private final Cluster cluster;
   private final ExtraWorkGate gate;
   private final TaskGraph graph;
-  private final Map<OutputHolder, Source> sources = new HashMap<>();
 
   /** In the order in which they become mirrors. */
   private final SequencedSet<OutputHolder> candidates = new LinkedHashSet<>();
@@ -66,16 +60,14 @@ final class OutputCopier {
   /** By the published output. A copy is incomplete while that is in its source's sentOutputs. */
   private final Map<MapOutputReplica, OutputHolder> mirrors = new LinkedHashMap<>();
 
-  OutputCopier(Job job, Outbox outbox, Cluster cluster, ExtraWorkGate gate, TaskGraph graph) {
+  OutputCopier(Job job, Cluster cluster, ExtraWorkGate gate, TaskGraph graph) {
     this.job = job;
-    this.outbox = outbox;
     this.cluster = cluster;
     this.gate = gate;
     this.graph = graph;
   }
 
   void addHolder(OutputHolder holder) {
-    sources.put(holder, new Source());
     candidates.add(holder);
   }
 
@@ -89,14 +81,13 @@ final class OutputCopier {
       discardCopy(output);
       requestCopy(output);
     }
-    sources.remove(holder);
     candidates.remove(holder);
   }
 
   /** Returns the complete copy of a published output, or null. */
   @Nullable MapOutputReplica findCopy(MapOutputReplica output) {
     OutputHolder mirror = mirrors.get(output);
-    return mirror == null || getSource(output).sentOutputs.contains(output)
+    return mirror == null || output.holder().transfers.sentOutputs.contains(output)
         ? null
         : new MapOutputReplica(output.id(), output.task(), mirror, output.byteCount());
   }
@@ -104,20 +95,20 @@ final class OutputCopier {
   /** Has a published output copied, as soon as that is cheap enough and admitted. */
   void requestCopy(MapOutputReplica output) {
     if (job.hasBackupsEnabled()) {
-      getSource(output).queuedOutputs.addFirst(output);
-      startTransfers(getSource(output));
+      output.holder().transfers.queuedOutputs.addFirst(output);
+      startTransfers(output.holder().transfers);
     }
   }
 
   /** Records that {@code mirror} has a complete copy, unless {@code output} has another mirror. */
   boolean tryAdoptCopy(MapOutputReplica output, OutputHolder mirror) {
-    getSource(output).queuedOutputs.remove(output);
+    output.holder().transfers.queuedOutputs.remove(output);
     return mirrors.putIfAbsent(output, mirror) == null;
   }
 
   /** Ends a transfer to {@code worker}. A failed one is not repeated: the map can be rerun. */
   void endTransfer(MapOutputReplica output, Worker worker, boolean hasSucceeded) {
-    Source source = getSource(output);
+    Source source = output.holder().transfers;
     if (isMirror(worker, output) && source.sentOutputs.remove(output)) {
       if (!hasSucceeded) {
         mirrors.remove(output);
@@ -134,8 +125,8 @@ final class OutputCopier {
 
   /** Deletes or cancels the copy of a published output. */
   void discardCopy(MapOutputReplica output) {
-    getSource(output).queuedOutputs.remove(output);
-    getSource(output).sentOutputs.remove(output);
+    output.holder().transfers.queuedOutputs.remove(output);
+    output.holder().transfers.sentOutputs.remove(output);
     OutputHolder mirror = mirrors.remove(output);
     if (mirror != null) {
       graph.sendCancel(mirror.getWorker(), output.id());
@@ -164,9 +155,7 @@ final class OutputCopier {
       source.sentOutputs.add(source.queuedOutputs.removeFirst());
       source.mirroredBytes += output.byteCount();
       mirrors.put(output, mirror);
-      outbox.sendMessage(
-          mirror.getWorker().getConnectionId(),
-          CoordinatorMessage.newBuilder().setCopyOutput(buildCommand(output)));
+      mirror.getWorker().sendMessage(buildCommand(output));
     }
   }
 
@@ -182,18 +171,18 @@ final class OutputCopier {
         <= LOSS_PROBABILITY * rerunMillis;
   }
 
-  private static CopyOutput.Builder buildCommand(MapOutputReplica output) {
+  private static CoordinatorMessage.Builder buildCommand(MapOutputReplica output) {
     MapResult.Builder result =
         MapResult.newBuilder()
             .setDigest(output.task().getWinner().getResult().getMap().getDigest())
             .setStoredBytes(output.byteCount());
-    return CopyOutput.newBuilder()
-        .setSource(output.getWorker().getSource())
-        .setInventoryEntry(
-            AttemptEnded.newBuilder()
-                .setAttempt(output.id())
-                .setIsCopy(true)
-                .setResult(AttemptResult.newBuilder().setMap(result)));
+    CopyOutput.Builder command = CopyOutput.newBuilder().setSource(output.getWorker().getSource());
+    command
+        .getInventoryEntryBuilder()
+        .setAttempt(output.id())
+        .setIsCopy(true)
+        .setResult(AttemptResult.newBuilder().setMap(result));
+    return CoordinatorMessage.newBuilder().setCopyOutput(command);
   }
 
   /** Changes to the next candidate, in another rack if possible, once the mirror has its share. */
@@ -229,9 +218,5 @@ final class OutputCopier {
     return worker.isHealthy()
         && !worker.equals(sender)
         && (!worker.getHost().equals(sender.getHost()) || cluster.getHostCount() == 1);
-  }
-
-  private Source getSource(MapOutputReplica output) {
-    return requireNonNull(sources.get(output.holder()));
   }
 }

@@ -8,23 +8,17 @@ import java.util.Set;
 
 /** The map outputs of one job that one worker serves. */
 public final class OutputHolder {
-  private final JobShuffleState jobOutputs;
+  private final Job job;
   private final Worker worker;
   private final Set<MapOutputReplica> outputs = new LinkedHashSet<>();
-
-  /** The total length of the outputs. */
-  private long storedBytes;
+  final OutputCopier.Source transfers = new OutputCopier.Source();
 
   /** Is never cleared, so that outputs cannot move back and forth between two busy workers. */
   private boolean wasBacklogged;
 
-  OutputHolder(JobShuffleState jobOutputs, Worker worker) {
-    this.jobOutputs = jobOutputs;
+  OutputHolder(Job job, Worker worker) {
+    this.job = job;
     this.worker = worker;
-  }
-
-  JobShuffleState getJobOutputs() {
-    return jobOutputs;
   }
 
   public Worker getWorker() {
@@ -32,11 +26,11 @@ public final class OutputHolder {
   }
 
   public long getStoredBytes() {
-    return storedBytes;
+    return outputs.stream().mapToLong(MapOutputReplica::byteCount).sum();
   }
 
   public Job getJob() {
-    return jobOutputs.getJob();
+    return job;
   }
 
   /** Lists the outputs that reducers are told to fetch from this worker. */
@@ -58,11 +52,9 @@ public final class OutputHolder {
 
   void addOutput(MapOutputReplica output) {
     outputs.add(output);
-    storedBytes += output.byteCount();
   }
 
   void removeOutput(MapOutputReplica output) {
     outputs.remove(output);
-    storedBytes -= output.byteCount();
   }
 }

@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core.status;
 
+import dev.millrace.coordinator.core.cluster.Attachable;
 import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.TaskGraph;
@@ -7,10 +8,8 @@ import dev.millrace.coordinator.core.state.JobHistory;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.status.ShareSimulation.Demand;
 import dev.millrace.protocol.log.JobTimes;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -30,14 +29,21 @@ public final class EndEstimator {
 
   private record Forecast(Job job, RemainingWork work, Demand demand) {}
 
+  private static final class JobEstimate {
+    private boolean hasSearchedHistory;
+    private @Nullable EarlierRun earlierRun;
+    private @Nullable EndEstimate end;
+  }
+
+  private static final Attachable.Key<JobEstimate> ESTIMATE =
+      new Attachable.Key<>(JobEstimate::new);
+
   private final JobHistory history;
   private final LogicalClock clock;
   private final Cluster cluster;
   private final TaskGraph graph;
   private final ToIntFunction<Job> ranks;
   private final TimeRecorder times;
-  private final Map<Job, Optional<EarlierRun>> earlierRuns = new HashMap<>();
-  private final Map<Job, EndEstimate> estimates = new HashMap<>();
   private final ShareWeights weights;
   private long expiryEpochMillis;
   private long lastSampleMillis;
@@ -65,7 +71,7 @@ public final class EndEstimator {
     if (!job.isRemoved() && clock.getEpochMillis() > expiryEpochMillis) {
       updateEstimates();
     }
-    return estimates.get(job);
+    return job.isRemoved() ? null : job.getAttachment(ESTIMATE).end;
   }
 
   public void sampleSharesIfDue() {
@@ -78,12 +84,6 @@ public final class EndEstimator {
     }
   }
 
-  public void removeJob(Job job) {
-    weights.removeJob(job);
-    earlierRuns.remove(job);
-    estimates.remove(job);
-  }
-
   private void updateEstimates() {
     List<Forecast> forecasts = graph.listJobs().stream().map(this::createForecast).toList();
     ShareSimulation.simulateJobs(
@@ -93,34 +93,36 @@ public final class EndEstimator {
         nowMillis
             + Math.min(
                 MAX_REUSE_MILLIS, (long) forecasts.size() * forecasts.size() / REUSE_DIVISOR);
-    estimates.clear();
     for (Forecast forecast : forecasts) {
-      double totalMillis = forecast.demand().getEndMillis();
-      if (Double.isFinite(totalMillis)) {
-        double assumedMillis =
-            totalMillis * forecast.work().computeAssumedFraction(cluster.getSlotCount());
-        double measuredMillis = totalMillis - assumedMillis;
-        estimates.put(
-            forecast.job(),
-            new EndEstimate(
-                nowMillis + Math.round(measuredMillis / MEASURED_ERROR_FACTOR),
-                nowMillis + Math.round(totalMillis),
-                nowMillis
-                    + Math.round(
-                        measuredMillis * MEASURED_ERROR_FACTOR
-                            + assumedMillis * ASSUMED_ERROR_FACTOR),
-                !forecast.work().hasHungAttempt()));
-      }
+      forecast.job().getAttachment(ESTIMATE).end = computeEnd(forecast, nowMillis);
     }
   }
 
+  private @Nullable EndEstimate computeEnd(Forecast forecast, long nowMillis) {
+    double totalMillis = forecast.demand().getEndMillis();
+    if (!Double.isFinite(totalMillis)) {
+      return null;
+    }
+    double assumedMillis =
+        totalMillis * forecast.work().computeAssumedFraction(cluster.getSlotCount());
+    double measuredMillis = totalMillis - assumedMillis;
+    double maxMillis =
+        measuredMillis * MEASURED_ERROR_FACTOR + assumedMillis * ASSUMED_ERROR_FACTOR;
+    return new EndEstimate(
+        nowMillis + Math.round(measuredMillis / MEASURED_ERROR_FACTOR),
+        nowMillis + Math.round(totalMillis),
+        nowMillis + Math.round(maxMillis),
+        !forecast.work().hasHungAttempt());
+  }
+
   private Forecast createForecast(Job job) {
-    EarlierRun earlierRun =
-        earlierRuns
-            .computeIfAbsent(job, _ -> EarlierRun.findTypicalRun(job.getLedger(), history))
-            .orElse(null);
+    JobEstimate estimate = job.getAttachment(ESTIMATE);
+    if (!estimate.hasSearchedHistory) {
+      estimate.hasSearchedHistory = true;
+      estimate.earlierRun = EarlierRun.findTypicalRun(job.getLedger(), history).orElse(null);
+    }
     JobTimes jobTimes = times.getTimes(job);
-    var work = new RemainingWork(job, jobTimes, earlierRun, clock.getActiveMillis());
+    var work = new RemainingWork(job, jobTimes, estimate.earlierRun, clock.getActiveMillis());
     double weight = weights.computeWeight(job, jobTimes.getMaps());
     return new Forecast(
         job, work, new Demand(ranks.applyAsInt(job), getUser(job), weight, work.getSteps()));

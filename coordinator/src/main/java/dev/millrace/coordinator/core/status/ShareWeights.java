@@ -1,11 +1,10 @@
 package dev.millrace.coordinator.core.status;
 
+import dev.millrace.coordinator.core.cluster.Attachable;
 import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.protocol.log.StepTimes;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /** Measures how far shared scans and locality move each job's maps from an equal share. */
 final class ShareWeights {
@@ -19,8 +18,9 @@ final class ShareWeights {
     private double peerMillis;
   }
 
+  private static final Attachable.Key<Usage> USAGE = new Attachable.Key<>(Usage::new);
+
   private final TimeRecorder times;
-  private final Map<Job, Usage> usages = new HashMap<>();
 
   ShareWeights(TimeRecorder times) {
     this.times = times;
@@ -31,7 +31,7 @@ final class ShareWeights {
     List<Usage> contenders = new ArrayList<>();
     double totalMillis = 0;
     for (Job job : peers) {
-      Usage usage = usages.computeIfAbsent(job, _ -> new Usage());
+      Usage usage = job.getAttachment(USAGE);
       long taskMillis = TimeRecorder.sumTaskMillis(times.getTimes(job).getMaps());
       if (usage.sampledTaskMillis >= 0 && !job.getMaps().getPending().isEmpty()) {
         contenders.add(usage);
@@ -51,17 +51,13 @@ final class ShareWeights {
 
   /** Returns the job's share so far, relative to an equal one. */
   double computeWeight(Job job, StepTimes maps) {
-    Usage usage = usages.get(job);
+    Usage usage = job.getAttachment(USAGE);
     double assumedMillis =
         (double) maps.getLongestTaskMillis()
             * ASSUMED_WAVE_COUNT
             * Math.max(1, job.getHeldSlotCount());
-    return usage == null || assumedMillis == 0
+    return assumedMillis == 0
         ? 1
         : (usage.ownMillis + assumedMillis) / (usage.peerMillis + assumedMillis);
-  }
-
-  void removeJob(Job job) {
-    usages.remove(job);
   }
 }

@@ -1,33 +1,33 @@
-package dev.millrace.coordinator.core.scheduling;
+package dev.millrace.coordinator.core.cluster;
 
 import dev.millrace.coordinator.core.state.LogicalClock;
 
 /** Measures for how long a condition has held, in the leader's active time. */
-final class Stopwatch {
+public final class Stopwatch {
   private final LogicalClock clock;
   private long startMillis = -1;
 
-  Stopwatch(LogicalClock clock) {
+  public Stopwatch(LogicalClock clock) {
     this.clock = clock;
   }
 
-  boolean isRunning() {
+  public boolean isRunning() {
     return startMillis >= 0;
   }
 
   /** Returns 0 while it is stopped. */
-  long getElapsedMillis() {
+  public long getElapsedMillis() {
     return isRunning() ? clock.getActiveMillis() - startMillis : 0;
   }
 
   /** Starts it unless it is running, or stops it. */
-  void setRunning(boolean running) {
+  public void setRunning(boolean running) {
     if (running != isRunning()) {
       startMillis = running ? clock.getActiveMillis() : -1;
     }
   }
 
-  void restart() {
+  public void restart() {
     startMillis = clock.getActiveMillis();
   }
 }
