@@ -193,9 +193,10 @@ public final class Worker extends Attachable {
     return getSlowerGauge(resource).getSpeed();
   }
 
-  /** Returns the relative speed at which it runs a map or a reduce, apart from transfers. */
-  public double getTaskSpeed(boolean isMap) {
-    return Math.min(getSpeed(Resource.CPU), isMap ? getSpeed(Resource.SCRATCH_DISK) : 1);
+  /** Returns the relative speed at which it runs a map or a reduce, apart from its output. */
+  public double getTaskSpeed(boolean isMap, boolean receivesInput) {
+    double speed = Math.min(getSpeed(Resource.CPU), isMap ? getSpeed(Resource.SCRATCH_DISK) : 1);
+    return receivesInput ? Math.min(speed, getSpeed(Resource.INBOUND_LINK)) : speed;
   }
 
   /** Returns the relative speed at which it serves map output, or 0 if it may not serve any. */

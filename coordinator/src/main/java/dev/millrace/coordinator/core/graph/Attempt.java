@@ -164,7 +164,7 @@ public final class Attempt {
 
   /** Returns whether a running attempt's current step takes much longer than that of its peers. */
   public boolean isBehindPeers(long nowMillis) {
-    return getStepDurations().isBehindPeers(getProgress(), getSizeBytes(), isCold, nowMillis);
+    return getStepDurations().isBehindPeers(this, nowMillis);
   }
 
   public void setStraggling(boolean straggling) {
@@ -205,7 +205,7 @@ public final class Attempt {
                 progress.getSizeBytes(),
                 getJob().getLedger().getStoredShuffleBytes(),
                 getStage().getTaskCount()),
-        progress.getDataDescription());
+        progress.getLastReport().getDataDescription());
   }
 
   public AttemptView toView() {
@@ -221,7 +221,7 @@ public final class Attempt {
         startEpochMillis,
         isRunning() ? null : endEpochMillis,
         isWaitingInGroup ? AttemptPhase.WAITING_IN_GROUP : phase,
-        progress == null ? 0 : progress.getFetchedMapCount(),
+        progress == null ? 0 : progress.getLastReport().getFetchedMapCount(),
         progress == null ? failedPartition : describePartition(),
         message,
         null);
@@ -248,7 +248,7 @@ public final class Attempt {
   }
 
   /** Binds it to the registration that lists it. */
-  void adopt(JobWorker registered) {
+  void markAdopted(JobWorker registered) {
     jobWorker = registered;
     isAdopted = true;
     isStraggling = false;
@@ -262,7 +262,7 @@ public final class Attempt {
     progress = new ProgressMeter(clock.getActiveMillis());
   }
 
-  void end(AttemptState endState, @Nullable String text, long epochMillis) {
+  void markEnded(AttemptState endState, @Nullable String text, long epochMillis) {
     state = endState;
     message = text == null ? null : text.substring(0, Math.min(text.length(), MAX_MESSAGE_LENGTH));
     endEpochMillis = epochMillis;

@@ -64,15 +64,17 @@ public final class DurationModel {
     return recent.millis.getMedian() * recent.computeSizeFactor(sizeBytes);
   }
 
-  /** Returns a cautious estimate for a task of {@code sizeBytes}, or 0 if nothing is known yet. */
-  public double estimateMillis(long sizeBytes, boolean isCold) {
+  /** Returns a cautious estimate for {@code attempt}, or 0 if nothing is known yet. */
+  public double estimateMillis(Attempt attempt) {
+    long sizeBytes = attempt.getSizeBytes();
     double warmMillis = Math.max(warm.estimateMillis(sizeBytes), recent.estimateMillis(sizeBytes));
-    return isCold ? Math.max(warmMillis, cold.estimateMillis(sizeBytes)) : warmMillis;
+    return attempt.isCold() ? Math.max(warmMillis, cold.estimateMillis(sizeBytes)) : warmMillis;
   }
 
   /** Queues delay a step for a while, so one that waits for storage must be further behind. */
-  boolean isBehindPeers(ProgressMeter meter, long sizeBytes, boolean isCold, long nowMillis) {
-    double expectedMillis = estimateMillis(sizeBytes, isCold);
+  boolean isBehindPeers(Attempt attempt, long nowMillis) {
+    ProgressMeter meter = attempt.getProgress();
+    double expectedMillis = estimateMillis(attempt);
     double dueFraction =
         meter.isWaitingForInput()
             ? Math.min(1, SLOW_FACTOR * meter.getFraction() + NORMAL_SPREAD - 1)

@@ -6,8 +6,8 @@ import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.protocol.message.AttemptFailure;
-import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.FailureCause;
+import dev.millrace.protocol.message.ShuffleSource;
 import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.protocol.message.VerifyMode;
 import java.util.Collection;
@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
@@ -70,8 +71,8 @@ public final class Job extends Attachable {
     this.listener = listener;
     this.sequence = sequence;
     input = new InputLayout(ledger.getPlan(), cluster);
-    maps = new Stage(this, ledger, input, TaskKind.MAP);
-    reduces = new Stage(this, ledger, input, TaskKind.REDUCE);
+    maps = new Stage(this, TaskKind.MAP);
+    reduces = new Stage(this, TaskKind.REDUCE);
     timeline = new Timeline(ledger);
   }
 
@@ -115,20 +116,12 @@ public final class Job extends Attachable {
     return tally;
   }
 
-  ArtifactTree getArtifactTree() {
-    return artifactTree;
-  }
-
   public Hold getHold() {
     return hold;
   }
 
   public int getAvailableOutputCount() {
     return availableOutputCount;
-  }
-
-  public int getReplacingOutputCount() {
-    return replacingOutputCount;
   }
 
   public long getFirstResultMillis() {
@@ -175,19 +168,6 @@ public final class Job extends Attachable {
     return Collections.unmodifiableSequencedSet(fetchingReducers);
   }
 
-  /** Returns the task that a worker's message names, or null if the job has no such task. */
-  public @Nullable Task findTask(AttemptId id) {
-    List<Task> tasks =
-        switch (id.getKind()) {
-          case MAP -> maps.getTasks();
-          case REDUCE -> reduces.getTasks();
-          case UNRECOGNIZED -> List.of();
-        };
-    return id.getTaskIndex() >= 0 && id.getTaskIndex() < tasks.size()
-        ? tasks.get(id.getTaskIndex())
-        : null;
-  }
-
   /** Returns whether some map has no output to fetch, not even from a slow worker. */
   public boolean isOutputMissing() {
     return availableOutputCount < maps.getTaskCount();
@@ -226,6 +206,11 @@ public final class Job extends Attachable {
     return Math.max(1, shuffleBytes / reduces.getTaskCount());
   }
 
+  /** Returns the slots that one attempt takes at a worker, which can exceed those it has. */
+  public int countSlots(Worker worker) {
+    return worker.countSlots(ledger.getRequest());
+  }
+
   public int getHeldSlotCount() {
     return heldSlotCount;
   }
@@ -240,10 +225,6 @@ public final class Job extends Attachable {
 
   public VerifyMode getVerifyMode() {
     return ledger.getRequest().getVerify();
-  }
-
-  public int countRunningAttempts() {
-    return maps.getRunningCount() + reduces.getRunningCount();
   }
 
   public void recordInfrastructureFailure(AttemptFailure failure) {
@@ -279,8 +260,10 @@ public final class Job extends Attachable {
     isRemoved = true;
   }
 
-  void addJobWorker(JobWorker jobWorker) {
+  /** Returns the peer that relays the artifacts to it, or nothing if the coordinator does. */
+  Optional<ShuffleSource> addJobWorker(JobWorker jobWorker) {
     jobWorkers.put(jobWorker.getWorker(), jobWorker);
+    return artifactTree.addWorker(jobWorker.getWorker());
   }
 
   void removeJobWorker(JobWorker jobWorker) {

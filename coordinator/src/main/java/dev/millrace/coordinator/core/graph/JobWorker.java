@@ -10,10 +10,10 @@ public final class JobWorker {
 
   private final Job job;
   private final Worker worker;
-  private int mapAssignmentCount;
-  private int reduceAssignmentCount;
-  private int finishedMapCount;
-  private int finishedReduceCount;
+
+  // Both are indexed by the number of the task kind.
+  private final int[] assignmentCounts = new int[2];
+  private final int[] finishedCounts = new int[2];
 
   /** The job's attempts that failed here since the last one that succeeded. */
   private int consecutiveFailureCount;
@@ -37,12 +37,12 @@ public final class JobWorker {
   }
 
   public int countAssignments(Stage stage) {
-    return stage.isMap() ? mapAssignmentCount : reduceAssignmentCount;
+    return assignmentCounts[stage.getKind().getNumber()];
   }
 
   /** Returns the slots that one attempt takes. */
   public int getSlotsPerAttempt() {
-    return worker.countSlots(job.getLedger().getRequest());
+    return job.countSlots(worker);
   }
 
   public int getConsecutiveFailureCount() {
@@ -54,7 +54,7 @@ public final class JobWorker {
   }
 
   public int countFinishedAttempts(Stage stage) {
-    return stage.isMap() ? finishedMapCount : finishedReduceCount;
+    return finishedCounts[stage.getKind().getNumber()];
   }
 
   public boolean acceptsAttempts(long nowMillis) {
@@ -68,7 +68,7 @@ public final class JobWorker {
     backoffUntilMillis = nowMillis + Math.min(MIN_BACKOFF_MILLIS << doublings, MAX_BACKOFF_MILLIS);
   }
 
-  public void exclude() {
+  public void markExcluded() {
     isExcluded = true;
   }
 
@@ -76,16 +76,11 @@ public final class JobWorker {
     worker.countSuccess();
     job.recordSuccess(this, nowMillis);
     consecutiveFailureCount = 0;
-    if (stage.isMap()) {
-      finishedMapCount++;
-    } else {
-      finishedReduceCount++;
-    }
+    finishedCounts[stage.getKind().getNumber()]++;
   }
 
   void addAssignments(Stage stage, int count) {
-    mapAssignmentCount += stage.isMap() ? count : 0;
-    reduceAssignmentCount += stage.isMap() ? 0 : count;
+    assignmentCounts[stage.getKind().getNumber()] += count;
     stage.addAssignments(count);
     job.addHeldSlots(count * getSlotsPerAttempt());
   }

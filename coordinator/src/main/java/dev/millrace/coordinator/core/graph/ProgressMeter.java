@@ -12,9 +12,7 @@ public final class ProgressMeter {
   /** A heartbeat shows the progress of up to this long ago. */
   private static final long REPORT_LAG_MILLIS = 150;
 
-  private AttemptPhase phase = AttemptPhase.STARTING;
-  private int fetchedMapCount;
-  private String dataDescription = "";
+  private AttemptProgress lastReport = AttemptProgress.getDefaultInstance();
 
   /** The length of the attempt's input, extrapolated while it is being fetched. */
   private long sizeBytes;
@@ -27,12 +25,6 @@ public final class ProgressMeter {
 
   /** When a fetching reducer last received anything. */
   private long lastReceiptMillis;
-
-  /** For how long its executor has not reported to its worker. */
-  private long silentMillis;
-
-  /** For how long it has waited for storage. */
-  private long blockedMillis;
 
   private long computeMillis;
   private long stepStartComputeMillis;
@@ -59,15 +51,11 @@ public final class ProgressMeter {
   }
 
   public AttemptPhase getPhase() {
-    return phase;
+    return lastReport.getPhase();
   }
 
-  public int getFetchedMapCount() {
-    return fetchedMapCount;
-  }
-
-  String getDataDescription() {
-    return dataDescription;
+  AttemptProgress getLastReport() {
+    return lastReport;
   }
 
   public long getSizeBytes() {
@@ -86,8 +74,9 @@ public final class ProgressMeter {
     return lastReceiptMillis;
   }
 
+  /** Returns for how long its executor has not reported to its worker. */
   public long getSilentMillis() {
-    return silentMillis;
+    return lastReport.getSilentMillis();
   }
 
   /** Returns for how long it has computed in the current step, given its total in nanoseconds. */
@@ -97,11 +86,11 @@ public final class ProgressMeter {
 
   /** Returns the part of the current step in which it has kept a disk or link busy. */
   double getWaitingFraction() {
-    if (phase == AttemptPhase.FETCHING) {
+    if (getPhase() == AttemptPhase.FETCHING) {
       return isWaitingForTasks ? 0 : 1;
     }
     long stepMillis = getStepMillis(lastReportMillis);
-    return phase == AttemptPhase.STARTING
+    return getPhase() == AttemptPhase.STARTING
         ? 0
         : divide(
             stepMillis - REPORT_LAG_MILLIS - (computeMillis - stepStartComputeMillis), stepMillis);
@@ -111,8 +100,8 @@ public final class ProgressMeter {
   long getLocalWaitMillis() {
     return Math.min(
             getStalledMillis(lastReportMillis),
-            getStepMillis(lastReportMillis) - computeMillis - blockedMillis)
-        - silentMillis;
+            getStepMillis(lastReportMillis) - computeMillis - getBlockedMillis())
+        - getSilentMillis();
   }
 
   long getComputeMillis() {
@@ -133,7 +122,8 @@ public final class ProgressMeter {
   }
 
   public boolean isAheadOf(ProgressMeter other) {
-    return phase == other.phase ? fraction > other.fraction : phase.compareTo(other.phase) > 0;
+    int phaseOrder = getPhase().compareTo(other.getPhase());
+    return phaseOrder == 0 ? fraction > other.fraction : phaseOrder > 0;
   }
 
   /** Returns the time of the current step (map, fetch or reduce), without waits for other tasks. */
@@ -146,7 +136,7 @@ public final class ProgressMeter {
   }
 
   public boolean isWaitingForInput() {
-    return blockedMillis
+    return getBlockedMillis()
         > MAX_COMPUTING_BLOCKED_FRACTION * (double) Math.max(1, getStepMillis(lastReportMillis));
   }
 
@@ -177,39 +167,35 @@ public final class ProgressMeter {
    */
   boolean recordProgress(
       AttemptProgress report, boolean isWaiting, int mapCount, long windowMillis, long nowMillis) {
+    boolean isFetching = report.getPhase() == AttemptPhase.FETCHING;
+    boolean isSamePhase = report.getPhase() == getPhase();
     stepStartMillis += isWaiting ? nowMillis - lastReportMillis : 0;
     lastReportMillis = nowMillis;
-    isWaitingForTasks = isWaiting && report.getPhase() == AttemptPhase.FETCHING;
+    isWaitingForTasks = isWaiting && isFetching;
     computeMillis = Duration.ofNanos(report.getComputeNanos()).toMillis();
-    stepStartComputeMillis =
-        report.getPhase() == AttemptPhase.FETCHING ? computeMillis : stepStartComputeMillis;
-    silentMillis = report.getSilentMillis();
-    blockedMillis = Duration.ofNanos(report.getBlockedNanos()).toMillis();
-    if (report.getFetchedMapCount() > fetchedMapCount
+    stepStartComputeMillis = isFetching ? computeMillis : stepStartComputeMillis;
+    if (report.getFetchedMapCount() > lastReport.getFetchedMapCount()
         || report.getProcessedBytes() > processedBytes) {
       lastReceiptMillis = nowMillis;
     }
     processedBytes = Math.max(processedBytes, report.getProcessedBytes());
-    fetchedMapCount = report.getFetchedMapCount();
-    dataDescription = report.getDataDescription();
-    boolean isFetching = report.getPhase() == AttemptPhase.FETCHING;
-    if (isFetching && fetchedMapCount > 0) {
-      sizeBytes = (long) ((double) report.getProcessedBytes() / divide(fetchedMapCount, mapCount));
+    lastReport = report;
+    double reported =
+        isFetching
+            ? divide(report.getFetchedMapCount(), mapCount)
+            : divide(report.getProcessedBytes(), report.getTotalBytes());
+    if (isFetching && reported > 0) {
+      sizeBytes = (long) ((double) report.getProcessedBytes() / reported);
     } else if (report.getTotalBytes() > 0) {
       sizeBytes = report.getTotalBytes();
     }
-    double reported =
-        isFetching
-            ? divide(fetchedMapCount, mapCount)
-            : divide(report.getProcessedBytes(), report.getTotalBytes());
-    boolean hasAdvanced = report.getPhase() == phase && reported > fraction;
+    boolean hasAdvanced = isSamePhase && reported > fraction;
     phaseComputeMillis =
         hasAdvanced
             ? (double) (computeMillis - advanceComputeMillis) / (reported - fraction)
             : (double) (computeMillis - stepStartComputeMillis) / reported;
     advanceComputeMillis = reported == fraction ? advanceComputeMillis : computeMillis;
-    if (isWaiting || report.getPhase() != phase || reported < fraction) {
-      phase = report.getPhase();
+    if (isWaiting || !isSamePhase || reported < fraction) {
       fraction = reported;
       lastAdvanceMillis = nowMillis;
       startWindow(0, nowMillis);
@@ -230,6 +216,11 @@ public final class ProgressMeter {
 
   void startStep(long startMillis) {
     stepStartMillis = startMillis;
+  }
+
+  /** Returns for how long it has waited for storage. */
+  private long getBlockedMillis() {
+    return Duration.ofNanos(lastReport.getBlockedNanos()).toMillis();
   }
 
   private void startWindow(double measuredPhaseMillis, long nowMillis) {

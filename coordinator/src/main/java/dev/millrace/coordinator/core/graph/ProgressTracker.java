@@ -39,6 +39,7 @@ public final class ProgressTracker {
    * @param hasSlowSource whether some of the job's map output is on a slow or silent worker
    */
   public void onProgress(Attempt attempt, AttemptProgress report, boolean hasSlowSource) {
+    graph.activateMember(attempt);
     long nowMillis = clock.getActiveMillis();
     ProgressMeter meter = attempt.getProgress();
     boolean hasFetched =
@@ -86,6 +87,7 @@ public final class ProgressTracker {
 
   /** Learns from a running attempt that has just reported success. */
   public void onSuccess(Attempt attempt, AttemptEnded ended) {
+    graph.activateMember(attempt);
     long nowMillis = clock.getActiveMillis();
     Stage stage = attempt.getStage();
     AttemptResult result = ended.getResult();
@@ -145,31 +147,23 @@ public final class ProgressTracker {
       Attempt reducer, AttemptProgress report, boolean hasSlowSource) {
     Job job = reducer.getJob();
     int backlog =
-        job.getAvailableOutputCount() - job.getReplacingOutputCount() - report.getFetchedMapCount();
+        job.getMaps().getTaskCount() - job.countAwaitedMaps() - report.getFetchedMapCount();
     return backlog <= BACKLOG_FRACTION * job.getAvailableOutputCount()
         && (job.countAwaitedMaps() > 0 || hasSlowSource);
   }
 
   /** Ignores reducers, whose cost depends on their keys, of which their peers say nothing. */
-  private void measureCpu(Attempt attempt, double taskComputeMillis, long sampleMillis) {
-    double typicalMillis =
-        attempt
-            .getStage()
-            .getComputeDurations()
-            .estimateMillis(attempt.getSizeBytes(), attempt.isCold());
-    if (attempt.getStage().isMap()
-        && typicalMillis > 0
-        && taskComputeMillis > 0
-        && sampleMillis > 0) {
+  private void measureCpu(Attempt attempt, double computeMillis, long sampleMillis) {
+    double typicalMillis = attempt.getStage().getComputeDurations().estimateMillis(attempt);
+    if (attempt.getStage().isMap() && typicalMillis > 0 && computeMillis > 0 && sampleMillis > 0) {
       estimator.recordSpeed(
-          attempt.getWorker(), Resource.CPU, typicalMillis / taskComputeMillis, sampleMillis);
+          attempt.getWorker(), Resource.CPU, typicalMillis / computeMillis, sampleMillis);
     }
   }
 
   /** A map that hardly waits may write nothing, and so does not show that the disk is fast. */
   private void measureScratchDisk(Attempt attempt) {
-    double typicalMillis =
-        attempt.getStage().getDurations().estimateMillis(attempt.getSizeBytes(), attempt.isCold());
+    double typicalMillis = attempt.getStage().getDurations().estimateMillis(attempt);
     long waitMillis = attempt.getProgress().getLocalWaitMillis();
     if (attempt.getStage().isMap() && typicalMillis > 0 && 2 * waitMillis > typicalMillis) {
       estimator.recordSpeed(

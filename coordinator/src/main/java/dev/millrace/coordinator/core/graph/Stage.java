@@ -1,7 +1,6 @@
 package dev.millrace.coordinator.core.graph;
 
 import dev.millrace.coordinator.core.cluster.Attachable;
-import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.coordinator.core.state.WinnerTable;
 import dev.millrace.protocol.message.TaskKind;
@@ -32,20 +31,15 @@ public final class Stage extends Attachable {
   private int assignmentCount;
   private int peakAssignmentCount;
 
-  Stage(Job job, JobLedger ledger, InputLayout input, TaskKind kind) {
+  Stage(Job job, TaskKind kind) {
     this.job = job;
     this.kind = kind;
-    winners = ledger.getWinners(kind);
-    feedsReducers = kind != ledger.getOutputKind();
+    winners = job.getLedger().getWinners(kind);
+    feedsReducers = kind != job.getLedger().getOutputKind();
     durableWinnerCount = winners.getWinnerCount();
     tasks =
         IntStream.range(0, winners.getTaskCount())
-            .mapToObj(
-                index ->
-                    kind == TaskKind.MAP
-                        ? new Task(
-                            this, index, ledger.getSplitBytes(index), input.findLocalHosts(index))
-                        : new Task(this, index, 0, List.of()))
+            .mapToObj(index -> new Task(this, index))
             .toList();
   }
 

@@ -25,7 +25,7 @@ public final class Task {
   /** A result that still has to be confirmed by another attempt. */
   public record UnconfirmedResult(Attempt attempt, AttemptResult result) {}
 
-  private static final int MAX_REMEMBERED_ATTEMPTS = 32;
+  private static final int MAX_RETAINED_ATTEMPTS = 32;
 
   private final Stage stage;
   private final int index;
@@ -58,11 +58,11 @@ public final class Task {
   /** It prefers the worker of its job's {@link Colocation}. */
   private boolean isColocated;
 
-  Task(Stage stage, int index, long inputBytes, List<Host> localHosts) {
+  Task(Stage stage, int index) {
     this.stage = stage;
     this.index = index;
-    this.inputBytes = inputBytes;
-    this.localHosts = localHosts;
+    inputBytes = stage.isMap() ? stage.getJob().getLedger().getSplitBytes(index) : 0;
+    localHosts = stage.isMap() ? stage.getJob().getInput().findLocalHosts(index) : List.of();
   }
 
   public Stage getStage() {
@@ -180,16 +180,12 @@ public final class Task {
   }
 
   void addAttempt(Attempt attempt) {
-    attempts =
-        append(
-            attempts.size() < MAX_REMEMBERED_ATTEMPTS
-                ? attempts
-                : attempts.subList(1, attempts.size()),
-            attempt);
+    int firstIndex = attempts.size() < MAX_RETAINED_ATTEMPTS ? 0 : 1;
+    attempts = appendAttempt(attempts.subList(firstIndex, attempts.size()), attempt);
   }
 
   void addRunning(Attempt attempt) {
-    running = append(running, attempt);
+    running = appendAttempt(running, attempt);
     isBackupRequested = false;
   }
 
@@ -239,7 +235,7 @@ public final class Task {
     isColocated = true;
   }
 
-  private static List<Attempt> append(List<Attempt> list, Attempt attempt) {
+  private static List<Attempt> appendAttempt(List<Attempt> list, Attempt attempt) {
     return list.isEmpty()
         ? List.of(attempt)
         : Stream.concat(list.stream(), Stream.of(attempt)).toList();

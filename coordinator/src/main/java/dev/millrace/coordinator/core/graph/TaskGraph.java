@@ -19,6 +19,7 @@ import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.RemoveJob;
 import dev.millrace.protocol.message.StartAttempt;
+import dev.millrace.protocol.message.TaskKind;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -79,10 +80,15 @@ public final class TaskGraph {
     return List.copyOf(jobs.values());
   }
 
-  /** Returns the task of an attempt, or null if its job is not active. */
+  /** Returns the task that a worker's message names, or null if no active job has such a task. */
   public @Nullable Task findTask(AttemptId id) {
     Job job = jobs.get(id.getJob());
-    return job == null ? null : job.findTask(id);
+    if (job == null || id.getKind() == TaskKind.UNRECOGNIZED) {
+      return null;
+    }
+    List<Task> tasks = (id.getKind() == TaskKind.MAP ? job.getMaps() : job.getReduces()).getTasks();
+    int index = id.getTaskIndex();
+    return index >= 0 && index < tasks.size() ? tasks.get(index) : null;
   }
 
   public long getNextAssignmentSequence() {
@@ -170,10 +176,9 @@ public final class TaskGraph {
       return existing;
     }
     JobWorker jobWorker = new JobWorker(job, worker);
-    job.addJobWorker(jobWorker);
     worker.getAttachment(LOAD).jobWorkers.add(jobWorker);
     DefineJob.Builder definition = CoordinatorMessages.buildDefinition(job.getLedger());
-    job.getArtifactTree().addWorker(worker).ifPresent(definition::setArtifactPeer);
+    job.addJobWorker(jobWorker).ifPresent(definition::setArtifactPeer);
     worker.sendMessage(CoordinatorMessage.newBuilder().setDefineJob(definition));
     listeners.forEach(listener -> listener.onWorkerJoined(jobWorker));
     return jobWorker;
@@ -182,11 +187,8 @@ public final class TaskGraph {
   /** Marks the attempts of a disconnected worker as lost. */
   public void removeWorker(Worker worker, String message) {
     WorkerLoad load = worker.getAttachment(LOAD);
-    for (Assignment assignment : load.assignments) {
-      for (Attempt attempt : assignment.listRunningMembers().reversed()) {
-        endAttempt(attempt, AttemptState.LOST, message);
-      }
-    }
+    load.assignments.forEach(
+        assignment -> cancelAssignment(assignment, AttemptState.LOST, message));
     load.jobWorkers.forEach(jobWorker -> jobWorker.getJob().removeJobWorker(jobWorker));
     load.assignments.clear();
     load.jobWorkers.clear();
@@ -220,12 +222,12 @@ public final class TaskGraph {
     JobWorker jobWorker = joinJob(job, worker);
     List<Attempt> members = new ArrayList<>();
     for (AttemptId id : ids) {
-      Task task = requireNonNull(job.findTask(id));
+      Task task = requireNonNull(findTask(id));
       Attempt attempt = task.findAttempt(id);
       if (attempt == null || attempt.isRunning() || attempt.getWorker().isConnected()) {
         attempt = createAttempt(id, task, jobWorker);
       }
-      attempt.adopt(jobWorker);
+      attempt.markAdopted(jobWorker);
       members.add(attempt);
     }
     addAssignment(members);
@@ -244,7 +246,7 @@ public final class TaskGraph {
       activateSuccessor(attempt);
     }
     setFetching(attempt, false);
-    attempt.end(state, message, clock.getEpochMillis());
+    attempt.markEnded(state, message, clock.getEpochMillis());
     attempt.getTask().removeRunning(attempt);
     attempt.getStage().removeRunning(attempt);
     if (!assignment.isRunning()) {

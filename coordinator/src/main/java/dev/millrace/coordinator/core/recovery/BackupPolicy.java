@@ -201,9 +201,7 @@ public final class BackupPolicy {
                 && worker.isSlow(Resource.INBOUND_LINK)
                 && input.computeStoredFraction(task, worker.getHost()::equals) < 1);
     return Math.min(
-        worker.getTaskSpeed(attempt.getStage().isMap()),
-        Math.min(
-            receivesInput ? worker.getSpeed(Resource.INBOUND_LINK) : 1,
-            attempt.getOutputHosts().isEmpty() ? 1 : worker.getSpeed(Resource.OUTBOUND_LINK)));
+        worker.getTaskSpeed(attempt.getStage().isMap(), receivesInput),
+        attempt.getOutputHosts().isEmpty() ? 1 : worker.getSpeed(Resource.OUTBOUND_LINK));
   }
 }

@@ -55,12 +55,12 @@ public final class FailoverGrace {
       return;
     }
     long quietMillis = clock.getActiveMillis() - lastRegistrationMillis;
-    boolean settled = quietMillis >= QUIET_MILLIS && returnedWorkerCount >= absentWorkerIds.size();
-    if ((settled && (absentWorkerIds.isEmpty() || quietMillis >= ABSENT_WORKER_QUIET_MILLIS))
+    boolean isStable = quietMillis >= QUIET_MILLIS && returnedWorkerCount >= absentWorkerIds.size();
+    if ((isStable && (absentWorkerIds.isEmpty() || quietMillis >= ABSENT_WORKER_QUIET_MILLIS))
         || clock.getActiveMillis() - startMillis >= config.workerTimeoutMillis()) {
       heldJobs.forEach(job -> graph.setHold(job, Job.Hold.NONE));
       absentWorkerIds.clear();
-    } else if (settled) {
+    } else if (isStable) {
       heldJobs.forEach(job -> graph.setHold(job, Job.Hold.FINISHED_MAPS));
     }
   }

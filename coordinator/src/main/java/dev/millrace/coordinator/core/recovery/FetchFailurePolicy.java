@@ -189,15 +189,15 @@ public final class FetchFailurePolicy {
   private void escalateStuckFetch(Attempt reducer, OutputHolder holder, String message) {
     JobFailures failures = reducer.getJob().getAttachment(FAILURES);
     Colocation colocation = reducer.getJob().getColocation();
-    Worker common = colocation.getWorker();
+    Worker colocationWorker = colocation.getWorker();
     Task task = reducer.getTask();
     if (holder.getWorker().equals(reducer.getWorker())) {
       // It cannot reach its own shuffle server, so it is of no use for colocation either.
-      if (reducer.getWorker().equals(common)) {
+      if (reducer.getWorker().equals(colocationWorker)) {
         colocation.setWorker(null);
       }
       replaceOutputs(holder, false, message);
-    } else if (holder.getWorker().equals(common) && holder.getWorker().isUsable()) {
+    } else if (holder.getWorker().equals(colocationWorker) && holder.getWorker().isUsable()) {
       colocation.addTask(task, clock.getActiveMillis());
       graph.cancelAssignment(reducer.getAssignment(), AttemptState.PREEMPTED, message);
     } else if (!task.isColocated()
@@ -218,7 +218,7 @@ public final class FetchFailurePolicy {
           failures.countEscalation(task) > MAX_REDUCER_MOVES + 1
               && holder.listOutputs().stream()
                   .anyMatch(output -> failures.getEscalationCount(output.task()) > 0);
-      if (colocates && (common == null || !common.isUsable())) {
+      if (colocates && (colocationWorker == null || !colocationWorker.isUsable())) {
         colocation.setWorker(reducer.getWorker());
       }
       replaceOutputs(holder, colocates || task.isColocated(), message);

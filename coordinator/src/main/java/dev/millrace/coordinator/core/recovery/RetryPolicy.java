@@ -215,7 +215,7 @@ public final class RetryPolicy {
   }
 
   private void excludeWorker(Attempt attempt, String message) {
-    attempt.getJobWorker().exclude();
+    attempt.getJobWorker().markExcluded();
     attempt.getJob().getAttachment(failuresKey).unsharedMessage =
         "Worker " + attempt.getWorker().getId() + " reported: " + message;
   }

@@ -69,11 +69,22 @@ final class Placement {
     return filter;
   }
 
-  /** Returns a match on a healthy worker with a free slot: a local one, a warm one, or any. */
+  /** Returns a match on a worker with a free slot. Only a relaxed filter admits a suspect one. */
   @Nullable Match findIdleMatch() {
+    Match match = findHealthyMatch();
+    return match == null && filter.isRelaxed
+        ? cluster.getIdleWorkers().scanSuspectWorkers(this::matchWorker)
+        : match;
+  }
+
+  /** Returns a match on a healthy worker with a free slot: a local one, a warm one, or any. */
+  private @Nullable Match findHealthyMatch() {
     IdleWorkers idle = cluster.getIdleWorkers();
-    Worker common = job.getColocation().getWorker();
-    Match match = common != null && common.hasFreeSlot() ? matchWorker(common) : null;
+    Worker colocationWorker = job.getColocation().getWorker();
+    Match match =
+        colocationWorker != null && colocationWorker.hasFreeSlot()
+            ? matchWorker(colocationWorker)
+            : null;
     if (match != null || idle.getHostCount() == 0) {
       return match;
     }
@@ -101,8 +112,7 @@ final class Placement {
   }
 
   static boolean hasEnoughFreeSlots(Job job, Worker worker) {
-    return worker.getAssignedSlotCount() + worker.countSlots(job.getLedger().getRequest())
-        <= worker.getSlotCount();
+    return worker.getAssignedSlotCount() + job.countSlots(worker) <= worker.getSlotCount();
   }
 
   /** Returns the best pending task for a worker, whether or not it has a free slot. */

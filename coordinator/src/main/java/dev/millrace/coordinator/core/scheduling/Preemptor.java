@@ -158,10 +158,7 @@ final class Preemptor {
     Job job = placement.getStage().getJob();
     // Queued assignments count too, because the worker would give the freed slots to them.
     List<Assignment> running = listRunning(worker);
-    int missingCount =
-        countSlots(running)
-            + worker.countSlots(job.getLedger().getRequest())
-            - worker.getSlotCount();
+    int missingCount = countSlots(running) + job.countSlots(worker) - worker.getSlotCount();
     List<Assignment> victims = running.stream().filter(isVictim).sorted(victimOrder).toList();
     // A map displaces its own reducer even if it then has to queue, or both could wait for ever.
     boolean isUseful =
@@ -196,7 +193,7 @@ final class Preemptor {
 
   /** Returns whether {@code holder} has slots in {@code victim} that are due to {@code entry}. */
   private boolean exceedsShare(JobQueue.Entry holder, Assignment victim, JobQueue.Entry entry) {
-    int neededCount = victim.getWorker().countSlots(entry.job().getLedger().getRequest());
+    int neededCount = entry.job().countSlots(victim.getWorker());
     // In a stage's last wave, each restart would delay the end of the job.
     if (entry.usesQuota()
         && !holder.usesQuota()

@@ -4,7 +4,7 @@ import dev.millrace.coordinator.core.cluster.Stopwatch;
 import dev.millrace.coordinator.core.state.LogicalClock;
 
 /**
- * What scheduling remembers of one job between passes.
+ * The scheduling state of one job that persists between passes.
  *
  * @param age runs since its first attempt started
  * @param slotWait runs since it has had a task to start and has started none

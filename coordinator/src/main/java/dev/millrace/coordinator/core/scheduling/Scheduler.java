@@ -79,8 +79,8 @@ public final class Scheduler {
   private final JobExplainer explainer;
   private long lastSweepMillis;
   private boolean hasNewWorkers;
-  private boolean passDue;
-  private boolean exhaustivePassDue;
+  private boolean isPassDue;
+  private boolean isExhaustivePassDue;
 
   public Scheduler(CoreConfig config, DurableState state, Outbox outbox, LogicalClock clock) {
     this.state = state;
@@ -122,7 +122,7 @@ public final class Scheduler {
     } else {
       retries.addSubmittedJob(job);
     }
-    passDue = true;
+    isPassDue = true;
   }
 
   /** Stops a job's attempts and deletes its files on all connected workers. */
@@ -136,31 +136,31 @@ public final class Scheduler {
     queue.removeJob(job);
     scans.removeJob(job);
     times.removeJob(job);
-    passDue = true;
+    isPassDue = true;
     return new RemovedJob(explainer.describeJob(job), job.getTimeline());
   }
 
   /** Revokes the winners whose files storage has lost. */
   public void rerunOutputTasks(JobKey key, List<Integer> taskIndexes) {
     winners.revokeWinners(findJob(key).orElseThrow(), taskIndexes, "Storage lost the output file");
-    passDue = true;
+    isPassDue = true;
   }
 
   public void onPriorityChanged(JobKey key) {
     findJob(key).ifPresent(queue::onJobChanged);
-    passDue = true;
+    isPassDue = true;
   }
 
   public void onDrainChanged(String workerId) {
     Worker worker = cluster.findWorker(workerId);
     if (worker != null) {
       cluster.setDraining(worker, state.isDraining(workerId));
-      passDue = true;
+      isPassDue = true;
     }
   }
 
   public void onMessage(long connectionId, WorkerMessage message) {
-    passDue |= !message.hasHeartbeat();
+    isPassDue |= !message.hasHeartbeat();
     Worker worker = cluster.findByConnection(connectionId);
     if (worker == null) {
       // Other messages were in flight when this leader closed the connection.
@@ -198,7 +198,7 @@ public final class Scheduler {
     Worker worker = cluster.findByConnection(connectionId);
     if (worker != null) {
       membership.removeWorker(worker, "its connection closed");
-      passDue = true;
+      isPassDue = true;
     }
   }
 
@@ -208,10 +208,10 @@ public final class Scheduler {
     cluster.expireFaultsAndLosses();
     estimator.updateEstimates(liveness.getHeartbeatIntervalMillis());
     catalog.broadcastLocations();
-    passDue = true;
+    isPassDue = true;
     if (clock.getActiveMillis() - lastSweepMillis >= SWEEP_INTERVAL_MILLIS) {
       lastSweepMillis = clock.getActiveMillis();
-      exhaustivePassDue = true;
+      isExhaustivePassDue = true;
       runSweep();
     }
   }
@@ -219,10 +219,10 @@ public final class Scheduler {
   /** Runs one scheduling pass for all events since the previous call. */
   public void assignTasks() {
     catalog.broadcastLastLocations();
-    if (passDue) {
-      assigner.runPass(exhaustivePassDue);
-      passDue = false;
-      exhaustivePassDue = false;
+    if (isPassDue) {
+      assigner.runPass(isExhaustivePassDue);
+      isPassDue = false;
+      isExhaustivePassDue = false;
     }
     times.updateChangedJobs();
   }
@@ -314,13 +314,8 @@ public final class Scheduler {
       if (attempt != null
           && attempt.isRunning()
           && report.getPhase() != AttemptPhase.WAITING_IN_GROUP) {
-        graph.activateMember(attempt);
-        attempt
-            .getJob()
-            .runIsolated(
-                () ->
-                    progress.onProgress(
-                        attempt, report, slowSources.hasSlowSource(attempt.getJob())));
+        Job job = attempt.getJob();
+        job.runIsolated(() -> progress.onProgress(attempt, report, slowSources.hasSlowSource(job)));
       }
     }
     assigner.onHeartbeat(worker);
@@ -343,7 +338,6 @@ public final class Scheduler {
 
   private void applyOutcome(Attempt attempt, AttemptEnded ended) {
     if (ended.hasResult()) {
-      graph.activateMember(attempt);
       cluster.clearFault(attempt.getWorker(), Worker.Fault.LOCAL_FAILURE);
       assigner.onSuccess(attempt);
       progress.onSuccess(attempt, ended);

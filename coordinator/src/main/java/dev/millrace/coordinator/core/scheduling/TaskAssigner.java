@@ -91,8 +91,8 @@ final class TaskAssigner {
     }
   }
 
-  /** Starts attempts. Only an {@code exhaustive} pass visits every job that needs a slot. */
-  void runPass(boolean exhaustive) {
+  /** Starts attempts. Only with {@code isExhaustive} does it visit every job that needs a slot. */
+  void runPass(boolean isExhaustive) {
     preemptor.onPassStarted();
     List<Job> skippedJobs = new ArrayList<>();
     for (JobQueue.Entry entry = queue.findFirst(); entry != null; entry = queue.findFirst()) {
@@ -104,7 +104,7 @@ final class TaskAssigner {
       if (slotsRemain) {
         entry.state().localityWait().setRunning(true);
       }
-      if (!exhaustive && (!slotsRemain || skippedJobs.size() == MAX_SKIPPED_JOBS)) {
+      if (!isExhaustive && (!slotsRemain || skippedJobs.size() == MAX_SKIPPED_JOBS)) {
         break;
       }
       queue.removeDemand(entry);
@@ -133,21 +133,12 @@ final class TaskAssigner {
       return true;
     }
     Placement placement = createPlacement(stage, false);
-    if (tryTakeSlot(entry, isFirstInLine, placement, placement.findIdleMatch())) {
+    if (tryTakeSlot(entry, isFirstInLine, placement)) {
       return true;
     }
-    if (!stage.isMap() || !cluster.getSuspectWorkers().isEmpty()) {
-      Placement relaxed = createPlacement(stage, true);
-      Placement.Match match = relaxed.findIdleMatch();
-      if (tryTakeSlot(
-          entry,
-          isFirstInLine,
-          relaxed,
-          match != null
-              ? match
-              : cluster.getIdleWorkers().scanSuspectWorkers(relaxed::matchWorker))) {
-        return true;
-      }
+    boolean hasSecondChoices = !stage.isMap() || !cluster.getSuspectWorkers().isEmpty();
+    if (hasSecondChoices && tryTakeSlot(entry, isFirstInLine, createPlacement(stage, true))) {
+      return true;
     }
     Placement.Match match =
         isFirstInLine && !scans.isSharing(job) ? findSendAheadMatch(placement) : null;
@@ -233,15 +224,12 @@ final class TaskAssigner {
   }
 
   /**
-   * Starts {@code idleMatch} if its worker has all the slots that it needs, and otherwise preempts.
+   * Starts a task if an idle worker has all the slots that it needs, and otherwise preempts.
    * Failing that, the job that is first in line reserves them by queuing its task at the idle
    * worker.
    */
-  private boolean tryTakeSlot(
-      JobQueue.Entry entry,
-      boolean isFirstInLine,
-      Placement placement,
-      Placement.@Nullable Match idleMatch) {
+  private boolean tryTakeSlot(JobQueue.Entry entry, boolean isFirstInLine, Placement placement) {
+    Placement.Match idleMatch = placement.findIdleMatch();
     boolean hasLowerRank = queue.hasAttemptsBelow(entry.demandRank());
     boolean canStart =
         idleMatch != null && Placement.hasEnoughFreeSlots(entry.job(), idleMatch.worker());

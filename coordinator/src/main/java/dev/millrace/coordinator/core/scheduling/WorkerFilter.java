@@ -37,7 +37,7 @@ final class WorkerFilter {
   private final double backlogMillis;
 
   /** Whether second choices are allowed: suspect workers, and more than a share of the reducers. */
-  private final boolean isRelaxed;
+  final boolean isRelaxed;
 
   WorkerFilter(Stage stage, QueuedJob queued, Cluster cluster, long nowMillis, boolean isRelaxed) {
     this.stage = stage;
@@ -59,7 +59,7 @@ final class WorkerFilter {
   private boolean canRunJob(Worker worker) {
     JobWorker jobWorker = job.findJobWorker(worker);
     return worker.isUsable()
-        && worker.countSlots(job.getLedger().getRequest()) <= worker.getSlotCount()
+        && job.countSlots(worker) <= worker.getSlotCount()
         && (jobWorker == null || jobWorker.acceptsAttempts(nowMillis));
   }
 
@@ -94,9 +94,11 @@ final class WorkerFilter {
         return false;
       }
     }
-    Worker common = job.getColocation().getWorker();
-    if (job.getColocation().appliesTo(task, nowMillis) && common != null && canRunJob(common)) {
-      return worker.equals(common);
+    Worker colocationWorker = job.getColocation().getWorker();
+    if (job.getColocation().appliesTo(task, nowMillis)
+        && colocationWorker != null
+        && canRunJob(colocationWorker)) {
+      return worker.equals(colocationWorker);
     }
     boolean isForSpeed =
         task.getNextReason() == AttemptReason.BACKUP
@@ -165,10 +167,7 @@ final class WorkerFilter {
     // A split of one block is read locally.
     boolean receivesInput =
         !stage.isMap() || job.getInput().getBlocks(stage.getTasks().getFirst()).size() > 1;
-    double speed =
-        Math.min(
-            worker.getTaskSpeed(stage.isMap()),
-            receivesInput ? worker.getSpeed(Resource.INBOUND_LINK) : 1);
+    double speed = worker.getTaskSpeed(stage.isMap(), receivesInput);
     return speed == 1 || taskMillis / speed < backlogMillis + taskMillis;
   }
 

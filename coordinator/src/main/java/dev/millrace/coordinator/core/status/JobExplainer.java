@@ -66,7 +66,7 @@ public final class JobExplainer {
   }
 
   private static boolean lacksAttempts(Job job) {
-    return job.findRunnableStage() != null && job.countRunningAttempts() == 0;
+    return job.findRunnableStage() != null && job.getHeldSlotCount() == 0;
   }
 
   private static TaskCounts countTasks(Stage stage) {
@@ -117,7 +117,7 @@ public final class JobExplainer {
       return "a worker that has the job's file: paths and its user's account";
     }
     Stage runnable = job.findRunnableStage();
-    if (runnable != null && job.countRunningAttempts() == 0) {
+    if (runnable != null && job.getHeldSlotCount() == 0) {
       return explainIdleJob(runnable);
     }
     if (job.getMaps().feedsReducers()

@@ -130,20 +130,14 @@ public final class TimeRecorder implements GraphListener {
           task.getOutputState() == Task.OutputState.MISSING,
           durationMillis);
     } else if (isDelayedByWorker(attempt)) {
-      double usefulMillis =
-          hasSucceeded
-              ? attempt
-                  .getStage()
-                  .getDurations()
-                  .estimateMillis(task.getInputBytes(), attempt.isCold())
-              : 0;
       // A reducer's duration depends on its keys, and includes its wait for maps.
-      if (!hasSucceeded || (attempt.getStage().isMap() && usefulMillis > 0)) {
-        addCost(
-            attempt,
-            workerId,
-            attempt.getState() == AttemptState.FAILED,
-            durationMillis - (long) usefulMillis);
+      double usefulMillis =
+          hasSucceeded && task.getStage().isMap()
+              ? task.getStage().getDurations().estimateMillis(attempt)
+              : 0;
+      if (!hasSucceeded || usefulMillis > 0) {
+        boolean isLost = attempt.getState() == AttemptState.FAILED;
+        addCost(attempt, workerId, isLost, durationMillis - (long) usefulMillis);
       }
     }
   }
