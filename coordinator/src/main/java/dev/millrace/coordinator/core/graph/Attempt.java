@@ -205,7 +205,7 @@ public final class Attempt {
                 progress.getSizeBytes(),
                 getJob().getLedger().getStoredShuffleBytes(),
                 getStage().getTaskCount()),
-        progress.getLastReport().getDataDescription());
+        progress.getDataDescription());
   }
 
   public AttemptView toView() {
@@ -221,7 +221,7 @@ public final class Attempt {
         startEpochMillis,
         isRunning() ? null : endEpochMillis,
         isWaitingInGroup ? AttemptPhase.WAITING_IN_GROUP : phase,
-        progress == null ? 0 : progress.getLastReport().getFetchedMapCount(),
+        progress == null ? 0 : progress.getFetchedMapCount(),
         progress == null ? failedPartition : describePartition(),
         message,
         null);

@@ -5,13 +5,15 @@ import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.GroupMember;
+import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.JobRequest;
+import dev.millrace.protocol.message.RemoveJob;
 import dev.millrace.protocol.message.StartAttempt;
 import dev.millrace.protocol.message.VerifyMode;
 import java.util.List;
 
 /** Builds what a worker needs to know about a job and its attempts. */
-final class CoordinatorMessages {
+public final class CoordinatorMessages {
   private CoordinatorMessages() {}
 
   static DefineJob.Builder buildDefinition(JobLedger ledger) {
@@ -36,15 +38,16 @@ final class CoordinatorMessages {
     Task task = members.getFirst().getTask();
     hints
         .setAttempt(first.getAttempt())
+        .addAllSplit(task.getSplit().getRangesList())
         .addAllReplicaHosts(first.getReplicaHostsList())
         .setNeedsOtherExecutor(
             task.needsConfirmation() && task.getJob().getVerifyMode() == VerifyMode.VERIFY_ALL);
     members.subList(1, members.size()).forEach(next -> hints.addFurtherMembers(buildMember(next)));
-    if (task.getStage().isMap()) {
-      hints.addAllSplit(
-          task.getJob().getLedger().getPlan().getSplits(task.getIndex()).getRangesList());
-    }
     return CoordinatorMessage.newBuilder().setStartAttempt(hints);
+  }
+
+  public static CoordinatorMessage.Builder buildRemoval(JobKey job) {
+    return CoordinatorMessage.newBuilder().setRemoveJob(RemoveJob.newBuilder().setJob(job));
   }
 
   static GroupMember buildMember(Attempt attempt) {

@@ -43,8 +43,8 @@ public final class DurationModel {
     recent.addSample((double) durationMillis, sizeBytes);
   }
 
-  void addProjection(double durationMillis, long sizeBytes) {
-    recent.addSample(durationMillis, sizeBytes);
+  void addProjection(Attempt attempt, double durationMillis) {
+    recent.addSample(durationMillis, attempt.getSizeBytes());
   }
 
   public boolean hasWarmSample() {
@@ -56,12 +56,9 @@ public final class DurationModel {
     return (long) (warm.millis.isEmpty() ? recent : warm).millis.getMedian();
   }
 
-  /**
-   * Returns the median for a task of {@code sizeBytes}, which a minority of stragglers cannot
-   * raise.
-   */
-  public double estimateMedianMillis(long sizeBytes) {
-    return recent.millis.getMedian() * recent.computeSizeFactor(sizeBytes);
+  /** Returns the median for the size of {@code attempt}, which few stragglers cannot raise. */
+  public double estimateMedianMillis(Attempt attempt) {
+    return recent.millis.getMedian() * recent.computeSizeFactor(attempt.getSizeBytes());
   }
 
   /** Returns a cautious estimate for {@code attempt}, or 0 if nothing is known yet. */

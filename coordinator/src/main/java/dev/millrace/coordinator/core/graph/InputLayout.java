@@ -27,11 +27,6 @@ public final class InputLayout {
     hasSeveralRacks = hosts.stream().map(Host::getRack).distinct().count() > 1;
   }
 
-  /** Returns the blocks of a map's split in reading order, and none for a reduce. */
-  public List<PlannedBlock> getBlocks(Task task) {
-    return task.getStage().isMap() ? plan.getSplits(task.getIndex()).getBlocksList() : List.of();
-  }
-
   public Host getReplicaHost(PlannedBlock block, int replicaIndex) {
     return hosts.get(block.getHostIndexes(replicaIndex));
   }
@@ -53,7 +48,7 @@ public final class InputLayout {
   /** Returns the part of a map's split, from 0 to 1, that is stored on a host that matches. */
   public double computeStoredFraction(Task task, Predicate<Host> hostFilter) {
     long byteCount = 0;
-    for (PlannedBlock block : getBlocks(task)) {
+    for (PlannedBlock block : task.getSplit().getBlocksList()) {
       byteCount += hasReplica(block, hostFilter) ? block.getLength() : 0;
     }
     return (double) byteCount / (double) Math.max(1, task.getInputBytes());
@@ -61,7 +56,7 @@ public final class InputLayout {
 
   /** Returns whether a block of a map's split has replicas, but only on slow or dead hosts. */
   public boolean hasOnlySlowReplicas(Task task) {
-    return getBlocks(task).stream()
+    return task.getSplit().getBlocksList().stream()
         .anyMatch(
             block ->
                 block.getHostIndexesCount() > 0

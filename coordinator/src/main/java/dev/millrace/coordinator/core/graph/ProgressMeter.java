@@ -12,7 +12,9 @@ public final class ProgressMeter {
   /** A heartbeat shows the progress of up to this long ago. */
   private static final long REPORT_LAG_MILLIS = 150;
 
-  private AttemptProgress lastReport = AttemptProgress.getDefaultInstance();
+  private AttemptPhase phase = AttemptPhase.STARTING;
+  private int fetchedMapCount;
+  private String dataDescription = "";
 
   /** The length of the attempt's input, extrapolated while it is being fetched. */
   private long sizeBytes;
@@ -25,6 +27,12 @@ public final class ProgressMeter {
 
   /** When a fetching reducer last received anything. */
   private long lastReceiptMillis;
+
+  /** For how long its executor has not reported to its worker. */
+  private long silentMillis;
+
+  /** For how long it has waited for storage. */
+  private long blockedMillis;
 
   private long computeMillis;
   private long stepStartComputeMillis;
@@ -51,11 +59,15 @@ public final class ProgressMeter {
   }
 
   public AttemptPhase getPhase() {
-    return lastReport.getPhase();
+    return phase;
   }
 
-  AttemptProgress getLastReport() {
-    return lastReport;
+  public int getFetchedMapCount() {
+    return fetchedMapCount;
+  }
+
+  String getDataDescription() {
+    return dataDescription;
   }
 
   public long getSizeBytes() {
@@ -74,9 +86,8 @@ public final class ProgressMeter {
     return lastReceiptMillis;
   }
 
-  /** Returns for how long its executor has not reported to its worker. */
   public long getSilentMillis() {
-    return lastReport.getSilentMillis();
+    return silentMillis;
   }
 
   /** Returns for how long it has computed in the current step, given its total in nanoseconds. */
@@ -86,11 +97,11 @@ public final class ProgressMeter {
 
   /** Returns the part of the current step in which it has kept a disk or link busy. */
   double getWaitingFraction() {
-    if (getPhase() == AttemptPhase.FETCHING) {
+    if (phase == AttemptPhase.FETCHING) {
       return isWaitingForTasks ? 0 : 1;
     }
     long stepMillis = getStepMillis(lastReportMillis);
-    return getPhase() == AttemptPhase.STARTING
+    return phase == AttemptPhase.STARTING
         ? 0
         : divide(
             stepMillis - REPORT_LAG_MILLIS - (computeMillis - stepStartComputeMillis), stepMillis);
@@ -100,8 +111,8 @@ public final class ProgressMeter {
   long getLocalWaitMillis() {
     return Math.min(
             getStalledMillis(lastReportMillis),
-            getStepMillis(lastReportMillis) - computeMillis - getBlockedMillis())
-        - getSilentMillis();
+            getStepMillis(lastReportMillis) - computeMillis - blockedMillis)
+        - silentMillis;
   }
 
   long getComputeMillis() {
@@ -122,8 +133,7 @@ public final class ProgressMeter {
   }
 
   public boolean isAheadOf(ProgressMeter other) {
-    int phaseOrder = getPhase().compareTo(other.getPhase());
-    return phaseOrder == 0 ? fraction > other.fraction : phaseOrder > 0;
+    return phase == other.phase ? fraction > other.fraction : phase.compareTo(other.phase) > 0;
   }
 
   /** Returns the time of the current step (map, fetch or reduce), without waits for other tasks. */
@@ -136,7 +146,7 @@ public final class ProgressMeter {
   }
 
   public boolean isWaitingForInput() {
-    return getBlockedMillis()
+    return blockedMillis
         > MAX_COMPUTING_BLOCKED_FRACTION * (double) Math.max(1, getStepMillis(lastReportMillis));
   }
 
@@ -168,34 +178,37 @@ public final class ProgressMeter {
   boolean recordProgress(
       AttemptProgress report, boolean isWaiting, int mapCount, long windowMillis, long nowMillis) {
     boolean isFetching = report.getPhase() == AttemptPhase.FETCHING;
-    boolean isSamePhase = report.getPhase() == getPhase();
     stepStartMillis += isWaiting ? nowMillis - lastReportMillis : 0;
     lastReportMillis = nowMillis;
     isWaitingForTasks = isWaiting && isFetching;
     computeMillis = Duration.ofNanos(report.getComputeNanos()).toMillis();
     stepStartComputeMillis = isFetching ? computeMillis : stepStartComputeMillis;
-    if (report.getFetchedMapCount() > lastReport.getFetchedMapCount()
+    silentMillis = report.getSilentMillis();
+    blockedMillis = Duration.ofNanos(report.getBlockedNanos()).toMillis();
+    if (report.getFetchedMapCount() > fetchedMapCount
         || report.getProcessedBytes() > processedBytes) {
       lastReceiptMillis = nowMillis;
     }
     processedBytes = Math.max(processedBytes, report.getProcessedBytes());
-    lastReport = report;
+    fetchedMapCount = report.getFetchedMapCount();
+    dataDescription = report.getDataDescription();
     double reported =
         isFetching
-            ? divide(report.getFetchedMapCount(), mapCount)
+            ? divide(fetchedMapCount, mapCount)
             : divide(report.getProcessedBytes(), report.getTotalBytes());
     if (isFetching && reported > 0) {
       sizeBytes = (long) ((double) report.getProcessedBytes() / reported);
     } else if (report.getTotalBytes() > 0) {
       sizeBytes = report.getTotalBytes();
     }
-    boolean hasAdvanced = isSamePhase && reported > fraction;
+    boolean hasAdvanced = report.getPhase() == phase && reported > fraction;
     phaseComputeMillis =
         hasAdvanced
             ? (double) (computeMillis - advanceComputeMillis) / (reported - fraction)
             : (double) (computeMillis - stepStartComputeMillis) / reported;
     advanceComputeMillis = reported == fraction ? advanceComputeMillis : computeMillis;
-    if (isWaiting || !isSamePhase || reported < fraction) {
+    if (isWaiting || report.getPhase() != phase || reported < fraction) {
+      phase = report.getPhase();
       fraction = reported;
       lastAdvanceMillis = nowMillis;
       startWindow(0, nowMillis);
@@ -216,11 +229,6 @@ public final class ProgressMeter {
 
   void startStep(long startMillis) {
     stepStartMillis = startMillis;
-  }
-
-  /** Returns for how long it has waited for storage. */
-  private long getBlockedMillis() {
-    return Duration.ofNanos(lastReport.getBlockedNanos()).toMillis();
   }
 
   private void startWindow(double measuredPhaseMillis, long nowMillis) {

@@ -68,9 +68,7 @@ public final class ProgressTracker {
                 && 2 * attempt.getJob().getFetchingReducers().size() < stage.getAssignmentCount());
     boolean isRepresentative = isMeasured && !isAmongLast && !isOnSlowWorker(attempt);
     if (isRepresentative) {
-      attempt
-          .getStepDurations()
-          .addProjection(meter.projectStepMillis(nowMillis), attempt.getSizeBytes());
+      attempt.getStepDurations().addProjection(attempt, meter.projectStepMillis(nowMillis));
     }
     if (!attempt.isFetching() && meter.getFraction() > 0) {
       double computeMillis = (double) meter.getStepComputeMillis(report.getComputeNanos());
@@ -78,9 +76,7 @@ public final class ProgressTracker {
           attempt, meter.getPhaseComputeMillis(), meter.getComputeMillis() - previousComputeMillis);
       measureScratchDisk(attempt);
       if (isRepresentative) {
-        stage
-            .getComputeDurations()
-            .addProjection(computeMillis / meter.getFraction(), attempt.getSizeBytes());
+        stage.getComputeDurations().addProjection(attempt, computeMillis / meter.getFraction());
       }
     }
   }
@@ -97,17 +93,11 @@ public final class ProgressTracker {
             ? ended.getElapsedMillis()
             : attempt.getProgress().getStepMillis(nowMillis);
     if (!stage.isMap()) {
-      sizeBytes =
-          attempt
-              .getJob()
-              .getLedger()
-              .estimateStoredBytes(result.getReduce().getConsumed().getByteCount());
-      durationMillis =
-          ended.getElapsedMillis()
-              - Duration.ofNanos(
-                      result.getPhaseNanosOrDefault("startup", 0)
-                          + result.getPhaseNanosOrDefault("fetch", 0))
-                  .toMillis();
+      long consumedBytes = result.getReduce().getConsumed().getByteCount();
+      sizeBytes = attempt.getJob().getLedger().estimateStoredBytes(consumedBytes);
+      long fetchNanos =
+          result.getPhaseNanosOrDefault("startup", 0) + result.getPhaseNanosOrDefault("fetch", 0);
+      durationMillis = ended.getElapsedMillis() - Duration.ofNanos(fetchNanos).toMillis();
       if (attempt.isFetching()) {
         finishFetchStep(attempt, sizeBytes, nowMillis - durationMillis);
       }
@@ -176,11 +166,8 @@ public final class ProgressTracker {
 
   private void finishFetchStep(Attempt reducer, long sizeBytes, long endMillis) {
     if (!reducer.isAdopted()) {
-      reducer
-          .getJob()
-          .getFetchDurations()
-          .addFinishedStep(
-              reducer.getProgress().getStepMillis(endMillis), sizeBytes, reducer.isCold());
+      long fetchMillis = reducer.getProgress().getStepMillis(endMillis);
+      reducer.getStepDurations().addFinishedStep(fetchMillis, sizeBytes, reducer.isCold());
     }
     reducer.getProgress().startStep(endMillis);
     graph.setFetching(reducer, false);

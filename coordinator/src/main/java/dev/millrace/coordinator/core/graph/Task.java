@@ -3,6 +3,8 @@ package dev.millrace.coordinator.core.graph;
 import dev.millrace.coordinator.core.cluster.Host;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.view.AttemptReason;
+import dev.millrace.protocol.log.JobPlan;
+import dev.millrace.protocol.log.PlannedSplit;
 import dev.millrace.protocol.log.WinnerChosen;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.AttemptResult;
@@ -116,6 +118,12 @@ public final class Task {
 
   public Job getJob() {
     return stage.getJob();
+  }
+
+  /** Returns an empty split for a reduce. */
+  public PlannedSplit getSplit() {
+    JobPlan plan = getJob().getLedger().getPlan();
+    return stage.isMap() ? plan.getSplits(index) : PlannedSplit.getDefaultInstance();
   }
 
   public boolean hasWinner() {

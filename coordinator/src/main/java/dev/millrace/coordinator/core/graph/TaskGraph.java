@@ -17,7 +17,6 @@ import dev.millrace.protocol.message.CancelAttempt;
 import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.JobKey;
-import dev.millrace.protocol.message.RemoveJob;
 import dev.millrace.protocol.message.StartAttempt;
 import dev.millrace.protocol.message.TaskKind;
 import java.util.ArrayList;
@@ -95,19 +94,20 @@ public final class TaskGraph {
     return nextAssignmentSequence;
   }
 
-  /** Lists what holds the worker's slots and then what awaits them, cancelled work included. */
+  /** Lists the running assignments that hold the worker's slots, and then those that await them. */
   public List<Assignment> listAssignments(Worker worker) {
-    return List.copyOf(worker.getAttachment(LOAD).assignments);
+    List<Assignment> assignments = new ArrayList<>(worker.getAttachment(LOAD).assignments);
+    assignments.removeIf(assignment -> !assignment.isRunning());
+    return assignments;
   }
 
-  /** Lists the members of {@link #listAssignments}, except those that wait in a group. */
+  /** Lists the worker's running attempts, except those that wait in a group. */
   public List<Attempt> listAttempts(Worker worker) {
     List<Attempt> attempts = new ArrayList<>();
-    worker
-        .getAttachment(LOAD)
-        .assignments
-        .forEach(assignment -> attempts.addAll(assignment.getMembers()));
-    attempts.removeIf(Attempt::isWaitingInGroup);
+    for (Assignment assignment : worker.getAttachment(LOAD).assignments) {
+      attempts.addAll(assignment.getMembers());
+    }
+    attempts.removeIf(attempt -> !attempt.isRunning() || attempt.isWaitingInGroup());
     return attempts;
   }
 
@@ -148,17 +148,14 @@ public final class TaskGraph {
     job.markRemoved();
     cancelAllAttempts(job, "The job ended");
     job.getTimeline().releaseAttempts(clock);
-    job.getJobWorkers()
-        .forEach(
-            jobWorker -> jobWorker.getWorker().getAttachment(LOAD).jobWorkers.remove(jobWorker));
+    List<Long> connectionIds = new ArrayList<>();
+    for (JobWorker jobWorker : job.getJobWorkers()) {
+      jobWorker.getWorker().getAttachment(LOAD).jobWorkers.remove(jobWorker);
+      connectionIds.add(jobWorker.getWorker().getConnectionId());
+    }
     outbox.broadcastMessage(
-        job.getJobWorkers().stream()
-            .map(jobWorker -> jobWorker.getWorker().getConnectionId())
-            .toList()
-            .iterator(),
-        CoordinatorMessage.newBuilder()
-            .setRemoveJob(RemoveJob.newBuilder().setJob(job.getLedger().getKey()))
-            .build());
+        connectionIds.iterator(),
+        CoordinatorMessages.buildRemoval(job.getLedger().getKey()).build());
   }
 
   public void setHold(Job job, Job.Hold hold) {

@@ -190,7 +190,7 @@ public final class RequestHandler {
                 DrainChanged.newBuilder()
                     .setWorkerId(request.workerId())
                     .setDraining(request.draining())));
-    scheduler.onDrainChanged(request.workerId());
+    scheduler.onDrainChanged(request.workerId(), state.isDraining(request.workerId()));
     return requireNonNull(scheduler.findWorker(request.workerId()));
   }
 

@@ -72,7 +72,7 @@ public final class BackupPolicy {
 
   private void checkAttempts(Worker worker, Predicate<Attempt> isSilent) {
     for (Attempt attempt : graph.listAttempts(worker)) {
-      if (attempt.isRunning() && gate.isOpenFor(attempt.getStage())) {
+      if (gate.isOpenFor(attempt.getStage())) {
         attempt.getJob().runIsolated(() -> checkAttempt(attempt, isSilent.test(attempt)));
       }
     }
@@ -128,7 +128,7 @@ public final class BackupPolicy {
     return holder != null
         && holder.wasBacklogged()
         && attempt.getProgress().getStepMillis(clock.getActiveMillis())
-            > attempt.getStepDurations().estimateMedianMillis(attempt.getSizeBytes());
+            > attempt.getStepDurations().estimateMedianMillis(attempt);
   }
 
   /** Returns false if nothing shows that the attempt is slow. */
@@ -142,7 +142,7 @@ public final class BackupPolicy {
     if (!isSlow || cluster.getWorkerCount() == 1) {
       return false;
     }
-    double peerMillis = attempt.getStepDurations().estimateMedianMillis(attempt.getSizeBytes());
+    double peerMillis = attempt.getStepDurations().estimateMedianMillis(attempt);
     double stepMillis = peerMillis > 0 ? peerMillis : meter.getPhaseMillis() * speed;
     double remainingMillis = meter.estimateRemainingMillis(clock.getActiveMillis());
     if (attempt.getStage().isMap() && attempt.getWorker().isSlow(Resource.SCRATCH_DISK)) {
@@ -151,8 +151,7 @@ public final class BackupPolicy {
       remainingMillis += (1 - meter.getFraction()) * stepMillis / speed;
     }
     // A backup starts only once disks and links are idle, so it hardly waits as its peers did.
-    double computeMillis =
-        attempt.getStage().getComputeDurations().estimateMedianMillis(attempt.getSizeBytes());
+    double computeMillis = attempt.getStage().getComputeDurations().estimateMedianMillis(attempt);
     return ExtraWorkGate.isFaster(
         attempt.isFetching() || computeMillis == 0
             ? stepMillis
@@ -183,7 +182,7 @@ public final class BackupPolicy {
   private static double estimateFetchMillis(Attempt attempt) {
     return attempt.getStage().isMap()
         ? 0
-        : attempt.getJob().getFetchDurations().estimateMedianMillis(attempt.getSizeBytes())
+        : attempt.getJob().getFetchDurations().estimateMedianMillis(attempt)
             / attempt.getAssignment().getInitialMemberCount();
   }
 
@@ -197,7 +196,7 @@ public final class BackupPolicy {
     InputLayout input = attempt.getJob().getInput();
     boolean receivesInput =
         !attempt.getStage().isMap()
-            || (!input.getBlocks(task).isEmpty()
+            || (task.getSplit().getBlocksCount() > 0
                 && worker.isSlow(Resource.INBOUND_LINK)
                 && input.computeStoredFraction(task, worker.getHost()::equals) < 1);
     return Math.min(

@@ -2,6 +2,7 @@ package dev.millrace.coordinator.core.recovery;
 
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.graph.Attempt;
+import dev.millrace.coordinator.core.graph.CoordinatorMessages;
 import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.Stage;
 import dev.millrace.coordinator.core.graph.Task;
@@ -10,10 +11,8 @@ import dev.millrace.coordinator.core.shuffle.MapOutputTracker;
 import dev.millrace.coordinator.core.view.AttemptState;
 import dev.millrace.protocol.message.AttemptEnded;
 import dev.millrace.protocol.message.AttemptId;
-import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.Register;
-import dev.millrace.protocol.message.RemoveJob;
 import dev.millrace.protocol.message.TaskKind;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -37,8 +36,7 @@ public final class InventoryAdopter {
     for (JobKey key : register.getJobsList()) {
       Job job = graph.findJob(key);
       if (job == null) {
-        worker.sendMessage(
-            CoordinatorMessage.newBuilder().setRemoveJob(RemoveJob.newBuilder().setJob(key)));
+        worker.sendMessage(CoordinatorMessages.buildRemoval(key));
       } else {
         graph.joinJob(job, worker);
       }
@@ -68,9 +66,7 @@ public final class InventoryAdopter {
       graph.releaseAttempt(attempt);
     } else if (task.getStage().feedsReducers()) {
       // A superseded version never becomes the winner again.
-      if (task.hasWinner()
-          && ended.getResult().getMap().getDigest()
-              == task.getWinner().getResult().getMap().getDigest()) {
+      if (task.hasWinner() && WinnerSelector.matchesWinner(task, ended.getResult())) {
         catalog.restoreOutput(task, worker, ended);
       } else {
         graph.sendCancel(worker, ended.getAttempt());

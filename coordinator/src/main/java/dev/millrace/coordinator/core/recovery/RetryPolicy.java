@@ -15,7 +15,9 @@ import dev.millrace.protocol.log.AttemptSpent;
 import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.FailureCause;
+import dev.millrace.protocol.message.InputRange;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Decides what a failed attempt costs its task, its worker and its job. */
@@ -203,12 +205,10 @@ public final class RetryPolicy {
 
   private void onInputChanged(Attempt attempt, String message) {
     Job job = attempt.getJob();
-    int index = attempt.getTask().getIndex();
-    if (attempt.getStage().isMap()
-        && job.getLedger().getPlan().getSplits(index).getRangesList().stream()
-            .anyMatch(range -> range.getUri().startsWith("file:"))) {
+    List<InputRange> ranges = attempt.getTask().getSplit().getRangesList();
+    if (ranges.stream().anyMatch(range -> range.getUri().startsWith("file:"))) {
       excludeWorker(attempt, message);
-      job.getListener().onInputMismatch(index);
+      job.getListener().onInputMismatch(attempt.getTask().getIndex());
     } else {
       job.getListener().onFailure(message);
     }

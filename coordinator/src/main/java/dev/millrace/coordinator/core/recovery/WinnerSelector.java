@@ -110,12 +110,16 @@ public final class WinnerSelector {
     tasks.forEach(task -> graph.setOutputState(task, Task.OutputState.MISSING));
   }
 
+  static boolean matchesWinner(Task task, AttemptResult result) {
+    return computeDigest(task, task.getWinner().getResult()) == computeDigest(task, result);
+  }
+
   private static boolean contradictsEarlierResult(Task task, AttemptResult result) {
     if (task.getJob().getVerifyMode() == VerifyMode.VERIFY_OFF) {
       return false;
     }
     if (task.hasWinner()) {
-      return computeDigest(task, task.getWinner().getResult()) != computeDigest(task, result);
+      return !matchesWinner(task, result);
     }
     Task.UnconfirmedResult earlier = task.getUnconfirmedResult();
     return earlier != null && computeDigest(task, earlier.result()) != computeDigest(task, result);
@@ -159,8 +163,7 @@ public final class WinnerSelector {
 
   private void onMapRerun(Attempt attempt, AttemptResult result) {
     Task task = attempt.getTask();
-    WinnerChosen winner = task.getWinner();
-    if (result.getMap().getDigest() == winner.getResult().getMap().getDigest()) {
+    if (matchesWinner(task, result)) {
       graph.endAttempt(attempt, AttemptState.SUCCEEDED, null);
       publishResult(attempt, result);
       return;

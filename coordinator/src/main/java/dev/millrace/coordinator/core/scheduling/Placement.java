@@ -9,6 +9,7 @@ import dev.millrace.coordinator.core.cluster.HostEstimator;
 import dev.millrace.coordinator.core.cluster.IdleWorkers;
 import dev.millrace.coordinator.core.cluster.Resource;
 import dev.millrace.coordinator.core.cluster.Worker;
+import dev.millrace.coordinator.core.graph.InputLayout;
 import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.JobWorker;
 import dev.millrace.coordinator.core.graph.PendingTasks;
@@ -120,15 +121,10 @@ final class Placement {
     if (!filter.allowsWorker(worker)) {
       return null;
     }
-    Host host = worker.getHost();
     Task task =
-        pending.findBestLocalTask(
-            host, local -> filter.allowsTask(local, worker) ? scoreLocalTask(local, host) : -1);
+        pending.findBestLocalTask(worker.getHost(), local -> scoreTask(local, worker, true));
     if (task == null && allowsRemoteReads) {
-      task =
-          pending
-              .getAll()
-              .findBest(any -> filter.allowsTask(any, worker) ? scoreRemoteTask(any, host) : -1);
+      task = pending.getAll().findBest(any -> scoreTask(any, worker, false));
     }
     return task == null ? null : new Match(task, worker);
   }
@@ -162,17 +158,26 @@ final class Placement {
         : null;
   }
 
-  /**
-   * Prefers a repeated attempt, then the split with the most local bytes, then the one whose other
-   * hosts have the longest queues, so that all disks run out of local work together.
-   */
-  private double scoreLocalTask(Task task, Host host) {
+  /** A repeated attempt comes first, and a split that is in some host's page cache last. */
+  private double scoreTask(Task task, Worker worker, boolean isLocal) {
+    if (!filter.allowsTask(task, worker)) {
+      return -1;
+    }
     if (task.getNextReason() != AttemptReason.FIRST) {
       return Double.POSITIVE_INFINITY;
     }
     if (scans.isFollower(task)) {
       return 0;
     }
+    Host host = worker.getHost();
+    return isLocal ? scoreLocalTask(task, host) : scoreRemoteTask(task, host);
+  }
+
+  /**
+   * Prefers the split with the most local bytes, then the one whose other hosts have the longest
+   * queues, so that all disks run out of local work together.
+   */
+  private double scoreLocalTask(Task task, Host host) {
     double alternativeCount = pending.size();
     int unhealthyCount = 0;
     for (Host other : task.getLocalHosts()) {
@@ -186,18 +191,11 @@ final class Placement {
         + BALANCE_WEIGHT * (alternativeCount / pending.size() + unhealthyCount);
   }
 
-  /** Prefers a repeated attempt, then the split with the most bytes in the reader's rack. */
+  /** Prefers the split with the most bytes in the reader's rack. */
   private double scoreRemoteTask(Task task, Host host) {
-    if (task.getNextReason() == AttemptReason.FIRST && scans.isFollower(task)) {
-      return 0;
-    }
-    if (task.getNextReason() != AttemptReason.FIRST
-        || !stage.isMap()
-        || !job.getInput().hasSeveralRacks()) {
-      return Double.POSITIVE_INFINITY;
-    }
-    return 1
-        + job.getInput()
-            .computeStoredFraction(task, other -> other.getRack().equals(host.getRack()));
+    InputLayout input = job.getInput();
+    return stage.isMap() && input.hasSeveralRacks()
+        ? 1 + input.computeStoredFraction(task, other -> other.getRack().equals(host.getRack()))
+        : Double.POSITIVE_INFINITY;
   }
 }

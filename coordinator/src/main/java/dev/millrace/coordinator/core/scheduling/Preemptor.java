@@ -69,7 +69,7 @@ final class Preemptor {
    * the lowest in rank of the head and those reducers is cancelled.
    */
   void checkWorkerQueue(Worker worker) {
-    List<Assignment> running = listRunning(worker);
+    List<Assignment> running = graph.listAssignments(worker);
     Assignment head = running.stream().filter(Assignment::isQueued).findFirst().orElse(null);
     if (head == null) {
       return;
@@ -157,7 +157,7 @@ final class Preemptor {
       Worker worker, Placement placement, Predicate<Assignment> isVictim) {
     Job job = placement.getStage().getJob();
     // Queued assignments count too, because the worker would give the freed slots to them.
-    List<Assignment> running = listRunning(worker);
+    List<Assignment> running = graph.listAssignments(worker);
     int missingCount = countSlots(running) + job.countSlots(worker) - worker.getSlotCount();
     List<Assignment> victims = running.stream().filter(isVictim).sorted(victimOrder).toList();
     // A map displaces its own reducer even if it then has to queue, or both could wait for ever.
@@ -225,10 +225,6 @@ final class Preemptor {
                 .getIdleWorkers()
                 .scanHealthyWorkers(idle -> Placement.hasEnoughFreeSlots(job, idle) ? idle : null)
             != null;
-  }
-
-  private List<Assignment> listRunning(Worker worker) {
-    return graph.listAssignments(worker).stream().filter(Assignment::isRunning).toList();
   }
 
   private int getRank(Assignment assignment) {

@@ -76,7 +76,7 @@ final class ReplicaAdvisor {
             .map(attempt -> attempt.getWorker().getHost())
             .toList();
     Set<String> names = new LinkedHashSet<>();
-    for (PlannedBlock block : input.getBlocks(task)) {
+    for (PlannedBlock block : task.getSplit().getBlocksList()) {
       for (int index = 0; index < block.getHostIndexesCount(); index++) {
         Host host = input.getReplicaHost(block, index);
         if (host.equals(reader)

@@ -54,7 +54,6 @@ public final class Scheduler {
   /** The interval of the work that visits every active job. */
   private static final long SWEEP_INTERVAL_MILLIS = 60;
 
-  private final DurableState state;
   private final LogicalClock clock;
   private final Cluster cluster;
   private final LivenessMonitor liveness;
@@ -83,7 +82,6 @@ public final class Scheduler {
   private boolean isExhaustivePassDue;
 
   public Scheduler(CoreConfig config, DurableState state, Outbox outbox, LogicalClock clock) {
-    this.state = state;
     this.clock = clock;
     cluster = new Cluster(outbox, clock);
     liveness = new LivenessMonitor(config, clock, cluster);
@@ -151,10 +149,10 @@ public final class Scheduler {
     isPassDue = true;
   }
 
-  public void onDrainChanged(String workerId) {
+  public void onDrainChanged(String workerId, boolean isDraining) {
     Worker worker = cluster.findWorker(workerId);
     if (worker != null) {
-      cluster.setDraining(worker, state.isDraining(workerId));
+      cluster.setDraining(worker, isDraining);
       isPassDue = true;
     }
   }

@@ -35,14 +35,10 @@ final class SharedScans {
 
   private static final int MAX_PEER_COUNT = 64;
 
-  /** The maps whose splits start in one file, in the order of their offsets. */
-  private record MapRange(int firstIndex, int endIndex) {}
-
   /** An attempt that read its split from disk, and the unstarted maps that need the same bytes. */
   private record Read(Attempt reader, List<Task> followers) {}
 
   private static final class Scan {
-    private final Job job;
 
     /** The scans that have a file in common with this one. */
     private final Set<Scan> peers = new LinkedHashSet<>();
@@ -51,15 +47,16 @@ final class SharedScans {
     private final Set<Host> hosts = new HashSet<>();
 
     private final Map<Task, Read> readsByFollower = new HashMap<>();
-    private final Map<String, MapRange> mapsByFile = new HashMap<>();
+
+    /** The maps whose splits start in each file, in the order of their offsets. */
+    private final Map<String, List<Task>> mapsByFile = new HashMap<>();
 
     private Scan(Job job) {
-      this.job = job;
-      for (int index = 0; index < job.getMaps().getTaskCount(); index++) {
-        mapsByFile.merge(
-            listRanges(job, index).getFirst().getUri(),
-            new MapRange(index, index + 1),
-            (earlier, later) -> new MapRange(earlier.firstIndex(), later.endIndex()));
+      List<Task> maps = job.getMaps().getTasks();
+      for (Task map : maps) {
+        String uri = map.getSplit().getRanges(0).getUri();
+        Task first = mapsByFile.getOrDefault(uri, List.of(map)).getFirst();
+        mapsByFile.put(uri, maps.subList(first.getIndex(), map.getIndex() + 1));
       }
     }
 
@@ -70,8 +67,7 @@ final class SharedScans {
     }
 
     private void followRead(Read read) {
-      for (InputRange range :
-          listRanges(read.reader().getJob(), read.reader().getTask().getIndex())) {
+      for (InputRange range : read.reader().getTask().getSplit().getRangesList()) {
         for (Task map : listMaps(range)) {
           if (map.isPending() && readsByFollower.putIfAbsent(map, read) == null) {
             read.followers().add(map);
@@ -83,13 +79,12 @@ final class SharedScans {
 
     /** Lists the maps whose splits start in {@code range}. */
     private List<Task> listMaps(InputRange range) {
-      MapRange maps = mapsByFile.get(range.getUri());
-      if (maps == null) {
+      List<Task> tasks = mapsByFile.get(range.getUri());
+      if (tasks == null) {
         return List.of();
       }
       // All but the last split of a file have one length.
-      long splitBytes = Math.max(1, listRanges(job, maps.firstIndex()).getFirst().getLength());
-      List<Task> tasks = job.getMaps().getTasks().subList(maps.firstIndex(), maps.endIndex());
+      long splitBytes = Math.max(1, tasks.getFirst().getSplit().getRanges(0).getLength());
       return tasks.subList(
           Math.clamp(Math.ceilDiv(range.getOffset(), splitBytes), 0, tasks.size()),
           Math.clamp(
@@ -216,9 +211,5 @@ final class SharedScans {
 
   private static int countHostSlots(Worker worker) {
     return worker.getSlotCount() * worker.getHost().getWorkers().size();
-  }
-
-  private static List<InputRange> listRanges(Job job, int mapIndex) {
-    return job.getLedger().getPlan().getSplits(mapIndex).getRangesList();
   }
 }

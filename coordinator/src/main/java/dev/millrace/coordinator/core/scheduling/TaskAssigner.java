@@ -82,7 +82,7 @@ final class TaskAssigner {
       preemptor.checkWorkerQueue(worker);
     }
     for (Assignment assignment : graph.listAssignments(worker)) {
-      if (assignment.isRunning() && !assignment.getStage().feedsReducers()) {
+      if (!assignment.getStage().feedsReducers()) {
         ReplicaAdvisor replicas = queue.getState(assignment.getJob()).replicas();
         for (Attempt member : assignment.listRunningMembers()) {
           replicas.replaceUnhealthyHosts(member, graph, cluster, clock.getActiveMillis());
@@ -170,7 +170,7 @@ final class TaskAssigner {
     long mapCount = job.getLedger().getPlannedInputBytes() / Math.max(1, largest.getInputBytes());
     return mapCount > slotCount
         && 2 * mapCount <= 3L * slotCount
-        && job.getInput().getBlocks(largest).size() > 1
+        && largest.getSplit().getBlocksCount() > 1
         && (cluster.areDisksSaturated()
             || queue.getState(job).age().getElapsedMillis() < DISK_LOAD_DELAY_MILLIS)
         && graph.listJobs().size() == 1;
@@ -315,7 +315,7 @@ final class TaskAssigner {
     long typicalMillis = stage.getDurations().getTypicalMillis();
     int capacity = worker.getSlotCount();
     for (Attempt attempt : graph.listAttempts(worker)) {
-      if (attempt.isRunning() && !attempt.isQueued() && attempt.getStage().equals(stage)) {
+      if (!attempt.isQueued() && attempt.getStage().equals(stage)) {
         long ageMillis = attempt.getProgress().getStepMillis(clock.getActiveMillis());
         double remainingMillis =
             (1 - attempt.getProgress().getFraction()) * (double) Math.max(typicalMillis, ageMillis);

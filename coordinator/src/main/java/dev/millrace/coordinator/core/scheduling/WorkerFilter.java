@@ -83,11 +83,11 @@ final class WorkerFilter {
 
   /** Requires a worker that {@link #allowsWorker} has accepted. */
   boolean allowsTask(Task task, Worker worker) {
-    boolean isSecondAttempt = task.getNextReason() == AttemptReason.VERIFICATION;
+    AttemptReason reason = task.getNextReason();
     for (Attempt attempt : task.getRunning()) {
       // Only a frozen executor can be raced on its own worker. Waiting members have no reports.
       if (attempt.getWorker().equals(worker)
-          && !isSecondAttempt
+          && reason != AttemptReason.VERIFICATION
           && (cluster.getHealthyWorkerCount() > 1
               || attempt.getGroupMembers().stream()
                   .allMatch(member -> member.getProgress().getSilentMillis() == 0))) {
@@ -100,13 +100,10 @@ final class WorkerFilter {
         && canRunJob(colocationWorker)) {
       return worker.equals(colocationWorker);
     }
-    boolean isForSpeed =
-        task.getNextReason() == AttemptReason.BACKUP
-            || task.getNextReason() == AttemptReason.SLOW_SOURCE;
+    boolean isSpeculative = reason == AttemptReason.BACKUP || reason == AttemptReason.SLOW_SOURCE;
     if (worker.isSuspect()
         && !hasPlacementTimedOut()
-        && (isForSpeed
-            || (worker.getFault() != null && task.getNextReason() != AttemptReason.FIRST))) {
+        && (isSpeculative || (worker.getFault() != null && reason != AttemptReason.FIRST))) {
       return false;
     }
     return task.getAvoidedWorkers().isEmpty()
@@ -166,7 +163,7 @@ final class WorkerFilter {
     }
     // A split of one block is read locally.
     boolean receivesInput =
-        !stage.isMap() || job.getInput().getBlocks(stage.getTasks().getFirst()).size() > 1;
+        !stage.isMap() || stage.getTasks().getFirst().getSplit().getBlocksCount() > 1;
     double speed = worker.getTaskSpeed(stage.isMap(), receivesInput);
     return speed == 1 || taskMillis / speed < backlogMillis + taskMillis;
   }

@@ -189,7 +189,8 @@ public final class MapOutputTracker implements GraphListener {
       return false;
     }
     switchToCopy(output, copy, cause);
-    // The two change roles, so a pause or a wrong verdict costs no transfer.
+    // The two change roles, so a pause or a false positive costs no transfer.
+
     return getCopier(output.task()).tryAdoptCopy(copy, output.holder());
   }
 
