@@ -2,6 +2,7 @@ package dev.millrace.coordinator.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.coordinator.core.event.Request;
 import dev.millrace.coordinator.core.event.StorageOperation;
 import dev.millrace.coordinator.core.event.StorageResult;
 import dev.millrace.coordinator.core.model.ModelCluster;
@@ -105,6 +106,25 @@ class RetryTest {
 
     assertThat(cluster.awaitEnd(job).summary().failure()).startsWith("No worker can run");
     assertThat(cluster.startedAttempts).hasSize(4);
+  }
+
+  @Test
+  void failsIfOnlyADrainedWorkerMayShareThePaths() {
+    cluster.sendRequest(new Request.DrainWorker(ModelCluster.ADMINISTRATOR, "worker-0", true));
+    failAttempts(FailureCause.PATH_NOT_SHARED, (_, _) -> true);
+
+    assertThat(cluster.awaitEnd(job).summary().failure()).startsWith("No worker can run");
+    assertThat(cluster.startedAttempts).hasSize(3);
+  }
+
+  @Test
+  void failsIfOnlyWorkersWithoutEnoughMemoryMayShareThePaths() {
+    cluster.addWorkers(1, 2);
+    job.request.setTaskMemoryBytes(2 * ModelWorker.SLOT_MEMORY_BYTES);
+    failAttempts(FailureCause.PATH_NOT_SHARED, (_, _) -> true);
+
+    assertThat(cluster.awaitEnd(job).summary().failure()).startsWith("No worker can run");
+    assertThat(cluster.startedAttempts).hasSize(1);
   }
 
   @Test

@@ -137,10 +137,13 @@ public final class Job extends Attachable {
         && infrastructureFailure.getCause() == FailureCause.STORAGE_UNAVAILABLE;
   }
 
-  /** Returns false for a cluster without workers. */
+  /** Returns whether it has excluded some workers, and all others are draining or too small. */
   public boolean excludesAllWorkers(Cluster cluster) {
-    return jobWorkers.size() >= Math.max(1, cluster.getWorkerCount())
-        && jobWorkers.values().stream().allMatch(JobWorker::isExcluded);
+    return !jobWorkers.isEmpty()
+        && jobWorkers.values().stream().allMatch(JobWorker::isExcluded)
+        && cluster.getWorkers().stream()
+            .filter(worker -> !worker.isDraining() && countSlots(worker) <= worker.getSlotCount())
+            .allMatch(jobWorkers::containsKey);
   }
 
   public boolean isRemoved() {
