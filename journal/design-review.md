@@ -223,3 +223,38 @@ On a machine with a load of 20 to 38, `bench/run scheduler --rates 40000` assign
 The first three pairs favored the old code and the last three neither. In two profiles of each, the scheduling pass took 24% to 26% of the state machine's samples before, and 27% to 28% after.
 A job's end then stopped visiting the shared scans' windows of all hosts, which took that step from 3% to 6% of the samples to 1.4% (one profile).
 One further run never submitted a job: the coordinator timed out one connection after 30 s, and the benchmark kept waiting until it was stopped after 130 s. The cause was not found.
+
+### A pass that keeps every decision
+
+The count is `wc -l` over the packages' files without `package-info.java`, which gives the 9,361 of release 0.2.0. The two figures for 7e81d7bb above include those files.
+
+| | 0.2.0 (b3e8830) | Before (fecf2581) | After |
+|---|---|---|---|
+| Without the status code | 8,963 | 9,628 | 9,318 |
+| The status code | 398 | 1,313 | 1,305 |
+| Both | 9,361 | 10,941 | 10,623 |
+
+The five packages are now below the release's total. Counted alike, the scheduler is still larger than the release's: by 4% without the status code, and by 13% with it.
+
+| Change | Lines |
+|---|---|
+| Policies attach their state to a job, stage or worker, instead of each keeping a map and a removal method. `JobShuffleState`, which only forwarded, is gone. A worker sends its messages and builds its view | -230 |
+| Derived counters, task look-up, a worker's task speed and the search among suspect workers each have one definition | -57 |
+| So do a task's split, the comparison with a winner's digest, and the order of repeated and cached maps | -26 |
+| The fix below | +3 |
+
+A temporary hook hashed each leader's log records, messages, replies and diagnostics. The hashes were equal before and after for all 47,150 leaders that had effects in the
+core's tests and the simulation, and for the 940 state machines of the two experiments: 24 million effects. Two runs of the old code were equal too. The event loop's speed was not measured.
+
+| Rejected | Why |
+|---|---|
+| `ProgressMeter` keeps its last report instead of five fields (fe185064) | It saved under ten lines, and each running attempt would retain a parsed message |
+| A set of tasks in `Colocation` instead of a flag in `Task` | No shorter |
+| Policies as records, public final fields, or one context object for the clock, the cluster and the graph | Fewer lines, but no less logic |
+
+| Finding | Outcome |
+|---|---|
+| A drained or too small worker never joined a job, so a job whose `file:` paths no other worker shared waited without a limit | It fails. `RetryTest` has both cases |
+| Listing the jobs of a backlogged worker that had just disconnected recreated its entry in `TaskGraph`, which was never removed | Gone with that map |
+| A dead host's lagging resource counts toward the limit on slow hosts for up to 60 s, so below 14 hosts it can hide another | Open; found by reading |
+| Each lost worker scans all copies of each of its jobs | Open; found by reading. An index by mirror would cost memory for each map |
