@@ -2,6 +2,7 @@ package dev.millrace.bench;
 
 import dev.millrace.bench.compare.BacklogCommand;
 import dev.millrace.bench.compare.CompareCommand;
+import dev.millrace.bench.compare.GenerateGzipCommand;
 import dev.millrace.bench.compare.RemoteClusterCommand;
 import dev.millrace.bench.coordinator.FailoverCommand;
 import dev.millrace.bench.coordinator.SchedulerCommand;
@@ -29,6 +30,7 @@ import picocli.CommandLine.ScopeType;
       LibrariesCommand.class,
       RemoteClusterCommand.class,
       BacklogCommand.class,
+      GenerateGzipCommand.class,
       PlotCommand.class,
       FaultsCommand.class,
       FaultScheduleCommand.class,

@@ -86,6 +86,12 @@ public final class BacklogCommand implements Callable<Integer> {
   private List<Double> billingSeconds = List.of();
 
   @Option(
+      names = "--billing-split-size",
+      converter = ByteSizeConverter.class,
+      description = "Default: --split-size.")
+  private @Nullable Long billingSplitBytes;
+
+  @Option(
       names = "--start-at",
       description = "When the backlog starts to arrive, to align it with faults and eviction.")
   private Instant startTime = Instant.EPOCH;
@@ -358,6 +364,7 @@ public final class BacklogCommand implements Callable<Integer> {
             ExampleWorkload.REGROUP,
             text.resolve(pattern),
             4 * reducerCount,
+            splitBytes,
             verifier.client(),
             directory),
         0,
@@ -379,6 +386,7 @@ public final class BacklogCommand implements Callable<Integer> {
             ExampleWorkload.STRINGS,
             StoragePath.parse(textUri),
             reducerCount,
+            billingSplitBytes != null ? billingSplitBytes : splitBytes,
             verifier.client(),
             directory),
         BILLING_PRIORITY,
@@ -386,10 +394,11 @@ public final class BacklogCommand implements Callable<Integer> {
         answers.getFirst());
   }
 
-  private MillraceEngine prepareExample(
+  private static MillraceEngine prepareExample(
       ExampleWorkload workload,
       StoragePath input,
       int partitionCount,
+      @Nullable Long splitBytes,
       ApiClient client,
       Path directory)
       throws Exception {
