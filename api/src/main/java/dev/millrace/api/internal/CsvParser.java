@@ -258,6 +258,6 @@ public final class CsvParser {
     return Bytes.contains(bytes, start, end, new byte[] {otherEscape, QUOTE})
         ? "; if %c\" is an escaped quote in this file, pass --quoting %s"
             .formatted((char) otherEscape, escape == QUOTE ? "backslash" : "double")
-        : "";
+        : delimiter == '\t' ? "; if quotes are data in this file, pass --quoting none" : "";
   }
 }

@@ -41,11 +41,31 @@ public final class Numbers {
         && bytes[digitsEnd] == '.') {
       throw createError("a long, because its point may separate thousands", bytes, start, end);
     }
+    BigDecimal decimal = parseBigDecimal(bytes, start, end);
     try {
-      return parseBigDecimal(bytes, start, end).longValueExact();
+      long value = decimal.longValueExact();
+      if (mayBeRounded(value, decimal.scale(), bytes, start, end)) {
+        throw createError(
+            "a long, because a double or a spreadsheet may have rounded it", bytes, start, end);
+      }
+      return value;
     } catch (ArithmeticException exception) {
       throw createError("a long", bytes, start, end);
     }
+  }
+
+  /**
+   * Python prints a double without an exponent below 1e16. Excel saves 123456789012 as 1.23457E+11.
+   */
+  private static boolean mayBeRounded(long value, int scale, byte[] bytes, int start, int end) {
+    double magnitude = Math.abs((double) value);
+    if (magnitude < (scale < 0 ? 1e11 : 0x1p53)) {
+      return false;
+    }
+    String text = new String(bytes, start, end - start, StandardCharsets.ISO_8859_1);
+    return magnitude < 0x1p53
+        ? text.contains("E+")
+        : text.contains("e") || text.contains("E") || (scale == 1 && magnitude < 1e16);
   }
 
   /** Returns the value of 1 to 16 digits, or -1 for any other text. */

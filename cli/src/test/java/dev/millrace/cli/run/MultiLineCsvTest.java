@@ -74,6 +74,60 @@ class MultiLineCsvTest extends LocalRunFixture {
     assertThat(computeParts(job, "--header")).containsExactly("2\t5\n");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "\"hello\t1\nabc\t2\nworld\"\t1\nzebra\t3\n",
+        "\"a\"\t1\n\"b\"\t2\n",
+        "\"\"\"\nA module.\n\"\"\"\nfrom a import (\n    b,\n    c,\n    d,\n    e,\n)\n"
+      })
+  void quotesDoNotJoinTheLinesOfTsvOrSourceCode(String lines) throws IOException {
+    String content = lines.repeat(1000);
+    writeInput("part-00000", content);
+    Path job = writeFile("copy.py", "def map(line):\n    yield line.replace('\\n', '/'), None\n");
+    for (int splitBytes : List.of(8000, 100_000)) {
+      assertThat(String.join("", computeParts(job, "--reducers=0", "--split-size", splitBytes)))
+          .isEqualTo(content);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a\t\"first\nsecond\"\n", "\"first \"\"x\"\"\r\nsecond\"\tb\r\n"})
+  void laterTsvRecordOfSeveralLinesFailsAJobThatReadsByIndex(String record) throws IOException {
+    writeInput("a.tsv", "site\tnote\n" + "x\ty\n".repeat(5000) + "27\" screen\n\"a\"\n" + record);
+    Path javaJob =
+        writeFile(
+            "Sites.java",
+            """
+            import dev.millrace.api.*;
+            public class Sites implements MapOnlyJob<Boolean, Void> {
+              public void map(Line line, Emitter<Boolean, Void> output) {
+                output.emit(line.getField(0).isEmpty(), null);
+              }
+            }
+            """);
+    Path pythonJob = writeFile("sites.py", "def map(line):\n    yield len(line), None\n");
+    for (Path job : List.of(javaJob, pythonJob)) {
+      assertThat(captureError(1, job, "--header", "--reducers=0", "--max-bad-records=9"))
+          .contains("--quoting double", "--quoting none")
+          .containsAnyOf("offset 20025", "offset 20034");
+      assertThat(computeParts(job, "--header", "--reducers=0", "--quoting=double").getFirst())
+          .hasLineCount(5003);
+      assertThat(computeParts(job, "--header", "--reducers=0", "--quoting=none").getFirst())
+          .hasLineCount(5004);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--quoting=none", "--input-format=text"})
+  void delimiterOptionAppliesToLinesToo(String option) throws IOException {
+    writeInput("a.csv", "click;1,5\n");
+    for (Path job : writeJobs()) {
+      assertThat(computeParts(job, "--reducers=0", "--delimiter=;", option))
+          .containsExactly("click\t1,5\n");
+    }
+  }
+
   @Test
   void ambiguousBackslashPairNeedsAnOption() throws IOException {
     writeInput("a.csv", "click,\"a\\\\b\"\n");

@@ -20,7 +20,7 @@ public record TextLayout(
     Quoting quoting,
     @Nullable Header header,
     Set<String> shadowedNames) {
-  public static final TextLayout LINES = forLines(Quoting.NONE);
+  public static final TextLayout LINES = forLines(',', Quoting.NONE);
 
   /** What a quote at the start of a field means. */
   public enum Quoting {
@@ -89,8 +89,8 @@ public record TextLayout(
       int numericColumnIndex) {}
 
   /** Returns the layout of lines that only the job interprets. */
-  public static TextLayout forLines(Quoting quoting) {
-    return new TextLayout(Syntax.LINES, '\t', ',', quoting, null, Set.of());
+  public static TextLayout forLines(char csvDelimiter, Quoting quoting) {
+    return new TextLayout(Syntax.LINES, '\t', csvDelimiter, quoting, null, Set.of());
   }
 
   public static TextLayout forJson(Set<String> shadowedNames) {
@@ -99,6 +99,11 @@ public record TextLayout(
 
   public boolean isCsv() {
     return syntax == Syntax.CSV;
+  }
+
+  /** Returns whether fields may be quoted although the file is not read as CSV. */
+  public boolean checksQuotes() {
+    return syntax == Syntax.DELIMITED && quoting != Quoting.NONE;
   }
 
   public boolean isPadded() {

@@ -10,9 +10,10 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 
 /**
  * Says which rows can be records of a table. A typed job's fields decide. For a job that declares
@@ -23,15 +24,18 @@ final class ColumnTypes {
       Pattern.compile("(?i)[-+]?(\\.?\\d[\\d.,]*(e[-+]?\\d+)?|nan|inf|infinity)");
   private static final Pattern NUMBER_OR_TIME = Pattern.compile("[-+]?\\.?\\d[-+\\d.,:/ TZEe]*");
   private static final Pattern HEXADECIMAL = Pattern.compile("\\p{XDigit}*");
-  private static final Pattern POINT_FRACTION = Pattern.compile("[-+]?\\d*\\.\\d+");
-  private static final Pattern COMMA_FRACTION = Pattern.compile("[-+]?[\\d.]+,\\d+");
-
-  private static final Pattern DAY_FIRST_DATE = Pattern.compile("\\d\\d?\\.\\d\\d?\\.\\d{4}.*");
+  private static final String NO_THOUSANDS = "[-+]?(?![1-9]\\d{0,2}[.,]\\d{3}$)";
+  private static final Pattern POINT_FRACTION = Pattern.compile(NO_THOUSANDS + "\\d*\\.\\d+");
+  private static final Pattern COMMA_FRACTION = Pattern.compile(NO_THOUSANDS + "[\\d.]+,\\d+");
+  private static final Pattern DAY_FIRST_DATE = Pattern.compile("(\\d\\d?\\.){2}\\d{4}(\\D.*)?");
+  private static final Field UNREAD_FIELD = Field.of("", Field.Kind.ANY);
+  private static final Set<Field.Kind> FRACTION_KINDS =
+      Set.of(Field.Kind.FLOAT, Field.Kind.DOUBLE, Field.Kind.DECIMAL);
 
   private final int width;
   private final boolean isTyped;
   private final List<SampleRow> rows;
-  private final Map<Field, Integer> columnIndexes = new HashMap<>();
+  private final Map<Integer, Field> fieldsByIndex = new HashMap<>();
 
   /** The first of the columns with the most numbers, or -1 if none has one in half the rows. */
   final int numericColumnIndex;
@@ -51,7 +55,7 @@ final class ColumnTypes {
             .toList();
     for (Field field : fields) {
       ColumnNames.listMatches(field, fields, header.values)
-          .forEach(index -> columnIndexes.put(field, index));
+          .forEach(index -> fieldsByIndex.put(index, field));
     }
     numericColumnIndex = findNumericColumn(header);
   }
@@ -61,8 +65,8 @@ final class ColumnTypes {
       return false;
     }
     if (isTyped) {
-      return columnIndexes.entrySet().stream()
-          .allMatch(column -> fitsType(values.get(column.getValue()), column.getKey()));
+      return fieldsByIndex.entrySet().stream()
+          .allMatch(column -> fitsType(values.get(column.getKey()), column.getValue()));
     }
     return numericColumnIndex < 0
         ? !rows.isEmpty() || width == 1
@@ -71,42 +75,44 @@ final class ColumnTypes {
 
   /** Columns without types admit nulls. */
   boolean isBlankRowValid() {
-    return (!isTyped && !columnIndexes.isEmpty()) || isValidRecord(Collections.nCopies(width, ""));
+    return (!isTyped && !fieldsByIndex.isEmpty()) || isValidRecord(Collections.nCopies(width, ""));
   }
 
   /** Returns whether the table has one column, in which the job admits nulls. */
   boolean isEmptyLineNull() {
     return width == 1
-        && columnIndexes.keySet().stream().anyMatch(field -> field.isOptional() || !isTyped);
+        && fieldsByIndex.values().stream().anyMatch(field -> field.isOptional() || !isTyped);
   }
 
   /**
    * Returns the separator that the first rows show in the columns which the job reads as numbers.
    */
-  DecimalSeparator detectDecimalSeparator(char delimiter) {
-    boolean hasPoint = hasFraction(POINT_FRACTION);
-    boolean hasComma = hasFraction(COMMA_FRACTION);
-    if (hasComma) {
+  DecimalSeparator detectDecimalSeparator(char delimiter, boolean hasCrLf) {
+    boolean hasPoint = hasValue(POINT_FRACTION, Field.Kind::isNumeric);
+    if (hasValue(COMMA_FRACTION, Field.Kind::isNumeric)) {
       return delimiter == ';' && !hasPoint ? DecimalSeparator.COMMA : DecimalSeparator.UNKNOWN;
     }
-    // Spreadsheets write semicolons and such dates in the regions that have a decimal comma.
-    boolean suggestsComma =
-        delimiter == ';'
-            || streamValues(kind -> kind == Field.Kind.INSTANT || kind == Field.Kind.DATE)
-                .anyMatch(DAY_FIRST_DATE.asMatchPredicate());
-    return suggestsComma && !hasPoint ? DecimalSeparator.UNKNOWN : DecimalSeparator.POINT;
+    return !hasPoint && (delimiter == ';' || suggestsComma(hasCrLf))
+        ? DecimalSeparator.UNKNOWN
+        : DecimalSeparator.POINT;
   }
 
-  private boolean hasFraction(Pattern fraction) {
-    return streamValues(Field.Kind::isNumeric)
-        .filter(fraction.asMatchPredicate())
-        .anyMatch(value -> !LocalizedNumberColumn.mayBeThousands(value.replace(',', '.')));
+  /**
+   * Returns whether a job reads fractions beside the dates or numbers of a region that has a
+   * decimal comma. Its text columns count only with CRLF, so that Millrace's own files read back.
+   */
+  private boolean suggestsComma(boolean hasCrLf) {
+    Predicate<Field.Kind> isEvidence = kind -> kind != Field.Kind.TEXT || hasCrLf;
+    return fieldsByIndex.values().stream().map(Field::kind).anyMatch(FRACTION_KINDS::contains)
+        && (hasValue(DAY_FIRST_DATE, isEvidence) || hasValue(COMMA_FRACTION, isEvidence));
   }
 
-  private Stream<String> streamValues(Predicate<Field.Kind> kindFilter) {
-    return columnIndexes.entrySet().stream()
-        .filter(column -> kindFilter.test(column.getKey().kind()))
-        .flatMap(column -> rows.stream().map(row -> row.values.get(column.getValue())));
+  private boolean hasValue(Pattern pattern, Predicate<Field.Kind> kindFilter) {
+    return IntStream.range(0, width)
+        .filter(index -> kindFilter.test(fieldsByIndex.getOrDefault(index, UNREAD_FIELD).kind()))
+        .boxed()
+        .flatMap(index -> rows.stream().map(row -> row.values.get(index)))
+        .anyMatch(pattern.asMatchPredicate());
   }
 
   private int findNumericColumn(SampleRow header) {

@@ -3,7 +3,6 @@ package dev.millrace.engine.format.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.millrace.api.internal.Bytes;
-import dev.millrace.engine.program.InputOption;
 import dev.millrace.engine.program.Syntax;
 import dev.millrace.engine.program.TextLayout;
 import dev.millrace.engine.program.TextLayout.Quoting;
@@ -94,7 +93,7 @@ final class FileHead {
           path, "no header ends in its first " + MAX_SAMPLE_BYTES + " bytes");
     }
     if (options.declaresCsv()) {
-      char delimiter = options.findValue(InputOption.DELIMITER).orElse(",").charAt(0);
+      char delimiter = options.getCsvDelimiter();
       Quoting quoting = options.findQuoting().orElse(Quoting.DOUBLE);
       return new TextLayout(Syntax.CSV, delimiter, delimiter, quoting, null, Set.of());
     }

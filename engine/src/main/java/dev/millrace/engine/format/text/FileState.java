@@ -27,8 +27,6 @@ final class FileState {
   final TextLayout layout;
   final RecordFilter filter;
   final int columnCount;
-
-  /** Whether fields may be quoted although the file is not read as CSV. */
   final boolean checksQuotes;
 
   /** The dialect of the layout, by which a name without a delimiter is looked up. */
@@ -60,8 +58,7 @@ final class FileState {
     columnCount = layout.getColumnCount();
     csvParser = layout.createCsvParser(layout.delimiter());
     requestedDialect = Dialect.ofLayout(layout);
-    checksQuotes =
-        layout.syntax() == Syntax.DELIMITED && layout.quoting() != TextLayout.Quoting.NONE;
+    checksQuotes = layout.checksQuotes();
 
     boolean hasColumns = layout.header() != null && layout.syntax() != Syntax.LINES;
     namedDialect = hasColumns ? Dialect.ofLayout(layout) : Dialect.ofDelimited('\t');

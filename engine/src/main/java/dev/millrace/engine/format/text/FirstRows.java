@@ -85,7 +85,14 @@ record FirstRows(byte[] bytes, int limit, boolean isComplete) {
     Quoting quoting = excludesSpark ? Quoting.DOUBLE : Quoting.DOUBLE_OR_BACKSLASH;
     if (Bytes.contains(bytes, start, limit, new byte[] {'\\', '"'})) {
       List<SampleRow> escapedRows = parseRows(start, delimiter, Quoting.BACKSLASH, width, maxCount);
-      if (countMalformedRows(escapedRows) < countMalformedRows(rows)) {
+      // In RFC 4180, "27\"" stays open. Without a later quote, the sample omits that row.
+      boolean closesField =
+          !excludesSpark
+              && escapedRows.size() > rows.size() + 1
+              && escapedRows.stream()
+                  .skip(rows.size())
+                  .allMatch(row -> row.getWidth() >= Math.max(2, width));
+      if (closesField || countMalformedRows(escapedRows) < countMalformedRows(rows)) {
         rows = escapedRows;
         quoting = Quoting.BACKSLASH;
       }

@@ -71,7 +71,8 @@ final class LayoutDetector {
       return TextLayout.forJson(JsonMembers.findShadowedNames(sample, options.fields()));
     }
     if (!options.hasHeader()) {
-      return isJson && !isCsv ? options.getLineLayout() : detectHeaderlessLayout();
+      boolean hasLines = isJson || PlainLines.isTsvOrJson(sample.bytes(), 0, sample.limit());
+      return hasLines && !isCsv ? options.getLineLayout() : detectHeaderlessLayout();
     }
     Matcher hint = SEPARATOR_HINT.matcher(firstLine);
     if (!options.isVerbatim() && hint.matches()) {
@@ -123,8 +124,8 @@ final class LayoutDetector {
     if (!isCsv && (quoting == Quoting.NONE || !isCsvTable(rows))) {
       return options.getLineLayout();
     }
-    char csvDelimiter = delimiters.length() == 1 ? delimiter : ',';
-    return new TextLayout(Syntax.CSV, delimiter, csvDelimiter, quoting, null, Set.of());
+    return new TextLayout(
+        Syntax.CSV, delimiter, options.getCsvDelimiter(), quoting, null, Set.of());
   }
 
   private static long countSplitRows(List<SampleRow> rows) {
@@ -139,13 +140,16 @@ final class LayoutDetector {
             .noneMatch(DELIMITING_COMMA.asPredicate());
   }
 
-  /** Prose and logs have commas too, but in rows of unequal widths and with spaces after them. */
+  /**
+   * Prose, logs and code have commas too, but in rows of unequal widths, before a space or an LF.
+   */
   private static boolean isCsvTable(List<SampleRow> rows) {
-    boolean hasOneWidth =
-        rows.size() > 1 && rows.stream().mapToInt(SampleRow::getWidth).distinct().count() == 1;
+    if (rows.size() > 1 && rows.stream().mapToInt(SampleRow::getWidth).distinct().count() == 1) {
+      return rows.getFirst().getWidth() > 1;
+    }
     return 2 * countSplitRows(rows) > rows.size()
-        && (hasOneWidth
-            || rows.stream().noneMatch(row -> row.paddedFieldCount > 0 || row.hasStrayQuote));
+        && rows.stream().noneMatch(row -> row.paddedFieldCount > 0 || row.hasStrayQuote)
+        && (rows.size() == 1 || rows.stream().anyMatch(row -> row.countValues() > 1));
   }
 
   /** Returns the offset of the header, which is one of {@code lineStarts}. */
@@ -217,16 +221,17 @@ final class LayoutDetector {
     if (!isDirective(start) && options.findValue(InputOption.HEADER_LINE).isEmpty()) {
       checkTitle(titleRows, start, header, types);
     }
+    boolean hasCrLf = sample.bytes()[header.nextStart - 2] == '\r';
     DecimalSeparator separator =
         options
             .findValue(InputOption.DECIMAL_SEPARATOR)
             .map(DecimalSeparator::valueOf)
-            .orElse(types.detectDecimalSeparator(delimiter));
+            .orElse(types.detectDecimalSeparator(delimiter, hasCrLf));
     boolean isPadded = isQuoted && width > 1 && header.paddedFieldCount == width - 1;
     return new TextLayout(
         isQuoted ? Syntax.CSV : options.declaresLines() ? Syntax.LINES : Syntax.DELIMITED,
         delimiter,
-        width > 1 && !options.declaresLines() ? delimiter : ',',
+        width > 1 && !options.declaresLines() ? delimiter : options.getCsvDelimiter(),
         quoting,
         new TextLayout.Header(
             header.line,

@@ -112,7 +112,8 @@ final class LineChunker {
       end = findRecordBoundary(csvParser, end);
     } else if (layout.header() == null
         && layout.quoting() == TextLayout.Quoting.UNKNOWN
-        && !PlainLines.startsAsTsvOrJson(buffer, position, end)) {
+        && !PlainLines.isTsvOrJson(
+            buffer, position, Math.min(end, position + PlainLines.SAMPLE_BYTES))) {
       end = checkNoMultiLineRecord(end);
     }
 

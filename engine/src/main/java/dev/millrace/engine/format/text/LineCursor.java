@@ -55,6 +55,9 @@ public final class LineCursor {
       boolean hasText = start == lineStart || start < end;
       SkipReason reason =
           hasText ? filter.findSkipReason(chunk, start, end) : SkipReason.EMPTY_LINE;
+      if (reason == null && !isVerbatim) {
+        filter.checkNotFragment(chunk, start, end);
+      }
       boolean isBlank = reason == SkipReason.EMPTY_LINE || reason == SkipReason.BLANK_ROW;
       if (reason == null || (isVerbatim && hasText && isBlank)) {
         return true;

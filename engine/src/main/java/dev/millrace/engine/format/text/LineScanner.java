@@ -93,12 +93,17 @@ public final class LineScanner {
     }
     long[] delimiters = dialect == Dialect.NONE ? matcher.lineFeeds : matcher.delimiters;
     index.build(start, matcher.lineFeeds, delimiters, matcher.groupCount);
-    if (!index.hasOnlyRecords(chunk, file.filter, dialect == Dialect.ofLayout(file.layout))) {
+    boolean hasFileDelimiters = dialect == Dialect.ofLayout(file.layout);
+    boolean hasTsvQuote = file.checksQuotes && matcher.containsByte('"');
+    boolean hasAllFields =
+        hasFileDelimiters
+            && index.lineBoundaries[index.lineCount] == index.lineCount * file.columnCount;
+    if ((hasTsvQuote && !hasAllFields)
+        || !index.hasOnlyRecords(chunk, file.filter, hasFileDelimiters)) {
       return scanRecords(chunk, file, end);
     }
     position = end;
-    boolean needsUnquoting =
-        quoting == Quoting.ESCAPED || (file.checksQuotes && matcher.containsByte('"'));
+    boolean needsUnquoting = quoting == Quoting.ESCAPED || hasTsvQuote;
     return new LineBlock(chunk, file, takeIndex(), dialect, isValid, needsUnquoting);
   }
 

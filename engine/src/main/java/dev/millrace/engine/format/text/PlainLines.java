@@ -35,18 +35,20 @@ final class PlainLines {
       }
     }
     return !options.needsFirstLines()
-        || startsAsTsvOrJson(
-            sample, Bytes.findByte(sample, 0, sample.length, (byte) '\n') + 1, sample.length);
+        || isTsvOrJson(
+            sample, Bytes.findByte(sample, 0, sample.length, (byte) '\n'), sample.length);
   }
 
-  /** Returns whether the whole lines in a sample of {@code sample[start, end)} are TSV or JSON. */
-  static boolean startsAsTsvOrJson(byte[] sample, int start, int end) {
-    int limit =
-        Bytes.findAfterLastByte(sample, start, Math.min(end, start + SAMPLE_BYTES), (byte) '\n');
-    boolean hasLine = start < limit;
-    while (start < limit) {
-      int lineFeed = Bytes.findByte(sample, start, limit, (byte) '\n');
-      if (sample[start] != '{' && !Bytes.containsByte(sample, start, lineFeed, (byte) '\t')) {
+  /**
+   * Returns whether {@code bytes[start, end)} has whole lines of TSV or JSON, and no other text.
+   */
+  static boolean isTsvOrJson(byte[] bytes, int start, int end) {
+    boolean hasLine = false;
+    int lineFeed;
+    while ((lineFeed = Bytes.findByte(bytes, start, end, (byte) '\n')) < end) {
+      if (bytes[start] == '{' || Bytes.containsByte(bytes, start, lineFeed, (byte) '\t')) {
+        hasLine = true;
+      } else if (start < lineFeed) {
         return false;
       }
       start = lineFeed + 1;

@@ -27,6 +27,9 @@ public final class RecordFilter {
           + " if the line is a record, pass --repeated-header keep";
   private static final String HEADER_OR_RECORD =
       "equals the header, but is also a valid record; pass --repeated-header skip or keep";
+  private static final String FRAGMENT =
+      "starts or ends inside a quoted field, unlike the first rows; pass --quoting double or"
+          + " backslash to join such lines, or --quoting none to read each as a record";
 
   /** The column whose number shows at once that a line is no header, or -1. */
   final int numericColumnIndex;
@@ -163,6 +166,23 @@ public final class RecordFilter {
       throw createFailure(chunk, start, OTHER_HEADER);
     }
     return hasNames && !mayBeRecord ? SkipReason.REPEATED_HEADER : null;
+  }
+
+  /**
+   * Fails at the first or last line of a TSV record that has several; one of them lacks fields.
+   * Skipping it as a bad record would leave the others.
+   */
+  void checkNotFragment(InputChunk chunk, int start, int end) {
+    byte[] bytes = chunk.bytes();
+    if (layout.checksQuotes()
+        && Bytes.countByte(bytes, start, end, (byte) '"') % 2 == 1
+        && Bytes.countByte(bytes, start, end, (byte) delimiter) + 1 < layout.getColumnCount()) {
+      int firstEnd = Bytes.findByte(bytes, start + 1, end, (byte) delimiter);
+      int lastStart = Bytes.findAfterLastByte(bytes, start, end, (byte) delimiter);
+      if (bytes[firstEnd - 1] == '"' || bytes[lastStart] == '"') {
+        throw createFailure(chunk, start, FRAGMENT);
+      }
+    }
   }
 
   /** Returns whether a field begins with a digit, after a quote or a sign. */

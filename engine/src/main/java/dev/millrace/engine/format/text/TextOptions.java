@@ -28,6 +28,11 @@ public record TextOptions(
     return option.findValue(settings);
   }
 
+  /** Returns the delimiter of the CSV methods, unless a header shows it. */
+  char getCsvDelimiter() {
+    return findValue(InputOption.DELIMITER).orElse(",").charAt(0);
+  }
+
   Optional<Quoting> findQuoting() {
     return declaresLines()
         ? Optional.of(Quoting.NONE)
@@ -54,6 +59,7 @@ public record TextOptions(
 
   /** Returns the layout of a file that has no header and is not CSV. */
   TextLayout getLineLayout() {
-    return TextLayout.forLines(needsFirstLines() ? Quoting.UNKNOWN : Quoting.NONE);
+    return TextLayout.forLines(
+        getCsvDelimiter(), needsFirstLines() ? Quoting.UNKNOWN : Quoting.NONE);
   }
 }

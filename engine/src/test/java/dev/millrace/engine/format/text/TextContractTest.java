@@ -60,6 +60,31 @@ class TextContractTest {
         .endsWith("[a\\b, [27\" screen]]");
   }
 
+  @ParameterizedTest
+  @ValueSource(chars = {',', '\t'})
+  void backslashEscapeIsEvidenceWithoutALaterQuote(char delimiter) {
+    String content = "query,country\n\"27\\\"\",US\n" + "x,US\n".repeat(FILLER_ROW_COUNT);
+    assertThat(readRows(PrintSearches.class, "a", content.replace(',', delimiter)))
+        .hasSize(FILLER_ROW_COUNT + 1)
+        .startsWith("[27\", [US]]");
+  }
+
+  @Test
+  void fieldThatEndsAfterTheFirstRowsIsNoEvidenceOfBackslashEscapes() {
+    String content = "country,query\nUS,\"a\\\"\"" + "\nline".repeat(FILLER_ROW_COUNT) + "\"\n";
+    assertThat(readRows(PrintSearches.class, "a.csv", content))
+        .containsExactly("[a\\\"" + "/line".repeat(FILLER_ROW_COUNT) + ", [US]]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"b\" or c", "\"b"})
+  void laterBareQuoteInQuotedTsvNamesTheOption(String query) {
+    String content =
+        "query\tcountry\n\"a\"\tUS\n" + "x\tUS\n".repeat(FILLER_ROW_COUNT) + query + "\tUS\n";
+    assertThatThrownBy(createTester(PrintSearches.class, "a.tsv", content)::runJob)
+        .hasMessageContainingAll("Bad record", "--quoting none");
+  }
+
   @Test
   void onlyAnAmbiguousBackslashPairThatTheJobReadsIsABadRecord() {
     String content =
@@ -170,6 +195,34 @@ class TextContractTest {
         .containsExactly("[123, 1.0]", "[123, 1]");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "2.385000012345679e+16",
+        "-1.2345678901234568E16",
+        "9007199254740992.0",
+        "1.23457E+11"
+      })
+  void roundedIdIsNoLong(String id) {
+    for (String content : List.of("id,version\n%s,a", "{\"id\":%s,\"version\":\"a\"}")) {
+      assertThatThrownBy(createTester(PrintCampaigns.class, "a", content.formatted(id))::runJob)
+          .hasMessageContainingAll("Bad record", "rounded");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "9007199254740991.0",
+        "23850000123456789.000000",
+        "1.23457E11",
+        "1.23456789012E+11"
+      })
+  void exactIdIsALongInAnyNotation(String id) {
+    assertThat(readRows(PrintCampaigns.class, "a.csv", "id,version\n" + id + ",a"))
+        .containsExactly("[" + new BigDecimal(id).toBigIntegerExact() + ", a]");
+  }
+
   enum Country {
     US
   }
@@ -244,6 +297,24 @@ class TextContractTest {
         .hasMessageContaining("thousands");
     assertThat(readRows(PrintPayments.class, "a.txt", "day\tprice\n2027-01-07\t1.250"))
         .containsExactly("[2027-01-07, 1.25]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "day\tsite\tprice\n07.01.2027 09:05\ta\t1.250\n",
+        "site,price,share\na,1.250,\"0,5\"\n",
+        "site\tprice\r\n07.01.2027\t1.250\r\n"
+      })
+  void otherColumnsMakeAPointAmbiguous(String content) {
+    assertThatThrownBy(createTester(PrintSales.class, "a.txt", content)::runJob)
+        .hasMessageContainingAll("thousands", "--decimal-separator");
+  }
+
+  @Test
+  void textColumnOfOwnOutputLeavesAPointUnambiguous() {
+    assertThat(readRows(PrintSales.class, "a", "site\tprice\n07.01.2027\t1.250\n0,5\t2\n"))
+        .containsExactly("[07.01.2027, 1.250]", "[0,5, 2]");
   }
 
   record Note(Optional<String> text) {}
