@@ -36,7 +36,6 @@ public final class CsvParser {
 
   private final byte delimiter;
   private final byte escape;
-  private final boolean isPadded;
   private final int expectedFieldCount;
 
   /** The {@link ByteRange} of each field's content. */
@@ -49,22 +48,19 @@ public final class CsvParser {
 
   /** Creates a parser of RFC 4180. */
   public CsvParser(char delimiter) {
-    this(delimiter, false, false, 0);
+    this(delimiter, false, 0);
   }
 
   /**
    * @param usesBackslash whether a backslash in quotes escapes a quote or a backslash
-   * @param isPadded whether spaces around an unquoted field are not part of it
    * @param expectedFieldCount the header's number of fields, or 0
    */
-  public CsvParser(
-      char delimiter, boolean usesBackslash, boolean isPadded, int expectedFieldCount) {
+  public CsvParser(char delimiter, boolean usesBackslash, int expectedFieldCount) {
     if (delimiter == '"' || delimiter == '\r' || delimiter == '\n') {
       throw new IllegalArgumentException("a CSV delimiter cannot be a quote or a line terminator");
     }
     this.delimiter = DelimitedFields.checkDelimiter(delimiter);
     this.escape = usesBackslash ? BACKSLASH : QUOTE;
-    this.isPadded = isPadded;
     this.expectedFieldCount = expectedFieldCount;
   }
 
@@ -166,7 +162,7 @@ public final class CsvParser {
       if (!isQuoted) {
         int afterSpaces = skipSpaces(bytes, position, limit);
         isQuoted = afterSpaces < limit && bytes[afterSpaces] == QUOTE;
-        position = isQuoted ? afterSpaces + 1 : isPadded ? afterSpaces : position;
+        position = isQuoted ? afterSpaces + 1 : position;
       }
       if (!isQuoted) {
         scanUnquotedField(bytes, limit);
@@ -190,11 +186,7 @@ public final class CsvParser {
       hasStrayQuote = true;
       position = Bytes.findAnyByte(bytes, position + 1, limit, delimiter, (byte) '\n', QUOTE);
     }
-    int end = position;
-    while (isPadded && end > start && bytes[end - 1] == ' ') {
-      end--;
-    }
-    addField(ByteRange.of(start, end));
+    addField(ByteRange.of(start, position));
   }
 
   /** Returns false if the field has no closing quote. */

@@ -2,6 +2,7 @@ package dev.millrace.engine.format;
 
 import dev.millrace.engine.program.InputOption;
 import dev.millrace.engine.program.JobSettings;
+import dev.millrace.engine.program.Syntax;
 import dev.millrace.storage.Compression;
 import dev.millrace.storage.FileRange;
 import dev.millrace.storage.InputFile;
@@ -12,22 +13,26 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The format of an input file. Splits are byte ranges in every format. */
 public enum InputFormat {
   /** Lines whose separator, if they have one, is not declared. */
-  TEXT(),
-  TSV(".tsv", ".tab"),
-  CSV(".csv"),
-  JSON(".json", ".jsonl", ".ndjson"),
-  PARQUET(".parquet", ".parq", ".pq");
+  TEXT(null),
+  TSV(Syntax.DELIMITED, ".tsv", ".tab"),
+  CSV(Syntax.CSV, ".csv"),
+  JSON(Syntax.JSON, ".json", ".jsonl", ".ndjson"),
+  PARQUET(null, ".parquet", ".parq", ".pq");
 
   private static final byte[] PARQUET_MAGIC = {'P', 'A', 'R', '1'};
 
   @SuppressWarnings("ImmutableEnumChecker") // The result of List.of.
   private final List<String> suffixes;
 
-  InputFormat(String... suffixes) {
+  final @Nullable Syntax syntax;
+
+  InputFormat(@Nullable Syntax syntax, String... suffixes) {
+    this.syntax = syntax;
     this.suffixes = List.of(suffixes);
   }
 

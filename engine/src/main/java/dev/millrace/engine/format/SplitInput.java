@@ -12,13 +12,16 @@ import dev.millrace.engine.program.InputSource;
 import dev.millrace.engine.program.InputTally;
 import dev.millrace.engine.program.JobSettings;
 import dev.millrace.engine.program.ResultBlock;
+import dev.millrace.engine.program.Syntax;
 import dev.millrace.engine.program.TaskFailure;
+import dev.millrace.engine.streaming.StreamingSettings;
 import dev.millrace.engine.table.Projection;
 import dev.millrace.engine.table.RowBatch;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputSplit;
 import dev.millrace.storage.Storage;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -46,14 +49,7 @@ public final class SplitInput implements InputSource, AutoCloseable {
     this.split = split;
     this.settings = settings;
     this.lastCheckExecutor = lastCheckExecutor;
-    lines =
-        new RangeSequence<>(
-            storage,
-            split,
-            lastCheckExecutor,
-            range ->
-                new RangeReader(
-                    storage, range, TextFormats.getLineOptions(range.file(), settings), tally));
+    lines = new RangeSequence<>(storage, split, lastCheckExecutor, this::openLines);
   }
 
   @Override
@@ -131,13 +127,22 @@ public final class SplitInput implements InputSource, AutoCloseable {
     }
   }
 
+  private RangeReader openLines(InputSplit.Range range) throws IOException {
+    InputFormat format = InputFormat.findNamedFormat(range.file(), settings).orElse(null);
+    boolean hasLines = format == InputFormat.TEXT || format == InputFormat.JSON;
+    Syntax syntax = hasLines ? Syntax.LINES : format == null ? null : format.syntax;
+    boolean isVerbatim = hasLines || StreamingSettings.isStreamingJob(settings);
+    var options = new TextOptions(syntax, List.of(), isVerbatim, settings);
+    return new RangeReader(storage, range, options, tally);
+  }
+
   RangeSource<RowBatch> openRange(InputSplit.Range range, Projection projection)
       throws IOException {
     InputFormat format = InputFormat.resolveFormat(storage, range.file(), settings);
     if (format == InputFormat.PARQUET) {
       return ParquetReader.open(storage, range, projection);
     }
-    TextOptions options = TextFormats.getRowOptions(format, settings, projection);
+    var options = new TextOptions(format.syntax, projection.fields(), false, settings);
     return new TextRows(
         new RangeReader(storage, range, options, tally), range.file().path(), projection);
   }

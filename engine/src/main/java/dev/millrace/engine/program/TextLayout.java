@@ -65,8 +65,7 @@ public record TextLayout(
    * @param titleLines the lines above it
    * @param repeatedTitles those that cannot be records, which concatenation repeats
    * @param isPadded whether spaces around a CSV field are not part of it
-   * @param repetition the value of {@code --repeated-header}
-   * @param isValidRecord whether the names are also a valid record for the job
+   * @param repetition null if the names are also a valid record, and no option decides
    * @param keepsBlankRows whether a row of the header's width without a value is a record
    * @param keepsEmptyLines whether an empty line is a null in the file's only column
    * @param isDirective whether it is {@code #Fields:}, so that no record starts with {@code #}
@@ -82,7 +81,6 @@ public record TextLayout(
       boolean isPadded,
       DecimalSeparator decimalSeparator,
       @Nullable RepeatedHeader repetition,
-      boolean isValidRecord,
       boolean keepsBlankRows,
       boolean keepsEmptyLines,
       boolean isDirective,
@@ -128,7 +126,7 @@ public record TextLayout(
   /** Returns a new parser of CSV with {@code fieldDelimiter}, which a job may choose itself. */
   public CsvParser createCsvParser(char fieldDelimiter) {
     return fieldDelimiter == delimiter
-        ? new CsvParser(delimiter, quoting == Quoting.BACKSLASH, isPadded(), getColumnCount())
+        ? new CsvParser(delimiter, quoting == Quoting.BACKSLASH, getColumnCount())
         : new CsvParser(fieldDelimiter);
   }
 }

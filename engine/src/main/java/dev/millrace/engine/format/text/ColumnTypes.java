@@ -150,9 +150,6 @@ final class ColumnTypes {
   }
 
   private static boolean isTimestamp(String value) {
-    if (value.chars().noneMatch(Character::isDigit)) {
-      return false;
-    }
     try {
       var _ = Text.of(value).parseInstant();
       return true;

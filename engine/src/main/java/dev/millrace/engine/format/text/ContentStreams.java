@@ -25,16 +25,15 @@ import org.apache.commons.io.input.ReaderInputStream;
 
 /** Converts a file's stored bytes to UTF-8 lines that end with LF. */
 final class ContentStreams {
-  /** The length of the prefix that {@link #detectCompression} needs. */
-  static final int MAGIC_BYTES = 10;
+  private static final int MAGIC_BYTES = 10;
 
   private static final Map<Compression, Pattern> MAGIC_NUMBERS =
       Map.of(
-          Compression.GZIP, compileMagic("\\x1f\\x8b"),
-          Compression.ZSTANDARD, compileMagic("\\x28\\xb5\\x2f\\xfd"),
-          Compression.BZIP2, compileMagic("BZh[1-9](1AY&SY|\\x17rE8P)"),
-          Compression.SNAPPY, compileMagic("\\xff\\x06\\x00\\x00sNaPpY"),
-          Compression.LZ4, compileMagic("\\x04\\x22\\x4d\\x18"));
+          Compression.GZIP, Pattern.compile("\\x1f\\x8b"),
+          Compression.ZSTANDARD, Pattern.compile("\\x28\\xb5\\x2f\\xfd"),
+          Compression.BZIP2, Pattern.compile("BZh[1-9](1AY&SY|\\x17rE8P)"),
+          Compression.SNAPPY, Pattern.compile("\\xff\\x06\\x00\\x00sNaPpY"),
+          Compression.LZ4, Pattern.compile("\\x04\\x22\\x4d\\x18"));
 
   private interface BulkReader {
     int readBytes(byte[] bytes, int start, int length) throws IOException;
@@ -43,8 +42,8 @@ final class ContentStreams {
   private ContentStreams() {}
 
   /** Reads all members or frames. Truncation, a wrong checksum and trailing bytes are errors. */
-  static InputStream decompressStream(StoragePath path, Compression compression, InputStream stored)
-      throws IOException {
+  static BufferedInputStream decompressStream(
+      StoragePath path, Compression compression, BufferedInputStream stored) throws IOException {
     String format = compression.name().toLowerCase(Locale.ROOT);
     Function<Exception, String> describer =
         error ->
@@ -57,9 +56,9 @@ final class ContentStreams {
             case NONE -> stored;
             case GZIP -> new GzipStream(stored);
             case ZSTANDARD -> new ZstdInputStreamNoFinalizer(stored);
-            case BZIP2 -> new BZip2CompressorInputStream(new BufferedInputStream(stored), true);
+            case BZIP2 -> new BZip2CompressorInputStream(stored, true);
             case DEFLATE -> new ZlibStream(stored);
-            case SNAPPY, LZ4 -> openFramesOrBlocks(compression, new BufferedInputStream(stored));
+            case SNAPPY, LZ4 -> openFramesOrBlocks(compression, stored);
           };
       return translateErrors(path, decoder, describer);
     } catch (IOException | RuntimeException e) {
@@ -68,7 +67,7 @@ final class ContentStreams {
   }
 
   /** A byte sequence that {@code charset} lacks is an error. */
-  static InputStream transcodeStream(StoragePath path, Charset charset, InputStream source)
+  static BufferedInputStream transcodeStream(StoragePath path, Charset charset, InputStream source)
       throws IOException {
     var reader = new InputStreamReader(source, charset.newDecoder());
     return translateErrors(
@@ -81,7 +80,7 @@ final class ContentStreams {
   }
 
   /** Replaces each CR by an LF, which changes no offset. */
-  static InputStream replaceCarriageReturns(InputStream source) {
+  static BufferedInputStream replaceCarriageReturns(InputStream source) {
     return wrapStream(
         source,
         (bytes, start, length) -> {
@@ -93,9 +92,9 @@ final class ContentStreams {
         });
   }
 
-  /** Returns the compression whose magic number starts {@code prefix}. */
-  static Compression detectCompression(byte[] prefix) {
-    String text = new String(prefix, StandardCharsets.ISO_8859_1);
+  /** Returns the compression whose magic number starts {@code stream}. */
+  static Compression detectCompression(BufferedInputStream stream) throws IOException {
+    String text = new String(peekBytes(stream, MAGIC_BYTES), StandardCharsets.ISO_8859_1);
     return MAGIC_NUMBERS.entrySet().stream()
         .filter(entry -> entry.getValue().matcher(text).lookingAt())
         .map(Map.Entry::getKey)
@@ -103,17 +102,17 @@ final class ContentStreams {
         .orElse(Compression.NONE);
   }
 
-  /** Returns the first bytes of {@code stream} without consuming them. */
-  static byte[] peekPrefix(InputStream stream) throws IOException {
-    stream.mark(MAGIC_BYTES);
-    byte[] prefix = stream.readNBytes(MAGIC_BYTES);
+  /** Returns up to {@code length} bytes of {@code stream} without consuming them. */
+  static byte[] peekBytes(BufferedInputStream stream, int length) throws IOException {
+    stream.mark(length);
+    byte[] prefix = stream.readNBytes(length);
     stream.reset();
     return prefix;
   }
 
   private static InputStream openFramesOrBlocks(Compression compression, BufferedInputStream stored)
       throws IOException {
-    if (detectCompression(peekPrefix(stored)) != compression) {
+    if (detectCompression(stored) != compression) {
       return new HadoopBlockStream(stored, compression);
     }
     return compression == Compression.LZ4
@@ -121,11 +120,7 @@ final class ContentStreams {
         : new FramedSnappyCompressorInputStream(stored);
   }
 
-  private static Pattern compileMagic(String regex) {
-    return Pattern.compile(regex, Pattern.DOTALL);
-  }
-
-  private static InputStream translateErrors(
+  private static BufferedInputStream translateErrors(
       StoragePath path, InputStream decoder, Function<Exception, String> describer) {
     return wrapStream(
         decoder,
@@ -146,17 +141,18 @@ final class ContentStreams {
         : new InvalidInputException(path.toString(), describer.apply(error));
   }
 
-  private static InputStream wrapStream(InputStream source, BulkReader reader) {
-    return new BulkInputStream() {
-      @Override
-      public int read(byte[] bytes, int start, int length) throws IOException {
-        return reader.readBytes(bytes, start, length);
-      }
+  private static BufferedInputStream wrapStream(InputStream source, BulkReader reader) {
+    return new BufferedInputStream(
+        new BulkInputStream() {
+          @Override
+          public int read(byte[] bytes, int start, int length) throws IOException {
+            return reader.readBytes(bytes, start, length);
+          }
 
-      @Override
-      public void close() throws IOException {
-        source.close();
-      }
-    };
+          @Override
+          public void close() throws IOException {
+            source.close();
+          }
+        });
   }
 }

@@ -1,5 +1,6 @@
 package dev.millrace.engine.format.text;
 
+import static dev.millrace.engine.format.text.ContentStreams.peekBytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.millrace.api.internal.Bytes;
@@ -8,9 +9,9 @@ import dev.millrace.engine.program.TextLayout;
 import dev.millrace.engine.program.TextLayout.Quoting;
 import dev.millrace.storage.Compression;
 import dev.millrace.storage.InputFile;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.PushbackInputStream;
 import java.util.Arrays;
 import java.util.Set;
 
@@ -27,7 +28,7 @@ final class FileHead {
   final TextLayout layout;
 
   /** The file's UTF-8 content from offset 0. Closing it closes the stored bytes. */
-  InputStream content;
+  BufferedInputStream content;
 
   private final String path;
   private boolean hasCarriageReturnLines;
@@ -37,11 +38,11 @@ final class FileHead {
    */
   FileHead(InputFile file, InputStream stored, TextOptions options) throws IOException {
     path = file.path().toString();
-    content = stored;
+    content = new BufferedInputStream(stored);
     compression =
         file.getCompression() != Compression.NONE
             ? file.getCompression()
-            : ContentStreams.detectCompression(peekBytes(ContentStreams.MAGIC_BYTES));
+            : ContentStreams.detectCompression(content);
     if (compression != Compression.NONE) {
       content = ContentStreams.decompressStream(file.path(), compression, content);
     }
@@ -52,7 +53,7 @@ final class FileHead {
         content =
             ContentStreams.transcodeStream(file.path(), options.settings().getEncoding(), content);
       }
-      TextFormatCheck.checkPrefix(path, peekBytes(TextFormatCheck.SAMPLE_BYTES));
+      TextFormatCheck.checkPrefix(path, peekBytes(content, TextFormatCheck.SAMPLE_BYTES));
       layout = options.needsFirstLines() ? detectLayout(options) : options.getLineLayout();
     } catch (IOException e) {
       content.close();
@@ -67,14 +68,14 @@ final class FileHead {
 
   private TextLayout detectLayout(TextOptions options) throws IOException {
     for (int length = SAMPLE_BYTES; length <= MAX_SAMPLE_BYTES; length *= 4) {
-      byte[] prefix = peekBytes(length);
+      byte[] prefix = peekBytes(content, length);
       int lineFeed = Bytes.findByte(prefix, 0, prefix.length, (byte) '\n');
       if (options.hasHeader()
           && !hasCarriageReturnLines
           && endsWithCarriageReturn(prefix, lineFeed)) {
         hasCarriageReturnLines = true;
-        content = convertTerminators(content);
-        prefix = peekBytes(length);
+        content = ContentStreams.replaceCarriageReturns(content);
+        prefix = peekBytes(content, length);
       } else if (lineFeed < prefix.length) {
         TextFormatCheck.checkLineTerminator(path, prefix, lineFeed, false);
       }
@@ -110,18 +111,5 @@ final class FileHead {
       next++;
     }
     return next < lineFeed && Bytes.countByte(bytes, 0, index, (byte) '"') % 2 == 0;
-  }
-
-  /** Returns up to {@code length} bytes of the content without consuming them. */
-  private byte[] peekBytes(int length) throws IOException {
-    byte[] prefix = content.readNBytes(length);
-    content = prependBytes(prefix, content);
-    return prefix;
-  }
-
-  static InputStream prependBytes(byte[] prefix, InputStream stream) throws IOException {
-    var restored = new PushbackInputStream(stream, Math.max(1, prefix.length));
-    restored.unread(prefix);
-    return restored;
   }
 }

@@ -8,6 +8,7 @@ import dev.millrace.engine.program.TextLayout.Quoting;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The whole lines at the start of a file, in {@code bytes[0, limit)}.
@@ -20,13 +21,14 @@ record FirstRows(byte[] bytes, int limit, boolean isComplete) {
 
   /** Returns the offsets of the first lines from {@code start} on that are not empty. */
   List<Integer> listLineStarts(int start, int maxCount) {
-    List<Integer> starts = new ArrayList<>();
-    for (; start < limit && starts.size() < maxCount; start = findNextLine(start)) {
-      if (copyLine(start).length > 0) {
-        starts.add(start);
-      }
-    }
-    return starts;
+    return streamLineStarts(start)
+        .filter(offset -> copyLine(offset).length > 0)
+        .limit(maxCount)
+        .toList();
+  }
+
+  Stream<Integer> streamLineStarts(int start) {
+    return Stream.iterate(start, offset -> offset < limit, this::findNextLine);
   }
 
   int findNextLine(int start) {
@@ -49,9 +51,7 @@ record FirstRows(byte[] bytes, int limit, boolean isComplete) {
    */
   List<SampleRow> parseRows(int start, char delimiter, Quoting quoting, int width, int maxCount) {
     CsvParser parser =
-        quoting.opensField()
-            ? new CsvParser(delimiter, quoting == Quoting.BACKSLASH, false, width)
-            : null;
+        quoting.opensField() ? new CsvParser(delimiter, quoting == Quoting.BACKSLASH, width) : null;
     List<SampleRow> rows = new ArrayList<>();
     while (start < limit && rows.size() < maxCount) {
       start = RecordFilter.skipNonText(bytes, start);

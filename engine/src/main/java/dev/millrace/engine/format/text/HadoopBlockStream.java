@@ -19,7 +19,7 @@ final class HadoopBlockStream extends BulkInputStream {
   /** LZ4 and Snappy expand a byte to at most this many. */
   private static final int MAX_EXPANSION_RATIO = 255;
 
-  private final DataInputStream source;
+  private final BufferedInputStream source;
   private final Compression compression;
   private byte[] content = {};
   private int position;
@@ -27,7 +27,7 @@ final class HadoopBlockStream extends BulkInputStream {
   private int remainingBlockBytes;
 
   HadoopBlockStream(BufferedInputStream source, Compression compression) {
-    this.source = new DataInputStream(source);
+    this.source = source;
     this.compression = compression;
   }
 
@@ -36,7 +36,7 @@ final class HadoopBlockStream extends BulkInputStream {
     while (position == limit) {
       if (remainingBlockBytes > 0) {
         readChunk();
-      } else if (ContentStreams.peekPrefix(source).length == 0) {
+      } else if (ContentStreams.peekBytes(source, 1).length == 0) {
         return -1;
       } else {
         remainingBlockBytes = readLength(Integer.MAX_VALUE);
@@ -56,12 +56,9 @@ final class HadoopBlockStream extends BulkInputStream {
   private void readChunk() throws IOException {
     int chunkBytes = readLength(MAX_CHUNK_BYTES);
     var chunk = new byte[chunkBytes];
-    source.readFully(chunk);
-    int maxLength =
-        Math.clamp(
-            (long) MAX_EXPANSION_RATIO * chunkBytes,
-            0,
-            Math.min(remainingBlockBytes, MAX_CHUNK_BYTES));
+    new DataInputStream(source).readFully(chunk);
+    int maxLength = Math.clamp((long) MAX_EXPANSION_RATIO * chunkBytes, 0, MAX_CHUNK_BYTES);
+    maxLength = Math.min(maxLength, remainingBlockBytes);
     if (content.length < maxLength) {
       content = new byte[maxLength];
     }
@@ -83,7 +80,7 @@ final class HadoopBlockStream extends BulkInputStream {
   }
 
   private int readLength(int maxLength) throws IOException {
-    int length = source.readInt();
+    int length = new DataInputStream(source).readInt();
     if (length < 0 || length > maxLength) {
       throw new IOException("a block or chunk has the invalid length " + length);
     }

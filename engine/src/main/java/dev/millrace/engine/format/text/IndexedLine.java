@@ -15,8 +15,6 @@ import org.jspecify.annotations.Nullable;
  * A line that reads its fields from its block's index, or scans for them if that does not apply.
  */
 final class IndexedLine implements Line {
-  private record CsvRecord(char delimiter, CsvParser fields) {}
-
   private final LineBlock block;
 
   /** The index, in the block's positions, of the separator before the line. */
@@ -25,7 +23,7 @@ final class IndexedLine implements Line {
   private final int indexedFieldCount;
   private final int end;
 
-  /** The latest JsonObject or CsvRecord. One field serves both, to keep a line at 32 bytes. */
+  /** The latest JsonObject or CsvParser. One field serves both, to keep a line at 32 bytes. */
   private @Nullable Object parsedForm;
 
   IndexedLine(LineBlock block, int firstSeparator, int indexedFieldCount, int end) {
@@ -111,7 +109,7 @@ final class IndexedLine implements Line {
       range = block.getCsvContent(getFieldStart(index), getFieldEnd(index));
     } else {
       parser = parseCsvFields(delimiter);
-      range = block.checkCsvContent(parser.getField(index));
+      range = block.getCsvContent(parser, index);
     }
     return TextAccess.wrapCsvField(block.bytes, range, parser);
   }
@@ -160,11 +158,11 @@ final class IndexedLine implements Line {
   }
 
   private CsvParser parseCsvFields(char delimiter) {
-    if (parsedForm instanceof CsvRecord cached && cached.delimiter() == delimiter) {
-      return cached.fields();
+    if (parsedForm instanceof CsvParser cached && cached.getDelimiter() == delimiter) {
+      return cached;
     }
     CsvParser fields = block.scanCsvFields(getStart(), end, delimiter);
-    parsedForm = new CsvRecord(delimiter, fields);
+    parsedForm = fields;
     return fields;
   }
 

@@ -40,13 +40,8 @@ final class JsonColumn extends TextColumn {
   private boolean wasAbsent;
 
   JsonColumn(Field field, @Nullable BatchColumn fallback) {
-    this(
-        field,
-        fallback,
-        field.children().stream().map(child -> new JsonColumn(child, null)).toList());
-  }
-
-  private JsonColumn(Field field, @Nullable BatchColumn fallback, List<JsonColumn> children) {
+    List<JsonColumn> children =
+        field.children().stream().map(child -> new JsonColumn(child, null)).toList();
     super(field.name(), children);
     this.children = children;
     this.members = new JsonMembers(children, Set.of());
@@ -196,7 +191,7 @@ final class JsonColumn extends TextColumn {
         yield elements;
       }
       case 't', 'f' -> source[start] == 't';
-      default -> convertNumber(text);
+      default -> convertNumber(text, isDecimalNumber(source, valueRange));
     };
   }
 
@@ -210,12 +205,8 @@ final class JsonColumn extends TextColumn {
     return values;
   }
 
-  private static Object convertNumber(Text text) {
-    if (text.contains(".")
-        || text.contains("e")
-        || text.contains("E")
-        || text.endsWith("NaN")
-        || text.endsWith("Infinity")) {
+  private static Object convertNumber(Text text, boolean isDecimal) {
+    if (isDecimal || text.endsWith("NaN") || text.endsWith("Infinity")) {
       return text.parseDouble();
     }
     if (text.getByteCount() < String.valueOf(Long.MAX_VALUE).length()) {

@@ -10,7 +10,6 @@ import dev.millrace.engine.program.TextLayout.DecimalSeparator;
 import dev.millrace.engine.program.TextLayout.Quoting;
 import dev.millrace.engine.program.TextLayout.RepeatedHeader;
 import dev.millrace.engine.table.ColumnNames;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -78,16 +77,13 @@ final class LayoutDetector {
     if (!options.isVerbatim() && hint.matches()) {
       isCsv = true;
       delimiters = options.findValue(InputOption.DELIMITER).orElse(hint.group(1));
-      lineStarts.removeFirst();
+      lineStarts = lineStarts.subList(1, lineStarts.size());
     }
     Optional<String> headerLine = options.findValue(InputOption.HEADER_LINE);
-    int start = 0;
+    int start;
     if (headerLine.isPresent()) {
-      for (int count = Integer.parseInt(headerLine.get());
-          count > 1 && start < sample.limit();
-          count--) {
-        start = sample.findNextLine(start);
-      }
+      int titleCount = Integer.parseInt(headerLine.get()) - 1;
+      start = sample.streamLineStarts(0).skip(titleCount).findFirst().orElse(sample.limit());
     } else if (lineStarts.isEmpty()) {
       return null;
     } else {
@@ -207,17 +203,13 @@ final class LayoutDetector {
     Quoting quoting = detectQuoting(start, delimiter, width);
     boolean isQuoted = quoting.opensField();
 
-    List<byte[]> titleLines = new ArrayList<>();
-    for (int offset = 0; offset < start; offset = sample.findNextLine(offset)) {
-      titleLines.add(sample.copyLine(offset));
-    }
+    var title = new FirstRows(sample.bytes(), start, true);
+    List<byte[]> titleLines = title.streamLineStarts(0).map(title::copyLine).toList();
     List<SampleRow> rows =
         sample.parseRows(header.nextStart, delimiter, quoting, width, SAMPLE_ROW_COUNT);
     rows.removeIf(row -> titleLines.stream().anyMatch(line -> Arrays.equals(line, row.line)));
     var types = new ColumnTypes(options.fields(), header, rows);
-    List<SampleRow> titleRows =
-        new FirstRows(sample.bytes(), start, true)
-            .parseRows(0, delimiter, quoting, width, Integer.MAX_VALUE);
+    List<SampleRow> titleRows = title.parseRows(0, delimiter, quoting, width, Integer.MAX_VALUE);
     if (!isDirective(start) && options.findValue(InputOption.HEADER_LINE).isEmpty()) {
       checkTitle(titleRows, start, header, types);
     }
@@ -247,8 +239,7 @@ final class LayoutDetector {
             options
                 .findValue(InputOption.REPEATED_HEADER)
                 .map(RepeatedHeader::valueOf)
-                .orElse(null),
-            types.isValidRecord(header.values),
+                .orElse(types.isValidRecord(header.values) ? null : RepeatedHeader.SKIP),
             types.isBlankRowValid(),
             types.isEmptyLineNull(),
             isDirective(start),
@@ -311,18 +302,15 @@ final class LayoutDetector {
 
   /** Prefers a delimiter that yields requested names, then one that the next row agrees with. */
   private @Nullable SampleRow parseRow(int start) {
-    Comparator<SampleRow> preference =
-        Comparator.comparingInt(this::countRequestedNames)
-            .thenComparing(row -> hasWidthOfNextRows(row, 1))
-            .thenComparing(row -> row.getWidth() > 1);
-    SampleRow best = null;
-    for (int index = 0; index < delimiters.length(); index++) {
-      char delimiter = delimiters.charAt(index);
-      for (SampleRow row : parseRows(start, delimiter, 1)) {
-        best = best == null || preference.compare(row, best) > 0 ? row : best;
-      }
-    }
-    return best;
+    return delimiters
+        .chars()
+        .mapToObj(delimiter -> parseRows(start, (char) delimiter, 1))
+        .flatMap(List::stream)
+        .max(
+            Comparator.comparingInt(this::countRequestedNames)
+                .thenComparing(row -> hasWidthOfNextRows(row, 1))
+                .thenComparing(row -> row.getWidth() > 1))
+        .orElse(null);
   }
 
   private int countRequestedNames(SampleRow row) {

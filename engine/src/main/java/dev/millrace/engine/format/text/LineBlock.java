@@ -59,7 +59,7 @@ public final class LineBlock {
     this.dialect = dialect;
     this.isValidUtf8 = isValidUtf8;
     this.needsUnquoting = needsUnquoting;
-    this.isPadded = file.layout.isPadded() && file.isReadAs(dialect);
+    this.isPadded = file.layout.isPadded();
     isCsv = file.layout.isCsv();
     hasPlainCells = dialect != Dialect.NONE && !needsUnquoting && !isPadded;
   }
@@ -157,7 +157,7 @@ public final class LineBlock {
   private long scanCell(int row, int index) {
     if (dialect == Dialect.NONE) {
       return isCsv
-          ? checkCsvContent(file.csvParser.getField(index))
+          ? getCsvContent(file.csvParser, index)
           : scanField(getLineStart(row), getLineEnd(row), file.layout.delimiter(), index);
     }
     int separator = getFirstSeparator(row) + index;
@@ -225,12 +225,21 @@ public final class LineBlock {
     return range;
   }
 
-  /** Returns {@code range}, a field's content, or throws if it is invalid or ambiguous. */
-  long checkCsvContent(long range) {
-    if (file.layout.quoting() == Quoting.DOUBLE_OR_BACKSLASH) {
-      QuotedFields.checkEscapes(bytes, range);
+  /**
+   * Returns the {@link ByteRange} of a parsed field's content, or throws if it is invalid or
+   * ambiguous.
+   */
+  long getCsvContent(CsvParser fields, int index) {
+    long range = checkUtf8(fields.getField(index));
+    int start = ByteRange.getStart(range);
+    int end = ByteRange.getEnd(range);
+    if (bytes[end] != '"') {
+      return isPadded ? removePadding(start, end) : range;
     }
-    return checkUtf8(range);
+    if (file.layout.quoting() == Quoting.DOUBLE_OR_BACKSLASH) {
+      QuotedFields.checkEscapes(bytes, start, end);
+    }
+    return range;
   }
 
   private long removePadding(int start, int end) {

@@ -41,7 +41,7 @@ final class LineChunker {
   private final @Nullable CsvParser csvParser;
   private final InputTally tally;
   private final List<CsvParser> undeclaredParsers =
-      List.of(new CsvParser(','), new CsvParser(';'), new CsvParser(',', true, false, 0));
+      List.of(new CsvParser(','), new CsvParser(';'), new CsvParser(',', true, 0));
 
   // buffer[position, limit) was read but not handed out, and buffer[0] is at bufferOffset.
   private byte[] buffer = new byte[0];
@@ -157,9 +157,6 @@ final class LineChunker {
     }
     if (position == limit) {
       return false;
-    }
-    if (lineFeed == limit) {
-      buffer[limit++] = LINE_FEED;
     }
     if (getOffset(position) == 0) {
       boolean onlyLine = lineFeed > limits.maxLineBytes() || (endOfStream && lineFeed == limit - 1);
@@ -282,9 +279,6 @@ final class LineChunker {
   /** Returns the index after the last buffered LF. */
   private int findWholeLinesEnd() {
     if (wholeLinesEnd < 0) {
-      if (endOfStream && limit > position && buffer[limit - 1] != LINE_FEED) {
-        buffer[limit++] = LINE_FEED;
-      }
       wholeLinesEnd = Bytes.findAfterLastByte(buffer, position, limit, LINE_FEED);
     }
     return wholeLinesEnd;
@@ -310,6 +304,9 @@ final class LineChunker {
     int readBytes = stream.readNBytes(buffer, keptBytes, requestedBytes);
     limit = keptBytes + readBytes;
     endOfStream = readBytes < requestedBytes;
+    if (endOfStream && limit > 0 && buffer[limit - 1] != LINE_FEED) {
+      buffer[limit++] = LINE_FEED;
+    }
   }
 
   private int getIndex(long offset) {

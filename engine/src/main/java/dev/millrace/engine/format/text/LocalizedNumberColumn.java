@@ -20,11 +20,6 @@ final class LocalizedNumberColumn extends TextColumn {
     this.separator = separator;
   }
 
-  /** Returns whether the point of {@code number} may separate thousands or a fraction. */
-  static boolean mayBeThousands(String number) {
-    return ONE_GROUP.matcher(number).matches();
-  }
-
   @Override
   public boolean isNull(int row) {
     return cell.isNull(row);
@@ -37,7 +32,7 @@ final class LocalizedNumberColumn extends TextColumn {
     String number = text.toString();
     boolean hasPoint = number.contains(".");
     if (separator == DecimalSeparator.UNKNOWN) {
-      if (hasPoint && mayBeThousands(number)) {
+      if (hasPoint && ONE_GROUP.matcher(number).matches()) {
         throw createValueError(
             "the point in %s may separate thousands; pass --decimal-separator point or comma"
                 .formatted(number));

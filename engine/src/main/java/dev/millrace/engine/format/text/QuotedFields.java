@@ -2,7 +2,6 @@ package dev.millrace.engine.format.text;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.millrace.api.internal.ByteRange;
 import dev.millrace.api.internal.Bytes;
 
 /** Refuses the quoted fields whose meaning a file's dialect leaves open. */
@@ -11,12 +10,9 @@ public final class QuotedFields {
 
   private QuotedFields() {}
 
-  /**
-   * Throws if the content of a CSV field, in {@code range}, is quoted and has ambiguous escapes.
-   */
-  static void checkEscapes(byte[] bytes, long range) {
-    int end = ByteRange.getEnd(range);
-    if (bytes[end] == '"' && isAmbiguous(bytes, ByteRange.getStart(range), end)) {
+  /** Throws if a quoted field's content has ambiguous escapes. */
+  static void checkEscapes(byte[] bytes, int start, int end) {
+    if (isAmbiguous(bytes, start, end)) {
       throw new IllegalArgumentException(
           "a quoted field has \\\\, which Spark writes for one backslash and other tools for two;"
               + " pass --quoting backslash to read one, or --quoting double to read two");

@@ -1,5 +1,7 @@
 package dev.millrace.engine.format.text;
 
+import static dev.millrace.engine.format.text.ContentStreams.peekBytes;
+
 import dev.millrace.engine.input.RangeSource;
 import dev.millrace.engine.program.InputChunk;
 import dev.millrace.engine.program.InputTally;
@@ -9,6 +11,7 @@ import dev.millrace.storage.FileRange;
 import dev.millrace.storage.InputSplit;
 import dev.millrace.storage.PinnedFile;
 import dev.millrace.storage.Storage;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -99,10 +102,9 @@ public final class RangeReader implements RangeSource<InputChunk> {
 
   private void openContent(TextOptions options) throws IOException {
     if (range.offset() > 0 && PlainLines.isApplicable(options)) {
-      byte[] sample = openStoredBytes(range.offset()).readNBytes(PlainLines.SAMPLE_BYTES);
-      if (PlainLines.matchesSample(sample, options)) {
-        content = FileHead.prependBytes(sample, content);
-        chunker = createChunker(content, range.offset(), getEndOffset());
+      var stream = new BufferedInputStream(openStoredBytes(range.offset()));
+      if (PlainLines.matchesSample(peekBytes(stream, PlainLines.SAMPLE_BYTES), options)) {
+        chunker = createChunker(stream, range.offset(), getEndOffset());
         return;
       }
     }

@@ -145,7 +145,7 @@ public final class RecordFilter {
       return SkipReason.DIRECTIVE;
     }
     boolean mayBeHeader = header.repetition() != RepeatedHeader.KEEP;
-    boolean mayBeRecord = header.isValidRecord() && header.repetition() != RepeatedHeader.SKIP;
+    boolean mayBeRecord = header.repetition() == null;
     if (mayBeHeader && requireNonNull(headerPattern).matchesAnyOrder(bytes, start, end)) {
       boolean isEqual = headerPattern.matchesInOrder(bytes, start, end);
       if (!isEqual || mayBeRecord) {
