@@ -94,7 +94,9 @@ class MultiLineCsvTest extends LocalRunFixture {
   @ParameterizedTest
   @ValueSource(strings = {"a\t\"first\nsecond\"\n", "\"first \"\"x\"\"\r\nsecond\"\tb\r\n"})
   void laterTsvRecordOfSeveralLinesFailsAJobThatReadsByIndex(String record) throws IOException {
-    writeInput("a.tsv", "site\tnote\n" + "x\ty\n".repeat(5000) + "27\" screen\n\"a\"\n" + record);
+    // The fields that one line has too many do not make up for those that the others lack.
+    String unevenLines = "27\" screen\n\"a\"\nb\t\t\t\n";
+    writeInput("a.tsv", "site\tnote\n" + "x\ty\n".repeat(5000) + unevenLines + record);
     Path javaJob =
         writeFile(
             "Sites.java",
@@ -110,11 +112,11 @@ class MultiLineCsvTest extends LocalRunFixture {
     for (Path job : List.of(javaJob, pythonJob)) {
       assertThat(captureError(1, job, "--header", "--reducers=0", "--max-bad-records=9"))
           .contains("--quoting double", "--quoting none")
-          .containsAnyOf("offset 20025", "offset 20034");
+          .containsAnyOf("offset 20030", "offset 20039");
       assertThat(computeParts(job, "--header", "--reducers=0", "--quoting=double").getFirst())
-          .hasLineCount(5003);
-      assertThat(computeParts(job, "--header", "--reducers=0", "--quoting=none").getFirst())
           .hasLineCount(5004);
+      assertThat(computeParts(job, "--header", "--reducers=0", "--quoting=none").getFirst())
+          .hasLineCount(5005);
     }
   }
 

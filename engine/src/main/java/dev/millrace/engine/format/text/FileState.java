@@ -86,11 +86,6 @@ final class FileState {
     }
   }
 
-  /** Returns whether the file's records were assembled from lines by {@code dialect}. */
-  boolean isReadAs(int dialect) {
-    return layout.isCsv() && dialect == Dialect.ofLayout(layout);
-  }
-
   /** Returns the index of a named field in a line of {@code fieldCount} fields. */
   int getColumnIndex(int dialect, String name, int fieldCount) {
     Integer index = indexesByName.get(name);

@@ -85,14 +85,14 @@ final class LayoutDetector {
       int titleCount = Integer.parseInt(headerLine.get()) - 1;
       start = sample.streamLineStarts(0).skip(titleCount).findFirst().orElse(sample.limit());
     } else if (lineStarts.isEmpty()) {
-      return null;
+      start = sample.limit();
     } else {
       start = options.isVerbatim() ? lineStarts.getFirst() : findHeader(lineStarts);
     }
     SampleRow header = isDirective(start) ? parseDirective(start) : parseRow(start);
     if (header == null && sample.isComplete()) {
       throw new InvalidInputException(
-          path, "it has no header at --header-line " + headerLine.orElse("1"));
+          path, "it has no header" + headerLine.map(" at --header-line "::concat).orElse(""));
     }
     return header == null ? null : createTableLayout(start, header);
   }

@@ -80,10 +80,10 @@ public final class LineScanner {
         && (usesBackslash || Bytes.contains(bytes, start, end, QuotedFields.BACKSLASH_PAIR))) {
       return scanRecords(chunk, file, end);
     }
+    boolean hasFileDelimiters = dialect == Dialect.ofLayout(file.layout);
     // Only regular quoting proves that no record of a CSV file spans lines.
-    boolean isCsvFile = file.layout.isCsv();
-    if (isCsvFile
-        && !file.isReadAs(dialect)
+    if (file.layout.isCsv()
+        && !hasFileDelimiters
         && matcher.matchDelimiters(Dialect.ofLayout(file.layout)) == Quoting.IRREGULAR) {
       return scanRecords(chunk, file, end);
     }
@@ -93,12 +93,8 @@ public final class LineScanner {
     }
     long[] delimiters = dialect == Dialect.NONE ? matcher.lineFeeds : matcher.delimiters;
     index.build(start, matcher.lineFeeds, delimiters, matcher.groupCount);
-    boolean hasFileDelimiters = dialect == Dialect.ofLayout(file.layout);
     boolean hasTsvQuote = file.checksQuotes && matcher.containsByte('"');
-    boolean hasAllFields =
-        hasFileDelimiters
-            && index.lineBoundaries[index.lineCount] == index.lineCount * file.columnCount;
-    if ((hasTsvQuote && !hasAllFields)
+    if ((hasTsvQuote && (!hasFileDelimiters || index.hasLineWithFewerFields(file.columnCount)))
         || !index.hasOnlyRecords(chunk, file.filter, hasFileDelimiters)) {
       return scanRecords(chunk, file, end);
     }

@@ -66,6 +66,15 @@ final class SeparatorIndex {
     return true;
   }
 
+  boolean hasLineWithFewerFields(int fieldCount) {
+    for (int lineIndex = 0; lineIndex < lineCount; lineIndex++) {
+      if (lineBoundaries[lineIndex + 1] - lineBoundaries[lineIndex] < fieldCount) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Replaces the index by that of the block at {@code start}, given its match masks. */
   void build(int start, long[] lineFeeds, long[] delimiters, int groupCount) {
     reserveGroups(groupCount);

@@ -380,6 +380,12 @@ class TextContractTest {
   }
 
   @Test
+  void separatorHintAloneIsNoHeader() {
+    assertThatThrownBy(createTester(PrintSearches.class, "a.csv", "sep=;\n")::runJob)
+        .hasMessageEndingWith("it has no header");
+  }
+
+  @Test
   void inputWithoutRecordsNeedsNoEvidence() {
     assertThat(readRows(PrintSearches.class, "a.csv", "query\n")).isEmpty();
   }
