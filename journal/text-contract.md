@@ -184,3 +184,25 @@ a repeated title. The third was a bug: a reordered header that equalled a title 
 
 Of 70 CSV files that 0.2.0 wrote from the round trip's rows, 31 were read equal and 12 were refused with an option's name. In the other 27, the differences that were inspected come from that writer:
 it wrote a null in a file's only column as `""`, and did not quote a row that starts with a byte order mark or Control-Z. Both look like other data, so no reader can restore them. Without those values, 61 of 80 files were read equal and the other 19 were refused.
+
+## Third pass: an independent review
+
+700 random tables went through seven kinds of job in up to 90 splits. pandas, DuckDB, pyarrow, Polars and Python's `csv` wrote them; the files of Excel and Spark were imitated. 692 were read equal, 6 were refused with an option's name,
+and in 2 a job without types skipped and counted a row of nulls. So random tables found nothing. The faults below came from reading the code, and from reading 32,950 installed text files as lines.
+
+| Input | Result before | Rule now |
+|---|---|---|
+| A word count's own output, with the keys `"hello` and `world"` | The quote sorts first, so the file was CSV with tabs, and the rows between the two keys became one record. With several splits it was refused | The head applies the test of the later ranges: a tab in every line means lines |
+| Source code with a list of names, one before each comma | CSV, so each docstring was one record | Rows of unequal widths need one with two values. Of the 32,950 files, 71 had joined lines; 3 of those still have |
+| A field of several lines after the first rows of pandas' TSV, in a job that reads by index | Each line was a record | A line with too few fields and an open quote fails the job. The chunker's search for whole records would be exact, but costs a second pass over all TSV |
+| `2.385000012345679e+16` or `1.23457E+11` as a `long` | A rounded ID, although Parquet refused the same double | A bad record. Refusing every fraction from 2^53 on was tried first, but `99999999975409675.` and a decimal's `.000000` are exact |
+| `1.250` in German TSV, if the job reads no date | 1.25 | Other columns are evidence too. Text columns count only with CRLF, since our own text may hold anything |
+| Spark's `"27\""` as the only quotes of the first 16 KiB | Refused; 0.2.0 read it. In RFC 4180 the field ran past the sample, and so was not malformed | Escapes also win if they turn the omitted lines into rows of the header's width |
+| `--delimiter` with `--quoting none` or `--input-format text` | Ignored by the CSV methods | Applied |
+| A file with UTF-8's mark under `--encoding cp1252` | `Ã©` | Refused. Without the mark, nothing proves the charset |
+| A file of only `sep=;` | `ArrayIndexOutOfBoundsException` | Refused by name |
+
+What remains: 90 of the 32,950 files were refused, mostly for lines that form a CSV record, and need `--input-format text`. JSON's bare `NaN`, which `json.dumps` writes for a missing string of pandas, is the text `NaN`.
+A late record of several lines in TSV without a header is read as lines.
+
+Padding, peeking at a stream, the last line's LF and the walk over the first lines are now written once. With the new rules the readers have 4,477 lines, or 4,487 with what replaced `TextFormats`. Their speed was not measured again. 25,000 seeded malformed files, read as three kinds of job, gave the same result in one split and in splits of 1 to 9 bytes.

@@ -67,6 +67,8 @@ class TextFormatsTest extends LocalRunFixture {
           .containsExactly("é\t7\n");
     }
     assertThat(captureError(1, job, "--encoding", "US-ASCII")).contains("not valid US-ASCII");
+    writeInput("a.csv", "\uFEFF" + CLEAN);
+    assertThat(captureError(1, job, "--encoding=cp1252")).contains("a.csv", "byte order mark");
   }
 
   @Test

@@ -67,8 +67,12 @@ final class ContentStreams {
   }
 
   /** A byte sequence that {@code charset} lacks is an error. */
-  static BufferedInputStream transcodeStream(StoragePath path, Charset charset, InputStream source)
-      throws IOException {
+  static BufferedInputStream transcodeStream(
+      StoragePath path, Charset charset, BufferedInputStream source) throws IOException {
+    if (new String(peekBytes(source, 3), StandardCharsets.UTF_8).equals("\uFEFF")) {
+      throw new InvalidInputException(
+          path.toString(), "it starts with UTF-8's byte order mark, but --encoding is " + charset);
+    }
     var reader = new InputStreamReader(source, charset.newDecoder());
     return translateErrors(
         path,

@@ -11,6 +11,7 @@ import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.StorageUnavailableException;
+import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -141,7 +142,8 @@ class CompressedInputTest {
 
   private InputStream openDecoder(byte[] member, InputStream source) throws IOException {
     InputFile file = writeContent(member);
-    return ContentStreams.decompressStream(file.path(), file.getCompression(), source);
+    return ContentStreams.decompressStream(
+        file.path(), file.getCompression(), new BufferedInputStream(source));
   }
 
   private void assertRefused(byte[] content) {
