@@ -1,5 +1,6 @@
 package dev.millrace.worker;
 
+import dev.millrace.protocol.BuildId;
 import dev.millrace.protocol.config.ByteSizes;
 import dev.millrace.protocol.config.ConfigException;
 import dev.millrace.protocol.config.HostPort;
@@ -67,12 +68,14 @@ public final class WorkerServer implements AutoCloseable {
             .setOffLoopback(isOffLoopback)
             .setWarmsUp(options.warmsUp().orElse(isOffLoopback))
             .setIsolatesUsers(options.isolatesUsers())
+            .setBuildId(BuildId.CURRENT)
             .setSlotCount(options.slotCount())
             .build();
     Register identity =
         Register.newBuilder()
             .setWorkerId(options.workerId())
             .setIsolatesUsers(options.isolatesUsers())
+            .setBuildId(BuildId.CURRENT)
             .setIncarnation(new SecureRandom().nextLong())
             .setHost(options.advertisedHost())
             .setShufflePort(

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** During a rolling upgrade, reducers read the map output of another release. */
+/** A restarted worker reads the map output files that another release has left on its disk. */
 @Timeout(120)
 final class MapOutputCompatibilityTest {
   @Test

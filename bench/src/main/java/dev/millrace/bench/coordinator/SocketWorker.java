@@ -2,6 +2,7 @@ package dev.millrace.bench.coordinator;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.millrace.protocol.BuildId;
 import dev.millrace.protocol.PartitionGroups;
 import dev.millrace.protocol.config.HostPort;
 import dev.millrace.protocol.message.AttemptEnded;
@@ -95,6 +96,7 @@ final class SocketWorker {
             .setRegister(
                 Register.newBuilder()
                     .setWorkerId(id)
+                    .setBuildId(BuildId.CURRENT)
                     .setHost(id + ".invalid")
                     .setShufflePort(7402)
                     .setSlotCount(1)

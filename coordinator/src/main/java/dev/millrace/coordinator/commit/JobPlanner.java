@@ -5,20 +5,34 @@ import dev.millrace.protocol.log.PlannedBlock;
 import dev.millrace.protocol.log.PlannedSplit;
 import dev.millrace.protocol.log.StorageHost;
 import dev.millrace.protocol.message.InputRange;
+import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.storage.InputManifest;
 import dev.millrace.storage.InputSplit;
 import dev.millrace.storage.LocatedStatus;
 import dev.millrace.storage.SplitPlanner;
+import dev.millrace.storage.StagingLayout;
 import dev.millrace.storage.StoragePath;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 
 /** Divides a job's pinned input into tasks. */
 final class JobPlanner {
   private JobPlanner() {}
+
+  /** Sets the paths that are named after {@code key}, beside the output of {@code plan}. */
+  static JobPlan.Builder setStagingPaths(JobPlan.Builder plan, JobKey key) {
+    var layout =
+        new StagingLayout(
+            StoragePath.parse(plan.getOutputUri()), new UUID(key.getHigh(), key.getLow()));
+    return plan.setDisplacedOutputUri(layout.getDisplacedOutputDirectory().toString())
+        .setStagingUri(layout.getRoot().toString())
+        .setAttemptDirectoryUri(layout.getAttemptDirectory().toString())
+        .setBadRecordsUri(layout.getBadRecordDirectory().toString());
+  }
 
   /** Does no I/O, and is synchronized so that concurrent large plans cannot exhaust the heap. */
   static synchronized JobPlan.Builder planTasks(JobRequest request, InputManifest manifest) {

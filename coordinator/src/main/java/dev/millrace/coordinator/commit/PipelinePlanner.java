@@ -12,7 +12,6 @@ import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.storage.Backfill;
 import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputManifest;
-import dev.millrace.storage.ListingScope;
 import dev.millrace.storage.OutputListing;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
@@ -28,6 +27,11 @@ import java.util.TreeMap;
 
 /** Plans each stage of a pipeline as an ordinary job, and then a last one that only commits. */
 final class PipelinePlanner {
+  /** Lists the files of a request that has the URIs of one named input. */
+  interface InputPinner {
+    InputManifest pinInputs(JobRequest request) throws StorageException;
+  }
+
   private final Storage storage;
   private final JobRequest request;
   private final PipelineGraph graph;
@@ -49,7 +53,7 @@ final class PipelinePlanner {
   }
 
   /** Pins the input of every stage. {@code plan} and {@code manifest} cover all of those files. */
-  JobPlan planFirstStage(JobPlan plan, InputManifest manifest, ListingScope scope)
+  JobPlan planFirstStage(JobPlan plan, InputManifest manifest, InputPinner pinner)
       throws StorageException {
     PipelinePlan.Builder pipeline =
         PipelinePlan.newBuilder()
@@ -67,10 +71,8 @@ final class PipelinePlanner {
       InputManifest files =
           uris.equals(request.getInputUrisList())
               ? manifest
-              : JobComparator.pinInputs(
-                  storage,
-                  request.toBuilder().clearInputUris().addAllInputUris(uris).build(),
-                  scope);
+              : pinner.pinInputs(
+                  request.toBuilder().clearInputUris().addAllInputUris(uris).build());
       pipeline.putSources(new Source(false, name).toString(), planSource(files));
     }
     return planStage(plan, pipeline);

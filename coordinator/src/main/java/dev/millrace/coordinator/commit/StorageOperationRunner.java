@@ -49,6 +49,11 @@ public final class StorageOperationRunner {
     try {
       return switch (operation) {
         case StorageOperation.PlanJob plan -> runListing(scope -> planner.planJob(plan, scope));
+        case StorageOperation.PlanRestart restart ->
+            runListing(
+                scope ->
+                    new StorageResult.Planned(
+                        new RestartPlanner(storage, restart, scope).planRestart()));
         case StorageOperation.VerifyInput verify -> planner.verifyInput(verify.ranges());
         case StorageOperation.CompareJob compare ->
             runListing(

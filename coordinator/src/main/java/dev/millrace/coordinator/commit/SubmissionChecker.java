@@ -12,13 +12,11 @@ import dev.millrace.storage.InputFile;
 import dev.millrace.storage.InputManifest;
 import dev.millrace.storage.ListingScope;
 import dev.millrace.storage.OutputPathChecker;
-import dev.millrace.storage.StagingLayout;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 
 /** Checks a submission against storage, and pins its input. */
 final class SubmissionChecker {
@@ -81,7 +79,12 @@ final class SubmissionChecker {
       JobPlan plan = buildPlan(operation, manifest, output);
       Optional<PipelinePlanner> pipeline = PipelinePlanner.forRequest(storage, request);
       return new StorageResult.Planned(
-          pipeline.isPresent() ? pipeline.get().planFirstStage(plan, manifest, scope) : plan);
+          pipeline.isPresent()
+              ? pipeline
+                  .get()
+                  .planFirstStage(
+                      plan, manifest, input -> JobComparator.pinInputs(storage, input, scope))
+              : plan);
     } catch (IllegalArgumentException e) {
       return new StorageResult.Failed(String.valueOf(e.getMessage()));
     }
@@ -130,20 +133,14 @@ final class SubmissionChecker {
 
   private static JobPlan buildPlan(
       StorageOperation.PlanJob operation, InputManifest manifest, StoragePath output) {
-    StagingLayout layout =
-        new StagingLayout(output, new UUID(operation.job().getHigh(), operation.job().getLow()));
     JobPlan.Builder plan =
         JobPlanner.planTasks(operation.request(), manifest)
             .setOutputUri(output.toString())
             .setInputDigest(JobComparator.computeDigest(manifest))
-            .setOverwrite(operation.request().getOverwrite())
-            .setDisplacedOutputUri(layout.getDisplacedOutputDirectory().toString())
-            .setStagingUri(layout.getRoot().toString())
-            .setAttemptDirectoryUri(layout.getAttemptDirectory().toString())
-            .setBadRecordsUri(layout.getBadRecordDirectory().toString());
+            .setOverwrite(operation.request().getOverwrite());
     manifest.skippedPaths().stream()
         .limit(MAX_REPORTED_SKIPPED_PATHS)
         .forEach(path -> plan.addSkippedInputUris(path.toString()));
-    return plan.build();
+    return JobPlanner.setStagingPaths(plan, operation.job()).build();
   }
 }

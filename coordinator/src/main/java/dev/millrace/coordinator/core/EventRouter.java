@@ -46,7 +46,9 @@ final class EventRouter {
     clock = new LogicalClock(nowMillis);
     outbox = new Outbox(state, clock);
     LeaderElected.Builder elected =
-        state.getLeader().toBuilder().setEpoch(state.getLeader().getEpoch() + 1);
+        state.getLeader().toBuilder()
+            .setEpoch(state.getLeader().getEpoch() + 1)
+            .setBuildId(config.buildId());
     if (elected.getClusterId().isEmpty()) {
       elected.setClusterId(new UUID(random.nextLong(), random.nextLong()).toString());
     }

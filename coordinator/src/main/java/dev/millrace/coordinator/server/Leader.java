@@ -367,6 +367,7 @@ final class Leader implements AutoCloseable {
       LOG.error("{} failed unexpectedly", operation.getClass().getSimpleName(), e);
       // Only planning is known to have had no effect.
       return operation instanceof StorageOperation.PlanJob
+              || operation instanceof StorageOperation.PlanRestart
           ? new StorageResult.Failed(e.toString())
           : new StorageResult.Unavailable(e.toString());
     }

@@ -1,6 +1,7 @@
 package dev.millrace.coordinator.server;
 
 import dev.millrace.coordinator.core.state.CoreConfig;
+import dev.millrace.protocol.BuildId;
 import dev.millrace.protocol.config.ConfigException;
 import dev.millrace.protocol.config.ConfigKeys;
 import dev.millrace.protocol.config.NodeConfig;
@@ -33,7 +34,8 @@ record ServerConfig(StoragePath stateDirectory, int takeoverTimeoutMillis, CoreC
                 Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_TASK, 1, Integer.MAX_VALUE),
             defaults.maxReducerCount(),
             config.find(ConfigKeys.MAX_HISTORY_JOBS).orElse(defaults.maxHistoryJobs()),
-            Runtime.getRuntime().maxMemory()));
+            Runtime.getRuntime().maxMemory(),
+            BuildId.CURRENT));
   }
 
   /** Returns the longest interval between the batches of a healthy leader. */

@@ -132,6 +132,6 @@ class ContainmentTest {
   }
 
   private static ModelCluster createSmallCluster() {
-    return new ModelCluster(new CoreConfig(200, 10_000, 10, 10_000, 10, 10, HEAP_BYTES), 1);
+    return new ModelCluster(new CoreConfig(200, 10_000, 10, 10_000, 10, 10, HEAP_BYTES, ""), 1);
   }
 }

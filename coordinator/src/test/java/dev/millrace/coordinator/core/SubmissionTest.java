@@ -151,7 +151,8 @@ class SubmissionTest {
 
   @Test
   void enforcesLimits() {
-    ModelCluster limited = new ModelCluster(new CoreConfig(200, 10_000, 1, 10, 10, 10, 1 << 30), 1);
+    ModelCluster limited =
+        new ModelCluster(new CoreConfig(200, 10_000, 1, 10, 10, 10, 1 << 30, ""), 1);
 
     for (ModelJob invalid :
         List.of(
@@ -170,7 +171,7 @@ class SubmissionTest {
   @Test
   void limitsTheTasksOfAllActiveJobs() {
     ModelCluster limited =
-        new ModelCluster(new CoreConfig(200, 10_000, 10, 10, 10, 10, 1 << 30), 1);
+        new ModelCluster(new CoreConfig(200, 10_000, 10, 10, 10, 10, 1 << 30, ""), 1);
     ModelJob second = new ModelJob("second", 4, 1);
     limited.postRequest(limited.buildSubmission(job));
 
@@ -226,7 +227,8 @@ class SubmissionTest {
 
   @Test
   void boundsTheHistoryAndTheSnapshot() {
-    ModelCluster limited = new ModelCluster(new CoreConfig(200, 10_000, 10, 10, 10, 3, 1 << 30), 1);
+    ModelCluster limited =
+        new ModelCluster(new CoreConfig(200, 10_000, 10, 10, 10, 3, 1 << 30, ""), 1);
     limited.addWorkers(1, 1);
     for (int index = 0; index < 10; index++) {
       limited.runJob(new ModelJob("job-" + index, 1, 1));

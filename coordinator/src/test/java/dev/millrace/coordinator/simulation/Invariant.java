@@ -4,7 +4,9 @@ import java.util.function.Supplier;
 
 /** What every run must satisfy. */
 enum Invariant {
-  /** A deterministic job's files hold exactly the expected data of their partitions. */
+  /**
+   * A deterministic job's files hold exactly the data that one build gives for their partitions.
+   */
   P1_OUTPUT_EQUALS_SEQUENTIAL_RUN,
   /** An output directory appears at most once, complete, and never for a job reported as failed. */
   P2_OUTPUT_IS_ALL_OR_NOTHING,

@@ -37,6 +37,9 @@ final class JobChecker {
     }
   }
 
+  /** A job keeps its {@code stagingUri} until an upgrade restarts it. */
+  record OutputTask(String stagingUri, int number) {}
+
   /** Output tasks of which storage has destroyed a file. */
   final BitSet damagedTasks = new BitSet();
 
@@ -44,7 +47,7 @@ final class JobChecker {
   boolean failureProvoked;
 
   private final SimulatedJob job;
-  private final Map<Integer, Integer> winnerEpochsByTask = new HashMap<>();
+  private final Map<OutputTask, Integer> winnerEpochsByTask = new HashMap<>();
 
   // These hold attempt IDs without an epoch and a number; the second also without a task index.
   private final Set<AttemptId> finishedTasks = new HashSet<>();
@@ -67,11 +70,11 @@ final class JobChecker {
     return outcome;
   }
 
-  void onWinnerDurable(int taskIndex, int epoch) {
-    Integer previous = winnerEpochsByTask.putIfAbsent(taskIndex, epoch);
+  void onWinnerDurable(OutputTask task, int epoch) {
+    Integer previous = winnerEpochsByTask.putIfAbsent(task, epoch);
     Invariant.S3_ONE_ATTEMPT_COUNTS.check(
-        previous == null || mayRerun(taskIndex),
-        () -> job.id + " task " + taskIndex + " has a second winner");
+        previous == null || mayRerun(task.number()),
+        () -> job.id + " task " + task.number() + " has a second winner");
   }
 
   void onAttemptSucceeded(AttemptId attempt) {
@@ -87,7 +90,8 @@ final class JobChecker {
     Invariant.P4_COMMITTED_TASKS_ARE_NOT_RERUN.check(
         !job.writesOutput(attempt)
             || mayRerun(index)
-            || attempt.getEpoch() < winnerEpochsByTask.getOrDefault(index, Integer.MAX_VALUE),
+            || attempt.getEpoch()
+                < winnerEpochsByTask.getOrDefault(job.getOutputTask(attempt), Integer.MAX_VALUE),
         () -> job.id + " task " + index + " was started again");
   }
 
@@ -113,8 +117,9 @@ final class JobChecker {
         () -> job.id + " has verified only " + verifiedStages);
     published = true;
     stampSum = 0;
+    Set<String> buildIds = new HashSet<>(SimulatedUpgrades.BUILD_IDS);
     for (int stageIndex = 0; stageIndex < job.stagePrefixes.size(); stageIndex++) {
-      checkStageFiles(stageIndex, filesByPath);
+      checkStageFiles(stageIndex, filesByPath, buildIds);
     }
     return () -> {
       published = false;
@@ -123,12 +128,20 @@ final class JobChecker {
     };
   }
 
-  private void checkStageFiles(int stageIndex, Map<String, Node> filesByPath) {
-    String stage = job.stagePrefixes.get(stageIndex);
-    long expectedFingerprint =
-        IntStream.range(0, job.mapCount)
-            .mapToLong(index -> MapFingerprint.computeTerm(index, job.computeExpectedDigest(index)))
+  private long computeExpectedData(int partIndex, String buildId) {
+    return job.reducerCount == 0
+        ? job.computeExpectedDigest(partIndex, buildId)
+        : IntStream.range(0, job.mapCount)
+            .mapToLong(
+                index ->
+                    MapFingerprint.computeTerm(index, job.computeExpectedDigest(index, buildId)))
             .sum();
+  }
+
+  /** Retains in {@code buildIds} the builds whose sequential run gives the stage's files. */
+  private void checkStageFiles(
+      int stageIndex, Map<String, Node> filesByPath, Set<String> buildIds) {
+    String stage = job.stagePrefixes.get(stageIndex);
     Set<Long> fingerprints = new HashSet<>();
     for (int index = 0; index < job.getPartCount(); index++) {
       String name = StagingLayout.formatPartName(index);
@@ -142,11 +155,11 @@ final class JobChecker {
       Invariant.P2_OUTPUT_IS_ALL_OR_NOTHING.check(
           file.content.length == Part.LENGTH, () -> job.id + "/" + name + " is missing or partial");
       Part part = Part.decode(file.content);
-      long expectedData =
-          job.reducerCount == 0 ? job.computeExpectedDigest(index) : expectedFingerprint;
+      int partIndex = index;
+      buildIds.removeIf(buildId -> part.data() != computeExpectedData(partIndex, buildId));
       Invariant.P1_OUTPUT_EQUALS_SEQUENTIAL_RUN.check(
           part.taskIndex() == (long) stageIndex * job.getPartCount() + index
-              && (job.nondeterministic || part.data() == expectedData),
+              && (job.nondeterministic || !buildIds.isEmpty()),
           () -> job.id + "/" + name + " holds " + part);
       fingerprints.add(part.data());
       stampSum += part.stamp();

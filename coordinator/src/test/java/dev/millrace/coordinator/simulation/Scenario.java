@@ -9,6 +9,7 @@ package dev.millrace.coordinator.simulation;
  * @param contended whether jobs have many more partitions than the cluster has slots, and tasks
  *     that take several slots
  * @param pipelines whether each job is a pipeline of two published stages
+ * @param upgrades whether nodes change their build while jobs run
  */
 record Scenario(
     long seed,
@@ -19,7 +20,8 @@ record Scenario(
     int stepIndex,
     boolean largeJobs,
     boolean contended,
-    boolean pipelines) {
+    boolean pipelines,
+    boolean upgrades) {
   Scenario(
       long seed,
       int workerCount,
@@ -28,7 +30,17 @@ record Scenario(
       StepFault stepFault,
       int stepIndex,
       boolean largeJobs) {
-    this(seed, workerCount, hostCount, randomFaults, stepFault, stepIndex, largeJobs, false, false);
+    this(
+        seed,
+        workerCount,
+        hostCount,
+        randomFaults,
+        stepFault,
+        stepIndex,
+        largeJobs,
+        false,
+        false,
+        false);
   }
 
   enum StepFault {
@@ -48,7 +60,8 @@ record Scenario(
         stepIndex,
         largeJobs,
         contended,
-        true);
+        true,
+        upgrades);
   }
 
   Scenario withContention() {
@@ -61,7 +74,22 @@ record Scenario(
         stepIndex,
         largeJobs,
         true,
-        pipelines);
+        pipelines,
+        upgrades);
+  }
+
+  Scenario withUpgrades() {
+    return new Scenario(
+        seed,
+        workerCount,
+        hostCount,
+        randomFaults,
+        stepFault,
+        stepIndex,
+        largeJobs,
+        contended,
+        pipelines,
+        true);
   }
 
   /** Multiplies the number of maps, and so the time that one slow worker needs for them. */

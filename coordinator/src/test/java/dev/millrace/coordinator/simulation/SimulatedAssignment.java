@@ -209,7 +209,7 @@ final class SimulatedAssignment {
     AttemptResult.Builder result = AttemptResult.newBuilder().putCounters("tasks", 1);
     long data = fingerprint;
     if (id.getKind() == TaskKind.MAP) {
-      data = job.drawDigest(id.getTaskIndex());
+      data = job.drawDigest(id.getTaskIndex(), worker.buildId);
       result
           .getMapBuilder()
           .setDigest(data)

@@ -26,6 +26,7 @@ final class SimulatedCoordinator {
   private final EventLoop loop;
   private final String name;
   private long takeoverMillis;
+  private CoreConfig config;
 
   SimulatedCoordinator(Simulation simulation, String name) {
     this.simulation = simulation;
@@ -51,6 +52,7 @@ final class SimulatedCoordinator {
   private void startProcess(boolean takeOverAtOnce) {
     SimulatedProcess started = new SimulatedProcess(loop, name);
     process = started;
+    config = CoreConfig.DEFAULT.withBuildId(simulation.upgrades.getInstalledBuildId());
     takeoverMillis = takeOverAtOnce ? -1 : loop.getMillis() + TAKEOVER_TIMEOUT_MILLIS;
     Storage storage = new SimulatedStorage(simulation, started);
     started.startThread(
@@ -77,7 +79,7 @@ final class SimulatedCoordinator {
       throws StorageException, LeadershipLostException {
     LogDirectory directory = new LogDirectory(storage, STATE_DIRECTORY.resolve("log"));
     directory.createIfAbsent(loop.random.nextLong());
-    StateMachine machine = new StateMachine(CoreConfig.DEFAULT, loop.random.split());
+    StateMachine machine = new StateMachine(config, loop.random.split());
     LogReader reader = new LogReader(directory, machine::replay);
     while (true) {
       if (reader.readAvailable() && takeoverMillis >= 0) {

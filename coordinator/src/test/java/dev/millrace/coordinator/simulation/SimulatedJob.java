@@ -146,6 +146,11 @@ final class SimulatedJob {
     return simulation.getStageIndex(attempt.getJob()) * getPartCount() + attempt.getTaskIndex();
   }
 
+  JobChecker.OutputTask getOutputTask(AttemptId attempt) {
+    return new JobChecker.OutputTask(
+        simulation.getStagingUri(attempt.getJob()), getOutputTaskNumber(attempt));
+  }
+
   int getOutputFileCount() {
     return stagePrefixes.size() * outputPrefixes.size() * getPartCount();
   }
@@ -166,13 +171,14 @@ final class SimulatedJob {
     return reducerCount == 0 || attempt.getKind() == TaskKind.REDUCE;
   }
 
-  long computeExpectedDigest(int mapIndex) {
-    return MapFingerprint.computeTerm(mapIndex, id.hashCode());
+  long computeExpectedDigest(int mapIndex, String buildId) {
+    return MapFingerprint.computeTerm(mapIndex, (id + buildId).hashCode());
   }
 
   /** A nondeterministic map has three versions, so an old one can recur. */
-  long drawDigest(int mapIndex) {
-    return computeExpectedDigest(mapIndex) + (nondeterministic ? loop.random.nextInt(3) : 0);
+  long drawDigest(int mapIndex, String buildId) {
+    return computeExpectedDigest(mapIndex, buildId)
+        + (nondeterministic ? loop.random.nextInt(3) : 0);
   }
 
   /** Unless the job always fails, no task fails as often as the retry limit. */

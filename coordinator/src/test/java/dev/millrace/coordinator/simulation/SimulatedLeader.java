@@ -154,7 +154,7 @@ final class SimulatedLeader {
         AttemptId attempt = record.getWinnerChosen().getAttempt();
         SimulatedJob job = simulation.getJob(attempt.getJob());
         job.checker.onWinnerDurable(
-            job.getOutputTaskNumber(attempt), records.getFirst().getLeaderElected().getEpoch());
+            job.getOutputTask(attempt), records.getFirst().getLeaderElected().getEpoch());
       }
     }
     process.scheduleAction(0, () -> applyEvent(new Event.LogDurable(recordCount)));

@@ -47,6 +47,7 @@ final class SimulatedWorker {
   final String id;
   SimulatedProcess process;
   Disk disk = new Disk();
+  String buildId;
   int slotCount;
   int slowdown = 1;
   boolean inboundShuffleBlocked;
@@ -77,6 +78,7 @@ final class SimulatedWorker {
   void startProcess() {
     process = new SimulatedProcess(loop, id);
     incarnation = loop.random.nextLong();
+    buildId = simulation.upgrades.getInstalledBuildId();
     highestEpoch = 0;
     startedAttemptCount = 0;
     process.scheduleAction(loop.random.nextInt(200), this::sendHeartbeat);
@@ -316,6 +318,7 @@ final class SimulatedWorker {
                   Register.newBuilder()
                       .setWorkerId(id)
                       .setIncarnation(incarnation)
+                      .setBuildId(buildId)
                       .setHost(host)
                       .setStartedAttemptCount(startedAttemptCount)
                       .setSlotCount(slotCount)

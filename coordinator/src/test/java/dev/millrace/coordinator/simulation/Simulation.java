@@ -21,6 +21,7 @@ final class Simulation {
   final MemoryFileSystem files = new MemoryFileSystem(this::onPathCreated);
   final LogChecker logChecker = new LogChecker();
   final SimulatedFaults faults;
+  final SimulatedUpgrades upgrades;
   final List<SimulatedCoordinator> coordinators = new ArrayList<>();
   final List<SimulatedWorker> workers = new ArrayList<>();
 
@@ -38,6 +39,7 @@ final class Simulation {
   Simulation(Scenario scenario, Consumer<String> traceSink) {
     livenessTimeoutMillis = LIVENESS_TIMEOUT_MILLIS * scenario.getMapFactor();
     loop = new EventLoop(scenario.seed(), traceSink);
+    upgrades = new SimulatedUpgrades(this, scenario.upgrades());
     faults = new SimulatedFaults(this, scenario);
     files.createUserFile(SimulatedJob.OUTPUT_PARENT, null);
     int coordinatorCount = scenario.randomFaults() ? 1 + loop.random.nextInt(3) : 2;
@@ -90,6 +92,10 @@ final class Simulation {
     return submissions.get(key).getPlan().getPipeline().getFinishedStagesCount();
   }
 
+  String getStagingUri(JobKey key) {
+    return submissions.get(key).getPlan().getStagingUri();
+  }
+
   StoragePath getAttemptDirectory(JobKey key) {
     return StoragePath.parse(submissions.get(key).getPlan().getAttemptDirectoryUri());
   }
@@ -121,11 +127,15 @@ final class Simulation {
   }
 
   void onRecordEmitted(LogRecord record) {
+    upgrades.onRecordEmitted(record);
     if (record.hasJobSubmitted()) {
       submissions.put(record.getJobSubmitted().getJob(), record.getJobSubmitted());
     } else if (record.hasStageStarted()) {
       submissions.put(record.getStageStarted().getJob(), record.getStageStarted());
       countEvent("started stages");
+    } else if (record.hasJobRestarted()) {
+      submissions.put(record.getJobRestarted().getJob(), record.getJobRestarted());
+      countEvent("restarted jobs");
     } else if (record.hasWinnersRevoked()) {
       countEvent("revocations");
     }

@@ -11,6 +11,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulationTest {
   @Test
@@ -59,7 +60,8 @@ class SimulationTest {
       long seed, boolean isPipeline, String expectedEvents) {
     Simulation faultFree =
         new Simulation(
-            new Scenario(seed, 2, 2, false, Scenario.StepFault.NONE, -1, false, false, isPipeline),
+            new Scenario(
+                seed, 2, 2, false, Scenario.StepFault.NONE, -1, false, false, isPipeline, false),
             null);
     faultFree.run();
     assertThat(faultFree.eventCounts).containsKeys(expectedEvents.split(";", -1));
@@ -71,7 +73,8 @@ class SimulationTest {
           .forEach(
               stepIndex ->
                   runScenario(
-                      new Scenario(seed, 2, 2, false, fault, stepIndex, false, false, isPipeline)));
+                      new Scenario(
+                          seed, 2, 2, false, fault, stepIndex, false, false, isPipeline, false)));
     }
   }
 
@@ -98,6 +101,20 @@ class SimulationTest {
             .flatMap(simulation -> simulation.eventCounts.keySet().stream())
             .collect(Collectors.toSet());
     assertThat(events).contains("aborted groups", "cancelled group members", "registered groups");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void invariantsHoldDuringRollingUpgrades(boolean isPipeline) {
+    Set<String> events =
+        LongStream.rangeClosed(1, Long.getLong("simulation.seedCount", 400))
+            .parallel()
+            .mapToObj(seed -> Scenario.fromSeed(seed).withUpgrades())
+            .map(scenario -> runScenario(isPipeline ? scenario.withPipelines() : scenario))
+            .flatMap(simulation -> simulation.eventCounts.keySet().stream())
+            .collect(Collectors.toSet());
+
+    assertThat(events).contains("restarted jobs", "replaced outputs", "jobs COMMITTED");
   }
 
   @Test

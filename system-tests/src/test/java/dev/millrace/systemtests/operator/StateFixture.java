@@ -3,11 +3,13 @@ package dev.millrace.systemtests.operator;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnknownFieldSet;
 import com.google.protobuf.UnknownFieldSet.Field;
+import dev.millrace.protocol.security.Digests;
 import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.file.FileStorage;
 import dev.millrace.systemtests.support.FileTrees;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -32,6 +34,10 @@ record StateFixture(Path root, int version) {
   private static final int URI_FIELD = 1;
   private static final int FILE_ID_FIELD = 2;
   private static final int MODIFICATION_TIME_FIELD = 4;
+
+  // The fields of JobPlan in version 2.
+  private static final int INPUT_DIGEST_FIELD = 8;
+  private static final int PIPELINE_FIELD = 30;
 
   Path getSource() {
     return Path.of("src/test/resources/state-version-" + version);
@@ -117,6 +123,24 @@ record StateFixture(Path root, int version) {
               .addVarint(Files.getLastModifiedTime(input).to(TimeUnit.NANOSECONDS))
               .build());
     }
+    if (message.hasField(INPUT_DIGEST_FIELD) && message.hasField(PIPELINE_FIELD)) {
+      relocated.addField(
+          INPUT_DIGEST_FIELD, Field.newBuilder().addLengthDelimited(computeInputDigest()).build());
+    }
     return relocated.build().toByteString();
+  }
+
+  /** Hashes the relocated path, inode and modification time as release 0.2.0 does. */
+  private ByteString computeInputDigest() throws IOException {
+    Path input = root.resolve("input/events.tsv");
+    String entry =
+        "file://%s\0%s %d %d\0"
+            .formatted(
+                input,
+                Files.getAttribute(input, "unix:ino"),
+                Files.size(input),
+                Files.getLastModifiedTime(input).to(TimeUnit.NANOSECONDS));
+    return ByteString.copyFrom(
+        Digests.createSha256().digest(entry.getBytes(StandardCharsets.UTF_8)));
   }
 }

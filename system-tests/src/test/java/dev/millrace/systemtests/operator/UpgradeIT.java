@@ -6,9 +6,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.millrace.systemtests.SharedCluster;
 import dev.millrace.systemtests.client.CommandResult;
+import dev.millrace.systemtests.support.FileTrees;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -35,10 +37,10 @@ class UpgradeIT {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  void opensTheStateWholeAndResumesItsJobs(int version) throws Exception {
+  void opensTheStateWholeAndRestartsItsUnfinishedJobs(int version) throws Exception {
     var fixture = new StateFixture(directory, version);
     fixture.unpackFiles();
-    Files.createFile(directory.resolve("gate"));
+    FileTime upgradeTime = Files.getLastModifiedTime(Files.createFile(directory.resolve("gate")));
     try (var cluster = new StartedCluster(directory.resolve("cluster"))) {
       cluster.startNodes(
           "--workers",
@@ -55,7 +57,7 @@ class UpgradeIT {
           .containsExactlyInAnyOrderElementsOf(
               IntStream.range(0, 8).mapToObj(key -> "key" + key + "\t" + (324 + 3 * key)).toList());
       if (version >= 2) {
-        assertPipelineResumes(cluster);
+        assertPipelineCommits(cluster);
       }
       assertThat(SharedCluster.listNames(directory.resolve("output")))
           .isEqualTo(
@@ -63,8 +65,21 @@ class UpgradeIT {
                   ? List.of("committed", "mapping", "reducing")
                   : List.of("committed", "mapping", "pipeline", "reducing"));
       assertThat(cluster.runCommand("logs", "reducing").stdout())
-          .as("finished reducers do not run again")
-          .containsOnlyOnce("started REDUCE 0");
+          .as("the logs of discarded attempts are deleted")
+          .contains("reduce-0-e2-")
+          .doesNotContain("-e1-");
+      for (String jobId : SharedCluster.listNames(directory.resolve("output"))) {
+        boolean isRestarted = !jobId.equals("committed");
+        assertThat(
+                cluster.runCommand("status", jobId).stdout().contains("restarted after an upgrade"))
+            .as("whether the status of %s shows a restart", jobId)
+            .isEqualTo(isRestarted);
+        for (Path file : FileTrees.listFiles(directory.resolve("output").resolve(jobId))) {
+          assertThat(Files.getLastModifiedTime(file).compareTo(upgradeTime) > 0)
+              .as("whether this release wrote %s", file)
+              .isEqualTo(isRestarted);
+        }
+      }
 
       // The second round reads a log that has batches of both versions.
       assertHistoryIsWhole(cluster, fixture);
@@ -74,10 +89,8 @@ class UpgradeIT {
     }
   }
 
-  private void assertPipelineResumes(StartedCluster cluster) throws IOException {
-    assertThat(cluster.queryJson("wait", "pipeline").at("/stages/0/elapsedMillis").asLong())
-        .as("the duration under the earlier release, because the stage does not run again")
-        .isEqualTo(918);
+  private void assertPipelineCommits(StartedCluster cluster) throws IOException {
+    cluster.runCommand("wait", "pipeline").requireSuccess();
     assertThat(SharedCluster.readRows(directory.resolve("output/pipeline/keys")))
         .containsExactlyInAnyOrderElementsOf(
             SharedCluster.readRows(directory.resolve("output/mapping")));

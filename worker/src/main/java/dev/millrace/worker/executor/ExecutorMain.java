@@ -1,5 +1,6 @@
 package dev.millrace.worker.executor;
 
+import dev.millrace.protocol.BuildId;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.ExecutorCommand;
 import dev.millrace.protocol.message.ExecutorReport;
@@ -53,6 +54,10 @@ public final class ExecutorMain {
       DataInputStream input, MessageSender<ExecutorReport> reports, BoundedOutput taskOutput)
       throws IOException {
     ExecutorSettings settings = readCommand(input).getSettings();
+    if (!settings.getBuildId().equals(BuildId.CURRENT)) {
+      throw new ProtocolException(
+          "another build has replaced the worker's jars; restart the worker");
+    }
     ExecutorIdentity identity = new ExecutorIdentity(settings.getIsolatesUsers());
     TaskThread taskThread = new TaskThread(settings, identity, reports, taskOutput);
     taskThread.start();

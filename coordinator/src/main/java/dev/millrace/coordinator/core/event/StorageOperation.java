@@ -24,6 +24,13 @@ public sealed interface StorageOperation {
   record PlanJob(JobKey job, JobRequest request) implements StorageOperation {}
 
   /**
+   * Plans an active job from its start, with the staging paths of {@code newKey}. Writes nothing,
+   * and ends as Listed, with Planned.
+   */
+  record PlanRestart(JobKey job, JobRequest request, JobPlan plan, JobKey newKey)
+      implements StorageOperation {}
+
+  /**
    * Compares storage with what an earlier submission of the same job pinned and, if it is
    * committed, published. Writes nothing, and ends as Listed, with Compared.
    */

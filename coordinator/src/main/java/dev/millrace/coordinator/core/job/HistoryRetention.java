@@ -12,6 +12,7 @@ import dev.millrace.coordinator.core.status.JobActivity;
 import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.log.JobEvicted;
+import dev.millrace.protocol.log.JobSubmitted;
 import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.log.PartitionSummary;
 import dev.millrace.protocol.log.ReportTrimmed;
@@ -112,11 +113,16 @@ final class HistoryRetention {
     outbox.appendRecord(
         LogRecord.newBuilder()
             .setJobEvicted(JobEvicted.newBuilder().setJobId(jobId).setRunsAgain(runsAgain)));
-    for (JobKey key : new PipelineProgress(job.getSubmission()).listKeys()) {
-      outbox.runWhenDurable(() -> outbox.emitCommand(new Command.DeleteTaskLogs(key)));
-    }
+    deleteTaskLogs(job.getSubmission());
     finalActivities.remove(jobId);
     removeTimeline(jobId);
+  }
+
+  /** Deletes the logs of all stages, once the records appended so far are durable. */
+  void deleteTaskLogs(JobSubmitted submission) {
+    for (JobKey key : new PipelineProgress(submission).listKeys()) {
+      outbox.runWhenDurable(() -> outbox.emitCommand(new Command.DeleteTaskLogs(key)));
+    }
   }
 
   /** Drops the file lists of the oldest large reports, but never those of the latest job. */

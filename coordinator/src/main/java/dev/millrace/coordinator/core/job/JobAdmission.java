@@ -17,7 +17,6 @@ import dev.millrace.coordinator.core.state.JobHistory;
 import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.OutputReservations;
-import dev.millrace.protocol.LogRecords;
 import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.protocol.log.JobSubmitted;
@@ -113,7 +112,7 @@ public final class JobAdmission {
         planning.laterSubmissions().add(() -> routeSubmission(requestId, request));
       } else if (active != null) {
         JobEnded.Builder earlier = JobEnded.newBuilder().setSubmission(active.getSubmission());
-        if (active.isFromEarlierRelease()) {
+        if (active.getPlan().getInputDigest().isEmpty()) { // Version 1 of the log.
           earlier.addAllInputFiles(active.getInputFiles());
         }
         resubmitJob(requestId, request, earlier.build(), EarlierState.ACTIVE);
@@ -171,10 +170,9 @@ public final class JobAdmission {
   }
 
   private Candidate addCandidate(long requestId, JobRequest request) {
-    JobKey key = JobKey.newBuilder().setHigh(random.nextLong()).setLow(random.nextLong()).build();
     Candidate candidate =
         new Candidate(
-            key,
+            registry.generateKey(),
             request,
             clock.getEpochMillis(),
             state.getHistory().getAddedCount(),
@@ -328,7 +326,7 @@ public final class JobAdmission {
             .setJob(candidate.key())
             .setRequest(candidate.request())
             .setPlan(plan)
-            .setLogVersion(LogRecords.FORMAT_VERSION)
+            .setBuildId(config.buildId())
             .setSubmitEpochMillis(candidate.submitEpochMillis())
             .setShuffleSecret(ByteString.copyFrom(shuffleSecret))
             .build());

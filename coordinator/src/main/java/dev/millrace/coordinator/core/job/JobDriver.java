@@ -32,9 +32,14 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
 
     /** The driver's stage of a pipeline has finished, and {@code nextPlan} follows it. */
     void onStageFinished(JobDriver driver, JobPlan nextPlan);
+
+    /** Starts to replace the driver's ledger, which is undecided and of another build. */
+    JobRestart startRestart(JobDriver driver);
   }
 
   static final String STARTED = "started";
+  private static final String RESTART_WARNING =
+      "The job was restarted after an upgrade, so that its output comes from tasks of one release.";
 
   final JobLedger ledger;
   final StorageSequence storage;
@@ -48,6 +53,8 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
   private final CommitSequence commit;
   private final StagingVerifier verifier;
   private boolean ended;
+  private boolean isFromOtherBuild;
+  private @Nullable JobRestart restart;
 
   /** The first failure that waits until storage has shown that the job has not committed. */
   private @Nullable String deferredFailure;
@@ -89,6 +96,24 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
     } else if (ledger.isComplete()) {
       onTasksComplete();
     }
+  }
+
+  /**
+   * Recovers a job of another build without scheduling it. A commit that the log or storage shows
+   * is completed, and any other job is restarted.
+   */
+  void recoverFromOtherBuild() {
+    isFromOtherBuild = true;
+    verifier.markRecovered();
+    if (ledger.isCommitDecided()) {
+      commit.publishOutput();
+    } else {
+      verifyStaging();
+    }
+  }
+
+  boolean hasEnded() {
+    return ended;
   }
 
   /** Fails a recovered job without scheduling it, unless its commit was decided already. */
@@ -198,6 +223,8 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
     }
     if (deferredFailure != null) {
       failJob(deferredFailure);
+    } else if (isFromOtherBuild && result instanceof StorageResult.Done) {
+      restart = endListener.startRestart(this);
     } else {
       onVerified(result);
       finishStage();
@@ -237,6 +264,9 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
     if (commitWarning != null) {
       totals.addWarnings(commitWarning);
     }
+    if (ledger.getSubmission().getIsRestarted()) {
+      totals.addWarnings(RESTART_WARNING);
+    }
     return pipeline.addTotals(totals.build());
   }
 
@@ -249,6 +279,9 @@ final class JobDriver implements JobListener, CommitSequence.Listener {
 
   /** Returns the storage error that the job is waiting on. */
   @Nullable String getStorageOutage() {
+    if (restart != null) {
+      return restart.getOutage();
+    }
     return verifier.getOutage() != null ? verifier.getOutage() : commit.getOutage();
   }
 

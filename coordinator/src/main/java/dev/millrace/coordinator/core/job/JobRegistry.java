@@ -89,7 +89,9 @@ public final class JobRegistry implements JobDriver.EndListener {
   private void recoverJob(JobLedger ledger, List<JobKey> blamedJobs) {
     marker.endStep();
     JobDriver driver = createDriver(ledger);
-    if (Collections.frequency(blamedJobs, ledger.getKey()) < MAX_HANGS_PER_JOB) {
+    if (!ledger.getSubmission().getBuildId().equals(config.buildId())) {
+      driver.recoverFromOtherBuild();
+    } else if (Collections.frequency(blamedJobs, ledger.getKey()) < MAX_HANGS_PER_JOB) {
       driver.startJob(true);
     } else {
       driver.abandonJob(
@@ -234,21 +236,52 @@ public final class JobRegistry implements JobDriver.EndListener {
       return;
     }
     // A new key, because workers may hold attempts of a start that never became durable.
-    JobKey key = JobKey.newBuilder().setHigh(random.nextLong()).setLow(random.nextLong()).build();
-    byte[] shuffleSecret = new byte[finished.getSubmission().getShuffleSecret().size()];
-    random.nextBytes(shuffleSecret);
+    JobKey key = generateKey();
     outbox.appendRecord(
-        LogRecord.newBuilder()
-            .setStageStarted(
-                finished.getSubmission().toBuilder()
-                    .setJob(key)
-                    .setPlan(nextPlan)
-                    .setShuffleSecret(ByteString.copyFrom(shuffleSecret))
-                    .clearCommitRound()));
+        LogRecord.newBuilder().setStageStarted(buildNextSubmission(finished, key, nextPlan)));
     history.addLedger(
         finished.getId(), driver.pipeline.findStageName(), scheduler.removeJob(finished.getKey()));
     JobDriver next = createDriver(requireNonNull(state.findActiveJob(key)));
     runForJob(key, () -> next.startJob(false));
+  }
+
+  @Override
+  public JobRestart startRestart(JobDriver driver) {
+    var restart = new JobRestart(driver, this, clock);
+    restart.planRestart();
+    return restart;
+  }
+
+  /** Replaces the ledger of {@code driver} by an empty one, whose staging directory exists. */
+  void finishRestart(JobDriver driver, JobKey key, JobPlan plan) {
+    JobLedger previous = driver.ledger;
+    outbox.appendRecord(
+        LogRecord.newBuilder()
+            .setJobRestarted(
+                buildNextSubmission(previous, key, plan)
+                    .setBuildId(config.buildId())
+                    .setIsRestarted(true)));
+    outbox.logWarning(
+        "Job " + previous.getId() + " is restarted, because another release started it");
+    staging.sweepStaging(previous.getKey(), previous.getRequest().getUser(), previous.getPlan());
+    history.deleteTaskLogs(previous.getSubmission());
+    JobDriver next = createDriver(requireNonNull(state.findActiveJob(key)));
+    // As a recovered job, it waits for the workers to register.
+    runForJob(key, () -> next.startJob(true));
+  }
+
+  JobKey generateKey() {
+    return JobKey.newBuilder().setHigh(random.nextLong()).setLow(random.nextLong()).build();
+  }
+
+  private JobSubmitted.Builder buildNextSubmission(JobLedger previous, JobKey key, JobPlan plan) {
+    byte[] shuffleSecret = new byte[previous.getSubmission().getShuffleSecret().size()];
+    random.nextBytes(shuffleSecret);
+    return previous.getSubmission().toBuilder()
+        .setJob(key)
+        .setPlan(plan)
+        .setShuffleSecret(ByteString.copyFrom(shuffleSecret))
+        .clearCommitRound();
   }
 
   /** A logged stage that exhausted the heap would also stop every successor. */

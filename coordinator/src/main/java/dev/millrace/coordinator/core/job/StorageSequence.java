@@ -37,7 +37,7 @@ final class StorageSequence {
     outbox.runWhenDurable(() -> startStep(step, operation, callback, MIN_RETRY_DELAY_MILLIS));
   }
 
-  /** Runs a read-only operation once, beside the sequence. */
+  /** Runs an operation once, beside the sequence. */
   void runQuery(StorageOperation operation, Consumer<StorageResult> callback) {
     dispatcher.startOperation(user, operation, callback);
   }

@@ -152,7 +152,7 @@ public final class WinnerSelector {
   private void onStaleReduce(Attempt attempt) {
     String message = "The attempt did not consume the winning version of every map";
     JobLedger ledger = attempt.getJob().getLedger();
-    if (attempt.isAdopted() || ledger.hasNondeterministicMaps() || ledger.isFromEarlierRelease()) {
+    if (attempt.isAdopted() || ledger.hasNondeterministicMaps()) {
       graph.cancelAttempt(attempt, AttemptState.CANCELLED, message);
     } else {
       // No other version was ever offered to it, so repeating it without a limit might not end.
@@ -166,12 +166,6 @@ public final class WinnerSelector {
     if (matchesWinner(task, result)) {
       graph.endAttempt(attempt, AttemptState.SUCCEEDED, null);
       publishResult(attempt, result);
-      return;
-    }
-    if (attempt.getJob().getLedger().isFromEarlierRelease()
-        && task.getOutputState() == Task.OutputState.MISSING
-        && catalog.getLossMillis(task) == 0) {
-      replaceMapVersion(attempt, result, task + " ran again after an upgrade");
       return;
     }
     retries.markNondeterministic(attempt);

@@ -119,7 +119,11 @@ final class WorkerMembership {
     return worker != null ? describeWorker(worker) : lostWorkers.get(workerId);
   }
 
-  private static @Nullable String findRefusal(Register register, @Nullable Worker previous) {
+  private @Nullable String findRefusal(Register register, @Nullable Worker previous) {
+    if (!register.getBuildId().equals(state.getLeader().getBuildId())) {
+      return "The worker runs build %s, but the leader runs build %s; install one release on both"
+          .formatted(register.getBuildId(), state.getLeader().getBuildId());
+    }
     if (register.getWorkerId().isEmpty()
         || register.getSlotCount() < 1
         || register.getSlotCount() > MAX_SLOT_COUNT) {

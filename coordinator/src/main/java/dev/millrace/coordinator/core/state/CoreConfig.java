@@ -10,6 +10,7 @@ package dev.millrace.coordinator.core.state;
  * @param maxReducerCount the limit on one job's reduce tasks
  * @param maxHistoryJobs the number of ended jobs that status queries can still find
  * @param heapBytes the heap of the process, of which active and ended jobs may each retain a share
+ * @param buildId the build of the process, and the only one whose task results it uses
  */
 public record CoreConfig(
     int heartbeatIntervalMillis,
@@ -18,9 +19,22 @@ public record CoreConfig(
     int maxActiveTasks,
     int maxReducerCount,
     int maxHistoryJobs,
-    long heapBytes) {
+    long heapBytes,
+    String buildId) {
   public static final CoreConfig DEFAULT =
-      new CoreConfig(200, 10_000, 1_000, 2_000_000, 100_000, 1_000, 4L << 30);
+      new CoreConfig(200, 10_000, 1_000, 2_000_000, 100_000, 1_000, 4L << 30, "");
+
+  public CoreConfig withBuildId(String newBuildId) {
+    return new CoreConfig(
+        heartbeatIntervalMillis,
+        workerTimeoutMillis,
+        maxActiveJobs,
+        maxActiveTasks,
+        maxReducerCount,
+        maxHistoryJobs,
+        heapBytes,
+        newBuildId);
+  }
 
   /** Returns the size of all active jobs above which the one with the largest results fails. */
   public long getMaxResultBytes() {

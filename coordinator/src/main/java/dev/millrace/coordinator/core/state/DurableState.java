@@ -36,7 +36,8 @@ public final class DurableState {
     switch (record.getBodyCase()) {
       case LEADER_ELECTED -> leader = record.getLeaderElected();
       case JOB_SUBMITTED -> addJob(new JobLedger(record.getJobSubmitted()));
-      case STAGE_STARTED -> startStage(new JobLedger(record.getStageStarted()));
+      case STAGE_STARTED -> replaceLedger(new JobLedger(record.getStageStarted()));
+      case JOB_RESTARTED -> restartJob(new JobLedger(record.getJobRestarted()));
       case PRIORITY_CHANGED ->
           getJob(record.getPriorityChanged().getJob())
               .setPriority(record.getPriorityChanged().getPriority());
@@ -88,11 +89,24 @@ public final class DurableState {
     reservations.reservePath(job.getPlan().getOutputUri(), job.getId());
   }
 
-  private void startStage(JobLedger stage) {
-    JobLedger previous = requireNonNull(jobsById.put(stage.getId(), stage));
-    stage.setPriority(previous.getPriority());
+  private void replaceLedger(JobLedger next) {
+    JobLedger previous = requireNonNull(jobsById.put(next.getId(), next));
+    next.setPriority(previous.getPriority());
     jobsByKey.remove(previous.getKey());
-    jobsByKey.put(stage.getKey(), stage);
+    jobsByKey.put(next.getKey(), next);
+  }
+
+  private void restartJob(JobLedger next) {
+    JobLedger previous = requireNonNull(jobsById.get(next.getId()));
+    unownedStaging.remove(next.getKey());
+    unownedStaging.put(
+        previous.getKey(),
+        UnownedStaging.newBuilder()
+            .setJob(previous.getKey())
+            .setUser(previous.getRequest().getUser())
+            .setUri(previous.getPlan().getStagingUri())
+            .build());
+    replaceLedger(next);
   }
 
   private void endJob(JobEnded ended) {

@@ -1,6 +1,5 @@
 package dev.millrace.coordinator.core.state;
 
-import dev.millrace.protocol.LogRecords;
 import dev.millrace.protocol.log.AttemptSpent;
 import dev.millrace.protocol.log.CommitDecided;
 import dev.millrace.protocol.log.InputFileSummary;
@@ -159,10 +158,7 @@ public final class JobLedger {
     if (rowShapeCheck.getFailure() != null) {
       return rowShapeCheck.getFailure();
     }
-    // An earlier release's winners do not say which columns they found.
-    if (maps.getWinnerCount() == maps.getTaskCount()
-        && !isFromEarlierRelease()
-        && !totals.listAbsentColumns().isEmpty()) {
+    if (maps.getWinnerCount() == maps.getTaskCount() && !totals.listAbsentColumns().isEmpty()) {
       return "No input file or record has the column "
           + String.join(", ", totals.listAbsentColumns())
           + ". Correct the name, or declare it with @Column(mayBeAbsent = true) in Java or"
@@ -225,11 +221,6 @@ public final class JobLedger {
   /** Returns the digest of the assembled output, or "" if it is unknown. */
   public String getOutputDigest() {
     return decision == null ? "" : decision.getOutputDigest();
-  }
-
-  /** Returns whether an earlier release planned the job. Its map digests may differ from ours. */
-  public boolean isFromEarlierRelease() {
-    return submission.getLogVersion() < LogRecords.FORMAT_VERSION;
   }
 
   public long getOutputFileCount() {

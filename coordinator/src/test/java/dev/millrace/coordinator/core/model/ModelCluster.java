@@ -80,6 +80,10 @@ public final class ModelCluster {
   /** How often a writer has had to replace a DataNode. */
   public int writeTimeoutCount;
 
+  // They take effect at the next restart of the coordinator, and at the next registration.
+  public String coordinatorBuildId = "";
+  public String workerBuildId = "";
+
   public boolean logStalled;
   public boolean coordinatorPaused;
 
@@ -156,7 +160,7 @@ public final class ModelCluster {
     events.clear();
     unconfirmedRecords.clear();
     confirmedCount = 0;
-    machine = new StateMachine(config, random.split());
+    machine = new StateMachine(config.withBuildId(coordinatorBuildId), random.split());
     durableRecords.forEach(machine::replay);
     machine.becomeLeader(nowMillis);
   }
@@ -345,6 +349,10 @@ public final class ModelCluster {
       case StorageOperation.PlanJob plan -> {
         jobsByKey.put(plan.job(), jobsById.get(plan.request().getJobId()));
         yield new StorageResult.Planned(getJob(plan.job()).buildPlan());
+      }
+      case StorageOperation.PlanRestart restart -> {
+        jobsByKey.put(restart.newKey(), getJob(restart.job()));
+        yield new StorageResult.Planned(restart.plan());
       }
       case StorageOperation.CompareJob _ ->
           new StorageResult.Compared(StorageResult.Difference.NONE);

@@ -415,6 +415,7 @@ public final class ModelWorker {
         WorkerMessage.newBuilder()
             .setRegister(
                 Register.newBuilder()
+                    .setBuildId(cluster.workerBuildId)
                     .setWorkerId(id)
                     .setIncarnation(incarnation)
                     .setHost(host)

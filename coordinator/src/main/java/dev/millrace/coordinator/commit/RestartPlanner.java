@@ -1,0 +1,70 @@
+package dev.millrace.coordinator.commit;
+
+import dev.millrace.coordinator.core.event.StorageOperation;
+import dev.millrace.protocol.log.InputFileSummary;
+import dev.millrace.protocol.log.JobPlan;
+import dev.millrace.protocol.message.JobRequest;
+import dev.millrace.storage.InputFile;
+import dev.millrace.storage.InputManifest;
+import dev.millrace.storage.ListingScope;
+import dev.millrace.storage.Storage;
+import dev.millrace.storage.StorageException;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/** Plans an active job from its start, on the same pinned input and in a new staging directory. */
+record RestartPlanner(Storage storage, StorageOperation.PlanRestart operation, ListingScope scope) {
+  JobPlan planRestart() throws StorageException {
+    JobPlan.Builder plan =
+        JobPlanner.setStagingPaths(operation.plan().toBuilder(), operation.newKey());
+    if (!plan.hasPipeline()) {
+      return plan.build();
+    }
+    if (plan.getPipeline().getFinishedStagesCount() == 0) {
+      return plan.setAttemptDirectoryUri(
+              PipelineStaging.getAttemptDirectory(
+                  plan.build(), 0, plan.getPipeline().getStageNamesCount()))
+          .build();
+    }
+    // The plan has dropped the splits of its finished stages.
+    InputManifest manifest = listPinnedInput();
+    Set<String> versions =
+        manifest.files().stream().map(RestartPlanner::formatVersion).collect(Collectors.toSet());
+    JobPlan firstStage =
+        PipelinePlanner.forRequest(storage, operation.request())
+            .orElseThrow()
+            .planFirstStage(
+                plan.build(),
+                manifest,
+                input -> listFiles(input, file -> versions.contains(formatVersion(file))));
+    listPinnedInput(); // A named input would lack a file that has changed since the first listing.
+    return firstStage;
+  }
+
+  private InputManifest listPinnedInput() throws StorageException {
+    Set<String> uris =
+        operation.plan().getPipeline().getInputFilesList().stream()
+            .map(InputFileSummary::getUri)
+            .collect(Collectors.toSet());
+    InputManifest manifest =
+        listFiles(operation.request(), file -> uris.contains(file.path().toString()));
+    if (!JobComparator.computeDigest(manifest).equals(operation.plan().getInputDigest())) {
+      throw new StorageException("An input file was changed or deleted after the submission");
+    }
+    return manifest;
+  }
+
+  private InputManifest listFiles(JobRequest request, Predicate<InputFile> isPinned)
+      throws StorageException {
+    InputManifest listed = JobComparator.pinInputs(storage, request, scope);
+    return new InputManifest(
+        listed.files().stream().filter(isPinned).toList(), List.of(), listed.blocks());
+  }
+
+  /** Omits the path, because two named inputs can reach one file by different links. */
+  private static String formatVersion(InputFile file) {
+    return file.fileId() + " " + file.length() + " " + file.modificationTimeNanos();
+  }
+}

@@ -1,0 +1,119 @@
+package dev.millrace.coordinator.core;
+
+import static dev.millrace.coordinator.core.model.ModelCluster.ADMINISTRATOR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.millrace.coordinator.core.event.Request;
+import dev.millrace.coordinator.core.event.StorageOperation;
+import dev.millrace.coordinator.core.event.StorageOperation.CreateStaging;
+import dev.millrace.coordinator.core.event.StorageOperation.PlanRestart;
+import dev.millrace.coordinator.core.event.StorageResult;
+import dev.millrace.coordinator.core.model.ModelCluster;
+import dev.millrace.coordinator.core.model.ModelJob;
+import dev.millrace.coordinator.core.view.JobStatus;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class UpgradeTest {
+  private final ModelCluster cluster = ModelCluster.withWorkers(3);
+  private final ModelJob job = new ModelJob("job", 6, 3);
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rerunsEveryTaskAfterAnUpgradeAndNoneAfterTheNextFailover(boolean compactsLog) {
+    cluster.submitJob(job);
+    cluster.sendRequest(new Request.SetPriority(ADMINISTRATOR, "job", 7));
+    runUntilBlockedAt(StorageOperation.AssembleOutput.class);
+    upgradeAllNodes();
+    runUntilBlockedAt(StorageOperation.AssembleOutput.class);
+    assertThat(cluster.startedAttempts).hasSize(9);
+
+    if (compactsLog) {
+      cluster.compactLog();
+    }
+    cluster.storageOverride = _ -> null;
+    cluster.restartCoordinator();
+    JobStatus status = cluster.awaitCommit(job);
+
+    assertThat(cluster.startedAttempts).hasSize(9);
+    assertThat(status.summary().priority()).isEqualTo(7);
+    assertThat(status.warnings()).singleElement().asString().contains("restarted after an upgrade");
+  }
+
+  @Test
+  void workersOfAnotherBuildRunNoTask() {
+    cluster.coordinatorBuildId = "new";
+    cluster.restartCoordinator();
+    cluster.submitJob(job);
+    cluster.runFor(60_000);
+    assertThat(cluster.startedAttempts).isEmpty();
+
+    cluster.workerBuildId = "new";
+    cluster.awaitCommit(job);
+  }
+
+  @Test
+  void completesADecidedCommit() {
+    cluster.submitJob(job);
+    runUntilBlockedAt(StorageOperation.PublishOutput.class);
+    upgradeAllNodes();
+
+    assertThat(cluster.awaitCommit(job).warnings()).isEmpty();
+    assertThat(cluster.startedAttempts).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void completesACommitThatOnlyStorageShows(boolean isPublished) {
+    cluster.submitJob(job);
+    runUntilBlockedAt(StorageOperation.AssembleOutput.class);
+    upgradeAllNodes();
+    StorageResult state =
+        isPublished ? new StorageResult.Published() : new StorageResult.CommitStarted(0);
+    cluster.storageOverride =
+        operation -> operation instanceof StorageOperation.VerifyStaging ? state : null;
+
+    cluster.awaitCommit(job);
+    assertThat(listOperations(PlanRestart.class)).isEmpty();
+    assertThat(cluster.startedAttempts).isEmpty();
+  }
+
+  @Test
+  void aRestartThatWaitsForStorageSaysSoAndCanBeCancelled() {
+    cluster.submitJob(job);
+    upgradeAllNodes();
+    runUntilBlockedAt(CreateStaging.class);
+    cluster.runFor(5_000);
+    assertThat(cluster.getStatus(job).summary().waitingFor()).contains("safe mode");
+
+    JobStatus status = cluster.sendRequest(new Request.CancelJob(ADMINISTRATOR, "job"));
+    int creationCount = listOperations(CreateStaging.class).size();
+    cluster.storageOverride = _ -> null;
+    cluster.runFor(60_000);
+
+    assertThat(status.summary().cancelled()).isTrue();
+    assertThat(listOperations(CreateStaging.class)).hasSize(creationCount);
+    assertThat(cluster.startedAttempts).isEmpty();
+  }
+
+  private void runUntilBlockedAt(Class<? extends StorageOperation> type) {
+    cluster.storageOverride =
+        operation -> type.isInstance(operation) ? new StorageResult.Unavailable("safe mode") : null;
+    cluster.runUntil(() -> !listOperations(type).isEmpty());
+  }
+
+  private void upgradeAllNodes() {
+    cluster.coordinatorBuildId = "new";
+    cluster.workerBuildId = "new";
+    cluster.storageOverride = _ -> null;
+    cluster.storageOperations.clear();
+    cluster.startedAttempts.clear();
+    cluster.restartCoordinator();
+  }
+
+  private List<StorageOperation> listOperations(Class<? extends StorageOperation> type) {
+    return cluster.storageOperations.stream().filter(type::isInstance).toList();
+  }
+}

@@ -1,0 +1,52 @@
+package dev.millrace.coordinator.simulation;
+
+import dev.millrace.protocol.log.LogRecord;
+import java.util.List;
+
+/** Switches between two builds whose maps give different results, one node at a time. */
+final class SimulatedUpgrades {
+  static final List<String> BUILD_IDS = List.of("", "other");
+  private static final int MAX_UPGRADE_COUNT = 3;
+
+  private final Simulation simulation;
+  private final EventLoop loop;
+  private final boolean isEnabled;
+  private int upgradeCount;
+
+  SimulatedUpgrades(Simulation simulation, boolean isEnabled) {
+    this.simulation = simulation;
+    this.isEnabled = isEnabled;
+    loop = simulation.loop;
+  }
+
+  /** Returns the build of a process that starts now. */
+  String getInstalledBuildId() {
+    return BUILD_IDS.get(upgradeCount % BUILD_IDS.size());
+  }
+
+  void onRecordEmitted(LogRecord record) {
+    Invariant.P4_COMMITTED_TASKS_ARE_NOT_RERUN.check(
+        upgradeCount > 0 || !record.hasJobRestarted(),
+        () -> "a job was restarted without an upgrade");
+    double rate =
+        switch (record.getBodyCase()) {
+          case WINNER_CHOSEN -> 0.05;
+          case STAGE_STARTED, COMMIT_DECIDED, JOB_RESTARTED -> 0.3;
+          default -> 0;
+        };
+    if (isEnabled && upgradeCount < MAX_UPGRADE_COUNT && loop.drawBoolean(rate)) {
+      upgradeCount++;
+      simulation.coordinators.forEach(
+          coordinator -> loop.scheduleAction(loop.drawMillis(1, 2_000), coordinator::crash));
+      simulation.workers.forEach(
+          worker -> loop.scheduleAction(loop.drawMillis(1, 8_000), () -> restartWorker(worker)));
+    }
+  }
+
+  private static void restartWorker(SimulatedWorker worker) {
+    if (worker.process.isAlive()) {
+      worker.killProcess();
+      worker.startProcess();
+    }
+  }
+}
