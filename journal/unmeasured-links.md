@@ -35,3 +35,22 @@ The healthy rollup took 19.0 to 19.8, and the healthy shuffle of 12.6 GB 19.7 to
 | Treat a long queue as a verdict | Not built. A job with three sources and 80 reducers would find all three slow |
 | Keep a link's verdict while its host runs attempts | It ran in the "Before" shuffles. The slow runs had no verdict to keep |
 | Count only idle time toward `FetchFailurePolicy`'s short timeouts | It changed nothing in the model. The policy's exception for saturated disks was what had failed |
+
+## The link that slows while reducers write (233405a1)
+
+The shuffle of 12.6 GB took 19.1 without a fault, with an unlimited page cache. With a slow link from 0, 4 and 7 s it took 24.3, 22.9 and 22.3. The table has the later faults, which are the worst.
+Each figure is one run, and the variants of the middle three rows alternated. **None of these changes was kept.**
+
+| Variant | From 10 s | From 13 or 14 s |
+|---|---|---|
+| Unchanged | 23.9 | 28.6 |
+| A: a write is full evidence against a link unless a disk on its path is saturated, and backups may cause reruns for a slow sender | 29.9 | 22.4 |
+| B: the last tenth of a stage's writers get backups once no task has ended for half of their computing time | 22.6 | 23.7 |
+| A and B | 24.8 | 26.0 |
+| C: a worker is avoided once it holds four of the last tenth of the writers, and they mostly wait | 24.1, 25.0, 26.1 | 22.8, 24.0, 23.3 |
+
+The healthy hosts' reducers end near 19 s, and only then is there idle capacity. Four backups then take 3.3 s or more, with the reruns of the slow host's 19 maps. So 22.3, or 1.17x, is the best case of this design.
+A run reaches it when the host's heartbeats happen to stop twice by then. Otherwise the backups start one by one and fetch through the slow link, or are withdrawn when the heartbeats resume.
+
+A moved the link's verdict from 25.2 s to 22.5 s in the one run of four that had such a verdict. A and B together made `SaturationTest` avoid a host that was only paging. C may have cut the worst case, which six runs
+cannot show; it still reached 1.37x, and in one run the maps of a second, healthy host ran again too. Not built: writing one replica and letting the DataNodes forward it, which would halve the bytes through a writer's link.

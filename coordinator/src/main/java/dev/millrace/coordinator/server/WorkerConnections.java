@@ -10,9 +10,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -31,7 +31,9 @@ final class WorkerConnections implements AutoCloseable {
   /** Discards the commands that the event loop emits after {@link #close}. */
   private final ScheduledExecutorService dispatcher =
       new ScheduledThreadPoolExecutor(
-          1, Thread.ofPlatform().daemon().name("message-dispatcher").factory(), new ThreadPoolExecutor.DiscardPolicy());
+          1,
+          Thread.ofPlatform().daemon().name("message-dispatcher").factory(),
+          new ThreadPoolExecutor.DiscardPolicy());
 
   /** Used by the dispatcher's thread. While it is not empty, a flush is scheduled. */
   private final SequencedSet<MessageConnection<WorkerMessage, CoordinatorMessage>> deferredFlushes =
