@@ -22,7 +22,7 @@ import java.util.List;
  */
 final class ControlHandler implements MessageServer.Handler<WorkerMessage, CoordinatorMessage> {
   /** Closes the connections of peers that vanished before the state machine knew of them. */
-  private static final Duration RECEIVE_TIMEOUT = Duration.ofSeconds(60);
+  static final Duration RECEIVE_TIMEOUT = Duration.ofSeconds(60);
 
   private final Role role;
   private final boolean isolatesUsers;
@@ -51,7 +51,9 @@ final class ControlHandler implements MessageServer.Handler<WorkerMessage, Coord
                     "The coordinator has %s=%s, and every worker needs the same value"
                         .formatted(ConfigKeys.ISOLATE_USERS.name(), isolatesUsers)));
       } else if (!role.awaitLeader().isLogStalled()) {
-        reply.setPing(Ping.getDefaultInstance());
+        connection.send(reply.setPing(Ping.getDefaultInstance()).build());
+        connection.receive(); // While it stays open, the standby knows that this process exists.
+        return;
       } else {
         reply.setRefused(Refused.newBuilder().setReason("The leader's log is stalled"));
       }

@@ -5,19 +5,12 @@ import dev.millrace.coordinator.log.LeadershipLostException;
 import dev.millrace.coordinator.log.LogDirectory;
 import dev.millrace.coordinator.log.LogReader;
 import dev.millrace.coordinator.log.LogWriter;
-import dev.millrace.protocol.config.HostPort;
 import dev.millrace.protocol.log.LeaderInfo;
-import dev.millrace.protocol.message.CoordinatorMessage;
-import dev.millrace.protocol.message.Heartbeat;
-import dev.millrace.protocol.message.WorkerMessage;
 import dev.millrace.protocol.security.ClusterKeys;
-import dev.millrace.protocol.transport.MessageConnection;
 import dev.millrace.storage.PathNotFoundException;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StorageUnavailableException;
-import java.io.IOException;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -27,10 +20,10 @@ import org.slf4j.LoggerFactory;
 /**
  * Follows the log and decides when to take over. A wrong decision costs time but is safe.
  *
- * <p>A leader is replaced when its log is silent and it also fails a probe over the network. One
- * that answers is replaced only if this standby would do better: it can write the log and the
- * leader cannot, or workers reach only this standby. Slow storage alone therefore causes no
- * takeover.
+ * <p>A leader is replaced when its process has exited, or when its log is silent and it also fails
+ * a probe over the network. One that answers is replaced only if this standby would do better: it
+ * can write the log and the leader cannot, or workers reach only this standby. Slow storage alone
+ * therefore causes no takeover.
  */
 final class Standby {
   private static final Logger LOG = LoggerFactory.getLogger(Standby.class);
@@ -42,19 +35,12 @@ final class Standby {
   /** A fenced log and the state that it holds. */
   record Election(StateMachine machine, LogWriter writer) {}
 
-  private enum LeaderHealth {
-    HEALTHY,
-    LOG_STALLED,
-    ABSENT
-  }
-
   private final ServerConfig config;
   private final ClusterKeys keys;
   private final LogDirectory directory;
   private final Role role;
   private final Supplier<StateMachine> machineFactory;
   private final SecureRandom random = new SecureRandom();
-  private long informedLeaderNonce;
 
   Standby(
       ServerConfig config,
@@ -83,7 +69,7 @@ final class Standby {
     boolean firstReplay = starting;
     int failedReplayCount = 0;
     while (true) {
-      try {
+      try (LeaderProbe probe = new LeaderProbe(config, keys, identity)) {
         directory.createIfAbsent(random.nextLong());
         directory.restrictStateDirectory();
         StateMachine machine = machineFactory.get();
@@ -91,7 +77,7 @@ final class Standby {
         reader.readAvailable();
         boolean probeAtOnce = firstReplay;
         firstReplay = false;
-        return new Election(machine, followLog(reader, identity, probeAtOnce, backoff));
+        return new Election(machine, followLog(reader, probe, identity, probeAtOnce, backoff));
       } catch (PathNotFoundException e) {
         LOG.info("Replaying the log from its newest snapshot: {}", e.getMessage());
         backoff.sleepUnlessCancelled(POLL_INTERVAL_MILLIS);
@@ -107,13 +93,18 @@ final class Standby {
   }
 
   private LogWriter followLog(
-      LogReader reader, LeaderInfo identity, boolean probeAtOnce, RetryBackoff backoff)
+      LogReader reader,
+      LeaderProbe probe,
+      LeaderInfo identity,
+      boolean probeAtOnce,
+      RetryBackoff backoff)
       throws StorageException, LeadershipLostException {
     long lastActivityMillis = probeAtOnce ? 0 : MonotonicClock.getMillis();
     long isolatedSinceMillis = MonotonicClock.getMillis();
     while (true) {
       try {
-        if (reader.readAvailable()) {
+        boolean hasNewBatches = reader.readAvailable();
+        if (hasNewBatches) {
           lastActivityMillis = MonotonicClock.getMillis();
         }
         long nowMillis = MonotonicClock.getMillis();
@@ -126,11 +117,13 @@ final class Standby {
         }
         boolean takeOver =
             leader == null || nowMillis - isolatedSinceMillis > config.takeoverTimeoutMillis();
+        // A leader that is stopping closes its port first, and then still writes a snapshot.
+        takeOver |= leader != null && !hasNewBatches && probe.hasExited(leader);
         if (leader != null && nowMillis - lastActivityMillis > config.getSuspicionMillis()) {
           // A leader at this process's own address was an earlier run of it.
           takeOver |=
               leader.getControlAddress().equals(identity.getControlAddress())
-                  || switch (probeLeader(leader, identity)) {
+                  || switch (probe.checkHealth(leader)) {
                     case HEALTHY -> false;
                     case LOG_STALLED -> isLogWritable(backoff);
                     case ABSENT -> true;
@@ -146,21 +139,13 @@ final class Standby {
           }
         } else if (leader != null && !leader.getHttpUrl().equals(identity.getHttpUrl())) {
           role.becomeStandby(leader.getHttpUrl());
-          announceStandby(leader, identity);
+          probe.watchLeader(leader);
         }
         backoff.sleepUnlessCancelled(POLL_INTERVAL_MILLIS);
       } catch (StorageUnavailableException e) {
         backoff.awaitRetry(e);
         lastActivityMillis = MonotonicClock.getMillis();
       }
-    }
-  }
-
-  /** Tells each new leader, in the background, where its web UI can find this coordinator. */
-  private void announceStandby(LeaderInfo leader, LeaderInfo identity) {
-    if (informedLeaderNonce != leader.getNonce()) {
-      informedLeaderNonce = leader.getNonce();
-      Thread.ofVirtual().start(() -> probeLeader(leader, identity));
     }
   }
 
@@ -179,34 +164,5 @@ final class Standby {
       }
     }
     return true;
-  }
-
-  /** See {@link ControlHandler}. */
-  private LeaderHealth probeLeader(LeaderInfo leader, LeaderInfo identity) {
-    Duration timeout = Duration.ofMillis(config.getSuspicionMillis());
-    try (MessageConnection<CoordinatorMessage, WorkerMessage> connection =
-        MessageConnection.connect(
-            HostPort.parse(leader.getControlAddress()),
-            keys,
-            CoordinatorMessage.parser(),
-            timeout)) {
-      connection.setReceiveTimeout(timeout);
-      connection.send(
-          WorkerMessage.newBuilder()
-              .setHeartbeat(Heartbeat.newBuilder().setStandbyUrl(identity.getHttpUrl()))
-              .build());
-      CoordinatorMessage reply = connection.receive();
-      if (reply.hasPing()) {
-        return LeaderHealth.HEALTHY;
-      }
-      return reply.getRefused().getNotLeader() ? LeaderHealth.ABSENT : LeaderHealth.LOG_STALLED;
-    } catch (IOException e) {
-      LOG.info(
-          "Leader {} at {} does not answer: {}",
-          leader.getCoordinatorId(),
-          leader.getControlAddress(),
-          e.getMessage());
-      return LeaderHealth.ABSENT;
-    }
   }
 }

@@ -2,12 +2,14 @@ package dev.millrace.coordinator.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.coordinator.core.event.Request;
 import dev.millrace.coordinator.core.model.ModelCluster;
 import dev.millrace.coordinator.core.model.ModelJob;
 import dev.millrace.coordinator.core.model.ModelWorker;
 import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.core.view.AttemptReason;
 import dev.millrace.coordinator.core.view.AttemptView;
+import dev.millrace.coordinator.core.view.WorkerView;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -79,6 +81,32 @@ class OutputCopyTest {
     cluster.awaitCommit(job);
 
     assertThat(listRepeatedMaps()).isEmpty();
+  }
+
+  @Test
+  void copiesThatWereLostWithTheLeaderAreReplaced() {
+    job.mapCpuMillis = 3_000;
+    cluster.submitJob(job);
+    cluster.runFor(6_500);
+    firstHost.forEach(ModelWorker::killProcess);
+    cluster.restartCoordinator();
+    cluster.runFor(4_500);
+    cluster.workers.subList(4, 8).forEach(ModelWorker::killProcess);
+
+    cluster.awaitCommit(job);
+    assertThat(listRepeatedMaps()).isEmpty();
+  }
+
+  @Test
+  void originalsAreServedAfterAFailoverEvenIfTheirCopiesRegisterFirst() {
+    cluster.submitJob(job);
+    cluster.runFor(3_500);
+    cluster.restartCoordinator();
+    cluster.runFor(100);
+
+    assertThat(cluster.sendRequest(new Request.ListWorkers()))
+        .extracting(WorkerView::mapOutputs)
+        .containsOnly(3);
   }
 
   @Test

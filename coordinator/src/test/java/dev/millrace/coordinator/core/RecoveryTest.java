@@ -7,8 +7,10 @@ import dev.millrace.coordinator.core.model.ModelCluster;
 import dev.millrace.coordinator.core.model.ModelJob;
 import dev.millrace.coordinator.core.model.ModelWorker;
 import dev.millrace.coordinator.core.view.AttemptState;
+import dev.millrace.coordinator.core.view.JobStatus;
 import dev.millrace.coordinator.core.view.PartitionView;
 import dev.millrace.coordinator.core.view.WorkerView;
+import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.AttemptPhase;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -140,6 +142,41 @@ class RecoveryTest {
     cluster.restartCoordinator();
 
     assertThat(cluster.awaitCommit(job).attempts().reruns()).isEqualTo(5);
+  }
+
+  @Test
+  void anAbsentWorkersMapsRerunBeforeTheReducersStart() {
+    cluster.submitJob(job);
+    cluster.runFor(3_500);
+    victim.killProcess();
+    cluster.restartCoordinator();
+
+    JobStatus status = cluster.awaitCommit(job);
+    assertThat(status.attempts().reruns()).isEqualTo(3);
+    assertThat(status.attempts().preempted()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLateWorkersMapsDoNotRerunWhileOtherTasksNeedTheSlots(boolean isShuffling) {
+    if (isShuffling) {
+      job.reduceCpuMillis = 5_000;
+      startShuffle();
+    } else {
+      cluster.submitJob(job);
+      cluster.runFor(1_200);
+    }
+    victim.paused = true;
+    cluster.restartCoordinator();
+    cluster.scheduleAction(2_000, () -> victim.paused = false);
+
+    cluster.awaitCommit(job);
+    AttemptId finished = victim.receivedStarts.getFirst().getAttempt();
+    assertThat(cluster.startedAttempts)
+        .filteredOn(
+            id ->
+                id.getKind() == finished.getKind() && id.getTaskIndex() == finished.getTaskIndex())
+        .containsExactly(finished);
   }
 
   @Test

@@ -104,6 +104,20 @@ class CoordinatorServerTest {
   }
 
   @Test
+  void standbyReplacesAnExitedLeaderWithoutWaitingForTheTakeoverTimeout() throws Exception {
+    CoordinatorServer first = awaitLeader(startServer("first"), "first");
+    CoordinatorServer second = awaitLeader(startServer("second", 3_600_000), "first");
+    await()
+        .forever()
+        .until(() -> first.getService().getLeadership().coordinatorUrls().contains("second"));
+
+    first.close();
+
+    assertThat(awaitLeader(second, "second").getService().call(new Request.GetMetrics()).epoch())
+        .isEqualTo(2);
+  }
+
+  @Test
   void standbyReplacesALeaderThatWorkersCannotReach() throws Exception {
     CoordinatorServer first = awaitLeader(startServer("first"), "first");
     CoordinatorServer second = startServer("second");
@@ -277,9 +291,16 @@ class CoordinatorServerTest {
   }
 
   private CoordinatorServer startServer(String httpUrl) throws IOException {
+    return startServer(httpUrl, 3_000);
+  }
+
+  private CoordinatorServer startServer(String httpUrl, int takeoverTimeoutMillis)
+      throws IOException {
     NodeConfig config =
         NodeConfig.of(
             Map.of(
+                ConfigKeys.TAKEOVER_TIMEOUT_MILLIS.name(),
+                Integer.toString(takeoverTimeoutMillis),
                 ConfigKeys.STATE_URI.name(),
                 directory.resolve("state").toString(),
                 ConfigKeys.CONTROL_PORT.name(),

@@ -3,6 +3,9 @@ package dev.millrace.coordinator.core.graph;
 /** Keeps an index in another package consistent with the {@link TaskGraph}. */
 public interface GraphListener {
   /** The job's pending tasks, attempts or hold have changed. */
+  /** A recovered job is about to start tasks again. */
+  default void onJobReleased(Job job) {}
+
   default void onJobChanged(Job job) {}
 
   /** The attempt has ended. A result of it is not recorded yet. */

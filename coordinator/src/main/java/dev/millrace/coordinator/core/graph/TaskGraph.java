@@ -159,6 +159,9 @@ public final class TaskGraph {
   }
 
   public void setHold(Job job, Job.Hold hold) {
+    if (job.getHold() == Job.Hold.ALL_TASKS) {
+      listeners.forEach(listener -> listener.onJobReleased(job));
+    }
     job.setHold(hold);
     if (hold == Job.Hold.NONE) {
       job.getMaps().getTasks().forEach(this::updatePending);

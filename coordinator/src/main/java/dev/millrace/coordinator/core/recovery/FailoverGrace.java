@@ -1,6 +1,7 @@
 package dev.millrace.coordinator.core.recovery;
 
 import dev.millrace.coordinator.core.cluster.Worker;
+import dev.millrace.coordinator.core.graph.ExtraWorkGate;
 import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.state.CoreConfig;
@@ -14,8 +15,8 @@ import java.util.stream.Stream;
  * Holds back recovered jobs until the workers have registered, so that a new leader repeats neither
  * running nor finished tasks.
  *
- * <p>Unfinished tasks are released when registrations stop arriving. Finished maps, whose rerun
- * would be pure waste, wait longer if a worker that the log names is still absent.
+ * <p>Unfinished tasks are released when registrations stop arriving. Finished maps wait longer if a
+ * worker that the log names is still absent, unless the job is running out of other maps.
  */
 public final class FailoverGrace {
   private static final long QUIET_MILLIS = 600;
@@ -24,15 +25,17 @@ public final class FailoverGrace {
   private final CoreConfig config;
   private final LogicalClock clock;
   private final TaskGraph graph;
+  private final ExtraWorkGate gate;
   private final Set<String> absentWorkerIds = new HashSet<>();
   private int returnedWorkerCount;
   private long startMillis = Long.MAX_VALUE;
   private long lastRegistrationMillis = -1;
 
-  public FailoverGrace(CoreConfig config, LogicalClock clock, TaskGraph graph) {
+  public FailoverGrace(CoreConfig config, LogicalClock clock, TaskGraph graph, ExtraWorkGate gate) {
     this.config = config;
     this.clock = clock;
     this.graph = graph;
+    this.gate = gate;
   }
 
   /** Requires a job that was added with {@link Job.Hold#ALL_TASKS}. */
@@ -47,7 +50,7 @@ public final class FailoverGrace {
     returnedWorkerCount += absentWorkerIds.remove(worker.getId()) ? 1 : 0;
   }
 
-  public void releaseJobs() {
+  public void releaseJobs(int slotCount) {
     startMillis = Math.min(startMillis, clock.getActiveMillis());
     List<Job> heldJobs =
         graph.listJobs().stream().filter(job -> job.getHold() != Job.Hold.NONE).toList();
@@ -61,7 +64,16 @@ public final class FailoverGrace {
       heldJobs.forEach(job -> graph.setHold(job, Job.Hold.NONE));
       absentWorkerIds.clear();
     } else if (isStable) {
-      heldJobs.forEach(job -> graph.setHold(job, Job.Hold.FINISHED_MAPS));
+      for (Job job : heldJobs) {
+        graph.setHold(job, areRerunsDue(job, slotCount) ? Job.Hold.NONE : Job.Hold.FINISHED_MAPS);
+      }
     }
+  }
+
+  /** Like a silent worker's maps, they are extra work, and must displace no reducer. */
+  private boolean areRerunsDue(Job job, int slotCount) {
+    int rerunCount = job.getMaps().getWinners().getWinnerCount() - job.getAvailableOutputCount();
+    return gate.isOpenFor(job.getMaps())
+        && job.getReduces().getAssignmentCount() <= Math.max(0, slotCount - rerunCount);
   }
 }

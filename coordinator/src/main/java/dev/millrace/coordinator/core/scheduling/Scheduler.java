@@ -97,7 +97,7 @@ public final class Scheduler {
     fetchFailures = new FetchFailurePolicy(clock, cluster, graph, catalog, gate);
     backups = new BackupPolicy(clock, cluster, liveness, graph, catalog, gate);
     slowSources = new SlowSourcePolicy(cluster, liveness, fetchFailures, catalog, gate);
-    grace = new FailoverGrace(config, clock, graph);
+    grace = new FailoverGrace(config, clock, graph, gate);
     queue = new JobQueue(clock, cluster);
     assigner = new TaskAssigner(clock, cluster, estimator, graph, queue, scans, sampler);
     membership = new WorkerMembership(state, outbox, cluster, liveness, graph, catalog);
@@ -281,7 +281,7 @@ public final class Scheduler {
   }
 
   private void runSweep() {
-    grace.releaseJobs();
+    grace.releaseJobs(cluster.getSlotCount());
     gate.reviewWork();
     backups.checkSilentWorkers();
     slowSources.checkSources(estimator.getBackloggedSources());

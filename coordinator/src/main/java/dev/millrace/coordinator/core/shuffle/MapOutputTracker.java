@@ -141,6 +141,18 @@ public final class MapOutputTracker implements GraphListener {
     } else if (!current.id().equals(output.id())
         || !getCopier(task).tryAdoptCopy(current, output.holder())) {
       graph.sendCancel(worker, output.id());
+    } else if (!ended.getIsCopy() && task.getJob().getHold() != Job.Hold.NONE) {
+      trySwitchToCopy(current, "Only the original has been merged with other outputs");
+    }
+  }
+
+  /** Replaces the copies that were lost together with the previous leader. */
+  @Override
+  public void onJobReleased(Job job) {
+    for (MapOutputReplica output : getOutputs(job).published) {
+      if (output != null && !getOutputs(job).copier.hasMirror(output)) {
+        getOutputs(job).copier.requestCopy(output);
+      }
     }
   }
 

@@ -118,6 +118,10 @@ final class OutputCopier {
     }
   }
 
+  boolean hasMirror(MapOutputReplica output) {
+    return mirrors.containsKey(output);
+  }
+
   boolean isMirror(Worker worker, MapOutputReplica output) {
     OutputHolder mirror = mirrors.get(output);
     return mirror != null && mirror.getWorker().equals(worker);

@@ -32,10 +32,14 @@ public final class DiskBoundCluster {
   private final List<ModelWorker> victims;
 
   public DiskBoundCluster(int seed) {
+    this(seed, HOST_COUNT);
+  }
+
+  DiskBoundCluster(int seed, int hostCount) {
     cluster = new ModelCluster(CoreConfig.DEFAULT, seed);
     cluster.linkBytesPerMilli = 150_000;
     cluster.diskBytesPerMilli = DISK_BYTES_PER_MILLI;
-    cluster.addWorkers(HOST_COUNT, 4);
+    cluster.addWorkers(hostCount, 4);
     random = new SplittableRandom(seed);
     victims = new ArrayList<>(cluster.workers);
     Collections.shuffle(victims, random);
@@ -52,6 +56,16 @@ public final class DiskBoundCluster {
     job.mapCpuMillis = 470 * blocksPerSplit;
     job.segmentBytes = 6_000L * blocksPerSplit;
     job.reduceCpuMillis = 400;
+    return job;
+  }
+
+  /** Returns a rollup with 80 maps and 8 reducers for each host. */
+  ModelJob createScaledRollup(String id) {
+    ModelJob job = createJob(id, 80 * cluster.workers.size(), 1, 8 * cluster.workers.size());
+    job.mapCpuMillis = 470;
+    job.segmentBytes = 250_000 / job.reducerCount;
+    job.reduceCpuMillis = 500;
+    job.outputBytes = 1 << 20;
     return job;
   }
 
@@ -127,6 +141,11 @@ public final class DiskBoundCluster {
         });
   }
 
+  /** Kills a worker, whose host still serves its blocks. */
+  void scheduleKill(long delayMillis) {
+    cluster.scheduleAction(delayMillis, victims.removeLast()::killProcess);
+  }
+
   /** Silences a host, which returns after 10 s without its map outputs. */
   public void schedulePowerLoss(long delayMillis) {
     ModelWorker worker = victims.removeLast();
@@ -151,7 +170,7 @@ public final class DiskBoundCluster {
     while (hostsByBlock.size() < blockCount) {
       hostsByBlock.add(
           random
-              .ints(0, HOST_COUNT)
+              .ints(0, cluster.workers.size())
               .distinct()
               .limit(3)
               .mapToObj(index -> "host-" + index)
