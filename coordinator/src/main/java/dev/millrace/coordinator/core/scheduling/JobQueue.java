@@ -159,11 +159,12 @@ final class JobQueue implements GraphListener {
     removeEntry(job);
   }
 
-  /** Marks the jobs whose position in the queue depends on the time as changed. */
+  /** Marks the jobs whose quota or waiting rank has expired as changed. */
   void refreshTimedRanks() {
     states.forEach(
         (job, state) -> {
-          if (state.reducerWait().isRunning() || (job.isSmall() && job.getHeldSlotCount() > 0)) {
+          if (state.reducerWait().getElapsedMillis() >= WAITING_REDUCER_RANK_MILLIS
+              || (job.isSmall() && state.age().getElapsedMillis() >= SMALL_JOB_QUOTA_MILLIS)) {
             onJobChanged(job);
           }
         });

@@ -51,8 +51,8 @@ public final class Scheduler {
   /** What remains of a job's scheduling state after its end. */
   public record RemovedJob(JobActivity activity, Timeline timeline) {}
 
-  /** The interval of the work that visits every active job. */
-  private static final long SWEEP_INTERVAL_MILLIS = 60;
+  /** A sweep visits every job, and may visit every attempt, so it is rarer in a large cluster. */
+  private static final double HEARTBEATS_PER_SWEEP = 0.3;
 
   private final LogicalClock clock;
   private final Cluster cluster;
@@ -207,7 +207,8 @@ public final class Scheduler {
     estimator.updateEstimates(liveness.getHeartbeatIntervalMillis());
     catalog.broadcastLocations();
     isPassDue = true;
-    if (clock.getActiveMillis() - lastSweepMillis >= SWEEP_INTERVAL_MILLIS) {
+    if (clock.getActiveMillis() - lastSweepMillis
+        >= HEARTBEATS_PER_SWEEP * liveness.getHeartbeatIntervalMillis()) {
       lastSweepMillis = clock.getActiveMillis();
       isExhaustivePassDue = true;
       runSweep();
