@@ -7,7 +7,6 @@ import dev.millrace.coordinator.core.graph.TaskGraph;
 import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -52,20 +51,15 @@ public final class FailoverGrace {
 
   public void releaseJobs(int slotCount) {
     startMillis = Math.min(startMillis, clock.getActiveMillis());
-    List<Job> heldJobs =
-        graph.listJobs().stream().filter(job -> job.getHold() != Job.Hold.NONE).toList();
-    if (heldJobs.isEmpty() || lastRegistrationMillis < 0) {
-      return;
-    }
     long quietMillis = clock.getActiveMillis() - lastRegistrationMillis;
     boolean isStable = quietMillis >= QUIET_MILLIS && returnedWorkerCount >= absentWorkerIds.size();
-    if ((isStable && (absentWorkerIds.isEmpty() || quietMillis >= ABSENT_WORKER_QUIET_MILLIS))
-        || clock.getActiveMillis() - startMillis >= config.workerTimeoutMillis()) {
-      heldJobs.forEach(job -> graph.setHold(job, Job.Hold.NONE));
-      absentWorkerIds.clear();
-    } else if (isStable) {
-      for (Job job : heldJobs) {
-        graph.setHold(job, areRerunsDue(job, slotCount) ? Job.Hold.NONE : Job.Hold.FINISHED_MAPS);
+    boolean hasEnded =
+        (isStable && (absentWorkerIds.isEmpty() || quietMillis >= ABSENT_WORKER_QUIET_MILLIS))
+            || clock.getActiveMillis() - startMillis >= config.workerTimeoutMillis();
+    for (Job job : graph.listJobs()) {
+      if (job.getHold() != Job.Hold.NONE && lastRegistrationMillis >= 0 && (isStable || hasEnded)) {
+        boolean releasesMaps = hasEnded || areRerunsDue(job, slotCount);
+        graph.setHold(job, releasesMaps ? Job.Hold.NONE : Job.Hold.FINISHED_MAPS);
       }
     }
   }

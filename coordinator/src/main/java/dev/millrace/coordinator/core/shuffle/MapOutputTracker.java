@@ -17,11 +17,13 @@ import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.CopyEnded;
 import dev.millrace.protocol.message.LocationRequest;
 import dev.millrace.protocol.message.OutputLost;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -149,11 +151,8 @@ public final class MapOutputTracker implements GraphListener {
   /** Replaces the copies that were lost together with the previous leader. */
   @Override
   public void onJobReleased(Job job) {
-    for (MapOutputReplica output : getOutputs(job).published) {
-      if (output != null && !getOutputs(job).copier.hasMirror(output)) {
-        getOutputs(job).copier.requestCopy(output);
-      }
-    }
+    JobOutputs outputs = getOutputs(job);
+    Arrays.stream(outputs.published).filter(Objects::nonNull).forEach(outputs.copier::requestCopy);
   }
 
   public void onCopyEnded(Worker worker, CopyEnded ended) {

@@ -94,7 +94,7 @@ final class OutputCopier {
 
   /** Has a published output copied, as soon as that is cheap enough and admitted. */
   void requestCopy(MapOutputReplica output) {
-    if (job.hasBackupsEnabled()) {
+    if (job.hasBackupsEnabled() && !mirrors.containsKey(output)) {
       output.holder().transfers.queuedOutputs.addFirst(output);
       startTransfers(output.holder().transfers);
     }
@@ -116,10 +116,6 @@ final class OutputCopier {
       }
       startTransfers(source);
     }
-  }
-
-  boolean hasMirror(MapOutputReplica output) {
-    return mirrors.containsKey(output);
   }
 
   boolean isMirror(Worker worker, MapOutputReplica output) {
