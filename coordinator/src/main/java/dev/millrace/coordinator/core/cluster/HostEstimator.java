@@ -24,6 +24,10 @@ public final class HostEstimator {
   private final PeerComparator comparator = new PeerComparator();
   private final FetchQueues fetchQueues = new FetchQueues();
   private final Set<Gauge> slowGauges = new LinkedHashSet<>();
+
+  /** The hosts whose disks have been busy since the previous window ended. */
+  private final Set<Host> busyHosts = new LinkedHashSet<>();
+
   private long windowStartMillis;
 
   // The medians of the disks that their kernels last showed busy.
@@ -48,6 +52,9 @@ public final class HostEstimator {
   public void onHeartbeat(Worker worker, Heartbeat heartbeat) {
     if (worker.equals(worker.getHost().getWorkers().getFirst())) {
       worker.getHost().diskLoad.addActivity(heartbeat.getDiskActivity());
+      if (worker.getHost().diskLoad.isBusy()) {
+        busyHosts.add(worker.getHost());
+      }
     }
     heartbeat.getTransfersList().forEach(increment -> recordTransfer(worker, increment));
   }
@@ -94,11 +101,12 @@ public final class HostEstimator {
   }
 
   private void compareDisks() {
-    List<DiskLoad> disks =
-        cluster.getWorkers().stream().map(worker -> worker.getHost().diskLoad).distinct().toList();
+    busyHosts.removeIf(host -> host.getWorkers().isEmpty());
+    List<DiskLoad> disks = busyHosts.stream().map(host -> host.diskLoad).toList();
+    busyHosts.removeIf(host -> !host.diskLoad.isBusy());
     List<DiskLoad> busyDisks = disks.stream().filter(DiskLoad::isBusy).toList();
     // A minority of busy disks may be the slow ones.
-    if (cluster.hasComparableHosts() && 3 * busyDisks.size() > disks.size()) {
+    if (cluster.hasComparableHosts() && 3 * busyDisks.size() > cluster.getHostCount()) {
       typicalDiskByteRate =
           PeerComparator.computeMedian(busyDisks.stream().mapToDouble(DiskLoad::getByteRate));
       typicalDiskRequestRate =
@@ -106,7 +114,7 @@ public final class HostEstimator {
     }
     disks.forEach(disk -> disk.compareWithPeers(typicalDiskByteRate, typicalDiskRequestRate));
     cluster.setDisksSaturated(
-        2 * disks.stream().filter(DiskLoad::isSaturated).count() > disks.size());
+        2 * disks.stream().filter(DiskLoad::isSaturated).count() > cluster.getHostCount());
   }
 
   /** Marks the lagging resources of the slowest hosts as slow, up to the limit on such hosts. */
