@@ -3,9 +3,6 @@ package dev.millrace.coordinator.core.graph;
 /** Keeps an index in another package consistent with the {@link TaskGraph}. */
 public interface GraphListener {
   /** The job's pending tasks, attempts or hold have changed. */
-  /** A recovered job is about to start tasks again. */
-  default void onJobReleased(Job job) {}
-
   default void onJobChanged(Job job) {}
 
   /** The attempt has ended. A result of it is not recorded yet. */
@@ -16,4 +13,7 @@ public interface GraphListener {
 
   /** The reducer has started or stopped fetching. */
   default void onFetchingChanged(Attempt reducer, boolean isFetching) {}
+
+  /** A recovered job is about to start tasks again. */
+  default void onJobReleased(Job job) {}
 }
