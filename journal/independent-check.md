@@ -5,7 +5,7 @@
 The project's own tests share their authors' assumptions. This check was written by a model that wrote none of the
 engine and did not read its source. It used the manual, `bin/millrace` and the HTTP API, with new jobs and new fault
 schedules. The first two passes ran on one machine. The third was written anew, after the map-side table, the sort and the
-segment code had been rewritten, and also ran on six separate machines. The fifth to the eighth were each written anew again.
+segment code had been rewritten, and also ran on six separate machines. The fifth to the eighth, and the tenth, were each written anew again.
 
 ## Method of the first two passes
 
@@ -437,6 +437,65 @@ The check's own errors and limits:
   required every replica to be whole after a power loss, where two are promised. A success now counts once the same leader has logged a later request.
 - A pair counts when a case has it; a fault need not have hit that case. Groups are inferred from consecutive partitions on one worker, since the API does not show them.
 
+Two further passes, at c937f128 and a7e1ad57, found no violation, and covered the fix of finding 24 with 20 replica scenarios. Their scripts are lost.
+
+## Tenth pass: long faults, scripts and upgrades, from commit fecf2581
+
+Each cluster has two coordinators and four or five workers of three slots, on `file:` or on HDFS with four DataNodes, with or without isolated users. Python computes
+every output file and the counters. Only the undocumented partition of a Python or streaming job's key comes from `--sequential`. The options are those of
+the eighth pass, with streaming jobs, inputs of 2 and 150 MB, 1, 7 or 96 reducers, TSV, CSV or gzip output, detached clients and jobs that must fail: 719 pairs.
+
+| Promise | Check |
+|---|---|
+| P1, S3 | Each file and the counters against the oracle; the report against the files |
+| P2; a replacement is safe | Listings, with 50 ms between them, show the old tree, nothing and the new tree, in that order. A failed job changes nothing. Reader jobs, submitted over HTTP, commit one version or fail |
+| P3 | All outputs are read again after every coordinator and worker was killed and the workers' disks were erased |
+| P4, S2, S3 | Scenarios with a held reducer, whose job logs each execution |
+| P5 | Each command ends within 330 s. Half of the cases have `--max-attempts 1`, except where scripts are killed. Jobs commit during each long fault that leaves a leader, a worker and storage |
+| S1, `--verify` | Random stamps agree across keys under `off`, and fail the job otherwise |
+| Isolation, permissions, job IDs | Owners, the umask and kept modes; the other user is refused; a repeated ID changes no inode; one with other input needs `--overwrite` |
+| No leak | Staging, workers' job directories, busy slots, processes; no node exits by itself |
+
+| Schedule | Faults |
+|---|---|
+| Short, up to 15 s | Kills and pauses of each role; stops of a worker or the leader; a worker's disk empty, old or damaged; from seed 2 on, one DataNode's disk empty or damaged |
+| Long, 65 to 80 s | Pauses of a worker, its daemon, its executors, the leader, both coordinators, one or all DataNodes or the NameNode; one worker left; no worker, coordinator or NameNode |
+| Scripts | The short faults under Python and streaming jobs, whose own processes also get SIGKILL, SIGTERM, SIGINT, SIGPIPE or SIGSTOP |
+| State | A log batch flipped, truncated, emptied or deleted, in 11 ways, each of which must be refused; a copy from before a commit |
+| Upgrade from 0.2.0 (b3e8830) | Seven ended and eight unfinished jobs, with reports, logs and tokens. Up to 11 jobs with other key types and formats, held in a map or a reduce and compared with `--sequential`. From 0a856ba9 on: kills of the new leader, and input that changes meanwhile |
+| Rolling upgrade | The short faults, where each node that restarts after 50 s runs the next build |
+
+Outputs include those of the reader jobs, which are about two thirds in the runs under load.
+
+| Commit, seed | Schedules | Commands | Faults | Outputs checked | Findings |
+|---|---|---|---|---|---|
+| fecf2581, 1 | Short on four clusters, long, upgrades | 460 | 234 | 593 | 25 |
+| fe185064, 2 | All 12 long faults, scripts with 98 signals, state | 314 | 122 | 471 | 27 |
+| fe185064, 5 and 6 | Upgrades with other key types | 128 | 0 | 30 | 26 |
+| 6f0db2ae, 8 | Short on HDFS, long on `file:` | 367 | 66 | 387 | None |
+| 0a856ba9, 7 and 9 | Upgrades | 244 | 8 | 64 | 25 |
+| 0a856ba9 to f64519fd, 10 | Rolling upgrades, which restarted 17 jobs | 165 | 105 | 307 | None |
+
+At fecf2581, both `file:` clusters covered all pairs, and those on HDFS 653 and 678. The API showed partitions that waited in a group in 51 jobs, and 73 faults
+began while a job was seen committing. On each of the four clusters, a late job of another program began in the middle of a running job's input.
+
+Of the 63 known cases, 62 pass. The one that kills a sequential overwrite still has no verdict. A stricter version first stops the client, to prove that the output is absent,
+and then kills it or its process group. The old output returned in 12 of 12 runs.
+
+| Test changed in 0a856ba9 | Verdict |
+|---|---|
+| `UpgradeIT` | As strict, for the new behavior. It no longer requires that finished reducers and stages are kept, and instead that the new release wrote each of their files |
+| `StateFixture` | As strict. It recomputes the input digest for the relocated file; this check's upgrades use the digest that 0.2.0 wrote |
+| The simulation's `JobChecker` | As strict without upgrades, where any restart violates P4. After a run's first upgrade it would accept a needless restart |
+
+The check's own errors and limits:
+
+- It ran on one loaded machine, without network faults, slow or full disks, power loss, Kerberos or encryption zones. No upgrade was aimed at a commit that had begun.
+- A pair counts when a case has it; a fault need not have hit that case, and its job may be one that fails or is cancelled. The checks were not tested with altered outputs.
+- With seed 1, one command exceeded 330 s, of which about 200 s had no coordinator or NameNode. P5 assumes both, so the timeout now excludes long faults that remove all coordinators, workers or storage. Another model reviewed that change, and the same seed passed.
+- The first upgrades missed finding 26, because their keys were text, or all their maps had finished. Several runs in which a job was not held as intended are not counted, nor is one that took a bad-record directory for a leak.
+- Two assertions now follow the changed manual: an upgrade runs every reducer again, and the refusal of finding 25 is accepted if `wait` then succeeds.
+
 ## Findings
 
 Of 1 to 7, all but 5 and 6 came from the scenarios, and each fix was checked again at c8b926b. 8 and 9 needed a real power loss.
@@ -467,6 +526,9 @@ Of 1 to 7, all but 5 and 6 came from the scenarios, and each fix was checked aga
 | 21 | A repeated job ID exits with 0 after an edit of the output that keeps its length | Narrowed in 82ab006 to edits within 5 s of the commit. That remains, and is documented; `millrace verify` finds it |
 | 22 | Beside a job of two slots with `--verify all`, a job of three slots had its groups assigned and preempted at once: 3,306 preemptions for 148 tasks. Its output was not affected | Fixed in 1ffef28: 29 preemptions |
 | 23 | After a worker had replaced a damaged jar, executors that had been idle still loaded classes from the old file. Truncation spent an attempt, and one changed byte in an uncompressed jar committed 9111 for 1111, also in 0.2.0 | Fixed in 5dcb881; both reproductions pass at 16e7f31 |
-| 24 | A DataNode serves a replica without checksums if its `.meta` file is missing or names the checksum type NULL, and tasks accept it. With one changed byte in that replica, a job committed 9111 for 1111 beside an intact replica. Hadoop's own client reads it too | Fixed in 9857dfa, with tests of its own. This check has not run on that commit |
+| 24 | A DataNode serves a replica without checksums if its `.meta` file is missing or names the checksum type NULL, and tasks accept it. With one changed byte in that replica, a job committed 9111 for 1111 beside an intact replica. Hadoop's own client reads it too | Fixed in 9857dfa, with tests of its own. Later passes covered it with 20 replica scenarios |
+| 25 | After an upgrade from 0.2.0, the unchanged command of a committed pipeline or Python job exits with 2, as a different job, instead of reattaching | Documented in the changelog; `millrace wait` works |
+| 26 | An upgrade from 0.2.0 between a job's maps mixed both releases' results, with exit code 0. A Python job with keys such as `2.0` committed 1,000 rows for 500, and a job that reads JSON numbers as text 3,162 for 2,137. Upgraded between reducers with empty worker disks, both failed as nondeterministic | Fixed in 0a856ba9: another build restarts an unfinished job |
+| 27 | A leader that was stopped by SIGTERM once logged that its event loop had failed. No job was affected | Fixed in 07c206b8; this check cannot provoke it |
 
 The fixes of 1 and 7 covered only some types. [Fresh static state for each task](state-between-tasks.md) later replaced both.
