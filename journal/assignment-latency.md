@@ -96,3 +96,28 @@ fall in the first second (202 to 565) and around the large job's end (212 to 1,4
 The goal of 0.5% was a mistake for small clusters: in `bench/run soak`, the coordinator grew to 697 MiB for 21 MiB of live
 data. The heap is now four times the data that a marking cycle finds. On six cores at the full rate, that gave one
 collection every 3 s and a peak RSS of 1,756 MB, much as above. Its latency was not measured on 32 cores.
+
+## Periodic scans
+
+The p99 had risen to 28 ms. On a shared machine it varied from 35 ms to seconds, so stalls were measured in the event loop's own CPU time: a step's tick, its single events of over 2 ms,
+and its scheduling pass beyond 20 µs an event. The table sums the stalls of over 3 ms in a run of 30 s. Each row includes the ones above it, and ran once unless it has more figures.
+
+| Change | Stalls in all, ms | In ticks | In passes |
+|---|---|---|---|
+| None | 1,439, 859, 1,145, 1,173 | 244 to 285 | 12 to 471 |
+| The sweep's interval is 0.3 heartbeats instead of 60 ms, which is 240 ms with 10,000 workers. After each sweep, a backup request has every running attempt's load measured again | 1,056 | 182 | 235 |
+| A sweep reorders only the jobs whose quota or rank has expired, instead of all 300 | 617 | 208 | 31 |
+| Only busy disks are compared, instead of those of 10,000 hosts | 678, 418, 550, 556 | 29 to 113 | 11 to 133 |
+
+The stalls have halved. The machine's load differed between the runs, so the two middle rows rank nothing, and the effect on the p99 is not measured.
+
+| Also examined | Result |
+|---|---|
+| End estimates | About 1% of the loop's samples |
+| The rest of the profile | Flat: look-ups that probably miss the processor's cache. The loop is busy for 23 s of the 30, so it catches up slowly after a pause |
+| G1 | A pause of 16 to 21 ms every 4 s at best, nearly all of it evacuation |
+| Huge pages | 8% less CPU time in the loop, but pauses of 25 to 33 ms, in one run. Not kept |
+| Compact object headers | Its one run was overloaded, and showed nothing |
+| The first second | Still 1,000 to 3,500 late assignments, of the 2,850 that the target allows. The start-up cache is trained on jobs of a few tasks; a larger one was not tried |
+
+An earlier run had stalled for no known reason. None of these 17 did.

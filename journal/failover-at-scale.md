@@ -1,0 +1,53 @@
+# A failover near the end of a large job
+
+**Problem.** On 250 machines, the rollup of 20,000 x 2,000 took 31.5 s against 22 s when 12 machines were slowed, 23 workers and the leader were killed, and two machines later lost power.
+The target is 1.25x. That run's timeline was not examined; the causes come from `FailoverExperiment` and from real processes on one machine.
+
+| Cause | Change |
+|---|---|
+| The standby waited for 1.5 s of silence in the log before it probed a leader whose process had exited | It keeps a connection to the leader. When that closes and the port refuses another, it takes over at its next poll without a new batch |
+| With a tenth of the workers dead, 1% of the outputs lose both copies. Those maps waited 3 s for their workers, and then preempted the reducers that had started meanwhile | They rerun once less than a wave of maps is queued, if that displaces no reducer |
+| The outputs that had lost one copy were never copied again, so the next loss caused reruns | They are copied when the job resumes |
+| Whichever holder registered first served an output, and copies are not merged in advance | The original replaces its copy while the job is held |
+
+A refused connection counts only if this standby has reached that leader before: a wrong advertised address would otherwise depose healthy leaders in turn.
+A leader that is stopping closes its port and then still writes a snapshot, hence the poll without a new batch.
+
+## In the model
+
+The leader and a tenth of the workers die after 13 to 19.5 s of a job of 20 s. Two hosts lose power in the last 3 s of the same seed's run without that fault. Each column adds a fault.
+The figures are the median and the worst, relative to the healthy median. The takeover's duration is an input: 2 s (1.9 s for 250 hosts) before, and 0.6 s after. The model has no merged outputs.
+
+| 60 hosts, 20 seeds | Leader killed | Workers killed | 5% slowed | Power lost | Backups in the last column |
+|---|---|---|---|---|---|
+| Before | 1.11, 1.13 | 1.23, 1.29 | 1.24, 1.32 | 1.28, 1.36 | 43 |
+| The faster takeover | 1.04, 1.07 | 1.15, 1.23 | 1.15, 1.27 | 1.17, 1.27 | 42 |
+| And earlier reruns | 1.04, 1.07 | 1.10, 1.13 | 1.13, 1.22 | 1.15, 1.22 | 40 |
+| And originals first | 1.04, 1.05 | 1.10, 1.13 | 1.13, 1.18 | 1.16, 1.27 | 43 |
+| And new copies | 1.04, 1.06 | 1.10, 1.14 | 1.14, 1.20 | 1.14, 1.19 | 25 |
+| 250 hosts, 3 seeds: before | 1.08, 1.12 | 1.35, 1.36 | 1.33, 1.38 | 1.33, 1.39 | 105 |
+| The same, with all changes | 1.00, 1.02 | 1.10, 1.17 | 1.16, 1.16 | 1.16, 1.18 | 98 |
+
+These seeds were also used to find the causes. A new leader still forgets which hosts are slow. Slow hosts add at most 0.06 to a median in all, so the verdicts were not put into the log.
+
+## With real processes
+
+12 workers of two slots with a DataNode each, 912 x 192 tasks, on one shared machine with a load of 30 to 70, so times are only hints. The versions alternated in series of three to five jobs.
+The leader and two workers were killed after 780 maps. Every run's part files had the same checksums.
+
+| | Before | After |
+|---|---|---|
+| Seconds to the first assignment | 2.1 to 2.4 | 0.9 to 1.0 |
+| Seconds to the end, against 2.6 to 3.1 without faults | 4.4, 5.3, 4.7 | 3.3, 3.6, 3.7 |
+| The same if a worker and its DataNode are also suspended after the last map | 5.5, 6.4, 9.3 | 4.1, 4.2, 4.0 |
+| Unmerged parts that a worker served, against 950 without faults | 1,570, 1,629, 1,754 | 1,153, 1,101, 637 |
+
+Two first versions passed the model and failed here. Early reruns had to fit into one wave, which 30 maps on 20 slots did not (5.1 and 6.4 s).
+New copies were requested only when finished maps were released, and 29 outputs had none at the next fault (4.6 s).
+
+## Costs
+
+- A live worker that registers over 0.6 s after all others, in the last wave of maps or later, may now have its uncopied maps rerun. Its running and unlogged tasks were already repeated after that time.
+- In `bench/run failover` a standby scheduled after 1.4 to 2.1 s in six runs, and after 3 s in a seventh, against 2.6 to 3.0 s before. No finished task ran again.
+  The six runs had 45 to 137 extra attempts instead of 2 to 4; in the five that were inspected, nearly all were backups by the last leader. The likely reason is that the reducers used to end before it was elected.
+- A leader whose machine loses power closes no connection, and is still replaced after the takeover timeout of 3 s.
