@@ -475,12 +475,15 @@ Outputs include those of the reader jobs, which are about two thirds in the runs
 | 6f0db2ae, 8 | Short on HDFS, long on `file:` | 367 | 66 | 387 | None |
 | 0a856ba9, 7 and 9 | Upgrades | 244 | 8 | 64 | 25 |
 | 0a856ba9 to f64519fd, 10 | Rolling upgrades, which restarted 17 jobs | 165 | 105 | 307 | None |
+| fbd62ad4, 4711 | All but the rolling upgrade, after the last fix | 819 | 281 | 903 | 25, as documented |
 
 At fecf2581, both `file:` clusters covered all pairs, and those on HDFS 653 and 678. The API showed partitions that waited in a group in 51 jobs, and 73 faults
 began while a job was seen committing. On each of the four clusters, a late job of another program began in the middle of a running job's input.
 
-Of the 63 known cases, 62 pass. The one that kills a sequential overwrite still has no verdict. A stricter version first stops the client, to prove that the output is absent,
-and then kills it or its process group. The old output returned in 12 of 12 runs.
+At fbd62ad4 the figures were 632 and 652 pairs on HDFS, 90 jobs and 116 faults, and the rest was the same.
+
+Of the 63 known cases, 62 pass at both commits. The one that kills a sequential overwrite still has no verdict. A stricter version first stops the client, to prove that the output is absent,
+and then kills it or its process group. The old output returned in 12 of 12 runs at fecf2581, and in all 10 that hit the swap at fbd62ad4.
 
 | Test changed in 0a856ba9 | Verdict |
 |---|---|
