@@ -14,6 +14,9 @@ final class FetchQueues {
   /** A queue is long at this many times the median, and at least this many fetches. */
   private static final double LONG_QUEUE_FACTOR = 8;
 
+  /** It must also hold this part of all fetches, because queues vary widely in a large cluster. */
+  private static final double MIN_WAIT_FRACTION = 0.2;
+
   private final Map<Worker, Double> waitMillisBySource = new LinkedHashMap<>();
   private Set<Worker> longQueueSources = Set.of();
   private List<Worker> backloggedSources = List.of();
@@ -31,7 +34,11 @@ final class FetchQueues {
     double medianMillis =
         PeerComparator.computeMedian(
             workers.stream().mapToDouble(worker -> waitMillisBySource.getOrDefault(worker, 0.0)));
-    double minWaitMillis = LONG_QUEUE_FACTOR * Math.max(windowMillis, medianMillis);
+    double totalMillis = waitMillisBySource.values().stream().reduce(0.0, Double::sum);
+    double minWaitMillis =
+        Math.max(
+            LONG_QUEUE_FACTOR * Math.max(windowMillis, medianMillis),
+            MIN_WAIT_FRACTION * totalMillis);
     waitMillisBySource.values().removeIf(waitMillis -> waitMillis < minWaitMillis);
     backloggedSources =
         waitMillisBySource.keySet().stream().filter(longQueueSources::contains).toList();
