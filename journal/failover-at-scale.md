@@ -51,3 +51,30 @@ New copies were requested only when finished maps were released, and 29 outputs 
 - In `bench/run failover` a standby scheduled after 1.4 to 2.1 s in six runs, and after 3 s in a seventh, against 2.6 to 3.0 s before. No finished task ran again.
   The six runs had 45 to 137 extra attempts instead of 2 to 4; in the five that were inspected, nearly all were backups by the last leader. The likely reason is that the reducers used to end before it was elected.
 - A leader whose machine loses power closes no connection, and is still replaced after the takeover timeout of 3 s.
+
+## On 250 machines (f64519fd)
+
+**The model's gain did not appear.** These machines had two cores, not four, so only the ratios compare with the earlier run. Every total was verified.
+Four disks, four links and four processors were slow from the start. 25 workers, two with their DataNodes, were suspended at seeded times, and killed and restarted 10 s later.
+
+| Run | Seconds | Maps ended | Takeover after |
+|---|---|---|---|
+| Healthy, the first rollup | 33.9, with 3,369 extra attempts | 21.3 | |
+| Healthy | 25.5, 24.7 | 19.9, 19.7 | |
+| Faults at any time; the leader killed at 16.6 s | 37.0 | 25.4 | 0.3 |
+| Faults from 18 to 21 s; the leader killed at 19.0 s | 37.8 | 25.4 | 0.4 |
+| Faults at any time; the leader suspended at 14.7 s | 39.6 | 28.4 | 3.1 |
+
+The failover is no longer the bottleneck. The reducers are: they need 10 to 11 s after the last map, against 5 s. Meanwhile 14 to 35 verdicts on links were logged, where four links were slow.
+The likely cause is that **copies are not merged**. A mirror serves up to 80 small segments to each reducer in place of a few large ones, looks like a slow sender, and is then replaced itself.
+The model has no merged outputs, so it cannot show that. The attempts of these three runs were not saved. The next step is to merge a source's copies on its mirror once that source is suspect.
+
+The healthy runs showed a second way into that loop. `FetchQueues` found 62 sources backlogged in a warm run and 131 in the first one, and switched them to their copies.
+It now requires a fifth of all waiting fetches. That was measured on 100 machines only, with 8,000 x 2,000 tasks, alternating:
+
+| | Seconds | Backlogged sources |
+|---|---|---|
+| Before | 22.6, 21.9, 21.6 | 9, 4, 3 |
+| After | 21.4, 22.4, 21.2; 23.3 as the first rollup, with no backup | 0, 1, 0; 2 |
+
+The loop hardly starts at that size, so the gain in time is within the noise.
