@@ -184,3 +184,21 @@ With the margin and both kept changes, `regroup` took 5.15 4.13 3.89; 3.87 3.50 
 The changes measured by themselves explain only about a fifth of the fall from 1.24. 0.1.0 was 17% slower on this VM, and here `regroup` did not follow other workloads.
 
 Two guesses were wrong: that the writer thread, which a moment of low load starts for the rest of a file, caused the slow reduce phases; and that verifying a prefix made executors compile their loops again.
+
+## On a faster VM: 3ccf1480
+
+Alternating passes with at most 16 s of steal in each. Against 0.1.0, both sides ran its examples. Each group is one cluster's three warm jobs, with the median job's CPU seconds in parentheses.
+
+| Workload | Release | Its runs | 3ccf1480 |
+|---|---|---|---|
+| `rollup` | 0.1.0 | 0.714 0.766 0.723 (10.0); 0.742 0.754 0.708 (10.5); 0.814 0.796 0.776 (11.3) | 0.958 0.971 0.837 (13.1); 0.984 0.925 0.884 (12.6); 0.999 0.933 0.881 (13.0) |
+| `many_tasks` | 0.1.0 | 3.37 3.88 3.50 (46.1); 3.35 3.40 3.47 (46.0); 3.71 3.39 3.16 (44.6) | 4.36 4.25 3.81 (57.4); 4.21 4.15 3.86 (55.9); 4.17 4.16 4.14 (56.2) |
+| `regroup` | 0.1.0 | 4.44 3.82 3.87 (55.2); 3.51 3.13 3.09 (45.3); 3.41 3.28 3.30 (46.4) | 4.01 3.81 3.16 (56.1); 4.19 3.84 3.76 (56.5); 3.58 3.93 3.62 (54.1) |
+| `plain` | 0.1.0 | 0.876 0.901 0.873 (12.5) | 1.10 1.08 1.07 (15.4) |
+| `strings` | 0.1.0 | 1.55 1.61 1.63 (22.6) | 2.11 2.12 2.14 (30.2) |
+| `tiny` | 0.1.0 | 0.120 0.078 0.063 (0.8) | 0.192 0.185 0.180 (1.4) |
+| `csv` | 0.2.0 | 0.523 0.541 0.561 (7.1); 0.487 0.507 0.428 (6.2) | 0.570 0.569 0.520 (7.6); 0.551 0.504 0.444 (6.9) |
+| `json` | 0.2.0 | 0.621 0.602 0.606 (8.0); 0.739 0.735 0.630 (9.3) | 0.710 0.713 0.612 (9.8); 0.686 0.754 0.741 (10.1) |
+| `tiny_cli` | 0.2.0 | 0.820 0.768 0.663 (1.5); 0.940 0.949 0.930 (2.1) | 1.02 0.898 1.01 (2.3); 1.08 1.12 1.17 (2.4) |
+
+**The floors that 2237c677 met on a slower VM are missed here**, in CPU time too. Neither the VM nor the commits in between were isolated as the cause.

@@ -475,7 +475,8 @@ Outputs include those of the reader jobs, which are about two thirds in the runs
 | 6f0db2ae, 8 | Short on HDFS, long on `file:` | 367 | 66 | 387 | None |
 | 0a856ba9, 7 and 9 | Upgrades | 244 | 8 | 64 | 25 |
 | 0a856ba9 to f64519fd, 10 | Rolling upgrades, which restarted 17 jobs | 165 | 105 | 307 | None |
-| fbd62ad4, 4711 | All but the rolling upgrade, after the last fix | 819 | 281 | 903 | 25, as documented |
+| fbd62ad4, 4711 | All but the rolling upgrade | 819 | 281 | 903 | 25, as documented |
+| 3ccf1480, 9021 | The same, after the last change of the scheduler | Not totalled | | | No violation |
 
 At fecf2581, both `file:` clusters covered all pairs, and those on HDFS 653 and 678. The API showed partitions that waited in a group in 51 jobs, and 73 faults
 began while a job was seen committing. On each of the four clusters, a late job of another program began in the middle of a running job's input.

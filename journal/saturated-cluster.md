@@ -64,6 +64,31 @@ Scheduling rules were turned off together for the healthy rollup. These are the 
 
 The last two rules gain about 1 s together. `WaveBalancer` gains 1.3 s in the model, and showed no gain here. Most of the others act only under faults or beside other jobs, which these runs lacked.
 
+## With the rules for unmeasured links
+
+[Those rules](unmeasured-links.md) are in all of these commits. Each commit had other machines.
+
+| Commit | Work | Runs |
+|---|---|---|
+| fecf2581 | Beside two lower-priority jobs | Healthy 19.9, 20.3. Seeds 301 to 310, up to 9 s behind their schedule: 22.2, 22.2, 21.6, 17.9, 21.0, 18.8, 20.3, 18.9, 22.4, 20.8. Seeds 304, 305, 306, 308 and 310 again, each with its own schedule: 20.5, 23.2, 23.3, 20.1, 23.0 |
+| | Shuffle of 12.6 GB | Healthy 20.5, 19.6. Bad link 24.5, 25.0, 29.0, 26.1, 24.0. Slow disk 21.6, 21.3, 23.2, 22.5, 21.9 |
+| 233405a1 | In the night, seeds 401 to 410 | 22.4, 20.8, 23.9, 19.4, 22.6, 20.8, 19.0, 18.3, 24.0, 23.1 |
+| | 16 blocks; gzip | 23.3 (first), 21.0, 21.8; 22.6 (first), 20.7, 20.5 |
+| | Parquet | 4.72 (first), 3.70, 3.74, 3.95, 3.75, 4.06 |
+| 3ccf1480 | The `String` rollup alone | 22.6 (first), 20.8, 21.0, 20.1 |
+| | In the night, seeds 421 to 430 | 23.6, 21.2, 20.9, 23.3, **28.3**, 21.4, 24.0, 23.5, 23.4, **31.1** |
+| | With 16 blocks, seeds 431 to 433 | 30.5, 37.5, 36.1 |
+| | The night without faults | 195.6, while the client still verified the previous night's outputs |
+| | Parquet, alternating with Spark SQL | 5.74 (first), 4.28, 4.73, 4.42 against 32.6 (first), 13.1, 14.3, 13.1 |
+| | Full shuffle | 100.9 at 3,000 IOPS, with two verdicts on disks; the client may still have been verifying. 157.6 at 200 IOPS, with 118 backups, of which 13 won |
+
+In the nights, each machine timed its own faults. For seeds 401 to 410 a shell script did that, and mid-job faults came up to 6 s late, probably because its programs were paged in from the saturated disk.
+From seed 421 on, a process with locked memory did it. The later series is the reported one, although the earlier one looks better.
+
+- **Seed 425** lost two machines at 0.8 and 6.4 s, so the maps took until 23.3 s. Then one reducer on a healthy host stalled, and its backup took 2.7 s.
+- **Seed 430** slowed a disk at 17.1 s and suspended two machines at 19.2 and 19.5 s. Most reducers ended at 22.5 s. Eight that started at 21.9 s, and most backups of the suspended ones,
+  ended only when those machines resumed, and no map ran again in between. They probably waited for outputs whose only live copy was on the slow disk. This was not reproduced, and is not fixed.
+
 ## 250 machines
 
 Groups took the time after the maps from 9 s to between 1.5 and 3.3 s, although the machines also had twice the cores. A third run with 996 workers, of 17.5 s, missed its cache eviction and does not count.
