@@ -202,3 +202,10 @@ Alternating passes with at most 16 s of steal in each. Against 0.1.0, both sides
 | `tiny_cli` | 0.2.0 | 0.820 0.768 0.663 (1.5); 0.940 0.949 0.930 (2.1) | 1.02 0.898 1.01 (2.3); 1.08 1.12 1.17 (2.4) |
 
 **The floors that 2237c677 met on a slower VM are missed here**, in CPU time too. Neither the VM nor the commits in between were isolated as the cause.
+
+`bench/run scheduler`, alternating: tasks a second, the p99 at 10,000 a second, and the steal.
+
+| | Runs |
+|---|---|
+| 3ccf1480 | 17,944, 151 ms, 276 s; 12,271, 57 ms, 226 s; 17,499, 22.9 ms, 89 s; 19,686, 23.6 ms, 37 s |
+| 0.2.0 | 20,894, 22.4 ms, 91 s; 20,990, 25.7 ms, 55 s; 20,154, 17.7 ms, 51 s |
