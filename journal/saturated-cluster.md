@@ -89,6 +89,10 @@ From seed 421 on, a process with locked memory did it. The later series is the r
 - **Seed 430** slowed a disk at 17.1 s and suspended two machines at 19.2 and 19.5 s. Most reducers ended at 22.5 s. Eight that started at 21.9 s, and most backups of the suspended ones,
   ended only when those machines resumed, and no map ran again in between. They probably waited for outputs whose only live copy was on the slow disk. This was not reproduced, and is not fixed.
 
+The disks read 4.6 GB for the Parquet rollup, whose columns have 4.2 GB by one file's footer. A first count of 3.5 GB began at the submission, and probably missed its start. The job's own counter says 5.45 GB; the cause of that difference is unknown.
+
+At 233405a1, a shuffle of 1 GB on four workers lost one machine in mid-job, and all six machines lost power and their unsynced writes just after its commit. The job stayed committed, and its output was verified.
+
 ## 250 machines
 
 Groups took the time after the maps from 9 s to between 1.5 and 3.3 s, although the machines also had twice the cores. A third run with 996 workers, of 17.5 s, missed its cache eviction and does not count.
