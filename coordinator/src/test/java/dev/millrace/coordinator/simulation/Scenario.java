@@ -51,34 +51,18 @@ record Scenario(
   }
 
   Scenario withPipelines() {
-    return new Scenario(
-        seed,
-        workerCount,
-        hostCount,
-        randomFaults,
-        stepFault,
-        stepIndex,
-        largeJobs,
-        contended,
-        true,
-        upgrades);
+    return withFeatures(contended, true, upgrades);
   }
 
   Scenario withContention() {
-    return new Scenario(
-        seed,
-        workerCount,
-        hostCount,
-        randomFaults,
-        stepFault,
-        stepIndex,
-        largeJobs,
-        true,
-        pipelines,
-        upgrades);
+    return withFeatures(true, pipelines, upgrades);
   }
 
   Scenario withUpgrades() {
+    return withFeatures(contended, pipelines, true);
+  }
+
+  private Scenario withFeatures(boolean contended, boolean pipelines, boolean upgrades) {
     return new Scenario(
         seed,
         workerCount,
@@ -89,7 +73,7 @@ record Scenario(
         largeJobs,
         contended,
         pipelines,
-        true);
+        upgrades);
   }
 
   /** Multiplies the number of maps, and so the time that one slow worker needs for them. */
