@@ -7,7 +7,7 @@ import dev.millrace.protocol.log.LogRecord;
 /** Parses the serialized records of batches and snapshots. */
 public final class LogRecords {
   /** The format version of the batches that this release writes. It reads all earlier ones too. */
-  public static final int FORMAT_VERSION = 4;
+  public static final int FORMAT_VERSION = 5;
 
   private LogRecords() {}
 

@@ -32,6 +32,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import org.apache.commons.codec.digest.DigestUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -158,7 +159,13 @@ public final class ApiClient {
   }
 
   private <T> T sendRequest(String method, String path, @Nullable Object body, Class<T> replyType) {
-    var call = new Call(method, "/api/v1" + path, body == null ? null : Body.ofJson(body), 0);
+    var call =
+        new Call(
+            method,
+            "/api/v1" + path,
+            body == null ? null : Body.ofJson(body),
+            0,
+            method.equals("GET") ? null : UUID.randomUUID().toString());
     return parseReply(channel.sendToLeader(call), replyType);
   }
 

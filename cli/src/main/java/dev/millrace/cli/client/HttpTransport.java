@@ -58,8 +58,18 @@ final class HttpTransport {
    * A request.
    *
    * @param waitMillis how long the server may hold the request before it answers
+   * @param idempotencyKey identifies the repetitions of a change
    */
-  record Call(String method, String path, @Nullable Body body, long waitMillis) {}
+  record Call(
+      String method,
+      String path,
+      @Nullable Body body,
+      long waitMillis,
+      @Nullable String idempotencyKey) {
+    Call(String method, String path, @Nullable Body body, long waitMillis) {
+      this(method, path, body, waitMillis, null);
+    }
+  }
 
   @SuppressWarnings("ArrayRecordComponent") // The body is parsed once and never compared.
   record Response(int status, byte[] body) {}
@@ -96,6 +106,9 @@ final class HttpTransport {
     connection.setReadTimeout((int) call.waitMillis() + responseTimeoutMillis);
     connection.setRequestMethod(call.method());
     connection.setRequestProperty("Authorization", "Bearer " + token);
+    if (call.idempotencyKey() != null) {
+      connection.setRequestProperty("Idempotency-Key", call.idempotencyKey());
+    }
     if (call.body() != null) {
       connection.setDoOutput(true);
       call.body().writeTo(connection);

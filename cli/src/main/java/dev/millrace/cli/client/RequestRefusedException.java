@@ -11,7 +11,9 @@ public final class RequestRefusedException extends CommandException {
 
   RequestRefusedException(ApiError error) {
     super(
-        error.code() == ErrorCode.INTERNAL ? ExitCode.UNKNOWN_OUTCOME : ExitCode.USAGE,
+        error.code() == ErrorCode.INTERNAL || error.code() == ErrorCode.SUPERSEDED
+            ? ExitCode.UNKNOWN_OUTCOME
+            : ExitCode.USAGE,
         error.message());
     this.code = error.code();
   }

@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -114,6 +115,31 @@ class ApiClientTest {
     createClient(LONG_TIMEOUT, startServer(pausedLeader), startServer(leader)).uploadArtifact(file);
 
     assertThat(receivedBytes).hasValue(64 << 20);
+  }
+
+  @Test
+  void repeatsAChangeWithTheSameIdempotencyKey() throws IOException {
+    List<String> keys = new CopyOnWriteArrayList<>();
+    URI url =
+        startServer(
+            exchange -> {
+              if (exchange.getRequestMethod().equals("GET")) {
+                sendJson(exchange, 200, List.of());
+                return;
+              }
+              keys.add(exchange.getRequestHeaders().getFirst("Idempotency-Key"));
+              ErrorCode code = keys.size() == 1 ? ErrorCode.UNAVAILABLE : ErrorCode.SUPERSEDED;
+              sendJson(exchange, code.getHttpStatus(), new ApiError(code, "refused", null));
+            });
+    ApiClient client = createClient(LONG_TIMEOUT, url);
+
+    for (int count = 0; count < 2; count++) {
+      assertThatThrownBy(() -> client.cancelJob("a"))
+          .isInstanceOfSatisfying(
+              CommandException.class,
+              e -> assertThat(e.getExitCode()).isEqualTo(ExitCode.UNKNOWN_OUTCOME));
+    }
+    assertThat(keys.getFirst()).isEqualTo(keys.get(1)).isNotEqualTo(keys.get(2));
   }
 
   @Test

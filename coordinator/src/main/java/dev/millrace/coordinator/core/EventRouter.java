@@ -59,7 +59,8 @@ final class EventRouter {
     registry = new JobRegistry(config, state, outbox, clock, random, storage, scheduler, marker);
     JobQueries queries = new JobQueries(state, outbox, clock, registry);
     JobAdmission admission =
-        new JobAdmission(config, state, clock, random, storage, registry, queries);
+        new JobAdmission(
+            config, state, outbox, clock, random, storage, scheduler, registry, queries);
     requests = new RequestHandler(state, outbox, clock, scheduler, registry, queries, admission);
     resources = new ResourceMonitor(config, clock, registry);
     registry.recoverJobs(blamedJobs);

@@ -2,6 +2,7 @@ package dev.millrace.coordinator.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.millrace.coordinator.core.event.Caller;
 import dev.millrace.protocol.security.Digests;
 import dev.millrace.protocol.security.PrivateFiles;
 import dev.millrace.protocol.security.Secrets;
@@ -11,7 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.util.HexFormat;
 
-/** Bearer tokens of clients. They are random, so the cluster secret does not reveal them. */
+/** Bearer tokens of clients. The cluster secret does not reveal them. */
 public final class AccessTokens {
   /** The first administrator's token. Needed by coordinators, but not by workers. */
   public static final String ADMIN_TOKEN_FILE_NAME = "admin.token";
@@ -45,7 +46,20 @@ public final class AccessTokens {
   }
 
   static String generateToken() {
-    return "millrace_" + HexFormat.of().formatHex(Secrets.generateSecret());
+    return formatToken(Secrets.generateSecret());
+  }
+
+  /**
+   * Returns the same token for each repetition of a request, on any coordinator, although only its
+   * hash is stored. Neither {@code issuerCredential} nor {@code idempotencyKey} is in the log.
+   */
+  static String deriveToken(String issuerCredential, String idempotencyKey, Caller owner) {
+    return formatToken(
+        Secrets.deriveKey(issuerCredential.getBytes(UTF_8), owner + "\0" + idempotencyKey));
+  }
+
+  private static String formatToken(byte[] secret) {
+    return "millrace_" + HexFormat.of().formatHex(secret);
   }
 
   static String hashToken(String token) {

@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.http;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.millrace.coordinator.core.event.Caller;
@@ -49,7 +50,9 @@ final class AdministrationRoutes {
     boolean draining =
         ApiException.requireField("draining", request.parseBody(DrainChange.class).draining());
     WorkerView worker =
-        service.call(new Request.DrainWorker(request.caller(), request.pathVariable(), draining));
+        service.call(
+            request.addIdempotencyKey(
+                new Request.DrainWorker(request.caller(), request.pathVariable(), draining)));
     LOG.info(
         "User {} set draining={} on worker {}", request.caller().user(), draining, worker.id());
     return Reply.ofJson(worker);
@@ -60,12 +63,19 @@ final class AdministrationRoutes {
     if (!owner.monitoring()) {
       policy.requireServedUser(owner);
     }
-    String token = AccessTokens.generateToken();
+    String token =
+        request.getIdempotencyKey().isEmpty()
+            ? AccessTokens.generateToken()
+            : AccessTokens.deriveToken(
+                requireNonNull(request.exchange().getRequestHeaders().getFirst("Authorization")),
+                request.getIdempotencyKey(),
+                owner);
     String hash = AccessTokens.hashToken(token);
     TokenView issued =
         service.call(
-            new Request.IssueToken(
-                request.caller(), hash.substring(0, TOKEN_ID_LENGTH), hash, owner));
+            request.addIdempotencyKey(
+                new Request.IssueToken(
+                    request.caller(), hash.substring(0, TOKEN_ID_LENGTH), hash, owner)));
     LOG.info("User {} issued token {} to {}", request.caller().user(), issued.id(), owner);
     return Reply.ofJson(
         new IssuedToken(
@@ -79,7 +89,9 @@ final class AdministrationRoutes {
 
   private Reply revokeToken(ApiRequest request) {
     TokenView token =
-        service.call(new Request.RevokeToken(request.caller(), request.pathVariable()));
+        service.call(
+            request.addIdempotencyKey(
+                new Request.RevokeToken(request.caller(), request.pathVariable())));
     LOG.info("User {} revoked token {} of {}", request.caller().user(), token.id(), token.user());
     return Reply.ofJson(token);
   }

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.sun.net.httpserver.HttpExchange;
 import dev.millrace.coordinator.core.event.Caller;
+import dev.millrace.coordinator.core.event.Request;
 import dev.millrace.coordinator.http.api.ApiLimits;
 import dev.millrace.coordinator.http.api.ErrorCode;
 import dev.millrace.coordinator.http.api.Json;
@@ -30,6 +31,15 @@ record ApiRequest(HttpExchange exchange, Caller caller, String pathVariable) {
       }
     }
     return 0;
+  }
+
+  /** Returns the value of the header {@code Idempotency-Key}, or "" if it is absent. */
+  String getIdempotencyKey() {
+    return requireNonNullElse(exchange.getRequestHeaders().getFirst("Idempotency-Key"), "");
+  }
+
+  <T> Request<T> addIdempotencyKey(Request<T> change) {
+    return new Request.Idempotent<>(change, getIdempotencyKey());
   }
 
   /** Returns the declared body length, so that an oversized body is refused before it is read. */

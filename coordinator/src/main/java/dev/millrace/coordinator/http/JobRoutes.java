@@ -104,7 +104,10 @@ final class JobRoutes {
 
   private Reply cancelJob(ApiRequest request) {
     Reply reply =
-        replyWithStatus(request, new Request.CancelJob(request.caller(), request.pathVariable()));
+        replyWithStatus(
+            request,
+            request.addIdempotencyKey(
+                new Request.CancelJob(request.caller(), request.pathVariable())));
     LOG.info("User {} cancelled job {}", request.caller().user(), request.pathVariable());
     return reply;
   }
@@ -114,7 +117,9 @@ final class JobRoutes {
         ApiException.requireField("priority", request.parseBody(PriorityChange.class).priority());
     Reply reply =
         replyWithStatus(
-            request, new Request.SetPriority(request.caller(), request.pathVariable(), priority));
+            request,
+            request.addIdempotencyKey(
+                new Request.SetPriority(request.caller(), request.pathVariable(), priority)));
     LOG.info(
         "User {} set the priority of job {} to {}",
         request.caller().user(),

@@ -77,6 +77,16 @@ public final class LogDirectory {
     }
   }
 
+  /**
+   * Fails if a log that existed earlier is absent, as below the mount point of an unmounted volume.
+   */
+  public void requireExistingLog() throws StorageException {
+    if (!storage.exists(root)) {
+      throw new StorageUnavailableException(
+          root + " no longer exists; check that its file system is mounted", null);
+    }
+  }
+
   /** Keeps other users from renaming the log and its siblings, which their own modes allow. */
   public void restrictStateDirectory() throws StorageException {
     try {

@@ -68,6 +68,11 @@ public final class LogReader {
     return found;
   }
 
+  /** Returns the position after the last batch that was read. */
+  public LogPosition getPosition() {
+    return position;
+  }
+
   /** Returns the writer of the last batch that was read. */
   public Optional<LeaderInfo> getLeader() {
     return Optional.ofNullable(leader);
@@ -132,12 +137,7 @@ public final class LogReader {
       }
       batch = BatchFormat.decodeBatch(file, content);
     } catch (PathNotFoundException e) {
-      boolean superseded =
-          directory
-              .findNewestGeneration()
-              .filter(newest -> newest.getGeneration() > expected.getGeneration())
-              .isPresent();
-      throw superseded ? e : new LogCorruptException(file, "is missing");
+      throw classifyMissingBatch(expected, e);
     }
     if (!batch.getPosition().equals(expected)) {
       throw new LogCorruptException(file, "was written for another position");
@@ -155,7 +155,7 @@ public final class LogReader {
     if (isSkipping) {
       position = LogDirectory.advancePosition(position, 1);
     } else if (batch.hasContinuation()) {
-      directory.activateGeneration(directory.getBatchFile(position), batch.getContinuation());
+      activateContinuation(batch.getContinuation());
       position = batch.getContinuation();
       lastListedIndex = -1;
     } else {
@@ -165,6 +165,27 @@ public final class LogReader {
     if (batch.hasLeader()) {
       leader = batch.getLeader();
     }
+  }
+
+  private void activateContinuation(LogPosition continuation) throws StorageException {
+    try {
+      directory.activateGeneration(directory.getBatchFile(position), continuation);
+    } catch (PathNotFoundException e) {
+      throw classifyMissingBatch(continuation.toBuilder().setIndex(0).build(), e);
+    }
+  }
+
+  /** Only a compaction deletes a batch, and it activates a later generation first. */
+  private StorageException classifyMissingBatch(LogPosition expected, PathNotFoundException cause)
+      throws StorageException {
+    boolean superseded =
+        directory
+            .findNewestGeneration()
+            .filter(newest -> newest.getGeneration() > expected.getGeneration())
+            .isPresent();
+    return superseded
+        ? cause
+        : new LogCorruptException(directory.getBatchFile(expected), "is missing");
   }
 
   private void requireGeneration(LogPosition expected) throws StorageException {

@@ -54,6 +54,11 @@ public final class LogWriter {
     return firstPosition;
   }
 
+  /** Returns the position after the last durable batch. */
+  public LogPosition getPosition() {
+    return position;
+  }
+
   /** Sets {@link LeaderInfo#getIsolated} in later batches. */
   public synchronized void setIsolated(boolean isolated) {
     leader = leader.toBuilder().setIsolated(isolated).build();

@@ -6,14 +6,17 @@ import dev.millrace.coordinator.log.LogDirectory;
 import dev.millrace.coordinator.log.LogReader;
 import dev.millrace.coordinator.log.LogWriter;
 import dev.millrace.protocol.log.LeaderInfo;
+import dev.millrace.protocol.log.LogPosition;
 import dev.millrace.protocol.security.ClusterKeys;
 import dev.millrace.storage.PathNotFoundException;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StorageUnavailableException;
 import java.security.SecureRandom;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +44,9 @@ final class Standby {
   private final Role role;
   private final Supplier<StateMachine> machineFactory;
   private final SecureRandom random = new SecureRandom();
+
+  /** The end of what this process has read or written. Null until its first complete replay. */
+  private @Nullable Supplier<LogPosition> knownEnd;
 
   Standby(
       ServerConfig config,
@@ -70,14 +76,27 @@ final class Standby {
     int failedReplayCount = 0;
     while (true) {
       try (LeaderProbe probe = new LeaderProbe(config, keys, identity)) {
-        directory.createIfAbsent(random.nextLong());
+        if (knownEnd == null) {
+          directory.createIfAbsent(random.nextLong());
+        } else {
+          directory.requireExistingLog();
+        }
         directory.restrictStateDirectory();
         StateMachine machine = machineFactory.get();
         LogReader reader = new LogReader(directory, machine::replay);
         reader.readAvailable();
+        requireKnownBatches(reader.getPosition());
         boolean probeAtOnce = firstReplay;
         firstReplay = false;
-        return new Election(machine, followLog(reader, probe, identity, probeAtOnce, backoff));
+        LogWriter writer;
+        try {
+          writer = followLog(reader, probe, identity, probeAtOnce, backoff);
+        } finally {
+          LogPosition end = reader.getPosition();
+          knownEnd = () -> end;
+        }
+        knownEnd = writer::getPosition;
+        return new Election(machine, writer);
       } catch (PathNotFoundException e) {
         LOG.info("Replaying the log from its newest snapshot: {}", e.getMessage());
         backoff.sleepUnlessCancelled(POLL_INTERVAL_MILLIS);
@@ -89,6 +108,25 @@ final class Standby {
         }
         backoff.awaitRetry(e);
       }
+    }
+  }
+
+  /** An older copy of the log, such as one that a mount has covered, lacks confirmed records. */
+  private void requireKnownBatches(LogPosition end) throws StorageUnavailableException {
+    LogPosition expected = knownEnd == null ? end : knownEnd.get();
+    if (Comparator.comparingLong(LogPosition::getGeneration)
+            .thenComparingLong(LogPosition::getIndex)
+            .compare(end, expected)
+        < 0) {
+      throw new StorageUnavailableException(
+          "The log in %s ends at batch %d of generation %d, but had reached batch %d of generation %d; check its mount, or restart the coordinator to use a restored copy"
+              .formatted(
+                  config.stateDirectory(),
+                  end.getIndex(),
+                  end.getGeneration(),
+                  expected.getIndex(),
+                  expected.getGeneration()),
+          null);
     }
   }
 

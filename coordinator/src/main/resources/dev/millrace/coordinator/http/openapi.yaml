@@ -3,7 +3,7 @@ info:
   title: Millrace
   version: "1"
   description: >-
-    The coordinator's HTTP API. Every request but issuing a token is idempotent. After a lost
+    The coordinator's HTTP API. A change with a requestId or an Idempotency-Key takes effect at most once. After a lost
     connection or status 503, repeat it, at the error's leaderUrl if there is one.
     Only a job's owner and administrators receive its paths, errors, heaviest keys and counters.
 security:
@@ -93,6 +93,7 @@ paths:
     parameters: [{name: id, in: path, required: true, schema: {type: string}}]
     post:
       operationId: cancelJob
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}]
       summary: Cancel a job, as its owner or an administrator
       responses:
         "200":
@@ -103,6 +104,7 @@ paths:
     parameters: [{name: id, in: path, required: true, schema: {type: string}}]
     put:
       operationId: setPriority
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}]
       summary: Change a job's priority, as its owner or an administrator
       requestBody:
         required: true
@@ -143,6 +145,7 @@ paths:
     parameters: [{name: id, in: path, required: true, schema: {type: string}}]
     put:
       operationId: drainWorker
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}]
       summary: Stop or resume assignments to a worker, as an administrator
       requestBody:
         required: true
@@ -172,6 +175,7 @@ paths:
         default: {$ref: "#/components/responses/Error"}
     post:
       operationId: issueToken
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}]
       summary: Issue a token, as an administrator
       requestBody:
         required: true
@@ -185,6 +189,7 @@ paths:
     parameters: [{name: id, in: path, required: true, schema: {type: string}}]
     delete:
       operationId: revokeToken
+      parameters: [{$ref: "#/components/parameters/idempotencyKey"}]
       summary: Revoke a token, as an administrator
       responses:
         "200":
@@ -235,6 +240,11 @@ components:
   securitySchemes:
     bearerToken: {type: http, scheme: bearer}
   parameters:
+    idempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: A random value that all repetitions of one request share.
+      schema: {type: string}
     waitMillis:
       name: waitMillis
       in: query
@@ -372,7 +382,7 @@ components:
         draining: {type: boolean}
     ErrorCode:
       type: string
-      enum: [INVALID, UNAUTHENTICATED, FORBIDDEN, NOT_FOUND, METHOD_NOT_ALLOWED, CONFLICT, TOO_LARGE, QUEUE_FULL, INTERNAL, NOT_LEADER, UNAVAILABLE]
+      enum: [INVALID, UNAUTHENTICATED, FORBIDDEN, NOT_FOUND, METHOD_NOT_ALLOWED, CONFLICT, SUPERSEDED, TOO_LARGE, QUEUE_FULL, INTERNAL, NOT_LEADER, UNAVAILABLE]
     InputFileView:
       type: object
       properties:

@@ -104,11 +104,18 @@ final class ApiFixture implements AutoCloseable {
 
   /** Sends {@code body} as it is if it is a byte array, and otherwise as JSON. */
   Result sendRequest(String token, String method, String path, Object body) throws Exception {
+    return sendRequest(token, method, path, body, Map.of());
+  }
+
+  Result sendRequest(
+      String token, String method, String path, Object body, Map<String, String> headers)
+      throws Exception {
     byte[] bytes =
         body == null ? new byte[0] : body instanceof byte[] raw ? raw : Json.formatBytes(body);
     HttpRequest.Builder request =
         HttpRequest.newBuilder(getUrl().resolve(path))
             .method(method, BodyPublishers.ofByteArray(bytes));
+    headers.forEach(request::header);
     if (token != null) {
       request.header("Authorization", "Bearer " + token);
     }

@@ -160,4 +160,15 @@ class LogTest {
                     .toByteString())
         .toList();
   }
+
+  @Test
+  void detectsAMissingGenerationAfterASeal() throws Exception {
+    LogWriter writer = takeOver();
+    writer.switchGeneration(writer.prepareGeneration(createRecords("snapshot")), List.of());
+    new FileStorage().deleteRecursively(directory.getBatchFile(writer.getPosition()).getParent());
+
+    assertThatThrownBy(this::replayLog)
+        .isInstanceOf(LogCorruptException.class)
+        .hasMessageContainingAll("generation-2-", "is missing");
+  }
 }

@@ -36,8 +36,10 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.MessageDigest;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -48,6 +50,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -59,6 +62,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(120)
 class CoordinatorServerTest {
@@ -282,6 +287,61 @@ class CoordinatorServerTest {
         .setJobId("job")
         .addInputUris(Files.writeString(directory.resolve("input"), "a\n").toString())
         .setOutputUri(output.toString());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsWhileItsStateDirectoryIsAbsentOrOlder(boolean hasOlderLog) throws Exception {
+    var replayCount = new AtomicInteger();
+    Path volume = Files.createDirectory(directory.resolve("volume"));
+    Path mountPoint = Files.createDirectory(directory.resolve("mount-point"));
+    Path link = Files.createSymbolicLink(directory.resolve("mount"), volume);
+    if (hasOlderLog) {
+      new LogDirectory(new FileStorage(), StoragePath.of(mountPoint.resolve("state/log")))
+          .createIfAbsent(1);
+    }
+    NodeConfig config =
+        NodeConfig.of(
+            Map.of(
+                ConfigKeys.STATE_URI.name(),
+                link.resolve("state").toString(),
+                ConfigKeys.CONTROL_PORT.name(),
+                "0"));
+    servers.add(
+        CoordinatorServer.start(
+            config,
+            keys,
+            "first",
+            core -> {
+              replayCount.incrementAndGet();
+              return new StateMachine(core, new SecureRandom());
+            }));
+    submitJob(awaitLeader(servers.getFirst(), "first"), "billing");
+    CoordinatorService service = servers.getFirst().getService();
+
+    redirectLink(link, mountPoint);
+    assertThatThrownBy(() -> service.call(new Request.GetJob("absent")))
+        .isInstanceOf(NotLeaderException.class);
+    await().forever().until(() -> !service.getLeadership().leading());
+    if (hasOlderLog) {
+      await().forever().until(() -> replayCount.get() > 2 || service.getLeadership().leading());
+    } else {
+      Thread.sleep(1_500); // The next election starts after 500 ms.
+      assertThat(mountPoint).isEmptyDirectory();
+    }
+    assertThat(service.getLeadership().leading()).isFalse();
+
+    redirectLink(link, volume);
+    assertThat(callLeader(new Request.ListJobs()))
+        .extracting(JobSummary::id)
+        .containsExactly("billing");
+  }
+
+  private static void redirectLink(Path link, Path target) throws IOException {
+    Files.move(
+        Files.createSymbolicLink(link.resolveSibling("new-link"), target),
+        link,
+        StandardCopyOption.ATOMIC_MOVE);
   }
 
   @Test

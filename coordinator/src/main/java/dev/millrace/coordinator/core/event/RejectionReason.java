@@ -8,6 +8,8 @@ public enum RejectionReason {
   NOT_FOUND,
   /** The job ID or output path is taken, or the job's state does not allow the request. */
   CONFLICT,
+  /** The request is a repetition, and the job or token of its first delivery no longer exists. */
+  SUPERSEDED,
   /** Too many jobs are queued. */
   QUEUE_FULL,
   /** Storage is unavailable; the client may repeat the request. */

@@ -25,6 +25,12 @@ public sealed interface Request<T> {
   /** Submits a job for {@code caller}, or reattaches to the same job with the same ID. */
   record SubmitJob(Caller caller, JobRequest job) implements Request<JobStatus> {}
 
+  /**
+   * A change that takes effect at most once for each {@code idempotencyKey}, unless that is empty.
+   * A submission has its key in the job's request ID instead.
+   */
+  record Idempotent<T>(Request<T> change, String idempotencyKey) implements Request<T> {}
+
   record CancelJob(Caller caller, String jobId) implements Request<JobStatus> {}
 
   record SetPriority(Caller caller, String jobId, int priority) implements Request<JobStatus> {}

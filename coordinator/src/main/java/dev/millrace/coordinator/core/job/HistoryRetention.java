@@ -131,7 +131,7 @@ final class HistoryRetention {
       return;
     }
     List<JobEnded> jobs = List.copyOf(history.getJobsById().values());
-    for (JobEnded job : jobs.subList(0, jobs.size() - 1)) {
+    for (JobEnded job : jobs.subList(0, Math.max(0, jobs.size() - 1))) {
       if (history.getHeapBytes() > config.getMaxHistoryBytes()
           && job.getInputFilesCount()
                   + job.getPartitionsList().stream()

@@ -10,13 +10,15 @@ import dev.millrace.coordinator.core.event.StorageOperation;
 import dev.millrace.coordinator.core.event.StorageResult;
 import dev.millrace.coordinator.core.job.ResubmissionPolicy.Action;
 import dev.millrace.coordinator.core.job.ResubmissionPolicy.EarlierState;
+import dev.millrace.coordinator.core.scheduling.Scheduler;
 import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.core.state.DurableState;
 import dev.millrace.coordinator.core.state.HeapEstimates;
-import dev.millrace.coordinator.core.state.JobHistory;
 import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.LogicalClock;
+import dev.millrace.coordinator.core.state.Outbox;
 import dev.millrace.coordinator.core.state.OutputReservations;
+import dev.millrace.coordinator.core.state.RequestTable;
 import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.log.JobPlan;
 import dev.millrace.protocol.log.JobSubmitted;
@@ -25,6 +27,7 @@ import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.JobRequest;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,14 +49,14 @@ public final class JobAdmission {
   /**
    * A submission that is being planned, and the requests that wait for it.
    *
-   * @param endedJobCount {@link JobHistory#getAddedCount} when it arrived
+   * @param committedJobIdsByOutput the jobs that have committed since it arrived
    * @param laterSubmissions other requests with the job ID, which may see a later input
    */
   private record Candidate(
       JobKey key,
       JobRequest request,
       long submitEpochMillis,
-      long endedJobCount,
+      Map<String, String> committedJobIdsByOutput,
       List<Long> requestIds,
       List<Runnable> laterSubmissions) {}
 
@@ -64,7 +67,12 @@ public final class JobAdmission {
   private final StorageDispatcher dispatcher;
   private final JobRegistry registry;
   private final JobQueries queries;
+  private final Scheduler scheduler;
+  private final RequestDeduplicator deduplicator;
   private final Map<String, Candidate> candidates = new HashMap<>();
+
+  /** The candidates that count as active jobs, unlike those that may still reattach. */
+  private final Set<String> planningJobIds = new HashSet<>();
 
   /** The plans of candidates whose staging directory is being created, by job ID. */
   private final Map<String, JobPlan> candidatePlans = new LinkedHashMap<>();
@@ -72,9 +80,11 @@ public final class JobAdmission {
   public JobAdmission(
       CoreConfig config,
       DurableState state,
+      Outbox outbox,
       LogicalClock clock,
       RandomGenerator random,
       StorageDispatcher dispatcher,
+      Scheduler scheduler,
       JobRegistry registry,
       JobQueries queries) {
     this.config = config;
@@ -84,6 +94,15 @@ public final class JobAdmission {
     this.dispatcher = dispatcher;
     this.registry = registry;
     this.queries = queries;
+    this.scheduler = scheduler;
+    deduplicator = new RequestDeduplicator(state, outbox);
+    registry.setCommitListener(this::onJobCommitted);
+  }
+
+  private void onJobCommitted(JobLedger job) {
+    for (Candidate candidate : candidates.values()) {
+      candidate.committedJobIdsByOutput().put(job.getPlan().getOutputUri(), job.getId());
+    }
   }
 
   void submitJob(long requestId, Caller caller, JobRequest submitted) {
@@ -106,7 +125,14 @@ public final class JobAdmission {
     JobLedger active = state.findActiveJob(jobId);
     JobEnded ended = state.getHistory().findJob(jobId);
     try {
-      if (planning != null && planning.request().equals(request)) {
+      if (deduplicator.isAppliedToJob(RequestTable.Key.forSubmission(request))) {
+        answerRetry(
+            requestId,
+            request,
+            active != null
+                ? active.getRequest()
+                : requireNonNull(ended).getSubmission().getRequest());
+      } else if (planning != null && planning.request().equals(request)) {
         planning.requestIds().add(requestId);
       } else if (planning != null) {
         planning.laterSubmissions().add(() -> routeSubmission(requestId, request));
@@ -123,12 +149,22 @@ public final class JobAdmission {
             ended,
             ended.getCommitted() ? EarlierState.COMMITTED : EarlierState.FAILED);
       } else {
-        checkJobLimit();
         planJob(addCandidate(requestId, request));
       }
     } catch (RequestRejectedException e) {
       queries.sendRejection(e.toCommand(requestId));
     }
+  }
+
+  private void answerRetry(long requestId, JobRequest request, JobRequest accepted) {
+    if (!RequestValidator.isSameJob(accepted, request)) {
+      throw new RequestRejectedException(
+          RejectionReason.CONFLICT,
+          "Job ID "
+              + request.getJobId()
+              + " is already used by a different job with the same requestId");
+    }
+    queries.sendStatusWhenDurable(requestId, request.getJobId());
   }
 
   private void resubmitJob(
@@ -137,10 +173,7 @@ public final class JobAdmission {
         new ResubmissionPolicy(earlier.getSubmission().getRequest(), earlierState, request);
     switch (policy.chooseAction()) {
       case REATTACH -> queries.sendStatusWhenDurable(requestId, request.getJobId());
-      case RUN_AGAIN -> {
-        checkJobLimit();
-        planJob(addCandidate(requestId, request));
-      }
+      case RUN_AGAIN -> planJob(addCandidate(requestId, request));
       case COMPARE_WITH_STORAGE -> {
         Candidate candidate = addCandidate(requestId, request);
         runListing(
@@ -150,7 +183,13 @@ public final class JobAdmission {
               if (policy.chooseAction(((StorageResult.Compared) result).difference())
                   == Action.RUN_AGAIN) {
                 planJob(candidate);
+              } else if (state.findActiveJob(request.getJobId()) == null
+                  && state.getHistory().findJob(request.getJobId()) == null) {
+                // The earlier job has left the history during the comparison.
+                answerCandidate(candidate, id -> routeSubmission(id, request));
               } else {
+                deduplicator.recordJobRequest(
+                    RequestTable.Key.forSubmission(request), /* isApplied= */ true);
                 answerCandidate(
                     candidate, id -> queries.sendStatusWhenDurable(id, request.getJobId()));
               }
@@ -159,8 +198,13 @@ public final class JobAdmission {
     }
   }
 
-  private void checkJobLimit() {
-    if (state.getActiveJobs().size() + candidates.size() >= config.maxActiveJobs()) {
+  /** Applies only to a new run: a submission that reattaches needs no resources. */
+  private void checkCapacity(JobRequest request) {
+    String memoryRefusal = scheduler.findMemoryRefusal(request);
+    if (memoryRefusal != null) {
+      throw new RequestRejectedException(RejectionReason.INVALID, memoryRefusal);
+    }
+    if (state.getActiveJobs().size() + planningJobIds.size() >= config.maxActiveJobs()) {
       throw new RequestRejectedException(
           RejectionReason.QUEUE_FULL,
           "The cluster has reached its limit of "
@@ -175,7 +219,7 @@ public final class JobAdmission {
             registry.generateKey(),
             request,
             clock.getEpochMillis(),
-            state.getHistory().getAddedCount(),
+            new LinkedHashMap<>(),
             new ArrayList<>(List.of(requestId)),
             new ArrayList<>());
     candidates.put(request.getJobId(), candidate);
@@ -183,6 +227,13 @@ public final class JobAdmission {
   }
 
   private void planJob(Candidate candidate) {
+    try {
+      checkCapacity(candidate.request());
+    } catch (RequestRejectedException e) {
+      answerCandidate(candidate, id -> queries.sendRejection(e.toCommand(id)));
+      return;
+    }
+    planningJobIds.add(candidate.request().getJobId());
     runListing(
         candidate,
         new StorageOperation.PlanJob(candidate.key(), candidate.request()),
@@ -230,6 +281,7 @@ public final class JobAdmission {
 
   private void answerCandidate(Candidate candidate, Consumer<Long> sendAnswer) {
     candidates.remove(candidate.request().getJobId());
+    planningJobIds.remove(candidate.request().getJobId());
     candidatePlans.remove(candidate.request().getJobId());
     candidate.requestIds().forEach(sendAnswer);
     candidate.laterSubmissions().forEach(Runnable::run);
@@ -238,7 +290,7 @@ public final class JobAdmission {
   private void createStaging(Candidate candidate, JobPlan plan) {
     checkTaskLimit(plan);
     checkHeapLimit(candidate.request(), plan);
-    String ownerId = findOutputOwner(plan.getOutputUri(), candidate.endedJobCount());
+    String ownerId = findOutputOwner(plan.getOutputUri(), candidate.committedJobIdsByOutput());
     if (ownerId != null) {
       throw new RequestRejectedException(
           RejectionReason.CONFLICT,
@@ -335,16 +387,11 @@ public final class JobAdmission {
   }
 
   /** Also finds a job that committed, and so released its path, while this one was planned. */
-  private @Nullable String findOutputOwner(String outputUri, long endedJobCount) {
-    long remainingCount = state.getHistory().getAddedCount() - endedJobCount;
-    for (JobEnded ended : state.getHistory().getJobsById().sequencedValues().reversed()) {
-      if (remainingCount-- == 0) {
-        break;
-      }
-      if (ended.getCommitted()
-          && OutputReservations.isOverlapping(
-              outputUri, ended.getSubmission().getPlan().getOutputUri())) {
-        return ended.getSubmission().getRequest().getJobId();
+  private @Nullable String findOutputOwner(
+      String outputUri, Map<String, String> committedJobIdsByOutput) {
+    for (Map.Entry<String, String> committed : committedJobIdsByOutput.entrySet()) {
+      if (OutputReservations.isOverlapping(outputUri, committed.getKey())) {
+        return committed.getValue();
       }
     }
     for (Map.Entry<String, JobPlan> candidate : candidatePlans.entrySet()) {

@@ -78,7 +78,8 @@ public final class JobQueries {
    */
   void sendRejection(Command.Reject rejection) {
     if (rejection.reason() == RejectionReason.NOT_FOUND
-        || rejection.reason() == RejectionReason.CONFLICT) {
+        || rejection.reason() == RejectionReason.CONFLICT
+        || rejection.reason() == RejectionReason.SUPERSEDED) {
       outbox.runWhenLeadershipConfirmed(() -> outbox.emitCommand(rejection));
     } else {
       outbox.emitCommand(rejection);

@@ -28,6 +28,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,7 @@ public final class JobRegistry implements JobDriver.EndListener {
   private final JobMarker marker;
   private final Map<String, JobDriver> drivers = new LinkedHashMap<>();
   private final Map<String, Set<Runnable>> endCallbacks = new HashMap<>();
+  private Consumer<JobLedger> commitListener = _ -> {};
   private long submittedCount;
   private long committedCount;
   private long failedCount;
@@ -129,6 +131,10 @@ public final class JobRegistry implements JobDriver.EndListener {
                   + ledger.getPlan().getReducerCount()
                   + " reducers");
         });
+  }
+
+  void setCommitListener(Consumer<JobLedger> commitListener) {
+    this.commitListener = commitListener;
   }
 
   /** Runs {@code action}. If it throws, {@code job} fails and all other jobs go on. */
@@ -302,6 +308,9 @@ public final class JobRegistry implements JobDriver.EndListener {
   public void onJobEnded(JobDriver driver, @Nullable String failure) {
     JobLedger ledger = driver.ledger;
     listings.onJobEnded(ledger);
+    if (failure == null) {
+      commitListener.accept(ledger);
+    }
     JobSubmitted submission = driver.pipeline.trimSubmission();
     outbox.appendRecord(
         LogRecord.newBuilder()

@@ -12,6 +12,7 @@ import dev.millrace.coordinator.core.state.DurableState;
 import dev.millrace.coordinator.core.state.JobLedger;
 import dev.millrace.coordinator.core.state.LogicalClock;
 import dev.millrace.coordinator.core.state.Outbox;
+import dev.millrace.coordinator.core.state.RequestTable;
 import dev.millrace.coordinator.core.status.ClusterActivity;
 import dev.millrace.coordinator.core.view.ClusterMetrics;
 import dev.millrace.coordinator.core.view.DeadlineState;
@@ -23,6 +24,7 @@ import dev.millrace.protocol.log.JobEnded;
 import dev.millrace.protocol.log.JobSubmitted;
 import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.log.PriorityChanged;
+import dev.millrace.protocol.log.RecordedRequest;
 import dev.millrace.protocol.message.JobKey;
 import dev.millrace.protocol.message.JobRequest;
 import java.util.List;
@@ -41,6 +43,7 @@ public final class RequestHandler {
   private final JobQueries queries;
   private final JobAdmission admission;
   private final TokenRegistry tokens;
+  private final RequestDeduplicator deduplicator;
 
   public RequestHandler(
       DurableState state,
@@ -57,33 +60,34 @@ public final class RequestHandler {
     this.registry = registry;
     this.queries = queries;
     this.admission = admission;
-    tokens = new TokenRegistry(state, outbox);
+    deduplicator = new RequestDeduplicator(state, outbox);
+    tokens = new TokenRegistry(state, outbox, deduplicator);
   }
 
   public void handleRequest(long requestId, Request<?> request) {
     try {
-      routeRequest(requestId, request);
+      routeRequest(requestId, request, "");
     } catch (RequestRejectedException e) {
       queries.sendRejection(e.toCommand(requestId));
     }
   }
 
-  private void checkTaskMemory(JobRequest job) {
-    String refusal = scheduler.findMemoryRefusal(job);
-    if (refusal != null) {
-      throw new RequestRejectedException(RejectionReason.INVALID, refusal);
-    }
-  }
-
-  private void routeRequest(long id, Request<?> request) {
+  private void routeRequest(long id, Request<?> request, String idempotencyKey) {
     switch (request) {
-      case Request.SubmitJob(Caller caller, JobRequest job) -> {
-        checkTaskMemory(job);
-        admission.submitJob(id, caller, job);
+      case Request.Idempotent<?> keyed -> routeRequest(id, keyed.change(), keyed.idempotencyKey());
+      case Request.SubmitJob(Caller caller, JobRequest job) -> admission.submitJob(id, caller, job);
+      case Request.CancelJob(Caller caller, String jobId) -> {
+        // It never counts as applied, because a deferred cancellation is not in the log.
+        bindToRun(new RequestTable.Key(caller.user(), "cancel", jobId, idempotencyKey));
+        cancelJob(id, caller, jobId);
       }
-      case Request.CancelJob(Caller caller, String jobId) -> cancelJob(id, caller, jobId);
       case Request.SetPriority(Caller caller, String jobId, int priority) -> {
-        setPriority(caller, jobId, priority);
+        var key =
+            new RequestTable.Key(caller.user(), "priority=" + priority, jobId, idempotencyKey);
+        if (bindToRun(key)) {
+          setPriority(caller, jobId, priority);
+          deduplicator.recordJobRequest(key, /* isApplied= */ true);
+        }
         queries.sendStatusWhenDurable(id, jobId);
       }
       case Request.AwaitJob(String jobId, long timeoutMillis) ->
@@ -110,16 +114,30 @@ public final class RequestHandler {
                   .map(JobLedger::getSubmission));
       case Request.ListLiveArtifacts() -> sendReplyWhenDurable(id, admission.listLiveArtifacts());
       case Request.ListWorkers() -> outbox.sendReply(id, scheduler.listWorkers());
-      case Request.DrainWorker drain -> sendReplyWhenDurable(id, drainWorker(drain));
+      case Request.DrainWorker drain ->
+          sendReplyWhenDurable(id, drainWorker(drain, idempotencyKey));
       case Request.GetMetrics() -> outbox.sendReply(id, buildMetrics());
       case Request.IssueToken issue ->
-          sendReplyWhenDurable(id, tokens.issueToken(issue, clock.getEpochMillis()));
+          sendReplyWhenDurable(
+              id, tokens.issueToken(issue, idempotencyKey, clock.getEpochMillis()));
       case Request.RevokeToken(Caller caller, String tokenId) ->
-          sendReplyWhenDurable(id, tokens.revokeToken(caller, tokenId));
+          sendReplyWhenDurable(id, tokens.revokeToken(caller, tokenId, idempotencyKey));
       case Request.ListTokens(Caller caller) -> outbox.sendReply(id, tokens.listTokens(caller));
       case Request.Authenticate(String secretSha256) ->
           outbox.sendReply(id, tokens.findOwner(secretSha256));
     }
+  }
+
+  /**
+   * Keeps repetitions of a request, even of one that is then refused, from reaching a later run of
+   * its job ID. Returns whether the request has yet to be applied.
+   */
+  private boolean bindToRun(RequestTable.Key key) {
+    if (deduplicator.isAppliedToJob(key)) {
+      return false;
+    }
+    deduplicator.recordJobRequest(key, /* isApplied= */ false);
+    return true;
   }
 
   private void sendReplyWhenDurable(long requestId, Object value) {
@@ -178,19 +196,28 @@ public final class RequestHandler {
     scheduler.onPriorityChanged(submission.getJob());
   }
 
-  private WorkerView drainWorker(Request.DrainWorker request) {
+  private WorkerView drainWorker(Request.DrainWorker request, String idempotencyKey) {
     RequestValidator.checkAdministrator(request.caller());
     if (scheduler.findWorker(request.workerId()) == null) {
       throw new RequestRejectedException(
           RejectionReason.NOT_FOUND, "No worker has the ID " + request.workerId());
     }
-    outbox.appendRecord(
-        LogRecord.newBuilder()
-            .setDrainChanged(
-                DrainChanged.newBuilder()
-                    .setWorkerId(request.workerId())
-                    .setDraining(request.draining())));
-    scheduler.onDrainChanged(request.workerId(), state.isDraining(request.workerId()));
+    var key =
+        new RequestTable.Key(
+            request.caller().user(),
+            "draining=" + request.draining(),
+            request.workerId(),
+            idempotencyKey);
+    if (state.getRequests().findRequest(key) == null) {
+      deduplicator.recordRequest(key, RecordedRequest.newBuilder().setIsApplied(true));
+      outbox.appendRecord(
+          LogRecord.newBuilder()
+              .setDrainChanged(
+                  DrainChanged.newBuilder()
+                      .setWorkerId(request.workerId())
+                      .setDraining(request.draining())));
+      scheduler.onDrainChanged(request.workerId(), state.isDraining(request.workerId()));
+    }
     return requireNonNull(scheduler.findWorker(request.workerId()));
   }
 

@@ -6,8 +6,10 @@ import dev.millrace.coordinator.core.event.Request;
 import dev.millrace.coordinator.core.event.RequestRejectedException;
 import dev.millrace.coordinator.core.state.DurableState;
 import dev.millrace.coordinator.core.state.Outbox;
+import dev.millrace.coordinator.core.state.RequestTable;
 import dev.millrace.coordinator.core.view.TokenView;
 import dev.millrace.protocol.log.LogRecord;
+import dev.millrace.protocol.log.RecordedRequest;
 import dev.millrace.protocol.log.TokenIssued;
 import dev.millrace.protocol.log.TokenRevoked;
 import java.util.List;
@@ -17,16 +19,31 @@ import java.util.Optional;
 final class TokenRegistry {
   private final DurableState state;
   private final Outbox outbox;
+  private final RequestDeduplicator deduplicator;
 
-  TokenRegistry(DurableState state, Outbox outbox) {
+  TokenRegistry(DurableState state, Outbox outbox, RequestDeduplicator deduplicator) {
     this.state = state;
     this.outbox = outbox;
+    this.deduplicator = deduplicator;
   }
 
-  TokenView issueToken(Request.IssueToken request, long nowMillis) {
+  TokenView issueToken(Request.IssueToken request, String idempotencyKey, long nowMillis) {
     RequestValidator.checkAdministrator(request.caller());
     Caller owner = request.owner();
     RequestValidator.checkPriority(request.caller(), owner.maxPriority());
+    var key =
+        new RequestTable.Key(request.caller().user(), "issue", request.tokenId(), idempotencyKey);
+    if (state.getRequests().findRequest(key) != null) {
+      TokenIssued issued = state.findTokenByHash(request.secretSha256());
+      if (issued == null) {
+        throw new RequestRejectedException(
+            RejectionReason.SUPERSEDED,
+            "The request was received before, and its token "
+                + request.tokenId()
+                + " has been revoked since");
+      }
+      return toView(issued);
+    }
     if (state.getTokensById().containsKey(request.tokenId())
         || state.findTokenByHash(request.secretSha256()) != null) {
       throw new RequestRejectedException(
@@ -43,11 +60,17 @@ final class TokenRegistry {
             .setIssueEpochMillis(nowMillis)
             .build();
     outbox.appendRecord(LogRecord.newBuilder().setTokenIssued(token));
+    deduplicator.recordRequest(key, RecordedRequest.newBuilder().setIsApplied(true));
     return toView(token);
   }
 
-  TokenView revokeToken(Caller caller, String tokenId) {
+  TokenView revokeToken(Caller caller, String tokenId, String idempotencyKey) {
     RequestValidator.checkAdministrator(caller);
+    var key = new RequestTable.Key(caller.user(), "revoke", tokenId, idempotencyKey);
+    RecordedRequest recorded = state.getRequests().findRequest(key);
+    if (recorded != null) {
+      return toView(recorded.getRevokedToken());
+    }
     TokenIssued token = state.getTokensById().get(tokenId);
     if (token == null) {
       throw new RequestRejectedException(
@@ -55,6 +78,11 @@ final class TokenRegistry {
     }
     outbox.appendRecord(
         LogRecord.newBuilder().setTokenRevoked(TokenRevoked.newBuilder().setTokenId(tokenId)));
+    deduplicator.recordRequest(
+        key,
+        RecordedRequest.newBuilder()
+            .setIsApplied(true)
+            .setRevokedToken(token.toBuilder().clearSecretSha256()));
     return toView(token);
   }
 

@@ -25,6 +25,7 @@ public final class DurableState {
   private final Map<String, JobLedger> jobsById = new HashMap<>();
   private final OutputReservations reservations = new OutputReservations();
   private final JobHistory history = new JobHistory();
+  private final RequestTable requests = new RequestTable();
   private final Map<String, TokenIssued> tokensById = new LinkedHashMap<>();
   private final Map<String, TokenIssued> tokensByHash = new HashMap<>();
   private final Set<String> drainingWorkerIds = new LinkedHashSet<>();
@@ -76,6 +77,10 @@ public final class DurableState {
           drainingWorkerIds.remove(record.getDrainChanged().getWorkerId());
         }
       }
+      case REQUESTS_RECORDED ->
+          requests.addRequests(
+              record.getRequestsRecorded().getUser(),
+              record.getRequestsRecorded().getRequestsList());
       case BODY_NOT_SET ->
           throw new IllegalStateException(
               "The log holds a record of an unknown type; a newer Millrace version wrote it");
@@ -83,6 +88,7 @@ public final class DurableState {
   }
 
   private void addJob(JobLedger job) {
+    requests.addSubmission(job.getSubmission());
     unownedStaging.remove(job.getKey());
     jobsByKey.put(job.getKey(), job);
     jobsById.put(job.getId(), job);
@@ -116,6 +122,7 @@ public final class DurableState {
       reservations.releasePath(job.getPlan().getOutputUri());
     }
     history.addJob(ended);
+    requests.addSubmission(ended.getSubmission());
   }
 
   private JobLedger getJob(JobKey key) {
@@ -139,6 +146,7 @@ public final class DurableState {
     }
     history.writeSnapshot(snapshot);
     jobsByKey.values().forEach(job -> job.writeSnapshot(snapshot));
+    requests.writeSnapshot(snapshot);
     return snapshot;
   }
 
@@ -165,6 +173,10 @@ public final class DurableState {
 
   public Collection<UnownedStaging> getUnownedStaging() {
     return Collections.unmodifiableCollection(unownedStaging.values());
+  }
+
+  public RequestTable getRequests() {
+    return requests;
   }
 
   public JobHistory getHistory() {

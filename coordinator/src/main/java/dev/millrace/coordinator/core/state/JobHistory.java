@@ -21,7 +21,6 @@ public final class JobHistory {
   private final Set<String> jobIdsWithStaging = new HashSet<>();
   private final Map<String, JobEnded> earlierCommitsById = new TreeMap<>();
   private long heapBytes;
-  private long addedCount;
 
   public SequencedMap<String, JobEnded> getJobsById() {
     return Collections.unmodifiableSequencedMap(jobsById);
@@ -48,13 +47,8 @@ public final class JobHistory {
     return heapBytes;
   }
 
-  /** Returns the number of jobs that this process has added, evicted ones included. */
-  public long getAddedCount() {
-    return addedCount;
-  }
-
   void addJob(JobEnded job) {
-    addedCount++;
+
     String jobId = job.getSubmission().getRequest().getJobId();
     jobsById.put(jobId, job);
     jobIdsWithStaging.add(jobId);

@@ -8,6 +8,8 @@ public enum ErrorCode {
   NOT_FOUND(404),
   METHOD_NOT_ALLOWED(405),
   CONFLICT(409),
+  /** The request is a repetition, and the job or token of its first delivery no longer exists. */
+  SUPERSEDED(410),
   TOO_LARGE(413),
   QUEUE_FULL(429),
   INTERNAL(500),

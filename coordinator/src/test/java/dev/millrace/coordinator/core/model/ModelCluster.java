@@ -35,6 +35,7 @@ import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,8 @@ public final class ModelCluster {
 
   /** Returns an operation's result, or null for its normal success. */
   public Function<StorageOperation, @Nullable StorageResult> storageOverride = _ -> null;
+
+  public ToLongFunction<StorageOperation> storageDelayMillis = _ -> 0;
 
   /** Takes the reducer's worker and the source. */
   public BiPredicate<ModelWorker, ModelWorker> isFetchBlocked = (_, _) -> false;
@@ -331,8 +334,15 @@ public final class ModelCluster {
               .ifPresent(ModelWorker::closeConnection);
       case Command.Reply reply -> assertThat(answers.put(reply.requestId(), reply)).isNull();
       case Command.Reject reject -> assertThat(answers.put(reject.requestId(), reject)).isNull();
-      case Command.RunStorageOperation(long operationId, _, StorageOperation operation) ->
-          events.add(new Event.StorageCompleted(operationId, runStorageOperation(operation)));
+      case Command.RunStorageOperation(long operationId, _, StorageOperation operation) -> {
+        var completion = new Event.StorageCompleted(operationId, runStorageOperation(operation));
+        long delayMillis = storageDelayMillis.applyAsLong(operation);
+        if (delayMillis == 0) {
+          events.add(completion);
+        } else {
+          scheduleAction(delayMillis, () -> events.add(completion));
+        }
+      }
       case Command.LogDiagnostic diagnostic ->
           diagnostics.add(nowMillis + ": " + diagnostic.message());
       case Command.DeleteTaskLogs _ -> {}

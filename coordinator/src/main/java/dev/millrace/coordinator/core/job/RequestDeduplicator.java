@@ -1,0 +1,65 @@
+package dev.millrace.coordinator.core.job;
+
+import dev.millrace.coordinator.core.event.RejectionReason;
+import dev.millrace.coordinator.core.event.RequestRejectedException;
+import dev.millrace.coordinator.core.state.DurableState;
+import dev.millrace.coordinator.core.state.JobLedger;
+import dev.millrace.coordinator.core.state.Outbox;
+import dev.millrace.coordinator.core.state.RequestTable;
+import dev.millrace.protocol.log.JobEnded;
+import dev.millrace.protocol.log.LogRecord;
+import dev.millrace.protocol.log.RecordedRequest;
+import dev.millrace.protocol.log.RequestsRecorded;
+
+/** Logs requests that have an idempotency key, so that a repetition has no second effect. */
+record RequestDeduplicator(DurableState state, Outbox outbox) {
+  /**
+   * Returns whether the request for the job ID {@code key.target()} has been applied.
+   *
+   * @throws RequestRejectedException if its first delivery addressed another run of that ID
+   */
+  boolean isAppliedToJob(RequestTable.Key key) {
+    RecordedRequest recorded = state.getRequests().findRequest(key);
+    long runEpochMillis = getRunEpochMillis(key.target());
+    if (recorded != null && recorded.getRunEpochMillis() != runEpochMillis) {
+      throw new RequestRejectedException(
+          RejectionReason.SUPERSEDED,
+          "The request was received before, and is not executed again, because job ID "
+              + key.target()
+              + (runEpochMillis == 0
+                  ? " has left the history since"
+                  : " now belongs to a later job"));
+    }
+    return recorded != null && recorded.getIsApplied();
+  }
+
+  /** Binds the request to the current run of the job ID {@code key.target()}. */
+  void recordJobRequest(RequestTable.Key key, boolean isApplied) {
+    recordRequest(
+        key,
+        RecordedRequest.newBuilder()
+            .setRunEpochMillis(getRunEpochMillis(key.target()))
+            .setIsApplied(isApplied));
+  }
+
+  /** Call it in the event that applies the request, so that both records are in one batch. */
+  void recordRequest(RequestTable.Key key, RecordedRequest.Builder request) {
+    if (!key.idempotencyKey().isEmpty()) {
+      outbox.appendRecord(
+          LogRecord.newBuilder()
+              .setRequestsRecorded(
+                  RequestsRecorded.newBuilder()
+                      .setUser(key.user())
+                      .addRequests(request.setDigest(key.getDigest()))));
+    }
+  }
+
+  private long getRunEpochMillis(String jobId) {
+    JobLedger active = state.findActiveJob(jobId);
+    if (active != null) {
+      return active.getSubmission().getSubmitEpochMillis();
+    }
+    JobEnded ended = state.getHistory().findJob(jobId);
+    return ended == null ? 0 : ended.getSubmission().getSubmitEpochMillis();
+  }
+}
