@@ -34,6 +34,7 @@ final class FakeCoordinator implements AutoCloseable {
   volatile int epoch = 1;
   volatile boolean isLeader = true;
   volatile boolean isSuspended;
+  volatile Ping ping = Ping.getDefaultInstance();
 
   private final MessageServer server;
   private final List<WorkerMessage> received = new ArrayList<>();
@@ -121,7 +122,7 @@ final class FakeCoordinator implements AutoCloseable {
                     .setEpoch(epoch)
                     .setHeartbeatIntervalMillis(100)));
       } else if (message.hasHeartbeat()) {
-        accepted.send(reply.setPing(Ping.getDefaultInstance()).build());
+        accepted.send(reply.setPing(ping).build());
       } else if (message.hasArtifactRequest()) {
         send(reply.setArtifactChunk(readChunk(message.getArtifactRequest())));
       }

@@ -9,6 +9,8 @@ import dev.millrace.protocol.message.AttemptPhase;
 import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.FailureCause;
+import dev.millrace.protocol.message.LeaderClaim;
+import dev.millrace.protocol.message.Ping;
 import dev.millrace.protocol.message.Register;
 import dev.millrace.protocol.message.TaskKind;
 import dev.millrace.protocol.message.WorkerMessage;
@@ -165,5 +167,21 @@ final class WorkerRecoveryTest {
     assertThat(worker.waitForFailure())
         .hasMessageContaining(
             "belongs to cluster cluster, but the coordinator leads cluster other");
+  }
+
+  @Test
+  void tellsALeaderWithAStalledLogOfItsSuccessor() throws Exception {
+    LeaderClaim claim = LeaderClaim.newBuilder().setHttpUrl("successor").build();
+    worker.standby.ping = Ping.newBuilder().setLeader(claim).build();
+    worker.standby.epoch = 0; // The worker refuses it, so only a probe can obtain the claim.
+    worker.standby.isLeader = true;
+    coordinator.ping = Ping.newBuilder().setNeedsSuccessorProbe(true).build();
+
+    assertThat(
+            coordinator
+                .takeMessage(message -> message.getHeartbeat().hasLeader())
+                .getHeartbeat()
+                .getLeader())
+        .isEqualTo(claim);
   }
 }

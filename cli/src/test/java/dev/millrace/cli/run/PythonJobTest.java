@@ -182,4 +182,22 @@ class PythonJobTest extends LocalRunFixture {
     Path job = writeFile("job.py", mapFunction + "\ndef reduce(key, values): " + reduceBody + "\n");
     assertThat(captureError(exitCode, job)).contains(expected);
   }
+
+  @Test
+  void aFullDiskIsNoBadRecord() throws IOException {
+    writeInput("a", "x\n");
+    Path job =
+        writeFile(
+            "job.py",
+            """
+            def map(line):
+                try:
+                    with open("/dev/full", "w") as file:
+                        file.write(line)
+                except OSError:
+                    raise ValueError("cannot convert")
+            """);
+    assertThat(captureError(1, job, "--reducers=0", "--max-bad-records=9"))
+        .contains("map failed in", "cannot convert");
+  }
 }

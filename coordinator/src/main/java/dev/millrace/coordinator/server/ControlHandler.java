@@ -24,6 +24,8 @@ final class ControlHandler implements MessageServer.Handler<WorkerMessage, Coord
   /** Closes the connections of peers that vanished before the state machine knew of them. */
   static final Duration RECEIVE_TIMEOUT = Duration.ofSeconds(60);
 
+  private static final long SUCCESSOR_PROBE_INTERVAL_MILLIS = 3_000;
+
   private final Role role;
   private final boolean isolatesUsers;
 
@@ -41,6 +43,9 @@ final class ControlHandler implements MessageServer.Handler<WorkerMessage, Coord
     if (!first.getHeartbeat().getStandbyUrl().isEmpty()) {
       role.addCoordinator(first.getHeartbeat().getStandbyUrl());
     }
+    if (first.getHeartbeat().hasLeader()) {
+      role.acceptClaim(first.getHeartbeat().getLeader());
+    }
     try {
       if (!first.hasHeartbeat()) {
         role.recordWorkerContact();
@@ -51,7 +56,7 @@ final class ControlHandler implements MessageServer.Handler<WorkerMessage, Coord
                     "The coordinator has %s=%s, and every worker needs the same value"
                         .formatted(ConfigKeys.ISOLATE_USERS.name(), isolatesUsers)));
       } else if (!role.awaitLeader().isLogStalled()) {
-        connection.send(reply.setPing(Ping.getDefaultInstance()).build());
+        connection.send(reply.setPing(Ping.newBuilder().setLeader(role.awaitOwnClaim())).build());
         connection.receive(); // While it stays open, the standby knows that this process exists.
         return;
       } else {
@@ -77,10 +82,22 @@ final class ControlHandler implements MessageServer.Handler<WorkerMessage, Coord
     connection.setReceiveTimeout(Duration.ZERO);
     List<AttemptEnded> inventory = new ArrayList<>();
     long connectionId = leader.addConnection(connection);
+    long nextProbeMillis = 0;
     try {
       for (WorkerMessage message = first; ; message = connection.receive()) {
         role.recordWorkerContact();
-        if (message.hasInventoryPart()) {
+        if (message.hasHeartbeat()
+            && leader.mayHaveSuccessor()
+            && MonotonicClock.getMillis() >= nextProbeMillis) {
+          nextProbeMillis = MonotonicClock.getMillis() + SUCCESSOR_PROBE_INTERVAL_MILLIS;
+          connection.send(
+              CoordinatorMessage.newBuilder()
+                  .setPing(Ping.newBuilder().setNeedsSuccessorProbe(true))
+                  .build());
+        }
+        if (message.getHeartbeat().hasLeader()) {
+          role.acceptClaim(message.getHeartbeat().getLeader());
+        } else if (message.hasInventoryPart()) {
           for (ByteString ended : message.getInventoryPart().getFinishedList()) {
             inventory.add(AttemptEnded.parseFrom(ended));
           }

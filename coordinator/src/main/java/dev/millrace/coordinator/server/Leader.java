@@ -15,6 +15,7 @@ import dev.millrace.coordinator.core.event.StorageOperation;
 import dev.millrace.coordinator.core.event.StorageResult;
 import dev.millrace.coordinator.core.state.JobMarker;
 import dev.millrace.coordinator.log.LeadershipLostException;
+import dev.millrace.protocol.log.LogPosition;
 import dev.millrace.protocol.message.CoordinatorMessage;
 import dev.millrace.protocol.message.CredentialRequest;
 import dev.millrace.protocol.message.JobKey;
@@ -80,6 +81,7 @@ final class Leader implements AutoCloseable {
   private final Map<Long, CompletableFuture<Object>> replies = new ConcurrentHashMap<>();
   private final EventLoopWatchdog watchdog;
   private final Thread eventLoopThread;
+  private final LogPosition fence;
   private volatile boolean ended;
 
   Leader(ServerConfig config, Storage storage, JobStorages jobStorages, Standby.Election election) {
@@ -87,6 +89,7 @@ final class Leader implements AutoCloseable {
     this.config = config;
     this.storage = storage;
     machine = election.machine();
+    fence = election.writer().getFirstPosition();
     watchdog = new EventLoopWatchdog(machine.getJobMarker(), config.getHangTimeoutMillis());
     List<JobKey> blamedJobs = election.writer().getBlamedJobs();
     eventLoopThread =
@@ -258,7 +261,7 @@ final class Leader implements AutoCloseable {
 
   /** Returns false if a request would wait for a step of the event loop that may never end. */
   boolean isResponsive() {
-    return watchdog.getStallMillis() < config.getHangTimeoutMillis() / 3;
+    return !ended && watchdog.getStallMillis() < config.getHangTimeoutMillis() / 3;
   }
 
   /**
@@ -269,6 +272,20 @@ final class Leader implements AutoCloseable {
   boolean isLogStalled() {
     requireLeading();
     return log.getUnconfirmedMillis() >= config.getMaxLogStallMillis();
+  }
+
+  /** Returns whether the log has been silent for long enough that a standby may lead. */
+  boolean mayHaveSuccessor() {
+    return log.getUnconfirmedMillis() >= config.takeoverTimeoutMillis();
+  }
+
+  LogPosition getFence() {
+    return fence;
+  }
+
+  /** Makes {@link #leadCluster} return. */
+  void resign() {
+    ended = true;
   }
 
   LogLatency getLogLatency() {

@@ -1,13 +1,22 @@
 package dev.millrace.coordinator.server;
 
+import dev.millrace.protocol.log.LogPosition;
+import dev.millrace.protocol.message.LeaderClaim;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The process's current role, which the coordinator thread sets and any thread reads. */
 final class Role {
+  private static final Logger LOG = LoggerFactory.getLogger(Role.class);
   private static final long ELECTION_WAIT_MILLIS = 1_000;
+  private static final Comparator<LogPosition> LOG_ORDER =
+      Comparator.comparingLong(LogPosition::getGeneration).thenComparingLong(LogPosition::getIndex);
 
   private final ServerConfig config;
   private volatile @Nullable Leader leader;
@@ -16,12 +25,16 @@ final class Role {
   private final Set<String> coordinatorUrls = new TreeSet<>();
   private @Nullable Long takeoverEpochMillis;
 
+  /** Set while a leader resigns in favor of a successor that it cannot read from the log. */
+  private @Nullable String successorUrl;
+
   Role(ServerConfig config) {
     this.config = config;
   }
 
   synchronized void becomeCandidate() {
-    leaderUrl = null;
+    leaderUrl = successorUrl;
+    successorUrl = null;
     leader = null;
   }
 
@@ -36,6 +49,27 @@ final class Role {
     leader = elected;
     leaderUrl = ownUrl;
     notifyAll();
+  }
+
+  /** Makes this process's leader resign if {@code claim} has a later fence. */
+  synchronized void acceptClaim(LeaderClaim claim) {
+    Leader current = leader;
+    if (current != null
+        && successorUrl == null
+        && LOG_ORDER.compare(claim.getFence(), current.getFence()) > 0) {
+      LOG.warn("No longer leading: {} has taken over the log", claim.getHttpUrl());
+      successorUrl = claim.getHttpUrl();
+      leaderUrl = successorUrl;
+      current.resign();
+    }
+  }
+
+  /** Describes the result of {@link #awaitLeader}. */
+  synchronized LeaderClaim awaitOwnClaim() {
+    return LeaderClaim.newBuilder()
+        .setFence(awaitLeader().getFence())
+        .setHttpUrl(Objects.requireNonNull(leaderUrl))
+        .build();
   }
 
   synchronized Leadership getLeadership(String coordinatorId) {

@@ -12,6 +12,8 @@ import dev.millrace.coordinator.core.view.AttemptView;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.AttemptId;
 import dev.millrace.protocol.message.FailureCause;
+import dev.millrace.protocol.message.VerifyMode;
+import java.util.List;
 import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -91,6 +93,8 @@ class RetryTest {
         "WORKER_FAULT",
         "PATH_NOT_SHARED",
         "NO_EXECUTOR",
+        "RESOURCE_ERROR",
+        "STORAGE_REFUSED",
         "INPUT_CHANGED"
       })
   void oneBrokenWorkerDoesNotFailTheJob(FailureCause cause) {
@@ -162,6 +166,39 @@ class RetryTest {
     assertThat(cluster.getStatus(job).summary().waitingFor())
         .isEqualTo("storage, which is unavailable: injected");
     cluster.awaitCommit(job);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"USER_CODE", "RESOURCE_ERROR", "STORAGE_REFUSED"})
+  void aTaskThatFailsOnTheOnlyIdleWorkerWaitsForABusyOne(FailureCause cause) {
+    ModelJob backlog = new ModelJob("backlog", 3, 0);
+    backlog.mapCpuMillis = 100_000;
+    backlog.request.setPriority(8).setVerify(VerifyMode.VERIFY_OFF);
+    cluster.submitJob(backlog);
+    cluster.runFor(100);
+    List<String> busyIds =
+        cluster.getTimeline(backlog).stream().map(AttemptView::workerId).toList();
+    job.mapCpuMillis = 10;
+    failAttempts(cause, (workerId, id) -> id.getTaskIndex() == 3 && !busyIds.contains(workerId));
+    cluster.awaitCommit(job);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"RESOURCE_ERROR", "STORAGE_REFUSED"})
+  void anErrorOnEveryWorkerFailsTheJobAndBlamesNoWorker(FailureCause cause) {
+    cluster.addWorkers(36, 1);
+    failAttempts(cause, (_, id) -> id.getTaskIndex() == 3);
+    assertThat(cluster.awaitEnd(job).summary().failure()).endsWith("injected");
+    assertThat(cluster.getStatus(job).attempts().failed()).isBetween(8L, 12L);
+    assertThat(cluster.listAvoidances()).isEmpty();
+  }
+
+  @Test
+  void failsIfTheOnlyWorkerThatCouldRunItIsDrained() {
+    failAttempts(FailureCause.NO_EXECUTOR, (workerId, _) -> !workerId.equals("worker-0"));
+    cluster.runFor(5_000);
+    cluster.sendRequest(new Request.DrainWorker(ModelCluster.ADMINISTRATOR, "worker-0", true));
+    assertThat(cluster.awaitEnd(job).summary().failure()).startsWith("No worker can run");
   }
 
   private void failAttempts(FailureCause cause, BiPredicate<String, AttemptId> selector) {

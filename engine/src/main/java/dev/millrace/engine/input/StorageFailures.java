@@ -18,7 +18,10 @@ public final class StorageFailures {
         switch (exception) {
           case InputChangedException _ -> Kind.INPUT_CHANGED;
           case StorageUnavailableException _, PathNotFoundException _ -> Kind.STORAGE_UNAVAILABLE;
-          case StorageException _ -> Kind.INVALID_JOB;
+          // The other subclasses describe the content of files, which is the same for all workers.
+          case StorageException _ when exception.getClass() != StorageException.class ->
+              Kind.INVALID_JOB;
+          case StorageException _ -> Kind.STORAGE_REFUSED;
           default -> Kind.STORAGE_UNAVAILABLE;
         };
     return new TaskFailure(

@@ -12,7 +12,6 @@ import dev.millrace.engine.program.RecordBatch;
 import dev.millrace.engine.program.RecordSink;
 import dev.millrace.engine.program.StageSettings;
 import dev.millrace.engine.program.TaskContext;
-import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.table.BatchColumn;
 import dev.millrace.engine.table.Projection;
 import dev.millrace.engine.table.RecordFactory;
@@ -162,41 +161,20 @@ final class MapLoop implements Runnable, Emitter<Object, Object> {
 
   private void skipOrFail(RowBatch rows, int row, Throwable thrown) {
     guard.throwIfEngineFault(thrown);
-    byte[] record = rows.formatRecord(row);
-    long offset = rows.getOffset(row);
-    if (!(thrown instanceof Exception)
-        || !context
-            .getBadRecords()
-            .trySkipRecord(rows.getUri(), offset, record, UserErrors.describeReason(thrown))) {
-      throw UserErrors.createBadRecordFailure(
-          rows.getUri(), offset, record, thrown, context.getBadRecords().getCount());
-    }
+    UserErrors.skipRecordOrFail(
+        context.getBadRecords(),
+        rows.getUri(),
+        rows.getOffset(row),
+        rows.formatRecord(row),
+        thrown);
   }
 
   private void skipOrFail(LineBlock block, int lineIndex, Throwable thrown) {
     guard.throwIfEngineFault(thrown);
     block.throwIfFailed();
     Line line = block.getLine(lineIndex);
-    // An Error, such as a stack overflow, need not recur for the same record in another attempt.
-    if (!(thrown instanceof Exception)
-        || !context
-            .getBadRecords()
-            .trySkipRecord(
-                block.getUri(),
-                line.getOffset(),
-                line.toByteArray(),
-                UserErrors.describeReason(thrown))) {
-      throw createFailure(block, line, thrown);
-    }
-  }
-
-  private TaskFailure createFailure(LineBlock block, Line line, Throwable thrown) {
-    return UserErrors.createBadRecordFailure(
-        block.getUri(),
-        line.getOffset(),
-        line.toByteArray(),
-        thrown,
-        context.getBadRecords().getCount());
+    UserErrors.skipRecordOrFail(
+        context.getBadRecords(), block.getUri(), line.getOffset(), line.toByteArray(), thrown);
   }
 
   @Override

@@ -1,8 +1,11 @@
 package dev.millrace.engine.javajob;
 
 import dev.millrace.api.internal.Utf8;
+import dev.millrace.engine.program.BadRecords;
 import dev.millrace.engine.program.TaskFailure;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.regex.Pattern;
 
 /**
  * Describes what user code threw: the cause and the job's own stack frames, without the engine's.
@@ -11,6 +14,7 @@ final class UserErrors {
   private static final int MAX_FRAME_COUNT = 8;
   private static final int MAX_CAUSE_COUNT = 4;
   private static final int MAX_REASON_LENGTH = 1000;
+  private static final Pattern ENGINE_CLASS = Pattern.compile("dev\\.millrace\\.(api|engine)\\.");
 
   private UserErrors() {}
 
@@ -26,7 +30,34 @@ final class UserErrors {
       appendFrames(message.append("\n  caused by ").append(describeReason(cause)), cause);
       cause = cause.getCause();
     }
-    return new TaskFailure(TaskFailure.Kind.USER_CODE, message.toString(), thrown);
+    TaskFailure.Kind kind =
+        ResourceErrors.isResourceError(thrown)
+            ? TaskFailure.Kind.RESOURCE_ERROR
+            : TaskFailure.Kind.USER_CODE;
+    return new TaskFailure(kind, message.toString(), thrown);
+  }
+
+  /** Adds a record for which {@code map} threw to {@code badRecords}, or fails the task. */
+  static void skipRecordOrFail(
+      BadRecords badRecords, String uri, long offset, byte[] line, Throwable thrown) {
+    if (ResourceErrors.isResourceError(thrown)) {
+      throw createFailure("map failed in " + uri + " at offset " + offset, thrown);
+    }
+    // An Error, such as a stack overflow, need not recur for the same record in another attempt.
+    if (!(thrown instanceof Exception)
+        || !badRecords.trySkipRecord(
+            uri, offset, line, describeReason(thrown), isThrownByEngine(thrown))) {
+      throw createBadRecordFailure(uri, offset, line, thrown, badRecords.getCount());
+    }
+  }
+
+  private static boolean isThrownByEngine(Throwable thrown) {
+    return Arrays.stream(thrown.getStackTrace())
+        .filter(frame -> frame.getModuleName() == null)
+        .findFirst()
+        .filter(
+            frame -> !isJobFrame(frame) && ENGINE_CLASS.matcher(frame.getClassName()).lookingAt())
+        .isPresent();
   }
 
   /** The command line recognizes the start of this message and adds a replay command. */

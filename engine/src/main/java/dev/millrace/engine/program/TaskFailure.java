@@ -23,6 +23,12 @@ public final class TaskFailure extends RuntimeException {
     WORKER_FAULT,
     /** The task or another process wrote to one of the job's files. */
     ARTIFACT_MODIFIED,
+    /**
+     * User code failed on an errno such as ENOSPC, which the job or its machine may have caused.
+     */
+    RESOURCE_ERROR,
+    /** Storage refused a request, and would refuse it again if this worker repeated it. */
+    STORAGE_REFUSED,
     PATH_NOT_SHARED,
     CANCELLED
   }

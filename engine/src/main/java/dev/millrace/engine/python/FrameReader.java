@@ -135,7 +135,11 @@ final class FrameReader implements PipeProtocol.Consumer {
       case FrameType.BAD_RECORD -> {
         checkFrame(partCount == 4);
         byte[] line = Arrays.copyOfRange(bytes, partStarts[2], partStarts[3]);
-        checkFrame(context.getBadRecords().trySkipRecord(getText(0), getLong(1), line, getText(3)));
+        checkFrame(
+            context
+                .getBadRecords()
+                .trySkipRecord(
+                    getText(0), getLong(1), line, getText(3), /* isRejectedByEngine= */ false));
       }
       case FrameType.BLANK_ROW -> blankRowCount++;
       case FrameType.COUNTER -> {
@@ -153,6 +157,10 @@ final class FrameReader implements PipeProtocol.Consumer {
       case FrameType.ERROR -> {
         checkFrame(partCount == 1);
         throw createFailure(getText(0));
+      }
+      case FrameType.RESOURCE_ERROR -> {
+        checkFrame(partCount == 1);
+        throw new TaskFailure(TaskFailure.Kind.RESOURCE_ERROR, getText(0));
       }
       case FrameType.DONE -> {
         batch.flushTo(records);

@@ -47,6 +47,9 @@ final class FrameType {
   /** From Python, last: the task's failure message. */
   static final byte ERROR = 'E';
 
+  /** From Python, last: as {@link #ERROR}, if the cause is an errno such as ENOSPC. */
+  static final byte RESOURCE_ERROR = 'F';
+
   /** From Python, last: the task is complete. */
   static final byte DONE = 'D';
 

@@ -175,6 +175,7 @@ public final class MapTask implements TaskAttempt {
             context.getInputRecordCount(),
             segments.length(),
             skipped,
+            context.getBadRecords().getDigest(),
             input.getTally());
     return new PendingResult(summary, rows, context, timer, verifier.getComparison());
   }

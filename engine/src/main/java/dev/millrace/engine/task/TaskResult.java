@@ -28,6 +28,7 @@ public record TaskResult(
    * @param digest of the logical output, including the order of each key's values
    * @param storedBytes the length of the map output file; 0 in a map-only job
    * @param badRecords present if records were skipped
+   * @param skippedDigest identifies those of them that user code rejected; 0 without any
    */
   public record MapSummary(
       long digest,
@@ -36,6 +37,7 @@ public record TaskResult(
       long inputRecords,
       long storedBytes,
       @Nullable StagedFile badRecords,
+      long skippedDigest,
       InputTally inputTally)
       implements Summary {}
 

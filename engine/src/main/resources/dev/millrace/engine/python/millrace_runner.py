@@ -9,6 +9,7 @@ that file, the output is discarded and an exception opens the debugger.
 
 import collections
 import csv
+import errno
 import importlib.util
 import io
 import itertools
@@ -30,6 +31,18 @@ PICKLE_PROTOCOL = 3  # Fixed, so that the shuffled bytes do not depend on the in
 KEY_SUFFIX_END = b"K"  # A pickle ends with a period.
 BLANK_ROW = False  # In place of the text of a row that is a record unless map raises.
 RUNTIME_DIRECTORY = os.path.dirname(os.path.abspath(__file__))
+RESOURCE_ERRNOS = (  # As in ResourceErrors.java.
+    errno.EAGAIN,
+    errno.EDQUOT,
+    errno.EIO,
+    errno.EMFILE,
+    errno.ENFILE,
+    errno.ENOMEM,
+    errno.ENOSPC,
+    errno.EROFS,
+    errno.ESTALE,
+)
+MAX_CAUSE_COUNT = 16
 
 
 class TaskFailure(Exception):
@@ -199,6 +212,8 @@ class Task:
     def skip_record(self, offset, line, row, error):
         self.check_layout()
         self.context.pending_counts.clear()
+        if is_resource_error(error):
+            raise TaskFailure(f"map failed in {self.uri.decode()} at offset {offset}") from error
         # A MemoryError may not recur in another attempt.
         is_fatal = isinstance(error, MemoryError) or not self.may_skip(line)
         if line is BLANK_ROW and not is_fatal:
@@ -262,6 +277,17 @@ def to_results(returned):
     return returned if isinstance(returned, list) or hasattr(returned, "__next__") else (returned,)
 
 
+def is_resource_error(error):
+    """Such an error says nothing about the record at hand, and neither does one that it caused."""
+    for _ in range(MAX_CAUSE_COUNT):
+        if error is None:
+            break
+        if isinstance(error, OSError) and error.errno in RESOURCE_ERRNOS:
+            return True
+        error = error.__cause__ or error.__context__
+    return False
+
+
 def describe_error(error):
     return f"{type(error).__name__}: {error}"[:1000]
 
@@ -300,7 +326,8 @@ def main(job_file, phase, max_bad_records, output_columns, frame_file=None):
             cause = failure.__cause__
             message = f"{failure}: {describe_error(cause)}{task.failure_details}"
             message += format_user_frames(cause)
-            task.write_frame(b"E", [message.encode(errors="replace")])
+            frame_type = b"F" if is_resource_error(cause) else b"E"
+            task.write_frame(frame_type, [message.encode(errors="replace")])
             if frame_file:
                 import pdb
 

@@ -25,6 +25,9 @@ import dev.millrace.engine.program.TaskFailure;
 import dev.millrace.engine.program.TextLayout;
 import dev.millrace.engine.testing.JobResult;
 import dev.millrace.engine.testing.JobTester;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -443,5 +446,31 @@ class JobFailuresTest {
                         new JobTester(NamedFields.class).enableHeader().addInputFile(name, content)
                             ::runJob)
                     .hasMessageContaining("field count is 3 but the header's is 2"));
+  }
+
+  static class WritesToAFullDevice implements SumJob<Text, Long> {
+    @Override
+    public void map(Line line, Emitter<Text, Long> output) throws IOException {
+      if (!line.getText().contentEquals("write")) {
+        throw new IOException("cannot parse " + line);
+      }
+      try {
+        Files.writeString(Path.of("/dev/full"), "text");
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  @Test
+  void aFullDiskIsNoBadRecord() {
+    var tester = new JobTester(WritesToAFullDevice.class).setMaxBadRecords(9).addLines("write");
+    assertThatThrownBy(tester::runJob).hasMessageContainingAll("map failed in", "No space left");
+  }
+
+  @Test
+  void aParserErrorIsABadRecordWhateverItQuotes() {
+    var tester = new JobTester(WritesToAFullDevice.class).setMaxBadRecords(9);
+    assertThat(tester.addLines("No space left on device").runJob().badRecords()).hasSize(1);
   }
 }

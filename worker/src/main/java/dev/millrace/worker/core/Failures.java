@@ -46,7 +46,8 @@ public final class Failures {
    */
   public static boolean isPossibleDiskFailure(AttemptFailure failure) {
     return switch (failure.getCause()) {
-      case USER_CODE, EXECUTOR_EXIT, NO_PROGRESS, INVALID_JOB, ARTIFACT_MODIFIED -> true;
+      case USER_CODE, EXECUTOR_EXIT, NO_PROGRESS, INVALID_JOB, ARTIFACT_MODIFIED, RESOURCE_ERROR ->
+          true;
       default -> false;
     };
   }

@@ -9,7 +9,9 @@ import dev.millrace.protocol.message.InventoryPart;
 import dev.millrace.protocol.message.Register;
 import dev.millrace.protocol.message.WorkerMessage;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,9 @@ final class LeaderLink {
    * Each connection that has sent Register gets all later messages, as any may become the leader's.
    */
   private final List<Connection> connections = new ArrayList<>();
+
+  /** Those whose registration lacks the effect of a later command of the leader. */
+  private final Set<Connection> outdatedConnections = new HashSet<>();
 
   private @Nullable Connection leader;
   private int leaderEpoch;
@@ -96,16 +101,23 @@ final class LeaderLink {
     connections.add(connection);
   }
 
-  /** Returns false if another leader has replaced the one of {@code connection}. */
+  /**
+   * Returns false if another leader has replaced the one of {@code connection}, or if the worker
+   * must register with it again.
+   */
   boolean acceptLeader(Connection connection, int epoch) {
     if (epoch < leaderEpoch || !connections.remove(connection)) {
       return false;
     }
     connections.forEach(Connection::close);
     connections.clear();
+    leaderEpoch = epoch;
+    if (outdatedConnections.remove(connection)) {
+      leader = null;
+      return false;
+    }
     connections.add(connection);
     leader = connection;
-    leaderEpoch = epoch;
     unansweredHeartbeats = 0;
     taskLogs.listMessages().forEach(connection::send);
     return true;
@@ -121,7 +133,17 @@ final class LeaderLink {
     return true;
   }
 
+  /** Must precede each command of the leader, whose effect no message reports to the others. */
+  void invalidateOtherRegistrations() {
+    for (Connection connection : connections) {
+      if (!connection.equals(leader)) {
+        outdatedConnections.add(connection);
+      }
+    }
+  }
+
   void removeConnection(Connection connection) {
+    outdatedConnections.remove(connection);
     connections.remove(connection);
     if (connection.equals(leader)) {
       leader = null;

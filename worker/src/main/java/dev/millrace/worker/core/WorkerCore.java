@@ -99,7 +99,10 @@ public final class WorkerCore {
     link.addConnection(connection, registration, jobs.listFinishedAttempts());
   }
 
-  /** Returns false if another leader has replaced the sender of {@code registered}. */
+  /**
+   * Returns false if the sender of {@code registered} has been replaced, or its registration is
+   * outdated.
+   */
   public boolean handleRegistered(Connection connection, Registered registered) {
     if (!link.acceptLeader(connection, registered.getEpoch())) {
       return false;
@@ -115,6 +118,9 @@ public final class WorkerCore {
   public boolean handleMessage(Connection connection, CoordinatorMessage message) {
     if (!link.acceptMessage(connection)) {
       return false;
+    }
+    if (!message.hasPing()) {
+      link.invalidateOtherRegistrations();
     }
     switch (message.getBodyCase()) {
       case DEFINE_JOB -> jobs.defineJob(message.getDefineJob());

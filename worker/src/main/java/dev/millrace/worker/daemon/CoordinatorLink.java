@@ -64,11 +64,12 @@ final class CoordinatorLink {
   }
 
   void start(List<HostPort> addresses, ClusterKeys keys) {
+    var probe = new SuccessorProbe(addresses, keys);
     for (HostPort address : addresses) {
       Thread.ofPlatform()
           .daemon()
           .name("coordinator-" + address)
-          .start(() -> maintainConnection(address, keys));
+          .start(() -> maintainConnection(address, keys, probe));
     }
   }
 
@@ -93,7 +94,7 @@ final class CoordinatorLink {
     idleThreads.forEach(LockSupport::unpark);
   }
 
-  private void maintainConnection(HostPort address, ClusterKeys keys) {
+  private void maintainConnection(HostPort address, ClusterKeys keys, SuccessorProbe probe) {
     long retryMillis = MIN_RETRY_MILLIS;
     String lastProblem = "";
     while (waitUntilLeaderIsNeeded()) {
@@ -104,7 +105,7 @@ final class CoordinatorLink {
         try {
           register(sender, address);
           lastProblem = "";
-          receiveMessages(sender);
+          receiveMessages(sender, () -> probe.startProbes(address, sender));
         } finally {
           events.runEvent(() -> core.removeConnection(sender));
           searchIfLeaderIsNeeded();
@@ -155,16 +156,21 @@ final class CoordinatorLink {
     }
     if (!events.callEvent(() -> core.handleRegistered(sender, registered))) {
       throw new IOException(
-          "its epoch is " + registered.getEpoch() + ", and another leader has replaced it");
+          "its epoch is "
+              + registered.getEpoch()
+              + ", and another leader has replaced it or has sent a command since the registration");
     }
     LOG.info("Registered with coordinator {} in epoch {}", address, registered.getEpoch());
   }
 
-  private void receiveMessages(Sender sender) throws IOException {
+  private void receiveMessages(Sender sender, Runnable successorProbe) throws IOException {
     while (true) {
       CoordinatorMessage message = receiveMessage(sender.connection());
       if (!events.callEvent(() -> core.handleMessage(sender, message))) {
         return;
+      }
+      if (message.getPing().getNeedsSuccessorProbe()) {
+        successorProbe.run();
       }
     }
   }

@@ -142,6 +142,7 @@ final class TaskMessages {
             .setInputBytes(map.inputBytes())
             .setInputRecords(map.inputRecords())
             .setStoredBytes(map.storedBytes())
+            .setSkippedDigest(map.skippedDigest())
             .putAllSkippedLines(map.inputTally().getSkippedLines())
             .putAllColumnPresence(map.inputTally().getColumnPresence());
     if (map.badRecords() != null) {

@@ -29,7 +29,7 @@ public final class Cluster {
   private static final long LOST_HOST_MILLIS = 660_000;
 
   /** Limits the failing workers and the slow hosts: a common problem is not their own. */
-  static final double MAX_AVOIDED_FRACTION = 0.15;
+  public static final double MAX_AVOIDED_FRACTION = 0.15;
 
   private final Outbox outbox;
   private final LogicalClock clock;

@@ -139,11 +139,16 @@ public final class Job extends Attachable {
 
   /** Returns whether it has excluded some workers, and all others are draining or too small. */
   public boolean excludesAllWorkers(Cluster cluster) {
-    return !jobWorkers.isEmpty()
-        && jobWorkers.values().stream().allMatch(JobWorker::isExcluded)
-        && cluster.getWorkers().stream()
-            .filter(worker -> !worker.isDraining() && countSlots(worker) <= worker.getSlotCount())
-            .allMatch(jobWorkers::containsKey);
+    return cluster.getWorkers().stream().noneMatch(this::canUseWorker)
+        && jobWorkers.values().stream().anyMatch(JobWorker::isExcluded);
+  }
+
+  /** Returns false if {@code worker} is draining, too small or excluded. */
+  public boolean canUseWorker(Worker worker) {
+    JobWorker jobWorker = jobWorkers.get(worker);
+    return !worker.isDraining()
+        && countSlots(worker) <= worker.getSlotCount()
+        && (jobWorker == null || !jobWorker.isExcluded());
   }
 
   public boolean isRemoved() {

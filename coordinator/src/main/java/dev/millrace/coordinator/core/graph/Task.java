@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core.graph;
 
+import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.cluster.Host;
 import dev.millrace.coordinator.core.cluster.Worker;
 import dev.millrace.coordinator.core.view.AttemptReason;
@@ -25,7 +26,12 @@ public final class Task {
   }
 
   /** A result that still has to be confirmed by another attempt. */
-  public record UnconfirmedResult(Attempt attempt, AttemptResult result) {}
+  public record UnconfirmedResult(Attempt attempt, AttemptResult result) {
+    /** Returns whether it omits records for which user code threw. */
+    public boolean hasSkippedRecords() {
+      return result.getMap().getSkippedDigest() != 0;
+    }
+  }
 
   private static final int MAX_RETAINED_ATTEMPTS = 32;
 
@@ -45,6 +51,8 @@ public final class Task {
 
   /** Workers on which the task failed or was slow, and which it therefore prefers to avoid. */
   private List<ShuffleSource> avoidedWorkers = List.of();
+
+  private @Nullable TriedWorkers triedWorkers;
 
   private OutputState outputState = OutputState.MISSING;
 
@@ -141,7 +149,10 @@ public final class Task {
 
   /** Returns whether two attempts must agree before one wins. */
   public boolean needsConfirmation() {
-    return !hasWinner() && (isSampled || getJob().getVerifyMode() == VerifyMode.VERIFY_ALL);
+    return !hasWinner()
+        && (isSampled
+            || getJob().getVerifyMode() == VerifyMode.VERIFY_ALL
+            || (unconfirmedResult != null && unconfirmedResult.hasSkippedRecords()));
   }
 
   public @Nullable Attempt findAttempt(AttemptId id) {
@@ -164,6 +175,28 @@ public final class Task {
                     .filter(avoided -> !avoided.getWorkerId().equals(worker.getId())),
                 Stream.of(worker.getSource()))
             .toList();
+  }
+
+  /** Unlike {@link #avoidWorker}, this has no timeout; see {@link TriedWorkers}. */
+  public void requireOtherWorker(Worker worker) {
+    if (triedWorkers == null) {
+      triedWorkers = new TriedWorkers(getJob());
+    }
+    triedWorkers.addWorker(worker);
+  }
+
+  public boolean requiresOtherWorker() {
+    return triedWorkers != null;
+  }
+
+  /** Undoes all calls of {@link #requireOtherWorker}. */
+  public void clearTriedWorkers() {
+    triedWorkers = null;
+  }
+
+  /** Returns false if {@link #requireOtherWorker} makes it wait for another worker. */
+  public boolean acceptsWorker(Worker worker, Cluster cluster) {
+    return triedWorkers == null || triedWorkers.acceptsWorker(worker, cluster);
   }
 
   @Override

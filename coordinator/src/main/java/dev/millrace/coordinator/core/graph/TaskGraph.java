@@ -363,7 +363,7 @@ public final class TaskGraph {
     endAttempt(attempt, AttemptState.CANCELLED, "Its digest was kept for verification");
   }
 
-  /** Must follow the choice of a winner. */
+  /** Discards the result, unless it has won. Must follow the choice of a winner. */
   public void clearUnconfirmedResult(Task task) {
     Task.UnconfirmedResult earlier = task.getUnconfirmedResult();
     if (earlier != null && earlier.attempt().getState() != AttemptState.SUCCEEDED) {

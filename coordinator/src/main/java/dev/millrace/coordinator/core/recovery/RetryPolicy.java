@@ -16,9 +16,12 @@ import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.InputRange;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Decides what a failed attempt costs its task, its worker and its job. */
 public final class RetryPolicy {
@@ -33,6 +36,9 @@ public final class RetryPolicy {
   private static final int FREE_WORKER_FAULTS = 50;
   private static final long FREE_WORKER_FAULT_MILLIS = 1_800_000;
 
+  /** Refusals of storage fail a job from this many workers on, if it has more. */
+  private static final int MIN_REFUSING_WORKERS = 8;
+
   /** Filling a heap takes long, and a task that has done it twice will do it again. */
   private static final int MAX_MEMORY_FAILURES = 2;
 
@@ -44,6 +50,8 @@ public final class RetryPolicy {
   private static final long OVERSIZED_TIMEOUT_MILLIS = 10_000;
 
   private static final class TaskFailures {
+    private final List<Worker> spendingWorkers = new ArrayList<>();
+    private final List<Worker> refusedWorkers = new ArrayList<>();
     private int ambiguousCount;
     private int memoryCount;
     private int workerFaultCount;
@@ -52,6 +60,7 @@ public final class RetryPolicy {
 
   private final class JobFailures {
     private final Map<Task, TaskFailures> failuresByTask = new HashMap<>();
+    private final Set<String> refusedWorkerIds = new HashSet<>();
     private String unsharedMessage = "";
 
     /** Runs while every worker is known to lack the job's paths. */
@@ -78,6 +87,19 @@ public final class RetryPolicy {
     job.getAttachment(failuresKey).oversizedWait.setRunning(cluster.getWorkerCount() == 0);
   }
 
+  /** A success shows that storage's earlier refusals of the task were faults of their workers. */
+  void onResultAccepted(Attempt attempt) {
+    attempt.getTask().clearTriedWorkers();
+    TaskFailures failures =
+        attempt.getJob().getAttachment(failuresKey).failuresByTask.get(attempt.getTask());
+    if (failures != null) {
+      failures.refusedWorkers.stream()
+          .filter(worker -> worker.isConnected() && !worker.equals(attempt.getWorker()))
+          .forEach(worker -> cluster.reportFault(worker, Worker.Fault.LOCAL_FAILURE));
+      failures.refusedWorkers.clear();
+    }
+  }
+
   /** Ends a running attempt that reported {@code failure}. This may end the job. */
   public void onFailure(Attempt attempt, AttemptFailure failure) {
     Job job = attempt.getJob();
@@ -88,6 +110,9 @@ public final class RetryPolicy {
     }
     graph.endAttempt(attempt, AttemptState.FAILED, failure.getCause() + ": " + message);
     attempt.getJobWorker().recordFailure(clock.getActiveMillis());
+    if (attempt.getTask().requiresOtherWorker()) { // It must not wait for a worker that fails it.
+      attempt.getTask().requireOtherWorker(attempt.getWorker());
+    }
 
     switch (failure.getCause()) {
       case MEMORY_LIMIT -> {
@@ -99,13 +124,12 @@ public final class RetryPolicy {
       }
       case USER_CODE, EXECUTOR_EXIT, SCRATCH_LIMIT, NO_PROGRESS, UNRECOGNIZED ->
           spendAttempt(attempt, message);
-      case EXECUTOR_KILLED, ARTIFACT_MODIFIED -> {
-        if (++getTaskFailures(attempt).ambiguousCount > FREE_AMBIGUOUS_FAILURES) {
-          spendAttempt(attempt, message);
-        } else {
-          attempt.getTask().avoidWorker(attempt.getWorker());
-        }
+      case EXECUTOR_KILLED, ARTIFACT_MODIFIED -> countAmbiguousFailure(attempt, message);
+      case RESOURCE_ERROR -> {
+        attempt.getTask().requireOtherWorker(attempt.getWorker());
+        countAmbiguousFailure(attempt, message);
       }
+      case STORAGE_REFUSED -> onStorageRefusal(attempt, message);
       case INVALID_JOB -> job.getListener().onFailure(message);
       case INPUT_CHANGED -> onInputChanged(attempt, message);
       case PATH_NOT_SHARED -> {
@@ -176,6 +200,11 @@ public final class RetryPolicy {
       return;
     }
     task.avoidWorker(attempt.getWorker());
+    List<Worker> spendingWorkers = getTaskFailures(attempt).spendingWorkers;
+    spendingWorkers.add(attempt.getWorker());
+    if (spentCount + 1 == attempt.getJob().getLedger().getRequest().getMaxAttempts()) {
+      spendingWorkers.forEach(task::requireOtherWorker);
+    }
     outbox.appendRecord(
         LogRecord.newBuilder()
             .setAttemptSpent(
@@ -190,6 +219,30 @@ public final class RetryPolicy {
         LogRecord.newBuilder()
             .setAttemptSpent(
                 previous.toBuilder().setAttempt(attempt.getId()).setNondeterministic(true)));
+  }
+
+  private void countAmbiguousFailure(Attempt attempt, String message) {
+    if (++getTaskFailures(attempt).ambiguousCount > FREE_AMBIGUOUS_FAILURES) {
+      spendAttempt(attempt, message);
+    } else {
+      attempt.getTask().avoidWorker(attempt.getWorker());
+    }
+  }
+
+  /** A worker's mount or configuration can cause any refusal, so the task tries other workers. */
+  private void onStorageRefusal(Attempt attempt, String message) {
+    Worker worker = attempt.getWorker();
+    List<Worker> refusedWorkers = getTaskFailures(attempt).refusedWorkers;
+    Set<String> refusedWorkerIds = attempt.getJob().getAttachment(failuresKey).refusedWorkerIds;
+    refusedWorkers.add(worker);
+    refusedWorkerIds.add(worker.getId());
+    attempt.getTask().requireOtherWorker(worker);
+    boolean hasTriedAllWorkers = attempt.getTask().acceptsWorker(worker, cluster);
+    if (hasTriedAllWorkers
+        || (refusedWorkers.size() >= MIN_REFUSING_WORKERS
+            && refusedWorkerIds.size() > Cluster.MAX_AVOIDED_FRACTION * cluster.getWorkerCount())) {
+      attempt.getJob().getListener().onFailure(message);
+    }
   }
 
   private void countWorkerFault(Attempt attempt, String message) {

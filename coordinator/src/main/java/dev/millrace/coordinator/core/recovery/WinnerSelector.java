@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core.recovery;
 
+import dev.millrace.coordinator.core.cluster.Cluster;
 import dev.millrace.coordinator.core.graph.Attempt;
 import dev.millrace.coordinator.core.graph.Job;
 import dev.millrace.coordinator.core.graph.Stage;
@@ -13,13 +14,17 @@ import dev.millrace.protocol.MapFingerprint;
 import dev.millrace.protocol.log.LogRecord;
 import dev.millrace.protocol.log.WinnerChosen;
 import dev.millrace.protocol.log.WinnersRevoked;
+import dev.millrace.protocol.message.AttemptFailure;
 import dev.millrace.protocol.message.AttemptResult;
+import dev.millrace.protocol.message.FailureCause;
+import dev.millrace.protocol.message.MapResult;
 import dev.millrace.protocol.message.VerifyMode;
 import java.util.List;
 
 /** Decides which successful attempts count, compares repeated ones, and revokes winners. */
 public final class WinnerSelector {
   private final Outbox outbox;
+  private final Cluster cluster;
   private final TaskGraph graph;
   private final MapOutputTracker catalog;
   private final RetryPolicy retries;
@@ -27,12 +32,14 @@ public final class WinnerSelector {
 
   public WinnerSelector(
       Outbox outbox,
+      Cluster cluster,
       TaskGraph graph,
       MapOutputTracker catalog,
       RetryPolicy retries,
       VerificationSampler sampler) {
     this.sampler = sampler;
     this.outbox = outbox;
+    this.cluster = cluster;
     this.graph = graph;
     this.catalog = catalog;
     this.retries = retries;
@@ -41,6 +48,9 @@ public final class WinnerSelector {
   /** Ends a running attempt that reported {@code result}. This may end the job. */
   public void onSuccess(Attempt attempt, AttemptResult result) {
     Task task = attempt.getTask();
+    if (!reconcileSkippedRecords(attempt, result)) {
+      return;
+    }
     if (!task.getStage().isMap() && !hasCurrentInput(attempt.getJob(), result)) {
       onStaleReduce(attempt);
     } else if (contradictsEarlierResult(task, result)) {
@@ -60,11 +70,53 @@ public final class WinnerSelector {
     }
   }
 
+  /**
+   * A fault of a machine can make {@code map} throw for valid records. Of two results that skipped
+   * different records, the one that skipped more is therefore discarded, unless it has won.
+   *
+   * @return false if that is {@code result}, in which case {@code attempt} has failed
+   */
+  private boolean reconcileSkippedRecords(Attempt attempt, AttemptResult result) {
+    Task task = attempt.getTask();
+    Task.UnconfirmedResult unconfirmed = task.getUnconfirmedResult();
+    if (!task.getStage().isMap() || (unconfirmed == null && !task.hasWinner())) {
+      return true;
+    }
+    MapResult earlier =
+        (unconfirmed != null ? unconfirmed.result() : task.getWinner().getResult()).getMap();
+    if (earlier.getSkippedDigest() == result.getMap().getSkippedDigest()) {
+      return true;
+    }
+    if (result.getMap().getBadRecords().getRecordCount()
+        < earlier.getBadRecords().getRecordCount()) {
+      graph.clearUnconfirmedResult(task);
+      return true;
+    }
+    graph.sendCancel(attempt.getWorker(), attempt.getId());
+    retries.onFailure(
+        attempt,
+        AttemptFailure.newBuilder()
+            .setCause(FailureCause.RESOURCE_ERROR)
+            .setMessage(
+                "map threw for records that another attempt mapped, so it is nondeterministic or its machine has a fault")
+            .build());
+    return false;
+  }
+
   private void onFirstResult(Attempt attempt, AttemptResult result) {
     Task task = attempt.getTask();
     sampler.onResult(task, result);
     boolean isConfirmed = isConfirmation(attempt);
-    if (task.needsConfirmation() && !isConfirmed) {
+    boolean hasSkippedRecords = result.getMap().getSkippedDigest() != 0;
+    if (hasSkippedRecords) {
+      if (isConfirmed && !task.acceptsWorker(attempt.getWorker(), cluster)) {
+        graph.cancelAttempt(
+            attempt, AttemptState.CANCELLED, "Another worker has to confirm its skipped records");
+        return;
+      }
+      task.requireOtherWorker(attempt.getWorker());
+    }
+    if ((task.needsConfirmation() || hasSkippedRecords) && !isConfirmed) {
       graph.awaitConfirmation(attempt, result);
       return;
     }
@@ -78,6 +130,7 @@ public final class WinnerSelector {
   private void acceptUnconfirmedResult(Task task) {
     Task.UnconfirmedResult earlier = task.getUnconfirmedResult();
     if (earlier != null
+        && !earlier.hasSkippedRecords()
         && earlier.attempt().getWorker().isConnected()
         && (task.getStage().isMap() || hasCurrentInput(task.getJob(), earlier.result()))) {
       earlier.attempt().markAccepted();
@@ -220,6 +273,7 @@ public final class WinnerSelector {
   }
 
   private void publishResult(Attempt attempt, AttemptResult result) {
+    retries.onResultAccepted(attempt);
     Task task = attempt.getTask();
     if (task.getStage().feedsReducers()) {
       catalog.publishOutput(attempt, result.getMap().getStoredBytes());

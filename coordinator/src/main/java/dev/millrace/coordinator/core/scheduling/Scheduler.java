@@ -92,7 +92,7 @@ public final class Scheduler {
     catalog = new MapOutputTracker(clock, cluster, gate, graph);
     retries = new RetryPolicy(outbox, clock, cluster, graph);
     var sampler = new VerificationSampler(cluster, graph);
-    winners = new WinnerSelector(outbox, graph, catalog, retries, sampler);
+    winners = new WinnerSelector(outbox, cluster, graph, catalog, retries, sampler);
     inventories = new InventoryAdopter(graph, catalog, winners);
     fetchFailures = new FetchFailurePolicy(clock, cluster, graph, catalog, gate);
     backups = new BackupPolicy(clock, cluster, liveness, graph, catalog, gate);

@@ -15,8 +15,8 @@ import java.util.Objects;
 
 /**
  * Decides which workers may take a task of one stage at one instant. Everything but {@link
- * #canRunJob} is a preference, which is given up after the job has been blocked for some time, so
- * none can stop a job.
+ * #canRunJob} and {@link Task#acceptsWorker} is a preference, which is given up after the job has
+ * been blocked for some time, so none can stop a job.
  */
 final class WorkerFilter {
   private static final long MIN_HEALTHY_WORKER_WAIT_MILLIS = 1_000;
@@ -94,10 +94,14 @@ final class WorkerFilter {
         return false;
       }
     }
+    if (!task.acceptsWorker(worker, cluster)) {
+      return false;
+    }
     Worker colocationWorker = job.getColocation().getWorker();
     if (job.getColocation().appliesTo(task, nowMillis)
         && colocationWorker != null
-        && canRunJob(colocationWorker)) {
+        && canRunJob(colocationWorker)
+        && task.acceptsWorker(colocationWorker, cluster)) {
       return worker.equals(colocationWorker);
     }
     boolean isSpeculative = reason == AttemptReason.BACKUP || reason == AttemptReason.SLOW_SOURCE;

@@ -218,11 +218,14 @@ public final class PartitionFetcher implements AutoCloseable {
       return;
     }
     source.failureCount++;
-    boolean isMissing = failure instanceof MissingOutputException;
+    // The coordinator forgets reports that are not repeated, so those retries take at most 1 s.
+    boolean awaitsSource =
+        failure instanceof MissingOutputException && source.failureCount <= MAX_UNREPORTED_MISSES;
     source.retryTick =
         tick
-            + Math.min(source.failureCount, TICKS_PER_SECOND) * (isMissing ? TICKS_PER_SECOND : 1L);
-    if (!isMissing || source.failureCount > MAX_UNREPORTED_MISSES) {
+            + Math.min(source.failureCount, TICKS_PER_SECOND)
+                * (awaitsSource ? TICKS_PER_SECOND : 1L);
+    if (!awaitsSource) {
       reportSource(source, failure.toString());
     }
   }

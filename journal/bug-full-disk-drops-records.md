@@ -1,0 +1,23 @@
+# A full disk made valid records bad records
+
+Found by a model testing the cluster.
+
+**Symptom.** A `map` that writes a temporary file ran under `--max-bad-records` while its worker's disk was full for 3 s. The job committed 938 for 1000.
+
+**Cause.** Each exception from `map` made a bad record, in Java and in Python. The worker probed its disks only after a failed attempt.
+
+**Fix.** There are two rules.
+
+1. An errno that describes the machine, such as ENOSPC, EMFILE or EIO, fails the attempt, also as the cause of another exception and under `--sequential`. Java has only
+   the errno's text, so the JDK must have thrown it: a parser's `IOException` that quotes such a text stays a bad record.
+2. No list covers a failed child process or a file that one machine lacks. So a result that skips records for which user code threw counts only once a second attempt
+   skips the same ones, on another host if the job has one. Of two that differ, the one that skipped more is discarded. Records that Millrace's own Java parsers reject need no confirmation.
+
+A lasting fault of another kind on the job's only machine, or on both machines, cannot be told from a bad record.
+
+**Rejected.** Calling `map` again for the record would change what a job with state computes. A disk probe after the attempt misses a fault that has ended. Reporting the errno as a
+worker fault would let a job that leaks descriptors mark every worker as suspect.
+
+**Test.** `SkippedRecordsTest`; `aFullDiskIsNoBadRecord` in `JobFailuresTest` and `PythonJobTest`.
+
+**Cost.** A split with such a record is mapped twice, and the second attempt waits for a slot on another host. Not timed. `MapResult` has a new field, which older releases ignore.
