@@ -1,5 +1,8 @@
 package dev.millrace.worker;
 
+import dev.millrace.testsupport.ExpectedFailure;
+import java.util.Optional;
+import java.time.Duration;
 import static dev.millrace.worker.TestWorker.getExecutorPid;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -413,11 +416,37 @@ final class ExecutorIsolationTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void daemonEndsWithItsJobOrItsExecutor(boolean killsExecutor) throws Exception {
+    long daemonPid = startAndAbandonDaemon("env -i", killsExecutor);
+
+    await().forever().until(() -> ProcFiles.listSession(daemonPid).isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void daemonThatRaisesItsLimitsEndsToo(boolean killsExecutor) throws Exception {
+    long daemonPid = startAndAbandonDaemon("prlimit --locks=unlimited:", killsExecutor);
+
+    await().atMost(Duration.ofSeconds(60)).until(() -> ProcFiles.listSession(daemonPid).isEmpty());
+  }
+
+  @Test
+  @ExpectedFailure(bug = "task-daemon-outlives-cluster", message = "the daemon has ended")
+  void daemonThatDropsItsLimitAndItsEnvironmentEndsToo() throws Exception {
+    long daemonPid = startAndAbandonDaemon("prlimit --locks=unlimited: env -i", true);
+    Optional<ProcessHandle> daemon = ProcessHandle.of(daemonPid);
+    try {
+      await("the daemon has ended").atMost(Duration.ofSeconds(3)).until(() -> ProcFiles.listSession(daemonPid).isEmpty());
+    } finally {
+      daemon.ifPresent(ProcessHandle::destroyForcibly);
+    }
+  }
+
+  private long startAndAbandonDaemon(String commandPrefix, boolean killsExecutor) throws Exception {
     long executorPid = getExecutorPid(worker.runMap(job, 0, "a"));
     DefineJob daemonJob =
         worker.defineJob(
             worker.createStreamingJob(
-                "echo $(env -i setsid -f sh -c 'echo $$; exec sleep 150 <&- >&- 2>&-') >&2"));
+                "echo $(" + commandPrefix + " setsid -f sh -c 'echo $$; exec sleep 150 <&- >&- 2>&-') >&2"));
     worker.startMap(daemonJob, 0, "a");
     long daemonPid =
         Long.parseLong(
@@ -434,8 +463,7 @@ final class ExecutorIsolationTest {
     } else {
       worker.removeJob(daemonJob);
     }
-
-    await().forever().until(() -> ProcFiles.listSession(daemonPid).isEmpty());
+    return daemonPid;
   }
 
   @Test

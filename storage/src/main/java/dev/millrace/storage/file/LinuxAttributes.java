@@ -1,5 +1,9 @@
 package dev.millrace.storage.file;
 
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import java.util.NoSuchElementException;
+import java.nio.file.Path;
+import java.nio.file.Files;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
@@ -21,6 +25,12 @@ final class LinuxAttributes {
   private static final long FS_IOC_GETFLAGS = 0x80086601L;
   private static final int FS_ENCRYPT_FL = 0x800;
   private static final int O_RDONLY_CLOEXEC = 02000000;
+  private static final int AT_FDCWD = -100;
+  private static final int AT_EACCESS = 0x200;
+  private static final int STATX_BYTES = 256;
+  private static final int STATX_ATTRIBUTES_OFFSET = 8;
+  private static final int STATX_ATTR_MOUNT_ROOT = 0x2000;
+  private static final int RWX_OK = 7;
   private static final int ENOENT = 2;
   private static final int ENODATA = 61;
   private static final int ENOTSUP = 95;
@@ -82,6 +92,40 @@ final class LinuxAttributes {
     } catch (Libc.ErrnoException e) {
       throw translateErrno(directory, e);
     }
+  }
+
+  /** Also recognizes a bind mount, which has its parent's st_dev. False before Linux 5.8. */
+  static boolean isMountRoot(String path) {
+    if (!IS_LINUX) {
+      return false;
+    }
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment status = arena.allocate(STATX_BYTES, Long.BYTES);
+      // A failed call leaves the attributes 0.
+      Libc.callFunction("statx", AT_FDCWD, arena.allocateFrom(path).address(), 0, 0, status.address());
+      return (status.get(JAVA_LONG, STATX_ATTRIBUTES_OFFSET) & STATX_ATTR_MOUNT_ROOT) != 0;
+    } catch (NoSuchElementException _) {
+      return false; // The C library has no statx.
+    }
+  }
+
+  /**
+   * Returns whether the calling thread may read, write and search {@code directory}. The JDK's
+   * checks use the real user ID, and so ignore setfsuid(2).
+   */
+  static boolean isAccessible(Path directory) {
+    if (!IS_LINUX) {
+      return Files.isReadable(directory) && Files.isWritable(directory) && Files.isExecutable(directory);
+    }
+    try (Arena arena = Arena.ofConfined()) {
+      long path = arena.allocateFrom(directory.toString()).address();
+      return Libc.callFunction("faccessat", AT_FDCWD, path, RWX_OK, AT_EACCESS) == 0;
+    }
+  }
+
+  static boolean isOwnedByCaller(Path path) throws IOException {
+    // With an invalid ID, setfsuid(2) only returns the current one.
+    return IS_LINUX && Files.getAttribute(path, "unix:uid").equals(Libc.callFunction("setfsuid", -1));
   }
 
   private static int callAclFunction(

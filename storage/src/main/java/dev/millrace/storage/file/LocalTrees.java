@@ -1,5 +1,10 @@
 package dev.millrace.storage.file;
 
+import org.jspecify.annotations.Nullable;
+import java.nio.file.DirectoryNotEmptyException;
+import java.util.UUID;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -24,6 +29,9 @@ public final class LocalTrees {
   /** Bounds the stack and the open descriptors. */
   private static final int MAX_DEPTH = 512;
 
+  /** The top of a tree that is being deleted. Subtrees below {@link #MAX_DEPTH} move into it. */
+  private record Root(Path path, SecureDirectoryStream<Path> stream, Queue<Path> pendingEntries) {}
+
   private LocalTrees() {}
 
   public static List<Path> listEntries(Path directory) throws IOException {
@@ -37,7 +45,7 @@ public final class LocalTrees {
   /**
    * Deletes as much of {@code path} as it can, read-only directories included, and then throws the
    * first failure. Another process may change the tree meanwhile: every step is relative to an open
-   * directory and follows no link, so a privileged caller deletes nothing outside the tree.
+   * directory, follows no link and enters no mount, so a privileged caller deletes nothing outside the tree.
    */
   public static void deleteTree(Path path) throws IOException {
     deleteTree(path, () -> {});
@@ -54,7 +62,7 @@ public final class LocalTrees {
       try (DirectoryStream<Path> parent =
           Files.newDirectoryStream(requireNonNull(absolutePath.getParent()))) {
         if (parent instanceof SecureDirectoryStream<Path> secureParent) {
-          deleteEntry(secureParent, absolutePath, 0, progressListener);
+          deleteEntry(secureParent, absolutePath, null, 0, progressListener);
         } else { // Not Linux, where no process is privileged.
           for (Path entry : listEntries(path)) {
             deleteTree(entry, progressListener);
@@ -69,7 +77,7 @@ public final class LocalTrees {
   }
 
   private static void deleteEntry(
-      SecureDirectoryStream<Path> parent, Path path, int depth, Runnable progressListener)
+      SecureDirectoryStream<Path> parent, Path path, @Nullable Root root, int depth, Runnable progressListener)
       throws IOException {
     Path name = path.getFileName();
     try {
@@ -80,36 +88,54 @@ public final class LocalTrees {
         parent.deleteFile(name);
         return;
       }
+      if (root != null && tryDeleteEmptyDirectory(parent, name)) {
+        return;
+      }
       try {
-        deleteEntries(parent, path, depth, progressListener);
+        deleteEntries(parent, path, root, depth, progressListener);
       } catch (AccessDeniedException e) {
         // Root never gets here, so it never changes a mode through a link.
-        if (!Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS) || isAccessible(path)) {
+        if (!Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS) || LinuxAttributes.isAccessible(path)) {
           throw e;
         }
         Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
-        deleteEntries(parent, path, depth, progressListener);
+        deleteEntries(parent, path, root, depth, progressListener);
       }
       parent.deleteDirectory(name);
     } catch (NoSuchFileException _) {
-      // The entry was deleted concurrently.
+      // The entry was deleted concurrently, or moved to the root.
+    }
+  }
+
+  /** Throws for a mount point, because rmdir(2) reports EBUSY before it looks for entries. */
+  private static boolean tryDeleteEmptyDirectory(SecureDirectoryStream<Path> parent, Path name)
+      throws IOException {
+    try {
+      parent.deleteDirectory(name);
+      return true;
+    } catch (DirectoryNotEmptyException _) {
+      return false;
     }
   }
 
   private static void deleteEntries(
-      SecureDirectoryStream<Path> parent, Path directory, int depth, Runnable progressListener)
+      SecureDirectoryStream<Path> parent, Path directory, @Nullable Root root, int depth, Runnable progressListener)
       throws IOException {
-    if (depth > MAX_DEPTH) {
-      throw new IOException(directory + " is more than " + MAX_DEPTH + " directories deep");
+    if (root != null && depth > MAX_DEPTH) {
+      Path moved = root.path().resolve(UUID.randomUUID().toString());
+      parent.move(directory.getFileName(), root.stream(), moved.getFileName());
+      root.pendingEntries().add(moved);
+      return;
     }
     IOException firstFailure = null;
     try (SecureDirectoryStream<Path> entries =
         parent.newDirectoryStream(directory.getFileName(), LinkOption.NOFOLLOW_LINKS)) {
-      List<Path> paths = new ArrayList<>();
+      Queue<Path> paths = new ArrayDeque<>();
       entries.forEach(paths::add);
-      for (Path entry : paths) {
+      Root treeRoot = root == null ? new Root(directory, entries, paths) : root;
+      while (!paths.isEmpty()) {
         try {
-          deleteEntry(entries, entry, depth + 1, progressListener);
+          deleteEntry(entries, paths.remove(), treeRoot, depth + 1, progressListener);
           progressListener.run();
         } catch (IOException e) {
           firstFailure = requireNonNullElse(firstFailure, e);
@@ -121,11 +147,5 @@ public final class LocalTrees {
     if (firstFailure != null) {
       throw firstFailure;
     }
-  }
-
-  private static boolean isAccessible(Path directory) {
-    return Files.isReadable(directory)
-        && Files.isWritable(directory)
-        && Files.isExecutable(directory);
   }
 }

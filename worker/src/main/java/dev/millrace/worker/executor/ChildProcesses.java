@@ -1,5 +1,6 @@
 package dev.millrace.worker.executor;
 
+import java.util.ArrayList;
 import dev.millrace.worker.process.ExecutorLauncher;
 import dev.millrace.worker.process.ProcFiles;
 import java.util.List;
@@ -33,7 +34,10 @@ final class ChildProcesses {
   }
 
   void killAll() {
-    List<Long> pids = listPids();
+    List<Long> pids = new ArrayList<>(listPids());
+    if (isUsed) { // A daemon may have changed its limits, but kept its environment.
+      ProcFiles.listByVariable(ExecutorLauncher.EXECUTOR_ID_VARIABLE, Long.toString(executorId)).stream().filter(this::belongsToTask).forEach(pids::add);
+    }
     pids.forEach(pid -> ProcessHandle.of(pid).ifPresent(ProcessHandle::destroyForcibly));
     isUsed = !pids.isEmpty();
   }
@@ -43,7 +47,11 @@ final class ChildProcesses {
       return List.of();
     }
     return ProcFiles.listSessionOrMarked(executorPid, executorId).stream()
-        .filter(pid -> pid != executorPid && pid != watchdogPid)
+        .filter(this::belongsToTask)
         .toList();
+  }
+
+  private boolean belongsToTask(long pid) {
+    return pid != executorPid && pid != watchdogPid;
   }
 }

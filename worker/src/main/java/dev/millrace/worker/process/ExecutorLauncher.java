@@ -1,5 +1,6 @@
 package dev.millrace.worker.process;
 
+import java.security.SecureRandom;
 import dev.millrace.protocol.message.ExecutorSettings;
 import dev.millrace.protocol.security.PrivateFiles;
 import dev.millrace.worker.disk.DataDirectory;
@@ -55,16 +56,17 @@ public final class ExecutorLauncher {
         cd / # The executor's directory may come to belong to another user.
         read -r line <&3
         kill -s KILL $$
+        kill -s KILL $(grep -lzx "%1$s=$id" /proc/[0-9]*/environ | cut -d/ -f3)
         kill -s KILL -- $(grep -l "^Max file locks *$id " /proc/[0-9]*/limits | cut -d/ -f3) -$$
       ) >/dev/null 2>&1 &
-      export %s="$id" %s=$!
+      export %1$s="$id" %2$s=$!
       { ulimit -S -x "$id" || ulimit -S -w "$id"; } 2>/dev/null # The option of bash, then of dash.
       exec "$@" 3<&-
       """
           .formatted(EXECUTOR_ID_VARIABLE, WATCHDOG_PID_VARIABLE);
 
   private volatile ExecutorSettings settings;
-  private final AtomicLong executorCount = new AtomicLong();
+  private final SecureRandom random = new SecureRandom();
   private final List<String> extraOptions;
 
   /** The ahead-of-time cache, which may not have been built yet. */
@@ -94,11 +96,11 @@ public final class ExecutorLauncher {
 
   /**
    * Returns an unused path, which the caller deletes after the executor's exit. Executors are
-   * killed, so {@code File.deleteOnExit} never runs in them.
+   * killed, so {@code File.deleteOnExit} never runs in them. The name is random, because another user may own what an earlier worker could not delete.
    */
   Path allocateTemporaryDirectory() {
     return DataDirectory.getTemporaryDirectory(Path.of(settings.getDataDirectory()))
-        .resolve(Long.toString(executorCount.getAndIncrement()));
+        .resolve(Long.toUnsignedString(random.nextLong(), Character.MAX_RADIX));
   }
 
   Process startProcess(Path socketFile, Path temporaryDirectory, long heapBytes)
