@@ -4,6 +4,7 @@ package dev.millrace.storage;
  * The metadata of a path. For a symbolic link, all but {@code path} describes the link's target.
  *
  * @param fileId the inode number, which is the same on every machine that shares the file
+ * @param isLink whether {@code path} itself is a symbolic link
  */
 public record FileStatus(
     StoragePath path,
@@ -11,13 +12,22 @@ public record FileStatus(
     String fileId,
     long length,
     long modificationTimeNanos,
-    Permissions permissions) {
+    Permissions permissions,
+    boolean isLink) {
+  /** Creates the status of a path that is not a symbolic link. */
+  public FileStatus(StoragePath path, Kind kind, String fileId, long length, long modificationTimeNanos, Permissions permissions) {
+    this(path, kind, fileId, length, modificationTimeNanos, permissions, false);
+  }
   /** The type of a directory entry. */
   public enum Kind {
     FILE,
     DIRECTORY,
     /** A pipe, socket, device or dangling symbolic link. */
     OTHER
+  }
+
+  public FileStatus markAsLink() {
+    return new FileStatus(path, kind, fileId, length, modificationTimeNanos, permissions, true);
   }
 
   public boolean isDirectory() {

@@ -118,9 +118,10 @@ public record OutputCommit(
       }
       boolean mayOverwrite = targets.overwrite() != Overwrite.NONE;
       if (!(mayOverwrite && tryMoveOldOutput(listing)) && umask != 0) {
-        for (Map.Entry<StoragePath, OutputListing> tree : listNewTrees(listing).entrySet()) {
-          OutputPermissions.applyUmask(storage, tree.getKey(), tree.getValue(), umask);
-        }
+        OutputPermissions.applyUmask(storage, getSource(), listing, umask);
+      }
+      if (umask != 0 && storage.exists(getBadRecords())) {
+        OutputPermissions.applyUmask(storage, getBadRecords(), OutputListing.listOutput(storage, getBadRecords()), umask);
       }
       if (mayOverwrite) {
         sealSwapDirectory();
@@ -161,8 +162,9 @@ public record OutputCommit(
           old.checkNoPartitionDropped(listing);
         }
         var permissions = new OutputPermissions(storage, old.root(), old.listing());
-        for (Map.Entry<StoragePath, OutputListing> tree : listNewTrees(listing).entrySet()) {
-          permissions.copyToTree(tree.getKey(), tree.getValue());
+        permissions.copyToTree(getSource(), listing);
+        if (storage.exists(getBadRecords())) {
+          permissions.restrictDirectory(getBadRecords());
         }
         storage.publishIfAbsent(targets.output(), swap.resolve(OLD_NAME));
         return true;
@@ -173,14 +175,7 @@ public record OutputCommit(
     return findMovedOutput(storage, workDirectory).isPresent();
   }
 
-  private Map<StoragePath, OutputListing> listNewTrees(OutputListing output)
-      throws StorageException {
-    Map<StoragePath, OutputListing> trees = new TreeMap<>(Map.of(getSource(), output));
-    if (storage.exists(getBadRecords())) {
-      trees.put(getBadRecords(), OutputListing.listOutput(storage, getBadRecords()));
-    }
-    return trees;
-  }
+  
 
   /** Determines which rename consumed the source, and finishes the steps that follow it. */
   private Outcome recoverOutcome() throws StorageException {
@@ -258,6 +253,9 @@ public record OutputCommit(
       // The output is visible, so nothing may fail the job any more.
       LoggerFactory.getLogger(OutputCommit.class)
           .warn("Cannot save skipped records in {}: {}", targets.badRecords(), e.getMessage());
+    }
+    if (targets.overwrite() != Overwrite.NONE) {
+      ReplacedOutput.moveBadRecords(storage, workDirectory.resolve(SEALED_NAME).resolve(OLD_NAME), targets.output().getParent());
     }
   }
 

@@ -14,17 +14,17 @@ import java.util.concurrent.ConcurrentSkipListSet;
 /**
  * The files of an output directory and of its partitions' directories.
  *
- * @param files by path relative to the output directory. A directory whose name is hidden counts as
- *     a file, and is not listed.
+ * @param files by path relative to the output directory. A symbolic link, or a directory whose name is hidden, counts as a file, and is not listed.
  * @param directories the listed subdirectories, by relative path with a trailing slash
  */
 public record OutputListing(
     NavigableMap<String, LocatedStatus> files, NavigableMap<String, FileStatus> directories) {
-  /** Ends a cycle of symbolic links. */
   private static final int MAX_DEPTH = 32;
 
   /** A job writes no more files than this, and a longer listing could exhaust the heap. */
   private static final int MAX_FILE_COUNT = 1_000_000;
+
+  private static final int MAX_DIRECTORY_COUNT = 2 * MAX_FILE_COUNT;
 
   /** Ends a listing early, by throwing. */
   @FunctionalInterface
@@ -53,7 +53,7 @@ public record OutputListing(
           index -> {
             for (LocatedStatus entry : storage.listLocated(directory.resolve(level.get(index)))) {
               String name = entry.status().path().getName();
-              if (descend && entry.status().isDirectory() && !entry.status().isHidden()) {
+              if (descend && entry.status().isDirectory() && !entry.status().isLink() && !entry.status().isHidden()) {
                 directories.put(level.get(index) + name + "/", entry.status());
                 nextLevel.add(level.get(index) + name + "/");
               } else {
@@ -64,6 +64,9 @@ public record OutputListing(
             if (files.size() > MAX_FILE_COUNT) {
               throw new StorageException(
                   "Output " + directory + " has more than " + MAX_FILE_COUNT + " files");
+            }
+            if (directories.size() > MAX_DIRECTORY_COUNT) {
+              throw new StorageException("Output " + directory + " has more than " + MAX_DIRECTORY_COUNT + " directories");
             }
           });
       prefixes = List.copyOf(nextLevel);
@@ -119,6 +122,11 @@ public record OutputListing(
         .map(LocatedStatus::status)
         .filter(OutputListing::isPart)
         .toList();
+  }
+
+  /** Returns the skipped records that backfills have left beside their partitions. */
+  List<FileStatus> listBadRecordDirectories() {
+    return files.values().stream().map(LocatedStatus::status).filter(entry -> !entry.isLink() && StagingLayout.isBadRecordDirectory(entry)).toList();
   }
 
   static boolean isPart(FileStatus file) {

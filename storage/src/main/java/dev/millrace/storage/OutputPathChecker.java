@@ -48,7 +48,7 @@ public final class OutputPathChecker {
 
   /**
    * Returns why the canonical path {@code output} must not be created, if it lies in a committed
-   * output, a staging directory or another system's table.
+   * output, a staging directory or another system's table, or if a dead run has moved it away.
    */
   public static Optional<String> findNestingConflict(Storage storage, StoragePath output)
       throws StorageException {
@@ -56,6 +56,10 @@ public final class OutputPathChecker {
       if (StagingLayout.isRootName(path.getName())) {
         return Optional.of("Output " + output + " is inside the staging directory " + path);
       }
+    }
+    Optional<String> interruptedSwap = new SwapMarker(storage, output).findInterruptedSwap();
+    if (interruptedSwap.isPresent()) {
+      return interruptedSwap;
     }
     if (output.isPartition()) {
       Optional<String> format = TableFormats.findFormat(storage, output.getTableRoot());

@@ -107,10 +107,34 @@ public final class OutputPermissions {
     ConcurrentCalls.runForEach(
         directory,
         listEntries(storage.getStatus(directory), listing),
-        entry ->
-            copyPermissions(
-                findTemplate(entry.getKey(), entry.getValue().isDirectory()), entry.getValue()));
+        entry -> {
+          FileStatus template = findTemplate(entry.getKey(), entry.getValue().isDirectory());
+          storage.copyReplication(template.path(), entry.getValue().path());
+          copyPermissions(template, entry.getValue());
+        });
     storage.syncDirectory(directory);
+  }
+
+  /**
+   * Closes {@code directory} to those who may be unable to read all of the old output. It grants
+   * nothing.
+   */
+  void restrictDirectory(StoragePath directory) throws StorageException {
+    FileStatus entry = storage.getStatus(directory);
+    int mode = entry.permissions().mode();
+    List<String> acl = readAcl(storage, entry);
+    List<String> oldAcl = readAcl(storage, oldRoot);
+    for (FileStatus template : List.of(oldRoot, directoryTemplates.getOrDefault("", oldRoot), fileTemplates.getOrDefault("", oldRoot))) {
+      Permissions old = template.permissions();
+      int allowedBits = selectClasses(old.mode(), template.isDirectory() ? 0011 : 0044);
+      boolean hasSameClasses = old.group().equals(entry.permissions().group()) && acl.equals(oldAcl);
+      boolean isPublic = allowedBits == (GROUP_BITS | OTHER_BITS) && oldAcl.isEmpty();
+      mode &= ~(GROUP_BITS | OTHER_BITS) | (hasSameClasses || isPublic ? allowedBits : 0);
+    }
+    if (mode != entry.permissions().mode()) {
+      storage.setMode(directory, mode);
+      storage.syncDirectory(directory);
+    }
   }
 
   private FileStatus findTemplate(String path, boolean isDirectory) {

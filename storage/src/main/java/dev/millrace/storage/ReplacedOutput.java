@@ -1,5 +1,6 @@
 package dev.millrace.storage;
 
+import org.slf4j.LoggerFactory;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
@@ -29,6 +30,9 @@ record ReplacedOutput(FileStatus root, OutputListing listing) {
             storage,
             output,
             file -> {
+              if (file.isLink()) {
+                throw new StorageException("Cannot overwrite %s, because %s is a symbolic link, which is not a part file".formatted(output, file.path()));
+              }
               boolean isMarker =
                   !file.isDirectory() && MARKER_NAME.matcher(file.path().getName()).matches();
               if (!OutputListing.isPart(file)
@@ -46,7 +50,42 @@ record ReplacedOutput(FileStatus root, OutputListing listing) {
         output,
         List.copyOf(listing.directories().values()),
         directory -> checkOrdinaryDirectory(storage, output, directory));
+    for (FileStatus directory : listing.listBadRecordDirectories()) {
+      checkOrdinaryDirectory(storage, output, directory);
+    }
     return new ReplacedOutput(root, listing);
+  }
+
+  /**
+   * Moves the skipped records of earlier backfills out of {@code oldOutput}, which is about to be
+   * deleted. They become private, because its directories no longer protect them.
+   */
+  static void moveBadRecords(Storage storage, StoragePath oldOutput, StoragePath targetParent)
+      throws StorageUnavailableException {
+    try {
+      for (FileStatus source : OutputListing.listOutput(storage, oldOutput).listBadRecordDirectories()) {
+        StoragePath target = targetParent.resolve(source.path().getName());
+        storage.createDirectory(target);
+        storage.restrictToOwner(target);
+        storage.syncDirectory(targetParent);
+        for (FileStatus file : storage.listDirectory(source.path())) {
+          try {
+            storage.moveFile(file.path(), target.resolve(file.path().getName()));
+          } catch (PathNotFoundException | PathExistsException _) {
+            // Another process has moved it.
+          }
+        }
+        storage.syncDirectory(target);
+      }
+    } catch (StorageUnavailableException e) {
+      throw e;
+    } catch (PathNotFoundException _) {
+      // There was no old output, or another process has finished the commit.
+    } catch (StorageException e) {
+      // The new output is visible, so nothing may fail the job any more.
+      LoggerFactory.getLogger(ReplacedOutput.class)
+          .warn("Cannot save the skipped records of {}: {}", oldOutput, e.getMessage());
+    }
   }
 
   void checkHoldsNoInput(List<InputFile> inputs) throws StorageException {
@@ -101,6 +140,11 @@ record ReplacedOutput(FileStatus root, OutputListing listing) {
       throw new StorageException(
           "Cannot overwrite %s, because %s is %s, and its replacement would not be; write to a subdirectory of it"
               .formatted(output, directory.path(), obstacle.get()));
+    }
+    if (!storage.canDeleteEntries(directory.path())) {
+      throw new StorageException(
+          "Cannot overwrite %s, because the job's user has no permission to delete the files in %s, which belongs to %s"
+              .formatted(output, directory.path(), directory.permissions().owner()));
     }
   }
 }

@@ -15,6 +15,7 @@ import java.util.UUID;
  */
 public record StagingLayout(StoragePath outputDirectory, UUID submissionId) {
   private static final String ROOT_PREFIX = ".millrace-";
+  private static final String DELETED_SUFFIX = "-deleted";
   private static final String BAD_RECORDS_PREFIX = "_bad-records-";
 
   /** Returns the name of a partition's file in the output directory. */
@@ -49,6 +50,11 @@ public record StagingLayout(StoragePath outputDirectory, UUID submissionId) {
         && name.substring(ROOT_PREFIX.length()).matches("[0-9a-f-]{36}.*");
   }
 
+  /** Returns whether {@link #deleteRoot} has renamed a directory to {@code name}. */
+  public static boolean isDeletedRootName(String name) {
+    return isRootName(name) && name.endsWith(DELETED_SUFFIX);
+  }
+
   static boolean isBadRecordDirectory(FileStatus entry) {
     return entry.isDirectory()
         && entry.path().getName().matches(BAD_RECORDS_PREFIX + "[0-9a-f-]{36}");
@@ -80,7 +86,7 @@ public record StagingLayout(StoragePath outputDirectory, UUID submissionId) {
    * Renames a staging directory away, so that no other process adds to it, and durably deletes it.
    */
   public static void deleteRoot(Storage storage, StoragePath root) throws StorageException {
-    StoragePath renamed = root.getParent().resolve(root.getName() + "-deleted");
+    StoragePath renamed = root.getParent().resolve(root.getName() + DELETED_SUFFIX);
     storage.deleteRecursively(renamed);
     try {
       storage.publishIfAbsent(root, renamed);

@@ -124,6 +124,17 @@ public interface Storage extends AutoCloseable {
    */
   Optional<String> findReplacementObstacle(StoragePath directory) throws StorageException;
 
+  /** Returns whether permissions let {@link #deleteRecursively} empty {@code directory}. */
+  default boolean canDeleteEntries(StoragePath directory) throws StorageException {
+    return true;
+  }
+
+  /**
+   * Gives {@code target} the storage policy and at least the replication of {@code source}, where
+   * storage has those.
+   */
+  default void copyReplication(StoragePath source, StoragePath target) throws StorageException {}
+
   /**
    * Atomically and durably creates {@code file} with {@code content}. Failures are those of {@link
    * #publishIfAbsent}. A crash can leave a temporary sibling whose name starts with a dot.

@@ -1,5 +1,10 @@
 package dev.millrace.cli.cluster;
 
+import dev.millrace.storage.file.LocalTrees;
+import dev.millrace.storage.StagingLayout;
+import dev.millrace.storage.StoragePath;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import dev.millrace.cli.client.ApiClient;
 import dev.millrace.cli.client.RequestRefusedException;
 import dev.millrace.cli.support.CommandException;
@@ -111,13 +116,17 @@ final class LocalCluster {
         });
   }
 
-  /** Cancels active jobs, so that the coordinator deletes their staging directories. */
-  private void cancelActiveJobs() throws IOException {
+  /**
+   * Cancels active jobs, so that the coordinator deletes their staging directories, and adds the
+   * parents of all jobs' outputs to {@code outputParents}.
+   */
+  private void cancelActiveJobs(Set<StoragePath> outputParents) throws IOException {
     if (findProcesses(directory.listNodes(spec, NodeRole.COORDINATOR)).isEmpty()) {
       return;
     }
     var client = new ApiClient(directory.readAddress(), CANCEL_TIMEOUT);
     for (JobSummary job : client.listJobs()) {
+      outputParents.add(StoragePath.parse(job.outputUri()).getParent());
       if (!job.state().isTerminal()) {
         try {
           client.cancelJob(job.id());
@@ -134,8 +143,9 @@ final class LocalCluster {
    * work is done, because an orderly JVM exit waits 300 ms for threads that block on sockets.
    */
   void deleteCluster() throws IOException {
+    Set<StoragePath> outputParents = new HashSet<>();
     try {
-      cancelActiveJobs();
+      cancelActiveJobs(outputParents);
     } catch (CommandException e) {
       System.err.println("Active jobs were not cancelled: " + e.getMessage());
     }
@@ -151,7 +161,23 @@ final class LocalCluster {
                 || spec.coordinators().stream()
                     .allMatch(ports -> LoopbackPorts.isFree(ports.httpPort())));
     DetachedProcesses.killProcesses(Stream.concat(processes.stream(), executors.stream()).toList());
+    outputParents.stream().filter(StoragePath::isLocal).forEach(LocalCluster::finishDeletions);
     directory.deleteFiles();
+  }
+
+  /** A coordinator reports a job's end before a long deletion of its staging directory is done. */
+  private static void finishDeletions(StoragePath outputParent) {
+    try {
+      for (Path entry : LocalTrees.listEntries(Path.of(outputParent.path()))) {
+        if (StagingLayout.isDeletedRootName(entry.getFileName().toString())) {
+          LocalTrees.deleteTree(entry);
+        }
+      }
+    } catch (NoSuchFileException _) {
+      // The user has deleted the output's parent.
+    } catch (IOException e) {
+      System.err.println("Staging directories in " + outputParent + " were not deleted: " + e);
+    }
   }
 
   void stopAllNodes() throws IOException {

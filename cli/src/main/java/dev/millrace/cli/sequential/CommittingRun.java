@@ -85,6 +85,7 @@ final class CommittingRun {
                 .orElseThrow(() -> new PathNotFoundException(layout.getAssemblyDirectory())));
     String failure = "The output was moved or deleted before the commit was confirmed";
     OutputCommit.Outcome outcome;
+    staging.markSwap();
     isOutcomeUnknown = true;
     try {
       outcome = commit.publishOutput(listing -> listing.computeDigest().equals(digest), umask);
@@ -121,7 +122,7 @@ final class CommittingRun {
     if (!stagingDeleted && !isOutcomeUnknown) {
       stagingDeleted = true;
       try {
-        storage.deleteRecursively(layout.getRoot());
+        staging.deleteFiles();
       } catch (StorageException e) {
         System.err.println("Warning: " + e.getMessage());
       }

@@ -1,5 +1,6 @@
 package dev.millrace.cli.sequential;
 
+import dev.millrace.storage.SwapMarker;
 import dev.millrace.cli.support.Watchdog;
 import dev.millrace.storage.OutputCommit;
 import dev.millrace.storage.OutputPermissions;
@@ -23,10 +24,9 @@ record SequentialStaging(Storage storage, StagingLayout layout, OutputCommit.Ove
   public static void main(String[] arguments) throws StorageException {
     var layout = new StagingLayout(StoragePath.parse(arguments[0]), UUID.fromString(arguments[1]));
     try (var storage = new RoutingStorage()) {
-      new SequentialStaging(storage, layout, OutputCommit.Overwrite.valueOf(arguments[2]))
-          .createCommit("")
-          .abortCommit();
-      storage.deleteRecursively(layout.getRoot());
+      var staging = new SequentialStaging(storage, layout, OutputCommit.Overwrite.valueOf(arguments[2]));
+      staging.createCommit("").abortCommit();
+      staging.deleteFiles();
     }
   }
 
@@ -46,6 +46,18 @@ record SequentialStaging(Storage storage, StagingLayout layout, OutputCommit.Ove
     if (overwrite != OutputCommit.Overwrite.NONE) {
       OutputCommit.createSwapDirectory(storage, layout.getRoot());
     }
+  }
+
+  /** Called before the commit, so that a later job finds an output that a crash has left here. */
+  void markSwap() throws StorageException {
+    if (overwrite != OutputCommit.Overwrite.NONE) {
+      new SwapMarker(storage, layout.outputDirectory()).createFile(layout);
+    }
+  }
+
+  void deleteFiles() throws StorageException {
+    storage.deleteRecursively(layout.getRoot());
+    new SwapMarker(storage, layout.outputDirectory()).deleteFile(layout);
   }
 
   OutputCommit createCommit(String identity) {

@@ -1,5 +1,13 @@
 package dev.millrace.cli.sequential;
 
+import dev.millrace.cli.support.OutputPaths;
+import dev.millrace.storage.OutputCommit;
+import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.StagingLayout;
+import dev.millrace.storage.file.FileStorage;
+import org.junit.jupiter.api.Test;
+import java.util.List;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -26,5 +34,25 @@ class SequentialStagingTest {
 
     assertThat(directory.resolve("out/part-00000")).hasContent("old");
     assertThat(staging).doesNotExist();
+  }
+
+  @Test
+  void anOutputThatADeadRunHasMovedIsNotTakenForANewOne(@TempDir Path directory) throws IOException {
+    var storage = new FileStorage();
+    Path output = Files.createDirectory(directory.toRealPath().resolve("out"));
+    var layout = new StagingLayout(StoragePath.of(output), UUID.randomUUID());
+    var staging = new SequentialStaging(storage, layout, OutputCommit.Overwrite.ALL);
+    staging.createDirectories(0022);
+    storage.createDirectory(layout.getAssemblyDirectory());
+    staging.markSwap();
+    Path moved = Files.move(output, Path.of(layout.getRoot().path(), "swap/old"));
+
+    assertThatThrownBy(() -> OutputPaths.requireReplaceable(storage, layout.outputDirectory(), List.of())).hasMessageContaining(moved.toString());
+    OutputPaths.requireAvailable(storage, StoragePath.of(directory.resolve("other")));
+
+    Files.move(moved, output);
+    OutputPaths.requireReplaceable(storage, layout.outputDirectory(), List.of());
+    staging.deleteFiles();
+    assertThat(directory.toFile().list()).containsExactly("out");
   }
 }

@@ -141,6 +141,16 @@ public final class RoutingStorage implements Storage {
   }
 
   @Override
+  public boolean canDeleteEntries(StoragePath directory) throws StorageException {
+    return selectStorage(directory).canDeleteEntries(directory);
+  }
+
+  @Override
+  public void copyReplication(StoragePath source, StoragePath target) throws StorageException {
+    selectStorage(source).copyReplication(source, target);
+  }
+
+  @Override
   public void publishFile(StoragePath file, byte[] content) throws StorageException {
     selectStorage(file).publishFile(file, content);
   }
