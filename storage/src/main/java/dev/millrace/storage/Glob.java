@@ -1,5 +1,6 @@
 package dev.millrace.storage;
 
+import java.util.ArrayList;
 import java.nio.file.FileSystems;
 import java.nio.file.Path;
 import java.nio.file.PathMatcher;
@@ -24,8 +25,21 @@ final class Glob {
   private static final Pattern DOUBLE_STAR = Pattern.compile("(?<!\\\\)\\*\\*");
   private static final int MAX_EXPANSION_COUNT = 10_000;
   private static final int MAX_PATTERN_LENGTH = 65_536;
+  private static final int MAX_EXPANDED_LENGTH = 16 << 20;
+  private static final int MAX_COMPONENT_COUNT = 256;
+
+  /** An escaped character, a character class or any other character. */
+  private static final Pattern TOKEN = Pattern.compile("(?s)\\\\.|\\[[^\\]]*]|.");
+
   private static final Pattern METACHARACTER = Pattern.compile("[*?\\[{\\\\]");
   private static final Pattern INNERMOST_BRACES = Pattern.compile("(?<!\\\\)\\{([^{}]*)}");
+
+  /** A part of a pattern without {@code *}, which matches exactly {@code length} code points. */
+  private record Segment(PathMatcher matcher, int length) {
+    boolean matchesAt(int[] name, int offset) {
+      return offset + length <= name.length && matcher.matches(Path.of(new String(name, offset, length)));
+    }
+  }
 
   private Glob() {}
 
@@ -42,10 +56,14 @@ final class Glob {
     }
     Set<String> expanded = new LinkedHashSet<>();
     Deque<String> pending = new ArrayDeque<>(List.of(pattern));
+    long expandedLength = 0;
     for (int count = 0; !pending.isEmpty(); count++) {
       String next = pending.remove();
       Matcher braces = INNERMOST_BRACES.matcher(next);
       if (!braces.find()) {
+        if (next.chars().filter(character -> character == '/').count() > MAX_COMPONENT_COUNT) {
+          throw new StorageException("Input glob has more than " + MAX_COMPONENT_COUNT + " path components");
+        }
         expanded.add(next);
         continue;
       }
@@ -55,6 +73,10 @@ final class Glob {
               "Input glob has more than " + MAX_EXPANSION_COUNT + " alternatives: " + pattern);
         }
         pending.add(next.substring(0, braces.start()) + alternative + next.substring(braces.end()));
+        expandedLength += pending.getLast().length();
+        if (expandedLength > MAX_EXPANDED_LENGTH) {
+          throw new StorageException("Input glob expands to more than " + MAX_EXPANDED_LENGTH + " characters");
+        }
       }
     }
     return expanded;
@@ -70,12 +92,53 @@ final class Glob {
     }
     try {
       // Hadoop and bash negate a class with ^, which the JDK would match literally.
-      PathMatcher matcher =
-          FileSystems.getDefault()
-              .getPathMatcher("glob:" + pattern.replaceAll("(?<!\\\\)\\[\\^", "[!"));
-      return name -> matcher.matches(Path.of(name));
+      String glob = pattern.replaceAll("(?<!\\\\)\\[\\^", "[!");
+      var _ = FileSystems.getDefault().getPathMatcher("glob:" + glob); // Checks the syntax.
+      List<Segment> segments = splitAtStars(glob);
+      return name -> matchSegments(segments, name.codePoints().toArray());
     } catch (PatternSyntaxException e) {
       throw new StorageException("Invalid input glob '" + pattern + "': " + e.getDescription(), e);
     }
+  }
+
+  private static List<Segment> splitAtStars(String glob) {
+    List<Segment> segments = new ArrayList<>();
+    int start = 0;
+    int length = 0;
+    for (Matcher token = TOKEN.matcher(glob + "*"); token.find(); ) {
+      if (token.group().equals("*")) {
+        String segment = "glob:" + glob.substring(start, token.start());
+        segments.add(new Segment(FileSystems.getDefault().getPathMatcher(segment), length));
+        start = token.end();
+        length = 0;
+      } else {
+        length++;
+      }
+    }
+    return segments;
+  }
+
+  /**
+   * Takes the first match of each inner segment. The JDK's matcher backtracks instead, in a time
+   * that is exponential in the number of stars.
+   */
+  private static boolean matchSegments(List<Segment> segments, int[] name) {
+    if (!segments.getFirst().matchesAt(name, 0)) {
+      return false;
+    }
+    int offset = segments.getFirst().length();
+    if (segments.size() == 1) {
+      return offset == name.length;
+    }
+    for (Segment segment : segments.subList(1, segments.size() - 1)) {
+      while (!segment.matchesAt(name, offset)) {
+        if (++offset > name.length) {
+          return false;
+        }
+      }
+      offset += segment.length();
+    }
+    int lastOffset = name.length - segments.getLast().length();
+    return lastOffset >= offset && segments.getLast().matchesAt(name, lastOffset);
   }
 }

@@ -1,5 +1,13 @@
 package dev.millrace.coordinator.core.job;
 
+import dev.millrace.protocol.message.JobRequest;
+import org.jspecify.annotations.Nullable;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.util.stream.Stream;
+import java.util.Iterator;
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.coordinator.core.event.StorageOperation;
@@ -25,7 +33,9 @@ final class InputListings {
   /** Listing a million files takes a good part of this much heap. */
   private static final long HEAP_BYTES_PER_LISTING = 1L << 30;
 
-  private static final int MIN_CONCURRENT_LISTINGS = 2;
+  private static final int MIN_CONCURRENT_LISTINGS = 3;
+
+  private static final Pattern NAME_SERVICE = Pattern.compile("(?i)hdfs:(//[^/]*)?");
 
   // Their product is below the time for which clients wait for a response.
   private static final int MAX_REPEAT_COUNT = 5;
@@ -35,7 +45,7 @@ final class InputListings {
   private record Swap(String jobId, String output) {}
 
   private record Listing(
-      String user, StorageOperation operation, Consumer<StorageResult> callback, int repeatCount) {}
+      String user, StorageOperation operation, Consumer<StorageResult> callback, int repeatCount, Set<String> quotaKeys) {}
 
   private final CoreConfig config;
   private final DurableState state;
@@ -45,6 +55,9 @@ final class InputListings {
 
   /** For each running listing, by its number, the swaps that have ended since it started. */
   private final Map<Long, List<Swap>> endedSwaps = new HashMap<>();
+
+  /** The number of running listings for each of {@link #listQuotaKeys}. */
+  private final Map<String, Integer> runningCounts = new HashMap<>();
 
   private long startedCount;
 
@@ -58,7 +71,7 @@ final class InputListings {
 
   /** Passes the result inside {@link StorageResult.Listed} to {@code callback}. */
   void runListing(String user, StorageOperation operation, Consumer<StorageResult> callback) {
-    queueListing(new Listing(user, operation, callback, 0));
+    queueListing(new Listing(user, operation, callback, 0, listQuotaKeys(user, operation)));
   }
 
   void onJobEnded(JobLedger job) {
@@ -72,18 +85,51 @@ final class InputListings {
 
   private void startListings() {
     long limit = Math.max(MIN_CONCURRENT_LISTINGS, config.heapBytes() / HEAP_BYTES_PER_LISTING);
-    while (endedSwaps.size() < limit && !queuedListings.isEmpty()) {
-      Listing listing = queuedListings.remove();
+    while (endedSwaps.size() < limit) {
+      Listing listing = pollListing(limit - 1);
+      if (listing == null) {
+        return;
+      }
+      listing.quotaKeys().forEach(key -> runningCounts.merge(key, 1, Integer::sum));
       long number = startedCount++;
       endedSwaps.put(number, new ArrayList<>());
       dispatcher.startOperation(
           listing.user(),
           listing.operation(),
           result -> {
+            listing.quotaKeys().forEach(key -> runningCounts.computeIfPresent(key, (_, count) -> count == 1 ? null : count - 1));
             finishListing(listing, result, requireNonNull(endedSwaps.remove(number)));
             startListings();
           });
     }
+  }
+
+  private @Nullable Listing pollListing(long maxRunningCount) {
+    for (Iterator<Listing> iterator = queuedListings.iterator(); iterator.hasNext(); ) {
+      Listing listing = iterator.next();
+      if (listing.quotaKeys().stream().allMatch(key -> runningCounts.getOrDefault(key, 0) < maxRunningCount)) {
+        iterator.remove();
+        return listing;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the user and the name services of a listing. None of them may take every slot. */
+  private static Set<String> listQuotaKeys(String user, StorageOperation operation) {
+    JobRequest request =
+        switch (operation) {
+          case StorageOperation.PlanJob plan -> plan.request();
+          case StorageOperation.PlanRestart restart -> restart.request();
+          case StorageOperation.CompareJob compare -> compare.earlier().getSubmission().getRequest();
+          default -> JobRequest.getDefaultInstance();
+        };
+    Set<String> keys = new HashSet<>(List.of("user " + user));
+    Stream.concat(request.getInputUrisList().stream(), Stream.of(request.getOutputUri()))
+        .map(NAME_SERVICE::matcher)
+        .filter(Matcher::lookingAt)
+        .forEach(nameService -> keys.add(nameService.group()));
+    return keys;
   }
 
   private void finishListing(Listing listing, StorageResult result, List<Swap> swaps) {
@@ -108,7 +154,7 @@ final class InputListings {
     } else {
       var repeated =
           new Listing(
-              listing.user(), listing.operation(), listing.callback(), listing.repeatCount() + 1);
+              listing.user(), listing.operation(), listing.callback(), listing.repeatCount() + 1, listing.quotaKeys());
       registry.awaitEnd(conflict.jobId(), SWAP_TIMEOUT_MILLIS, () -> queueListing(repeated));
     }
   }
