@@ -5,6 +5,7 @@ import java.util.List;
 
 /** Divides input files into splits. Every result depends only on the files' paths and lengths. */
 public final class SplitPlanner {
+  public static final int MAX_REDUCER_COUNT = 100_000;
   public static final int MAX_SPLIT_COUNT = 1_000_000;
 
   private static final long MIN_DEFAULT_SPLIT_BYTES = 4L << 20;

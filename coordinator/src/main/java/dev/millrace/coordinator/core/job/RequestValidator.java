@@ -1,5 +1,6 @@
 package dev.millrace.coordinator.core.job;
 
+import dev.millrace.protocol.message.Artifact;
 import dev.millrace.coordinator.core.event.Caller;
 import dev.millrace.coordinator.core.event.RejectionReason;
 import dev.millrace.coordinator.core.event.RequestRejectedException;
@@ -11,6 +12,7 @@ import java.util.regex.Pattern;
 final class RequestValidator {
   private static final Pattern JOB_ID = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._:+-]{0,127}");
   private static final int MAX_NAME_LENGTH = 256;
+  private static final int MAX_FILE_NAME_BYTES = 255;
   private static final int MAX_ATTEMPTS = 100;
   private static final int DEFAULT_MAX_ATTEMPTS = 4;
   private static final long DEFAULT_NO_PROGRESS_TIMEOUT_MILLIS = 600_000;
@@ -33,6 +35,9 @@ final class RequestValidator {
     requireValid(request.getMaxBadRecords() >= 0, "The bad record limit must not be negative");
     requireValid(
         request.getNoProgressTimeoutMillis() >= 0, "The no-progress timeout must not be negative");
+    for (Artifact artifact : request.getProgram().getArtifactsList()) {
+      requireRange("The length in bytes of a shipped file's name", artifact.getNameBytes().size(), MAX_FILE_NAME_BYTES);
+    }
     checkPriority(caller, request.getPriority());
     JobRequest.Builder normalized = request.toBuilder().setUser(caller.user());
     if (request.getMaxAttempts() == 0) {
