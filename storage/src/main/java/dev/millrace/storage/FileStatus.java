@@ -15,9 +15,16 @@ public record FileStatus(
     Permissions permissions,
     boolean isLink) {
   /** Creates the status of a path that is not a symbolic link. */
-  public FileStatus(StoragePath path, Kind kind, String fileId, long length, long modificationTimeNanos, Permissions permissions) {
+  public FileStatus(
+      StoragePath path,
+      Kind kind,
+      String fileId,
+      long length,
+      long modificationTimeNanos,
+      Permissions permissions) {
     this(path, kind, fileId, length, modificationTimeNanos, permissions, false);
   }
+
   /** The type of a directory entry. */
   public enum Kind {
     FILE,

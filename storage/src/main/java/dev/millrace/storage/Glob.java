@@ -1,10 +1,10 @@
 package dev.millrace.storage;
 
-import java.util.ArrayList;
 import java.nio.file.FileSystems;
 import java.nio.file.Path;
 import java.nio.file.PathMatcher;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,7 +37,8 @@ final class Glob {
   /** A part of a pattern without {@code *}, which matches exactly {@code length} code points. */
   private record Segment(PathMatcher matcher, int length) {
     boolean matchesAt(int[] name, int offset) {
-      return offset + length <= name.length && matcher.matches(Path.of(new String(name, offset, length)));
+      return offset + length <= name.length
+          && matcher.matches(Path.of(new String(name, offset, length)));
     }
   }
 
@@ -62,7 +63,8 @@ final class Glob {
       Matcher braces = INNERMOST_BRACES.matcher(next);
       if (!braces.find()) {
         if (next.chars().filter(character -> character == '/').count() > MAX_COMPONENT_COUNT) {
-          throw new StorageException("Input glob has more than " + MAX_COMPONENT_COUNT + " path components");
+          throw new StorageException(
+              "Input glob has more than " + MAX_COMPONENT_COUNT + " path components");
         }
         expanded.add(next);
         continue;
@@ -75,7 +77,8 @@ final class Glob {
         pending.add(next.substring(0, braces.start()) + alternative + next.substring(braces.end()));
         expandedLength += pending.getLast().length();
         if (expandedLength > MAX_EXPANDED_LENGTH) {
-          throw new StorageException("Input glob expands to more than " + MAX_EXPANDED_LENGTH + " characters");
+          throw new StorageException(
+              "Input glob expands to more than " + MAX_EXPANDED_LENGTH + " characters");
         }
       }
     }

@@ -1,9 +1,7 @@
 package dev.millrace.storage;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.slf4j.LoggerFactory;
 
@@ -121,7 +119,8 @@ public record OutputCommit(
         OutputPermissions.applyUmask(storage, getSource(), listing, umask);
       }
       if (umask != 0 && storage.exists(getBadRecords())) {
-        OutputPermissions.applyUmask(storage, getBadRecords(), OutputListing.listOutput(storage, getBadRecords()), umask);
+        OutputPermissions.applyUmask(
+            storage, getBadRecords(), OutputListing.listOutput(storage, getBadRecords()), umask);
       }
       if (mayOverwrite) {
         sealSwapDirectory();
@@ -174,8 +173,6 @@ public record OutputCommit(
     }
     return findMovedOutput(storage, workDirectory).isPresent();
   }
-
-  
 
   /** Determines which rename consumed the source, and finishes the steps that follow it. */
   private Outcome recoverOutcome() throws StorageException {
@@ -255,7 +252,10 @@ public record OutputCommit(
           .warn("Cannot save skipped records in {}: {}", targets.badRecords(), e.getMessage());
     }
     if (targets.overwrite() != Overwrite.NONE) {
-      ReplacedOutput.moveBadRecords(storage, workDirectory.resolve(SEALED_NAME).resolve(OLD_NAME), targets.output().getParent());
+      ReplacedOutput.moveBadRecords(
+          storage,
+          workDirectory.resolve(SEALED_NAME).resolve(OLD_NAME),
+          targets.output().getParent());
     }
   }
 

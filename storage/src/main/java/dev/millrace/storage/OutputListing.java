@@ -14,7 +14,8 @@ import java.util.concurrent.ConcurrentSkipListSet;
 /**
  * The files of an output directory and of its partitions' directories.
  *
- * @param files by path relative to the output directory. A symbolic link, or a directory whose name is hidden, counts as a file, and is not listed.
+ * @param files by path relative to the output directory. A symbolic link, or a directory whose name
+ *     is hidden, counts as a file, and is not listed.
  * @param directories the listed subdirectories, by relative path with a trailing slash
  */
 public record OutputListing(
@@ -53,7 +54,10 @@ public record OutputListing(
           index -> {
             for (LocatedStatus entry : storage.listLocated(directory.resolve(level.get(index)))) {
               String name = entry.status().path().getName();
-              if (descend && entry.status().isDirectory() && !entry.status().isLink() && !entry.status().isHidden()) {
+              if (descend
+                  && entry.status().isDirectory()
+                  && !entry.status().isLink()
+                  && !entry.status().isHidden()) {
                 directories.put(level.get(index) + name + "/", entry.status());
                 nextLevel.add(level.get(index) + name + "/");
               } else {
@@ -66,7 +70,8 @@ public record OutputListing(
                   "Output " + directory + " has more than " + MAX_FILE_COUNT + " files");
             }
             if (directories.size() > MAX_DIRECTORY_COUNT) {
-              throw new StorageException("Output " + directory + " has more than " + MAX_DIRECTORY_COUNT + " directories");
+              throw new StorageException(
+                  "Output " + directory + " has more than " + MAX_DIRECTORY_COUNT + " directories");
             }
           });
       prefixes = List.copyOf(nextLevel);
@@ -126,7 +131,10 @@ public record OutputListing(
 
   /** Returns the skipped records that backfills have left beside their partitions. */
   List<FileStatus> listBadRecordDirectories() {
-    return files.values().stream().map(LocatedStatus::status).filter(entry -> !entry.isLink() && StagingLayout.isBadRecordDirectory(entry)).toList();
+    return files.values().stream()
+        .map(LocatedStatus::status)
+        .filter(entry -> !entry.isLink() && StagingLayout.isBadRecordDirectory(entry))
+        .toList();
   }
 
   static boolean isPart(FileStatus file) {

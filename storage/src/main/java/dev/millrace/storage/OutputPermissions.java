@@ -124,10 +124,15 @@ public final class OutputPermissions {
     int mode = entry.permissions().mode();
     List<String> acl = readAcl(storage, entry);
     List<String> oldAcl = readAcl(storage, oldRoot);
-    for (FileStatus template : List.of(oldRoot, directoryTemplates.getOrDefault("", oldRoot), fileTemplates.getOrDefault("", oldRoot))) {
+    for (FileStatus template :
+        List.of(
+            oldRoot,
+            directoryTemplates.getOrDefault("", oldRoot),
+            fileTemplates.getOrDefault("", oldRoot))) {
       Permissions old = template.permissions();
       int allowedBits = selectClasses(old.mode(), template.isDirectory() ? 0011 : 0044);
-      boolean hasSameClasses = old.group().equals(entry.permissions().group()) && acl.equals(oldAcl);
+      boolean hasSameClasses =
+          old.group().equals(entry.permissions().group()) && acl.equals(oldAcl);
       boolean isPublic = allowedBits == (GROUP_BITS | OTHER_BITS) && oldAcl.isEmpty();
       mode &= ~(GROUP_BITS | OTHER_BITS) | (hasSameClasses || isPublic ? allowedBits : 0);
     }

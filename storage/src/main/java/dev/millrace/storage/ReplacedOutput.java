@@ -1,6 +1,5 @@
 package dev.millrace.storage;
 
-import org.slf4j.LoggerFactory;
 import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
@@ -8,6 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import org.slf4j.LoggerFactory;
 
 /** An existing output directory that {@code --overwrite} may replace. */
 record ReplacedOutput(FileStatus root, OutputListing listing) {
@@ -31,7 +31,9 @@ record ReplacedOutput(FileStatus root, OutputListing listing) {
             output,
             file -> {
               if (file.isLink()) {
-                throw new StorageException("Cannot overwrite %s, because %s is a symbolic link, which is not a part file".formatted(output, file.path()));
+                throw new StorageException(
+                    "Cannot overwrite %s, because %s is a symbolic link, which is not a part file"
+                        .formatted(output, file.path()));
               }
               boolean isMarker =
                   !file.isDirectory() && MARKER_NAME.matcher(file.path().getName()).matches();
@@ -63,7 +65,8 @@ record ReplacedOutput(FileStatus root, OutputListing listing) {
   static void moveBadRecords(Storage storage, StoragePath oldOutput, StoragePath targetParent)
       throws StorageUnavailableException {
     try {
-      for (FileStatus source : OutputListing.listOutput(storage, oldOutput).listBadRecordDirectories()) {
+      for (FileStatus source :
+          OutputListing.listOutput(storage, oldOutput).listBadRecordDirectories()) {
         StoragePath target = targetParent.resolve(source.path().getName());
         storage.createDirectory(target);
         storage.restrictToOwner(target);

@@ -12,6 +12,7 @@ import java.util.UUID;
  */
 public record SwapMarker(Storage storage, StoragePath output) {
   private static final int MAX_BYTES = 255;
+
   /** Replaces the marker of an earlier run, unless that run has left the output in its swap. */
   public void createFile(StagingLayout layout) throws StorageException {
     Optional<String> conflict = findInterruptedSwap();
@@ -41,11 +42,17 @@ public record SwapMarker(Storage storage, StoragePath output) {
     return root.isEmpty()
         ? Optional.empty()
         : OutputCommit.findOutputInSwap(storage, root.get())
-            .map(old -> "An unfinished --sequential --overwrite has moved %s to %s. If that run has died, move the directory back".formatted(output, old));
+            .map(
+                old ->
+                    "An unfinished --sequential --overwrite has moved %s to %s. If that run has died, move the directory back"
+                        .formatted(output, old));
   }
 
   private Optional<StoragePath> findStagingRoot() throws StorageException {
-    if (storage.findStatus(getPath()).filter(file -> file.kind() == FileStatus.Kind.FILE && file.length() <= MAX_BYTES).isEmpty()) {
+    if (storage
+        .findStatus(getPath())
+        .filter(file -> file.kind() == FileStatus.Kind.FILE && file.length() <= MAX_BYTES)
+        .isEmpty()) {
       return Optional.empty();
     }
     try {
@@ -58,6 +65,8 @@ public record SwapMarker(Storage storage, StoragePath output) {
   }
 
   private StoragePath getPath() {
-    return output.getParent().resolve(".millrace-swap-" + UUID.nameUUIDFromBytes(output.getName().getBytes(UTF_8)));
+    return output
+        .getParent()
+        .resolve(".millrace-swap-" + UUID.nameUUIDFromBytes(output.getName().getBytes(UTF_8)));
   }
 }

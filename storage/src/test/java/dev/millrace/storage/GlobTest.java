@@ -22,26 +22,34 @@ class GlobTest {
 
   @Test
   void refusesAGlobThatWouldExhaustTheStackOrTheHeap() {
-    assertThatThrownBy(() -> Glob.expandBraces("/**".repeat(5_000))).hasMessageContaining("256 path components");
-    assertThatThrownBy(() -> Glob.expandBraces("{a,b}".repeat(12) + "x".repeat(60_000))).hasMessageContaining("expands to more than");
+    assertThatThrownBy(() -> Glob.expandBraces("/**".repeat(5_000)))
+        .hasMessageContaining("256 path components");
+    assertThatThrownBy(() -> Glob.expandBraces("{a,b}".repeat(12) + "x".repeat(60_000)))
+        .hasMessageContaining("expands to more than");
   }
 
   @Test
   void matchesLikeTheJdk() throws StorageException {
     var random = new Random(1);
     List<String> characters = List.of("a", "b", ".", "*", "😀");
-    List<String> tokens = List.of("a", "b", ".", "😀", "*", "*", "?", "[a*]", "[!a]", "[a-b]", "\\*");
+    List<String> tokens =
+        List.of("a", "b", ".", "😀", "*", "*", "?", "[a*]", "[!a]", "[a-b]", "\\*");
     for (int count = 0; count < 20_000; count++) {
       String glob = joinRandomly(random, tokens);
       String name = joinRandomly(random, characters);
       if (!glob.contains("**")) {
-        assertThat(Glob.compileName(glob).test(name)).as("%s against %s", glob, name)
-            .isEqualTo(FileSystems.getDefault().getPathMatcher("glob:" + glob).matches(Path.of(name)));
+        assertThat(Glob.compileName(glob).test(name))
+            .as("%s against %s", glob, name)
+            .isEqualTo(
+                FileSystems.getDefault().getPathMatcher("glob:" + glob).matches(Path.of(name)));
       }
     }
   }
 
   private static String joinRandomly(Random random, List<String> parts) {
-    return random.ints(1 + random.nextInt(5), 0, parts.size()).mapToObj(parts::get).collect(Collectors.joining());
+    return random
+        .ints(1 + random.nextInt(5), 0, parts.size())
+        .mapToObj(parts::get)
+        .collect(Collectors.joining());
   }
 }

@@ -1,8 +1,5 @@
 package dev.millrace.worker;
 
-import dev.millrace.testsupport.ExpectedFailure;
-import java.util.Optional;
-import java.time.Duration;
 import static dev.millrace.worker.TestWorker.getExecutorPid;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +12,7 @@ import dev.millrace.protocol.message.AttemptPhase;
 import dev.millrace.protocol.message.DefineJob;
 import dev.millrace.protocol.message.FailureCause;
 import dev.millrace.protocol.message.WorkerMessage;
+import dev.millrace.testsupport.ExpectedFailure;
 import dev.millrace.worker.disk.LocalFiles;
 import dev.millrace.worker.process.ProcFiles;
 import java.io.IOException;
@@ -24,12 +22,14 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -435,7 +435,9 @@ final class ExecutorIsolationTest {
     long daemonPid = startAndAbandonDaemon("prlimit --locks=unlimited: env -i", true);
     Optional<ProcessHandle> daemon = ProcessHandle.of(daemonPid);
     try {
-      await("the daemon has ended").atMost(Duration.ofSeconds(3)).until(() -> ProcFiles.listSession(daemonPid).isEmpty());
+      await("the daemon has ended")
+          .atMost(Duration.ofSeconds(3))
+          .until(() -> ProcFiles.listSession(daemonPid).isEmpty());
     } finally {
       daemon.ifPresent(ProcessHandle::destroyForcibly);
     }
@@ -446,7 +448,9 @@ final class ExecutorIsolationTest {
     DefineJob daemonJob =
         worker.defineJob(
             worker.createStreamingJob(
-                "echo $(" + commandPrefix + " setsid -f sh -c 'echo $$; exec sleep 150 <&- >&- 2>&-') >&2"));
+                "echo $("
+                    + commandPrefix
+                    + " setsid -f sh -c 'echo $$; exec sleep 150 <&- >&- 2>&-') >&2"));
     worker.startMap(daemonJob, 0, "a");
     long daemonPid =
         Long.parseLong(

@@ -1,10 +1,5 @@
 package dev.millrace.cli.cluster;
 
-import dev.millrace.storage.file.LocalTrees;
-import dev.millrace.storage.StagingLayout;
-import dev.millrace.storage.StoragePath;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import dev.millrace.cli.client.ApiClient;
 import dev.millrace.cli.client.RequestRefusedException;
 import dev.millrace.cli.support.CommandException;
@@ -16,9 +11,14 @@ import dev.millrace.coordinator.core.view.WorkerView;
 import dev.millrace.coordinator.http.AccessTokens;
 import dev.millrace.protocol.security.ClusterKeys;
 import dev.millrace.protocol.transport.LoopbackPorts;
+import dev.millrace.storage.StagingLayout;
+import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.file.LocalTrees;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,6 +1,5 @@
 package dev.millrace.cli.sequential;
 
-import dev.millrace.storage.SwapMarker;
 import dev.millrace.cli.support.Watchdog;
 import dev.millrace.storage.OutputCommit;
 import dev.millrace.storage.OutputPermissions;
@@ -8,6 +7,7 @@ import dev.millrace.storage.StagingLayout;
 import dev.millrace.storage.Storage;
 import dev.millrace.storage.StorageException;
 import dev.millrace.storage.StoragePath;
+import dev.millrace.storage.SwapMarker;
 import dev.millrace.storage.routing.RoutingStorage;
 import java.io.IOException;
 import java.util.UUID;
@@ -24,7 +24,8 @@ record SequentialStaging(Storage storage, StagingLayout layout, OutputCommit.Ove
   public static void main(String[] arguments) throws StorageException {
     var layout = new StagingLayout(StoragePath.parse(arguments[0]), UUID.fromString(arguments[1]));
     try (var storage = new RoutingStorage()) {
-      var staging = new SequentialStaging(storage, layout, OutputCommit.Overwrite.valueOf(arguments[2]));
+      var staging =
+          new SequentialStaging(storage, layout, OutputCommit.Overwrite.valueOf(arguments[2]));
       staging.createCommit("").abortCommit();
       staging.deleteFiles();
     }

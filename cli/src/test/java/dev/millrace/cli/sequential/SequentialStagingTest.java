@@ -1,19 +1,19 @@
 package dev.millrace.cli.sequential;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.millrace.cli.support.OutputPaths;
 import dev.millrace.storage.OutputCommit;
-import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.StagingLayout;
+import dev.millrace.storage.StoragePath;
 import dev.millrace.storage.file.FileStorage;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -37,7 +37,8 @@ class SequentialStagingTest {
   }
 
   @Test
-  void anOutputThatADeadRunHasMovedIsNotTakenForANewOne(@TempDir Path directory) throws IOException {
+  void anOutputThatADeadRunHasMovedIsNotTakenForANewOne(@TempDir Path directory)
+      throws IOException {
     var storage = new FileStorage();
     Path output = Files.createDirectory(directory.toRealPath().resolve("out"));
     var layout = new StagingLayout(StoragePath.of(output), UUID.randomUUID());
@@ -47,7 +48,9 @@ class SequentialStagingTest {
     staging.markSwap();
     Path moved = Files.move(output, Path.of(layout.getRoot().path(), "swap/old"));
 
-    assertThatThrownBy(() -> OutputPaths.requireReplaceable(storage, layout.outputDirectory(), List.of())).hasMessageContaining(moved.toString());
+    assertThatThrownBy(
+            () -> OutputPaths.requireReplaceable(storage, layout.outputDirectory(), List.of()))
+        .hasMessageContaining(moved.toString());
     OutputPaths.requireAvailable(storage, StoragePath.of(directory.resolve("other")));
 
     Files.move(moved, output);

@@ -1,21 +1,21 @@
 package dev.millrace.storage.file;
 
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-import java.util.NoSuchElementException;
-import java.nio.file.Path;
-import java.nio.file.Files;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import dev.millrace.storage.Libc;
 import dev.millrace.storage.StorageException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.NoSuchElementException;
 
 /** The attributes of a file that the JDK does not expose. Other systems than Linux report none. */
 final class LinuxAttributes {
@@ -102,7 +102,8 @@ final class LinuxAttributes {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment status = arena.allocate(STATX_BYTES, Long.BYTES);
       // A failed call leaves the attributes 0.
-      Libc.callFunction("statx", AT_FDCWD, arena.allocateFrom(path).address(), 0, 0, status.address());
+      Libc.callFunction(
+          "statx", AT_FDCWD, arena.allocateFrom(path).address(), 0, 0, status.address());
       return (status.get(JAVA_LONG, STATX_ATTRIBUTES_OFFSET) & STATX_ATTR_MOUNT_ROOT) != 0;
     } catch (NoSuchElementException _) {
       return false; // The C library has no statx.
@@ -115,7 +116,9 @@ final class LinuxAttributes {
    */
   static boolean isAccessible(Path directory) {
     if (!IS_LINUX) {
-      return Files.isReadable(directory) && Files.isWritable(directory) && Files.isExecutable(directory);
+      return Files.isReadable(directory)
+          && Files.isWritable(directory)
+          && Files.isExecutable(directory);
     }
     try (Arena arena = Arena.ofConfined()) {
       long path = arena.allocateFrom(directory.toString()).address();
@@ -125,7 +128,8 @@ final class LinuxAttributes {
 
   static boolean isOwnedByCaller(Path path) throws IOException {
     // With an invalid ID, setfsuid(2) only returns the current one.
-    return IS_LINUX && Files.getAttribute(path, "unix:uid").equals(Libc.callFunction("setfsuid", -1));
+    return IS_LINUX
+        && Files.getAttribute(path, "unix:uid").equals(Libc.callFunction("setfsuid", -1));
   }
 
   private static int callAclFunction(

@@ -1,10 +1,5 @@
 package dev.millrace.storage.file;
 
-import org.jspecify.annotations.Nullable;
-import java.nio.file.DirectoryNotEmptyException;
-import java.util.UUID;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -12,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.DirectoryIteratorException;
+import java.nio.file.DirectoryNotEmptyException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -20,9 +16,12 @@ import java.nio.file.Path;
 import java.nio.file.SecureDirectoryStream;
 import java.nio.file.attribute.BasicFileAttributeView;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
+import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Lists and deletes directories of the local file system. */
 public final class LocalTrees {
@@ -45,7 +44,8 @@ public final class LocalTrees {
   /**
    * Deletes as much of {@code path} as it can, read-only directories included, and then throws the
    * first failure. Another process may change the tree meanwhile: every step is relative to an open
-   * directory, follows no link and enters no mount, so a privileged caller deletes nothing outside the tree.
+   * directory, follows no link and enters no mount, so a privileged caller deletes nothing outside
+   * the tree.
    */
   public static void deleteTree(Path path) throws IOException {
     deleteTree(path, () -> {});
@@ -77,7 +77,11 @@ public final class LocalTrees {
   }
 
   private static void deleteEntry(
-      SecureDirectoryStream<Path> parent, Path path, @Nullable Root root, int depth, Runnable progressListener)
+      SecureDirectoryStream<Path> parent,
+      Path path,
+      @Nullable Root root,
+      int depth,
+      Runnable progressListener)
       throws IOException {
     Path name = path.getFileName();
     try {
@@ -95,7 +99,8 @@ public final class LocalTrees {
         deleteEntries(parent, path, root, depth, progressListener);
       } catch (AccessDeniedException e) {
         // Root never gets here, so it never changes a mode through a link.
-        if (!Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS) || LinuxAttributes.isAccessible(path)) {
+        if (!Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)
+            || LinuxAttributes.isAccessible(path)) {
           throw e;
         }
         Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwx------"));
@@ -119,7 +124,11 @@ public final class LocalTrees {
   }
 
   private static void deleteEntries(
-      SecureDirectoryStream<Path> parent, Path directory, @Nullable Root root, int depth, Runnable progressListener)
+      SecureDirectoryStream<Path> parent,
+      Path directory,
+      @Nullable Root root,
+      int depth,
+      Runnable progressListener)
       throws IOException {
     if (root != null && depth > MAX_DEPTH) {
       Path moved = root.path().resolve(UUID.randomUUID().toString());

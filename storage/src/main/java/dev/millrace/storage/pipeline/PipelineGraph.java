@@ -175,8 +175,10 @@ public record PipelineGraph(List<Stage> stages) {
     require(
         stage.reducerCount() == null || stage.reducerCount() >= 0,
         "stage " + stage.name() + " has the negative reducer count " + stage.reducerCount());
-    require(stage.reducerCount() == null || stage.reducerCount() <= SplitPlanner.MAX_REDUCER_COUNT,
-        "stage %s has %d reducers, but the limit is %d".formatted(stage.name(), stage.reducerCount(), SplitPlanner.MAX_REDUCER_COUNT));
+    require(
+        stage.reducerCount() == null || stage.reducerCount() <= SplitPlanner.MAX_REDUCER_COUNT,
+        "stage %s has %d reducers, but the limit is %d"
+            .formatted(stage.name(), stage.reducerCount(), SplitPlanner.MAX_REDUCER_COUNT));
     List<String> usedNames = new ArrayList<>(stage.lookups());
     for (Source source : stage.sources()) {
       if (source.isStage()) {

@@ -2,12 +2,12 @@ package dev.millrace.systemtests.operator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.millrace.systemtests.client.Cli;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import dev.millrace.systemtests.client.Cli;
 
 class DeletedClusterIT {
   @Test
@@ -17,11 +17,15 @@ class DeletedClusterIT {
       var job = new GatedJob(directory, "job");
       job.openGate();
       cluster.runCommand(job.createArguments()).requireSuccess();
-      Path active = Files.createDirectory(job.getOutputDirectory().resolveSibling(".millrace-" + UUID.randomUUID()));
-      Path renamed = job.getOutputDirectory().resolveSibling(".millrace-" + UUID.randomUUID() + "-deleted");
+      Path active =
+          Files.createDirectory(
+              job.getOutputDirectory().resolveSibling(".millrace-" + UUID.randomUUID()));
+      Path renamed =
+          job.getOutputDirectory().resolveSibling(".millrace-" + UUID.randomUUID() + "-deleted");
       Files.createFile(Files.createDirectory(renamed).resolve("part-00000"));
 
-      Cli.runCommand("cluster", "stop", "--delete", "--dir", directory.resolve("cluster")).requireSuccess();
+      Cli.runCommand("cluster", "stop", "--delete", "--dir", directory.resolve("cluster"))
+          .requireSuccess();
 
       assertThat(renamed).doesNotExist();
       assertThat(active).exists();

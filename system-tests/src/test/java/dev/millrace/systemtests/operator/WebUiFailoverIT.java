@@ -63,6 +63,8 @@ class WebUiFailoverIT extends WebUiTestBase {
 
       if (leaderHangs) {
         first.pause();
+        clickButton("Set priority");
+        waitForText("before it confirmed your request");
       } else {
         first.kill();
       }

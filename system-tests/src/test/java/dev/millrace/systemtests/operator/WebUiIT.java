@@ -213,6 +213,36 @@ class WebUiIT extends WebUiTestBase {
     }
   }
 
+  @Test
+  void showsExactCountersAndTheCommittedRun() throws Exception {
+    startBrowser();
+    try (var cluster = new StartedCluster(directory.resolve("cluster"))) {
+      String url = cluster.startNodes("--workers", 1).at("/coordinators/0/url").asText();
+      browser.get(cluster.queryJson("ui").get("url").asText());
+      Files.writeString(directory.resolve("input"), "key\n");
+      runJob(
+          cluster,
+          "bill",
+          "--mapper",
+          "cat; echo reporter:counter:billing,micros,9007199254741505 >&2");
+
+      browser.get(url + "/#/jobs/bill");
+      waitForText("micros");
+      assertThat(readText("main")).contains("9,007,199,254,741,505");
+      clickButton("Download report");
+      Path file = directory.resolve("bill-report.json");
+      Polling.waitUntil("the report is saved", () -> file.toFile().length() > 0);
+      assertThat(file).content().contains("micros\": 9007199254741505");
+
+      runJob(cluster, "bill", "--mapper", "false", "--overwrite");
+      waitForText("An earlier run committed");
+      assertThat(readText(".outputs")).contains("part-00000");
+
+      browser.get(url + "/#/jobs/100%");
+      waitForText("No job has the ID 100%");
+    }
+  }
+
   private void runJob(StartedCluster cluster, String id, Object... program) {
     cluster.runCommand(
         List.of("run", "--job-id", id, "--max-attempts", 1, List.of(program)),

@@ -1,8 +1,8 @@
 package dev.millrace.worker.executor;
 
-import java.util.ArrayList;
 import dev.millrace.worker.process.ExecutorLauncher;
 import dev.millrace.worker.process.ProcFiles;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -36,7 +36,10 @@ final class ChildProcesses {
   void killAll() {
     List<Long> pids = new ArrayList<>(listPids());
     if (isUsed) { // A daemon may have changed its limits, but kept its environment.
-      ProcFiles.listByVariable(ExecutorLauncher.EXECUTOR_ID_VARIABLE, Long.toString(executorId)).stream().filter(this::belongsToTask).forEach(pids::add);
+      ProcFiles.listByVariable(ExecutorLauncher.EXECUTOR_ID_VARIABLE, Long.toString(executorId))
+          .stream()
+          .filter(this::belongsToTask)
+          .forEach(pids::add);
     }
     pids.forEach(pid -> ProcessHandle.of(pid).ifPresent(ProcessHandle::destroyForcibly));
     isUsed = !pids.isEmpty();

@@ -1,6 +1,5 @@
 package dev.millrace.worker.process;
 
-import java.security.SecureRandom;
 import dev.millrace.protocol.message.ExecutorSettings;
 import dev.millrace.protocol.security.PrivateFiles;
 import dev.millrace.worker.disk.DataDirectory;
@@ -8,12 +7,12 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -96,7 +95,8 @@ public final class ExecutorLauncher {
 
   /**
    * Returns an unused path, which the caller deletes after the executor's exit. Executors are
-   * killed, so {@code File.deleteOnExit} never runs in them. The name is random, because another user may own what an earlier worker could not delete.
+   * killed, so {@code File.deleteOnExit} never runs in them. The name is random, because another
+   * user may own what an earlier worker could not delete.
    */
   Path allocateTemporaryDirectory() {
     return DataDirectory.getTemporaryDirectory(Path.of(settings.getDataDirectory()))

@@ -49,7 +49,8 @@ public final class ProcFiles {
   /** Returns the processes that were started with {@code name=value} in their environment. */
   public static List<Long> listByVariable(String name, String value) {
     String entry = "\0" + name + "=" + value + "\0";
-    return listProcesses(pid -> ("\0" + readFile(pid + "/environ", Integer.MAX_VALUE)).contains(entry));
+    return listProcesses(
+        pid -> ("\0" + readFile(pid + "/environ", Integer.MAX_VALUE)).contains(entry));
   }
 
   /** Returns the memory that no file backs. Pages that forked processes share count once in all. */

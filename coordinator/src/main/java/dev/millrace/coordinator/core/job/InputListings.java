@@ -1,13 +1,5 @@
 package dev.millrace.coordinator.core.job;
 
-import dev.millrace.protocol.message.JobRequest;
-import org.jspecify.annotations.Nullable;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.util.stream.Stream;
-import java.util.Iterator;
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import dev.millrace.coordinator.core.event.StorageOperation;
@@ -15,15 +7,23 @@ import dev.millrace.coordinator.core.event.StorageResult;
 import dev.millrace.coordinator.core.state.CoreConfig;
 import dev.millrace.coordinator.core.state.DurableState;
 import dev.millrace.coordinator.core.state.JobLedger;
+import dev.millrace.protocol.message.JobRequest;
 import dev.millrace.protocol.message.OverwriteMode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the operations that list a job's input, few at a time. A listing takes many storage calls,
@@ -45,7 +45,11 @@ final class InputListings {
   private record Swap(String jobId, String output) {}
 
   private record Listing(
-      String user, StorageOperation operation, Consumer<StorageResult> callback, int repeatCount, Set<String> quotaKeys) {}
+      String user,
+      StorageOperation operation,
+      Consumer<StorageResult> callback,
+      int repeatCount,
+      Set<String> quotaKeys) {}
 
   private final CoreConfig config;
   private final DurableState state;
@@ -97,7 +101,12 @@ final class InputListings {
           listing.user(),
           listing.operation(),
           result -> {
-            listing.quotaKeys().forEach(key -> runningCounts.computeIfPresent(key, (_, count) -> count == 1 ? null : count - 1));
+            listing
+                .quotaKeys()
+                .forEach(
+                    key ->
+                        runningCounts.computeIfPresent(
+                            key, (_, count) -> count == 1 ? null : count - 1));
             finishListing(listing, result, requireNonNull(endedSwaps.remove(number)));
             startListings();
           });
@@ -107,7 +116,8 @@ final class InputListings {
   private @Nullable Listing pollListing(long maxRunningCount) {
     for (Iterator<Listing> iterator = queuedListings.iterator(); iterator.hasNext(); ) {
       Listing listing = iterator.next();
-      if (listing.quotaKeys().stream().allMatch(key -> runningCounts.getOrDefault(key, 0) < maxRunningCount)) {
+      if (listing.quotaKeys().stream()
+          .allMatch(key -> runningCounts.getOrDefault(key, 0) < maxRunningCount)) {
         iterator.remove();
         return listing;
       }
@@ -121,7 +131,8 @@ final class InputListings {
         switch (operation) {
           case StorageOperation.PlanJob plan -> plan.request();
           case StorageOperation.PlanRestart restart -> restart.request();
-          case StorageOperation.CompareJob compare -> compare.earlier().getSubmission().getRequest();
+          case StorageOperation.CompareJob compare ->
+              compare.earlier().getSubmission().getRequest();
           default -> JobRequest.getDefaultInstance();
         };
     Set<String> keys = new HashSet<>(List.of("user " + user));
@@ -154,7 +165,11 @@ final class InputListings {
     } else {
       var repeated =
           new Listing(
-              listing.user(), listing.operation(), listing.callback(), listing.repeatCount() + 1, listing.quotaKeys());
+              listing.user(),
+              listing.operation(),
+              listing.callback(),
+              listing.repeatCount() + 1,
+              listing.quotaKeys());
       registry.awaitEnd(conflict.jobId(), SWAP_TIMEOUT_MILLIS, () -> queueListing(repeated));
     }
   }

@@ -1,10 +1,10 @@
 package dev.millrace.coordinator.core.job;
 
-import dev.millrace.protocol.message.Artifact;
 import dev.millrace.coordinator.core.event.Caller;
 import dev.millrace.coordinator.core.event.RejectionReason;
 import dev.millrace.coordinator.core.event.RequestRejectedException;
 import dev.millrace.coordinator.core.state.CoreConfig;
+import dev.millrace.protocol.message.Artifact;
 import dev.millrace.protocol.message.JobRequest;
 import java.util.regex.Pattern;
 
@@ -36,7 +36,10 @@ final class RequestValidator {
     requireValid(
         request.getNoProgressTimeoutMillis() >= 0, "The no-progress timeout must not be negative");
     for (Artifact artifact : request.getProgram().getArtifactsList()) {
-      requireRange("The length in bytes of a shipped file's name", artifact.getNameBytes().size(), MAX_FILE_NAME_BYTES);
+      requireRange(
+          "The length in bytes of a shipped file's name",
+          artifact.getNameBytes().size(),
+          MAX_FILE_NAME_BYTES);
     }
     checkPriority(caller, request.getPriority());
     JobRequest.Builder normalized = request.toBuilder().setUser(caller.user());

@@ -1,6 +1,7 @@
 package dev.millrace.coordinator.core.state;
 
 import dev.millrace.storage.SplitPlanner;
+
 /**
  * Timeouts and limits of the state machine.
  *
@@ -23,7 +24,8 @@ public record CoreConfig(
     long heapBytes,
     String buildId) {
   public static final CoreConfig DEFAULT =
-      new CoreConfig(200, 10_000, 1_000, 2_000_000, SplitPlanner.MAX_REDUCER_COUNT, 1_000, 4L << 30, "");
+      new CoreConfig(
+          200, 10_000, 1_000, 2_000_000, SplitPlanner.MAX_REDUCER_COUNT, 1_000, 4L << 30, "");
 
   public CoreConfig withBuildId(String newBuildId) {
     return new CoreConfig(

@@ -40,6 +40,20 @@ export function signOutAllTabs() {
   otherTabs.postMessage({ type: "sign-out" });
 }
 
+/** Keeps an integer that a double cannot hold, such as a large counter, as a BigInt. */
+const parseJson = (text) =>
+  JSON.parse(text, (_, value, context) =>
+    Number.isInteger(value) && !Number.isSafeInteger(value) && /^-?\d+$/.test(context.source)
+      ? BigInt(context.source)
+      : value,
+  );
+
+export const formatJson = (root) =>
+  JSON.stringify(root, (_, value) => (typeof value === "bigint" ? JSON.rawJSON(value) : value), 2);
+
+/** The API paths of the jobs whose latest change no leader has answered. */
+export const unconfirmedPaths = new Set();
+
 export async function callApi(path, method = "GET", body = undefined) {
   const response = await fetch(`/api/v1${path}`, {
     method,
@@ -47,7 +61,7 @@ export async function callApi(path, method = "GET", body = undefined) {
     body: body && JSON.stringify(body),
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS),
   });
-  const reply = await response.json();
+  const reply = parseJson(await response.text());
   if (!response.ok) throw new ApiError(reply);
   return reply;
 }

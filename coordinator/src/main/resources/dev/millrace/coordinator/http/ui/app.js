@@ -8,6 +8,7 @@ import {
   setToken,
   shareTokenWithTabs,
   signOutAllTabs,
+  unconfirmedPaths,
 } from "./api.js";
 import { createButton, createElement, createNotice, updateChildren } from "./components.js";
 import {
@@ -34,14 +35,20 @@ const signOutButton = document.querySelector("#sign-out");
 let navigationCount = 0;
 let lastRefreshMillis = null;
 
+function decodeJobId(text) {
+  try {
+    return decodeURIComponent(text);
+  } catch {
+    return text; // The coordinator answers that no job has this ID.
+  }
+}
+
 function createPage(caller) {
   const [, section, id] = location.hash.split("/");
   document.querySelector("#jobs-link").classList.toggle("selected", section !== "workers");
   document.querySelector("#workers-link").classList.toggle("selected", section === "workers");
   if (section === "workers") return createWorkersPage();
-  return section === "jobs" && id
-    ? createJobPage(decodeURIComponent(id), caller)
-    : createJobsPage();
+  return section === "jobs" && id ? createJobPage(decodeJobId(id), caller) : createJobsPage();
 }
 
 function showCaller(caller) {
@@ -117,11 +124,13 @@ async function showCurrentPage() {
   if (location.hash.startsWith("#token=")) {
     const fragment = new URLSearchParams(location.hash.slice(1));
     setToken(fragment.get("token"));
+    fragment.getAll("unconfirmed").forEach((path) => unconfirmedPaths.add(path));
     history.replaceState(null, "", `#${fragment.get("page") || "/"}`);
   }
   if (!getToken()) return showSignIn();
 
   let page;
+  let previousCostMillis = 0;
   while (navigation === navigationCount) {
     let startMillis = performance.now();
     const probeTimer = setInterval(
@@ -158,10 +167,13 @@ async function showCurrentPage() {
     } finally {
       clearInterval(probeTimer);
     }
+    // One slow refresh may only have waited for a paused coordinator.
+    const costMillis = performance.now() - startMillis;
     const delayMillis = Math.max(
       MIN_REFRESH_INTERVAL_MILLIS,
-      REFRESH_INTERVAL_FACTOR * (performance.now() - startMillis),
+      REFRESH_INTERVAL_FACTOR * Math.min(costMillis, previousCostMillis),
     );
+    previousCostMillis = costMillis;
     await new Promise((resolve) =>
       setTimeout(resolve, Math.min(delayMillis, MAX_REFRESH_INTERVAL_MILLIS)),
     );

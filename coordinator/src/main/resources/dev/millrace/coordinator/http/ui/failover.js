@@ -1,5 +1,5 @@
 // Finds the new leader. Each coordinator is an origin of its own, so the token moves in the link.
-import { ApiError, callApi, clearToken, getToken } from "./api.js";
+import { ApiError, callApi, clearToken, getToken, unconfirmedPaths } from "./api.js";
 
 const PROBE_TIMEOUT_MILLIS = 2000;
 
@@ -33,6 +33,7 @@ export function findLeader(urls) {
 export function moveToCoordinator(url) {
   if (!getToken()) return; // The tab has signed out, or is moving already.
   const fragment = new URLSearchParams({ token: getToken(), page: location.hash.slice(1) });
+  unconfirmedPaths.forEach((path) => fragment.append("unconfirmed", path));
   clearToken();
   location.replace(`${url}/#${fragment}`);
 }

@@ -1,7 +1,8 @@
-import { callApi } from "./api.js";
+import { ApiError, callApi, unconfirmedPaths } from "./api.js";
 import { createButton, createElement, isActive } from "./components.js";
 
 const MAX_PRIORITY = 9;
+const UNCONFIRMED_TEXT = "The leader changed before it confirmed your request. Repeat it.";
 
 export const canActAsOwner = (caller, job) =>
   caller.administrator || (!caller.monitoring && caller.user === job.user);
@@ -30,6 +31,7 @@ export class JobActions {
   constructor(path, caller) {
     this.#path = path;
     this.#caller = caller;
+    if (unconfirmedPaths.delete(path)) this.#error.textContent = UNCONFIRMED_TEXT;
     this.#cancelButton.classList.add("danger");
     for (let priority = 0; priority <= MAX_PRIORITY; priority++) {
       const option = new Option(`Priority ${priority}`, priority);
@@ -55,10 +57,16 @@ export class JobActions {
   }
 
   async #sendChange(name, method, body) {
+    unconfirmedPaths.add(this.#path);
+    this.#error.textContent = "Waiting for the coordinator to confirm.";
     try {
       this.updateJob(await callApi(`${this.#path}/${name}`, method, body));
+      unconfirmedPaths.delete(this.#path);
       this.#error.textContent = "";
     } catch (error) {
+      if (error instanceof ApiError && !["NOT_LEADER", "UNAVAILABLE"].includes(error.code)) {
+        unconfirmedPaths.delete(this.#path);
+      }
       this.#error.textContent = error.message;
       this.#select.value = this.#job.priority;
     }

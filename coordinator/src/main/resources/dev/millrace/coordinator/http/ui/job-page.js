@@ -1,4 +1,4 @@
-import { callApi } from "./api.js";
+import { callApi, formatJson } from "./api.js";
 import {
   createBadge,
   createButton,
@@ -49,7 +49,7 @@ function orderLogs(logs, attempts) {
 }
 
 function downloadReport(report) {
-  const text = JSON.stringify(report, null, 2);
+  const text = formatJson(report);
   const href = URL.createObjectURL(new Blob([text], { type: "application/json" }));
   Object.assign(createElement("a"), { href, download: `${report.status.id}-report.json` }).click();
   URL.revokeObjectURL(href);
@@ -88,6 +88,9 @@ export function createJobPage(jobId, caller) {
     outputLocation.textContent = isVisible ? job.outputUri : "";
     if (job.state === "COMMITTED") {
       outputTable.updateRows(outputFiles, emptyText);
+    } else if (report.committedRun) {
+      outputLocation.textContent = isVisible ? report.committedRun.status.outputUri : "";
+      outputTable.updateRows(report.committedRun.outputFiles, emptyText);
     } else {
       outputTable.updateRows([], isActive(job) ? "Not published yet." : "Nothing was published.");
     }
@@ -115,6 +118,7 @@ export function createJobPage(jobId, caller) {
     updateChildren(
       overview,
       sections.createNotices(job, attempts),
+      sections.createCommittedRunNotice(report),
       sections.createStatistics(job),
       sections.createStages(job),
       sections.createTimelineNotice(job, attempts, takeoverEpochMillis),

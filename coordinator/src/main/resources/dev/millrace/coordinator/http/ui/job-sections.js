@@ -142,6 +142,13 @@ export function createNotices(job, attempts) {
   ];
 }
 
+export function createCommittedRunNotice({ committedRun }) {
+  if (!committedRun) return null;
+  const time = formatTime(committedRun.status.endEpochMillis);
+  const text = `The output files below are those of the run that committed at ${time}.`;
+  return createNotice("neutral", "An earlier run committed", text);
+}
+
 export function createStatistics(job) {
   const { totals } = job;
   const finish = `${job.endEpochMillis ? "ended" : "end:"} ${formatEnd(job)}`;
@@ -161,7 +168,7 @@ export function createStatistics(job) {
     createVolume("Input", totals.inputBytes, totals.inputRecords),
     createVolume("Shuffle", totals.shuffleBytes, totals.shuffleRecords),
     job.state === "FAILED"
-      ? createStatistic("Output", "None", "nothing was published")
+      ? createStatistic("Output", "None", "this run published nothing")
       : createVolume(
           isActive(job) ? "Staged output" : "Output",
           totals.outputBytes,
